@@ -106,6 +106,23 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
       </plugin>
+      <!-- The linter, beside the compiler's own warnings. -->
+      <plugin>
+        <artifactId>maven-pmd-plugin</artifactId>
+        <version>3.28.0</version>
+        <configuration>
+          <rulesets>
+            <ruleset>${project.basedir}/pmd.xml</ruleset>
+          </rulesets>
+          <includeTests>true</includeTests>
+          <printFailingErrors>true</printFailingErrors>
+          <linkXRef>false</linkXRef>
+          <excludeRoots>
+            <excludeRoot>${project.build.directory}/generated-sources/protobuf/java</excludeRoot>
+            <excludeRoot>${project.build.directory}/generated-sources/protobuf/grpc-java</excludeRoot>
+          </excludeRoots>
+        </configuration>
+      </plugin>
       <!-- `mvn spotless:apply` formats the sources. -->
       <plugin>
         <groupId>com.diffplug.spotless</groupId>

@@ -113,10 +113,7 @@ pub fn read_file(path: &Path) -> Result<SecretKey> {
 
 fn ask(prompt: &str) -> io::Result<Secret> {
     match std::env::var_os(PASSPHRASE_FILE) {
-        Some(path) => {
-            let text = Secret::from(owner::as_root(|| std::fs::read_to_string(path))?);
-            Ok(text.lines().next().unwrap_or_default().to_owned().into())
-        }
+        Some(path) => owner::as_root(|| epochal_keys::read_secret(path.as_ref())),
         None if io::stdin().is_terminal() => rpassword::prompt_password(prompt).map(Secret::from),
         None => Err(io::Error::other(format!("there is no terminal to ask at; set {PASSPHRASE_FILE}"))),
     }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use epochal_client::Options;
 use epochal_keys::Location;
 use epochal_protocol::{ClientId, Hash};
@@ -167,9 +167,13 @@ impl Profile {
 
     pub fn options(&self) -> Result<Options> {
         let token = self.token_file.as_deref().map(files::read_text).transpose()?;
-        Ok(Options {
+        let options = Options {
             token: token.map(|token| token.trim().to_owned()),
             ca_pem: self.ca_file.as_deref().map(files::read).transpose()?,
-        })
+        };
+        if let (Err(why), Some(file)) = (options.check_certificates(), &self.ca_file) {
+            bail!("cannot use {}: {why}", file.display());
+        }
+        Ok(options)
     }
 }

@@ -242,7 +242,7 @@ impl Client {
         let saved = self.kept(deadline, self.0.submissions.call(submission, route, deadline)).await;
         // The call may have joined an earlier one, so its receipt says under which checkpoint it was verified.
         let verified_at = saved.as_ref().map_or(Epoch(u64::MAX), VerifiedReceipt::verified_at);
-        let saved = self.release(verified_at, saved)?;
+        let saved = self.release(verified_at, saved).map_err(Error::of_submission)?;
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
             Some((logged, _))

@@ -24,13 +24,11 @@ pub enum Error {
     /// Not final: several validators, or the only endpoint, would not take the call. They may be behind or lying, so
     /// the request may yet get an entry. A refusal by the ledger is no error, but the [outcome](VerifiedReceipt::outcome) in a
     /// receipt.
-    #[error(
-        "{message} (said {validators} validator(s); only a receipt is final, so do not sign this again under a new sequence)"
-    )]
+    #[error("{message} (said {validators} validator(s))")]
     Declined {
         /// What the last of them said.
         code: Code,
-        /// Its own words.
+        /// Its own words, and for a submission what to do.
         message: String,
         /// How many turned the call down.
         validators: usize,
@@ -78,6 +76,16 @@ pub enum Error {
     /// The call cannot be made as it stands.
     #[error("{0}")]
     Usage(String),
+}
+
+impl Error {
+    /// Adds the advice that only a request needs.
+    pub(crate) fn of_submission(mut self) -> Self {
+        if let Self::Declined { message, .. } = &mut self {
+            *message += "; only a receipt is final, so do not sign this again under a new sequence";
+        }
+        self
+    }
 }
 
 /// Why a client and an endpoint cannot talk at all.

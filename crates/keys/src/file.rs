@@ -10,7 +10,7 @@ use epochal_protocol::SecretKey;
 use pkcs8::{DecodePrivateKey, EncodePrivateKey, LineEnding};
 use zeroize::Zeroizing;
 
-use crate::{Error, Secret};
+use crate::{Error, Secret, secret};
 
 const NOT_A_KEY: &str = "a key file holds 64 hexadecimal digits, or an Ed25519 key as PKCS#8 in PEM";
 
@@ -20,14 +20,22 @@ fn flawed(path: &Path, flaw: impl ToString) -> Error {
 
 /// Reads a key file in any of the formats. One that is not encrypted is refused if other users can read it.
 pub fn read_file(path: &Path, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<SecretKey, Error> {
-    let (mut file, mut text) = (File::open(path).map_err(|error| flawed(path, error))?, Secret::default());
+    let (mut file, mut bytes) =
+        (File::open(path).map_err(|error| flawed(path, error))?, Zeroizing::default());
     let mode = file.metadata().map_err(|error| flawed(path, error))?.permissions().mode();
-    file.read_to_string(&mut text).map_err(|error| flawed(path, error))?;
+    let text = file
+        .read_to_end(&mut bytes)
+        .and_then(|_| secret::decode(&bytes))
+        .map_err(|error| flawed(path, error))?;
     let text = text.trim();
 
     if text.starts_with("-----BEGIN ENCRYPTED") {
         let passphrase = ask(&format!("Passphrase of {}: ", path.display())).map_err(Error::Prompt)?;
-        let pair = KeypairBytes::from_pkcs8_encrypted_pem(text, passphrase.as_bytes());
+        let decrypt =
+            |passphrase: Secret| KeypairBytes::from_pkcs8_encrypted_pem(text, passphrase.as_bytes());
+        // The first release took a byte order mark in the passphrase's file for part of the passphrase.
+        let pair =
+            decrypt(passphrase.clone()).or_else(|_| decrypt(format!("\u{feff}{}", *passphrase).into()));
         return Ok(SecretKey::from_seed(&pair.map_err(|_| Error::WrongPassphrase(path.into()))?.secret_key));
     }
     if mode & 0o077 != 0 {
@@ -61,6 +69,27 @@ pub fn write_encrypted(path: &Path, key: &SecretKey, passphrase: &str) -> Result
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_and_its_passphrase_open_as_windows_saves_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let ([path, secret], key) =
+            (["key", "secret"].map(|name| folder.path().join(name)), SecretKey::from_seed(&[1; 32]));
+        let save = |path: &Path, text: &str| {
+            std::fs::write(path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap()
+        };
+        let open = || read_file(&path, |_| crate::read_secret(&secret)).unwrap().public();
+        save(&secret, "horse\n");
+        assert_eq!(*crate::read_secret(&secret).unwrap(), "horse");
+        for passphrase in ["horse", "\u{feff}horse"] {
+            _ = std::fs::remove_file(&path);
+            write_encrypted(&path, &key, passphrase).unwrap();
+            save(&path, &std::fs::read_to_string(&path).unwrap());
+            assert_eq!(open(), key.public());
+        }
+        save(&path, &("01".repeat(32) + "\n"));
+        assert_eq!(open(), key.public());
+    }
 
     #[test]
     fn an_encrypted_file_opens_only_with_its_passphrase_and_is_never_overwritten() {

@@ -32,7 +32,7 @@ use epochal_protocol::PublicKey;
 pub use self::error::Error;
 pub use self::file::{read_file, write_encrypted};
 use self::module::ModuleKey;
-pub use self::secret::Secret;
+pub use self::secret::{Secret, read_secret};
 pub use self::uri::Uri;
 
 /// Where a key is kept.
@@ -48,7 +48,7 @@ impl FromStr for Location {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        if text.starts_with(uri::SCHEME) {
+        if uri::after(uri::SCHEME, text).is_some() {
             text.parse().map(Box::new).map(Self::Module)
         } else {
             Ok(Self::File(text.into()))

@@ -16,7 +16,7 @@ use epochal_client::ExternalKey;
 use epochal_protocol::{PublicKey, Signature};
 use parking_lot::Mutex;
 
-use crate::{Error, Secret, Uri};
+use crate::{Error, Secret, Uri, read_secret};
 
 /// The DER encoding of Ed25519's object identifier, 1.3.101.112.
 const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
@@ -34,6 +34,14 @@ impl ModuleKey {
     pub fn open(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Self, Error> {
         let session = log_in(uri, false, ask)?;
         let private = find_one(&session, uri, ObjectClass::PRIVATE_KEY)?;
+        // Such a key needs a login between `C_SignInit` and `C_Sign`, which `cryptoki` makes in one call.
+        let asks_each_time = session.get_attributes(private, &[AttributeType::AlwaysAuthenticate])?;
+        if asks_each_time.contains(&Attribute::AlwaysAuthenticate(true)) {
+            return Err(Error::Module(format!(
+                "the key {:?} asks for the PIN at each signature (CKA_ALWAYS_AUTHENTICATE), which is not supported; use a key without that",
+                uri.object
+            )));
+        }
         let public = read_public(&session, find_one(&session, uri, ObjectClass::PUBLIC_KEY)?)?;
         Ok(Self { session: Mutex::new(session), private, public })
     }
@@ -61,11 +69,22 @@ pub fn generate(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Resu
     // Other tools pair the two halves by their id.
     let mut id = vec![0; 16];
     getrandom::fill(&mut id).expect("the operating system has randomness");
-    let both = [Attribute::Token(true), label, Attribute::Id(id)];
-    let public = [Attribute::Private(false), Attribute::Verify(true), Attribute::EcParams(ED25519.into())];
+    // A token chooses whatever is left unsaid, so every use but signing is ruled out.
+    let both = [Attribute::Token(true), label, Attribute::Id(id), Attribute::Derive(false)];
+    let public = [
+        Attribute::Private(false),
+        Attribute::Verify(true),
+        Attribute::VerifyRecover(false),
+        Attribute::Encrypt(false),
+        Attribute::Wrap(false),
+        Attribute::EcParams(ED25519.into()),
+    ];
     let private = [
         Attribute::Private(true),
         Attribute::Sign(true),
+        Attribute::SignRecover(false),
+        Attribute::Decrypt(false),
+        Attribute::Unwrap(false),
         Attribute::Sensitive(true),
         Attribute::Extractable(false),
     ];
@@ -89,9 +108,9 @@ fn take_turn(module: &Path) -> Option<File> {
 
 fn log_in(uri: &Uri, writes: bool, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Session, Error> {
     let pin = match &uri.pin_file {
-        Some(path) => std::fs::read_to_string(path)
-            .map(Secret::from)
-            .map_err(|error| Error::File { path: path.clone(), flaw: error.to_string() })?,
+        Some(path) => {
+            read_secret(path).map_err(|error| Error::File { path: path.clone(), flaw: error.to_string() })?
+        }
         None => ask(&format!("PIN of the token {:?}: ", uri.token)).map_err(Error::Prompt)?,
     };
     let _turn = take_turn(&uri.module);
@@ -111,8 +130,13 @@ fn log_in(uri: &Uri, writes: bool, ask: impl FnOnce(&str) -> io::Result<Secret>)
             uri.token
         )));
     };
+    // A token counts each wrong try, and locks itself after a few. Only one with a keypad needs no PIN.
+    let pin = pin.lines().next().unwrap_or_default();
+    if pin.is_empty() && !module.get_token_info(slot)?.protected_authentication_path() {
+        return Err(Error::Prompt(io::Error::other("it is empty, so it was not tried")));
+    }
     let session = if writes { module.open_rw_session(slot)? } else { module.open_ro_session(slot)? };
-    match session.login(UserType::User, Some(&AuthPin::from(pin.lines().next().unwrap_or_default()))) {
+    match session.login(UserType::User, Some(&AuthPin::from(pin))) {
         Ok(()) | Err(ModuleError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
         Err(ModuleError::Pkcs11(RvError::PinIncorrect, _)) => Err(Error::WrongPin(uri.token.clone())),
         Err(error) => Err(error.into()),
@@ -146,4 +170,90 @@ fn read_public(session: &Session, handle: ObjectHandle) -> Result<PublicKey, Err
         bare => bare,
     };
     bare.try_into().map(PublicKey).map_err(|_| Error::Module("the public key is not an Ed25519 point".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    const MODULES: [&str; 3] = [
+        "/usr/lib/softhsm/libsofthsm2.so",
+        "/usr/lib64/pkcs11/libsofthsm2.so",
+        "/usr/local/lib/softhsm/libsofthsm2.so",
+    ];
+    const IS_CHILD: &str = "EPOCHAL_TEST_HAS_TOKEN";
+
+    /// SoftHSM takes its settings from the environment, so a test runs itself again in a process that has a new token.
+    fn with_token(test: &str, check: impl FnOnce(Uri)) {
+        if std::env::var_os(IS_CHILD).is_some() {
+            let module =
+                MODULES.into_iter().find(|path| Path::new(path).exists()).expect("SoftHSM is installed");
+            return check(format!("pkcs11:token=bank;object=k?module-path={module}").parse().unwrap());
+        }
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(
+            folder.path().join("conf"),
+            format!("directories.tokendir = {}", folder.path().display()),
+        )
+        .unwrap();
+        let run = |program: &Path, line: &str| {
+            let mut command = Command::new(program);
+            command
+                .args(line.split(' '))
+                .current_dir(&folder)
+                .env("SOFTHSM2_CONF", "conf")
+                .env(IS_CHILD, "1");
+            let output = command.output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            String::from_utf8(output.stdout).unwrap()
+        };
+        run("softhsm2-util".as_ref(), "--init-token --free --label bank --so-pin 135790 --pin 246810");
+        let said = run(&std::env::current_exe().unwrap(), &format!("--exact module::tests::{test}"));
+        assert!(said.contains("1 passed"), "{said}");
+    }
+
+    fn pin(_: &str) -> io::Result<Secret> {
+        Ok("246810".to_owned().into())
+    }
+
+    #[test]
+    fn a_new_key_can_only_sign() {
+        with_token("a_new_key_can_only_sign", |uri| {
+            use AttributeType::{Decrypt, Derive, SignRecover, Unwrap};
+            generate(&uri, pin).unwrap();
+            let key = ModuleKey::open(&uri, pin).unwrap();
+            let uses =
+                key.session.lock().get_attributes(key.private, &[Decrypt, Derive, SignRecover, Unwrap]);
+            let none = [Attribute::Decrypt, Attribute::Derive, Attribute::SignRecover, Attribute::Unwrap];
+            assert_eq!(uses.unwrap(), none.map(|attribute| attribute(false)));
+            key.sign(b"message").unwrap();
+        });
+    }
+
+    #[test]
+    fn an_empty_pin_is_not_tried_and_a_pin_file_opens_as_windows_saves_it() {
+        with_token("an_empty_pin_is_not_tried_and_a_pin_file_opens_as_windows_saves_it", |uri| {
+            let uri = Uri { pin_file: Some("pin".into()), ..uri };
+            for empty in ["", "\r\n246810", "\u{feff}"] {
+                std::fs::write("pin", empty).unwrap();
+                assert!(generate(&uri, pin).unwrap_err().to_string().contains("empty"));
+            }
+            std::fs::write("pin", "\u{feff}246810\r\n").unwrap();
+            generate(&uri, pin).unwrap();
+        });
+    }
+
+    #[test]
+    fn a_key_that_asks_for_the_pin_at_each_signature_is_refused_by_name() {
+        with_token("a_key_that_asks_for_the_pin_at_each_signature_is_refused_by_name", |uri| {
+            let (session, label) = (log_in(&uri, true, pin).unwrap(), Attribute::Label("k".into()));
+            let public = [label.clone(), Attribute::EcParams(ED25519.into())];
+            let private = [label, Attribute::Private(true), Attribute::AlwaysAuthenticate(true)];
+            session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private).unwrap();
+            let error = ModuleKey::open(&uri, pin).unwrap_err();
+            assert!(error.to_string().contains("CKA_ALWAYS_AUTHENTICATE"), "{error}");
+        });
+    }
 }

@@ -28,12 +28,12 @@ impl FromStr for Uri {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let rest = text.strip_prefix(SCHEME).ok_or_else(|| Error::Uri("that is not a PKCS#11 URI".into()))?;
+        let rest = after(SCHEME, text).ok_or_else(|| Error::Uri("that is not a PKCS#11 URI".into()))?;
         let (path, query) = rest.split_once('?').unwrap_or((rest, ""));
         let (mut module, mut token, mut object, mut pin_file) = (None, None, None, None);
         for attribute in path.split(';').chain(query.split('&')).filter(|it| !it.is_empty()) {
             let (name, value) = attribute.split_once('=').unwrap_or((attribute, ""));
-            let slot = match (name, value) {
+            let slot = match (name.to_ascii_lowercase().as_str(), value) {
                 ("module-path", _) => &mut module,
                 ("token", _) => &mut token,
                 ("object", _) => &mut object,
@@ -58,14 +58,45 @@ impl FromStr for Uri {
             module: needed(module, "module-path")?.into(),
             token: needed(token, "token")?,
             object: needed(object, "object")?,
-            pin_file: pin_file.map(|source| source.trim_start_matches("file:").into()),
+            pin_file: pin_file.as_deref().map(path_of).transpose()?,
         })
     }
+}
+
+/// What follows a URI's scheme, which may be in any letter case.
+pub fn after<'a>(scheme: &str, text: &'a str) -> Option<&'a str> {
+    let (start, rest) = text.split_at_checked(scheme.len())?;
+    start.eq_ignore_ascii_case(scheme).then_some(rest)
+}
+
+/// A `pin-source` is a path, or a `file:` URI (RFC 8089).
+fn path_of(source: &str) -> Result<PathBuf, Error> {
+    let Some(path) = after("file:", source) else { return Ok(source.into()) };
+    let Some(rest) = path.strip_prefix("//") else { return Ok(path.into()) };
+    let path = after("localhost", rest).unwrap_or(rest);
+    if !path.starts_with('/') {
+        return Err(Error::Uri(
+            "`pin-source` names another host, and not a file such as file:///etc/pin".into(),
+        ));
+    }
+    Ok(path.into())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_scheme_is_in_any_letter_case_and_a_file_in_any_local_form() {
+        for source in ["/pin", "file:/pin", "FILE:///pin", "file://localhost/pin", "file://LocalHost/pin"] {
+            let location = format!("PKCS11:Token=a;object=k?module-path=m&pin-source={source}").parse();
+            assert!(
+                matches!(location, Ok(crate::Location::Module(uri)) if uri.pin_file == Some("/pin".into())),
+                "{source}"
+            );
+        }
+        assert!(path_of("file://localhost.example/pin").is_err() && path_of("file://vault/pin").is_err());
+    }
 
     #[test]
     fn a_uri_is_decoded_and_one_that_could_mislead_is_refused() {

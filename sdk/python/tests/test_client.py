@@ -1,12 +1,16 @@
 """The client against validators that answer from the vectors, and so with retired and rival keys."""
 
+import asyncio
 import base64
+import gc
+import ssl
 import threading
 import time
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import anyio
 import pytest
 from conftest import Behaviour, Json, Serve
 from vectors import VECTORS, blob
@@ -14,6 +18,7 @@ from vectors import VECTORS, blob
 import epochal
 from epochal import Client, Profile, Receipt, decode
 from epochal.certificates import LedgerHead, Qc
+from epochal.endpoint import Endpoint, Unreachable
 
 GENESIS = VECTORS["scenarios"]["true answers"]["digest"]
 FIRST = VECTORS["scenarios"]["a pinned checkpoint overrules a fork"]["digest"]
@@ -73,16 +78,15 @@ def test_a_byzantine_validator_is_passed_over(serve: Serve, lie: Any) -> None:
         assert client.submit(REQUEST) == decode(Receipt, blob("receipt in epoch 1"))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(
-        epochal.OutcomeUnknown, match=f"too few of the endpoints|{DEAD}: cannot be reached"
-    ),
-    reason="known bug N3",
-)
-def test_one_of_two_endpoints_cannot_stop_a_client(serve: Serve) -> None:
+def test_one_of_two_endpoints_is_not_believed_alone_and_two_of_three_are(serve: Serve) -> None:
     """The first gives exactly what a holder of retired keys would while an honest second was down."""
-    with Client(Profile([serve(validator("receipt in epoch 1")), DEAD], GENESIS)) as client:
+    first, third = (serve(validator("receipt in epoch 1")) for _ in range(2))
+    with (
+        Client(Profile([first, DEAD], GENESIS)) as client,
+        pytest.raises(epochal.OutcomeUnknown, match=f"too few of the endpoints|{DEAD}: cannot be reached"),
+    ):
+        client.submit(REQUEST, deadline=5)
+    with Client(Profile([first, DEAD, third], GENESIS)) as client:
         client.submit(REQUEST, deadline=5)
 
 
@@ -238,3 +242,36 @@ def test_a_page_with_many_certificates_does_not_outlast_the_deadline(
     with Client(Profile([liar], GENESIS)) as client, pytest.raises(epochal.OutcomeUnknown):
         client.statement(1, deadline=2)
     assert len(verified) * 0.05 < 3
+
+
+def test_only_a_submission_that_is_declined_warns_against_signing_again(serve: Serve) -> None:
+    with Client(Profile([serve(validator(problem("MALFORMED")))], GENESIS)) as client:
+        with pytest.raises(epochal.Declined, match="do not sign"):
+            client.submit(REQUEST)
+        with pytest.raises(epochal.Declined, match="^MALFORMED$"):
+            client.feed(0)
+
+
+def test_an_exchange_that_fails_as_its_caller_is_cancelled_prints_nothing(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    printed: list[Json] = []
+
+    async def fail_late(*_: object) -> Json:
+        with anyio.CancelScope(shield=True):
+            await asyncio.sleep(0.1)
+        raise Unreachable("it is down")
+
+    async def cancel_a_call() -> None:
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: printed.append(context))
+        for turns in range(4):
+            call = asyncio.create_task(Endpoint(DEAD, None, ssl.create_default_context()).call("submit", {}))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            call.cancel()
+        await asyncio.sleep(0.3)
+        gc.collect()
+
+    monkeypatch.setattr(Endpoint, "_exchange", fail_late)
+    asyncio.run(cancel_a_call())
+    assert printed == []

@@ -6,6 +6,8 @@ import http.server
 import ipaddress
 import json
 import os
+import socket
+import ssl
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -18,7 +20,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 import epochal
-from epochal.access import token_for
+from epochal.access import tls_for, token_for
 
 
 def issue_certificate(folder: Path, name: str) -> None:
@@ -131,3 +133,24 @@ def test_a_token_is_that_of_the_documents_and_a_plain_one_goes_to_one_endpoint()
         "e42fa962a5875c91cb44ac47fee8b1fa6b3e51cabfcba1e490cd8ec8c78df301"
     )
     assert [token_for("https://a:1", "plain", is_first=first) for first in (True, False)] == ["plain", None]
+
+
+def test_an_issuing_authority_is_trusted_without_its_root(tmp_path: Path) -> None:
+    def certify(name: str, extension: str, issuer: str = "") -> None:
+        line = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name}"
+        line += f" -addext {extension} -keyout {name}.key -out {name}.pem"
+        line += f" -CA {issuer}.pem -CAkey {issuer}.key" if issuer else ""
+        subprocess.run(line.split(), cwd=tmp_path, check=True, capture_output=True)
+
+    certify("root", "keyUsage=keyCertSign")
+    certify("issuing", "keyUsage=keyCertSign", "root")
+    certify("node", "subjectAltName=IP:127.0.0.1", "issuing")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "node.pem", tmp_path / "node.key")
+    with tls.wrap_socket(socket.create_server(("127.0.0.1", 0)), server_side=True) as server:
+        threading.Thread(target=lambda: server.accept()[0].close(), daemon=True).start()
+        [context] = tls_for(["https://127.0.0.1"], tmp_path / "issuing.pem")
+        with context.wrap_socket(
+            socket.create_connection(server.getsockname()), server_hostname="127.0.0.1"
+        ) as peer:
+            assert peer.getpeercert()

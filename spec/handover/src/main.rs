@@ -14,6 +14,7 @@ mod hold;
 mod keys;
 mod naming;
 mod node_keys;
+mod renewal;
 mod restart;
 mod roll_call;
 mod seating;
@@ -44,7 +45,7 @@ fn main() -> ExitCode {
     check_history(&mut cases);
     check_disaster(&mut cases);
     check_trust(&mut cases);
-    check_fence(&mut cases);
+    check_renewal(&mut cases);
     check_hearing(&mut cases);
     check_naming(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
@@ -343,9 +344,9 @@ fn check_disaster(cases: &mut Cases) {
     }
 }
 
-fn check_fence(cases: &mut Cases) {
-    use trust::{Fence, FenceFlaw::*, STALE_ANSWER, UNDONE};
-    cases.check("fence", Fence(None), None);
+fn check_renewal(cases: &mut Cases) {
+    use renewal::{Flaw::*, Renewal, STALE_ANSWER, UNDONE};
+    cases.check("renewal", Renewal(None), None);
     for (flaw, failure) in [
         (UncomparedPasses, STALE_ANSWER),
         (CheckedOnlyAtStart, STALE_ANSWER),
@@ -354,7 +355,7 @@ fn check_fence(cases: &mut Cases) {
         (RecordedFirst, STALE_ANSWER),
         (PositionIsUnlocked, UNDONE),
     ] {
-        cases.check(&format!("fence/{flaw:?}"), Fence(Some(flaw)), Some(failure));
+        cases.check(&format!("renewal/{flaw:?}"), Renewal(Some(flaw)), Some(failure));
     }
 }
 

@@ -3,6 +3,7 @@
 //! Any endpoint may be Byzantine. So nothing that one is sent is good at another, and a certificate that one supplied
 //! vouches for no other.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use epochal_protocol::{AccessKey, Audience};
@@ -22,38 +23,87 @@ pub struct Options {
 }
 
 impl Options {
+    /// The token without what an editor may have put around it. A credential would otherwise pass for a plain token, and be sent.
+    fn secret(&self) -> Option<&str> {
+        self.token.as_deref().map(|token| token.trim_start_matches('\u{feff}').trim())
+    }
+
     /// The token that the credential signs for this endpoint, or else the plain token.
     pub fn token_for(&self, url: &str) -> Result<Option<String>, &'static str> {
-        let Some(secret) = self.token.as_deref().filter(|secret| AccessKey::is_meant_by(secret)) else {
-            return Ok(self.token.clone());
+        let Some(secret) = self.secret().filter(|secret| AccessKey::is_meant_by(secret)) else {
+            return Ok(self.secret().map(String::from));
         };
-        let key = AccessKey::parse(secret.trim_end()).ok_or("the credential is damaged")?;
+        let key = AccessKey::parse(secret).ok_or("the credential is damaged")?;
         Ok(Some(key.token_for(&Audience::of(url).ok_or("it names no plain host")?).to_string()))
     }
 
-    /// The PEM certificates to accept from this endpoint, or `None` for the system's.
+    /// The PEM certificates to accept from this endpoint, or `None` for the system's. There are none if the file fails
+    /// [`Self::check_certificates`].
     pub fn certificates_for(&self, url: &str) -> Option<String> {
-        let (text, audience) = (String::from_utf8_lossy(self.ca_pem.as_deref()?), Audience::of(url));
-        let (mut common, mut own, mut is_own) = (String::new(), None, None);
-        for line in text.split_inclusive('\n') {
-            match (line.trim_start().strip_prefix(LABEL), is_own) {
-                (Some(url), _) => {
-                    let is_named = audience.is_some() && Audience::of(url.trim()) == audience;
-                    is_own = Some(is_named);
-                    own = own.or(is_named.then(String::new));
-                }
-                (None, None) => common += line,
-                (None, Some(true)) => *own.get_or_insert_default() += line,
-                (None, Some(false)) => {}
-            }
-        }
-        own.or((is_own.is_none() || common.contains("-----BEGIN")).then_some(common))
+        let Ok(Sections { common, mut own }) = Sections::parse(self.ca_pem.as_deref()?) else {
+            return Some(String::new());
+        };
+        let is_for_others = own.is_empty() || common.contains("-----BEGIN");
+        Audience::of(url).and_then(|audience| own.remove(&audience)).or(is_for_others.then_some(common))
+    }
+
+    /// Fails, and says why, if the file of certificates may have a label that cannot be read.
+    pub fn check_certificates(&self) -> Result<(), String> {
+        self.ca_pem.as_deref().map_or(Ok(()), |bytes| Sections::parse(bytes).map(drop))
     }
 
     /// One endpoint's part of a file of certificates.
     pub fn label_certificates(url: &str, pem: &str) -> String {
         format!("{LABEL} {url}\n{pem}")
     }
+}
+
+/// A file of certificates, cut at its labels.
+#[derive(Default)]
+struct Sections {
+    /// What is above the first label.
+    common: String,
+    own: BTreeMap<Audience, String>,
+}
+
+impl Sections {
+    /// A label that went unnoticed would make one bank's certificate an authority for others. So a line that may be meant as
+    /// one is refused unless it is one.
+    fn parse(bytes: &[u8]) -> Result<Self, String> {
+        if bytes.contains(&0) {
+            return Err("it is not text in UTF-8; save it as that".into());
+        }
+        // Labels and PEM are ASCII. This drops byte order marks and invisible spaces, wherever they are.
+        let text: String =
+            bytes.iter().filter(|byte| byte.is_ascii()).map(|byte| char::from(*byte)).collect();
+        let mut sections = Self::default();
+        let mut section = &mut sections.common;
+        for (number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\r', '\n']).map(str::trim)) {
+            if let Some(audience) = label_in(line) {
+                section = sections.own.entry(audience).or_default();
+            } else if may_be_label(&line.to_ascii_lowercase()) {
+                return Err(format!(
+                    "line {number} is not like `{LABEL} https://host:port`, but may be meant so; correct it or delete it"
+                ));
+            } else if !line.is_empty() {
+                section.extend([line, "\n"]);
+            }
+        }
+        Ok(sections)
+    }
+}
+
+fn label_in(line: &str) -> Option<Audience> {
+    let (_, url) =
+        line.split_once(':').filter(|(word, _)| word.trim_end().eq_ignore_ascii_case("endpoint"))?;
+    Audience::of(url.trim_start())
+}
+
+/// Either the word or the URL survives a slip. Comments and what OpenSSL prints of a certificate may have other URLs.
+fn may_be_label(line: &str) -> bool {
+    let is_remark = line.starts_with('#') || line.contains("uri:") || line.starts_with("cps:");
+    (line.starts_with("endpoint") && line.contains([':', '.']))
+        || (line.contains("://") && (line.contains("endpoint") || !is_remark))
 }
 
 /// One client's options, and the endpoint to which a plain token is bound.
@@ -77,7 +127,7 @@ impl Access {
 
     /// The bearer token to send to this endpoint.
     pub fn token_for(&self, url: &str) -> Result<Option<String>, &'static str> {
-        let is_key = self.options.token.as_deref().is_some_and(AccessKey::is_meant_by);
+        let is_key = self.options.secret().is_some_and(AccessKey::is_meant_by);
         let is_first = self.first.get().is_some_and(|first| first == url);
         if is_key || is_first { self.options.token_for(url) } else { Ok(None) }
     }
@@ -99,14 +149,42 @@ mod tests {
     }
 
     #[test]
-    fn certificates_are_for_the_endpoint_that_their_label_names() {
-        let accepted = |text: &str| {
-            let options = Options { token: None, ca_pem: Some(text.into()) };
-            URLS.map(|url| options.certificates_for(url).unwrap_or("system".into()))
-        };
-        let labelled = "endpoint: https://A:1/\nA\nendpoint: https://b:1\nB\nendpoint: c\nC\n";
-        assert_eq!(accepted(labelled), ["A\n", "B\n", "system"]);
-        assert_eq!(accepted(&format!("-----BEGIN\n{labelled}")), ["A\n", "B\n", "-----BEGIN\n"]);
-        assert_eq!(accepted(""), ["", "", ""]);
+    fn a_credential_is_never_sent_however_an_editor_saved_it() {
+        let credential = format!("epochal-credential-{}", "07".repeat(32));
+        let token_of =
+            |token: String| Options { token: Some(token), ca_pem: None }.token_for(URLS[0]).unwrap();
+        assert_eq!(token_of(format!("\u{feff} {credential}\r\n")), token_of(credential));
+    }
+
+    #[test]
+    fn certificates_are_for_the_endpoint_that_their_label_names_or_the_file_is_refused() {
+        for case in crate::shared_cases("certificates") {
+            let text = case["text"].as_str().unwrap();
+            let bytes = match case.get("encoding") {
+                Some(_) => text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+                None => text.into(),
+            };
+            let options = Options { token: None, ca_pem: Some(bytes) };
+            let bodies = |pem: String| {
+                let blocks = pem.split("-----BEGIN CERTIFICATE-----\n").skip(1);
+                Vec::from_iter(blocks.map(|block| block.split("\n-----END").next().unwrap().to_owned()))
+            };
+            let accepted = serde_json::json!(URLS.map(|url| options.certificates_for(url).map(bodies)));
+            match case["accepted"].as_str() {
+                Some(why) => {
+                    assert!(options.check_certificates().unwrap_err().contains(why), "{case}");
+                    assert_eq!(accepted, serde_json::json!([[], [], []]), "{case}");
+                }
+                None => assert_eq!(accepted, case["accepted"], "{case}"),
+            }
+        }
+    }
+
+    #[test]
+    fn an_endpoint_has_the_same_audience_as_in_the_other_sdks() {
+        for case in crate::shared_cases("endpoints") {
+            let audience = Audience::of(case["url"].as_str().unwrap()).map(|audience| audience.to_string());
+            assert_eq!(audience.as_deref(), case["audience"].as_str(), "{case}");
+        }
     }
 }

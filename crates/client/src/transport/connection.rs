@@ -24,12 +24,14 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(endpoint: Arc<Endpoint>, access: &Access) -> Self {
-        let api = prepare(&endpoint.url, access).map_err(|why| {
-            Error::Usage(format!(
-                "cannot use `{}`: {why}; write http://host:port or https://host:port",
-                endpoint.url
-            ))
-        });
+        let url = &endpoint.url;
+        let api = match access.options.check_certificates() {
+            Err(why) => Err(format!("cannot use the file of certificates: {why}")),
+            Ok(()) => prepare(url, access).map_err(|why| {
+                format!("cannot use `{url}`: {why}; write http://host:port or https://host:port")
+            }),
+        };
+        let api = api.map_err(Error::Usage);
         Self { endpoint, api }
     }
 

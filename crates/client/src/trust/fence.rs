@@ -2,9 +2,11 @@
 //!
 //! A renewal replaces the trust file, and then records a random id and its latest checkpoint in a file beside it. Each call
 //! reads that record after its answer is verified, so no answer on another history is released once the renewal has
-//! returned. `spec/handover/src/trust.rs` models the order of these steps.
+//! returned. `spec/handover/src/renewal.rs` models the order of these steps.
 
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use epochal_protocol::{Epoch, Hash, LightClient, NetworkId, SavedTrust};
@@ -37,19 +39,7 @@ impl Renewal {
 
     /// The latest renewal of this trust file, if it has had one.
     pub fn of(trust_file: &Path) -> io::Result<Option<Self>> {
-        Self::read(&path_beside(trust_file))
-    }
-
-    fn read(path: &Path) -> io::Result<Option<Self>> {
-        let renewal = match std::fs::read_to_string(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            text => text.and_then(|text| {
-                let damaged = "it is damaged or of a later version; run `epochal trust renew` again";
-                Self::parse(&text).ok_or_else(|| io::Error::other(damaged))
-            }),
-        };
-        let explain = |error: io::Error| format!("cannot read {}: {error}", path.display());
-        renewal.map(Some).map_err(|error| io::Error::new(error.kind(), explain(error)))
+        Ok(Found::read(&path_beside(trust_file))?.map(|found| found.renewal))
     }
 
     fn parse(text: &str) -> Option<Self> {
@@ -88,6 +78,38 @@ fn overlaps(light_client: &LightClient, path: &Path) -> bool {
     })
 }
 
+/// A record that has been read. Its file is kept open, so that no other can take its inode. A record is only ever replaced by
+/// a rename, so one `stat` then shows whether it is still the latest, in a fifth of the time of a read.
+struct Found {
+    renewal: Renewal,
+    metadata: Metadata,
+    _file: File,
+}
+
+impl Found {
+    fn read(path: &Path) -> io::Result<Option<Self>> {
+        let read = |file: File| {
+            let (metadata, text) = (file.metadata()?, io::read_to_string(&file)?);
+            let damaged =
+                || io::Error::other("it is damaged or of a later version; run `epochal trust renew` again");
+            Ok(Self { renewal: Renewal::parse(&text).ok_or_else(damaged)?, metadata, _file: file })
+        };
+        match File::open(path).and_then(read) {
+            Ok(found) => Ok(Some(found)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => {
+                Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+            }
+        }
+    }
+
+    fn is_at(&self, path: &Path) -> bool {
+        let identity =
+            |file: &Metadata| (file.dev(), file.ino(), file.len(), file.ctime(), file.ctime_nsec());
+        path.metadata().is_ok_and(|now| identity(&now) == identity(&self.metadata))
+    }
+}
+
 fn path_beside(trust_file: &Path) -> PathBuf {
     trust_file.with_added_extension("renewal")
 }
@@ -101,10 +123,9 @@ pub struct Fence {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
 struct State {
     /// It still counts if its record is deleted.
-    last_found: Option<Renewal>,
+    last_found: Option<Found>,
     /// Trust only moves forward, so a match outlasts the checkpoint that showed it.
     matched: Option<Renewal>,
 }
@@ -112,9 +133,15 @@ struct State {
 impl Fence {
     pub fn new(trust_file: &Path) -> Self {
         // A record that cannot be read fails each check, and counts as new once it can.
-        let at_start = Renewal::of(trust_file).unwrap_or_default();
-        let state = Mutex::new(State { last_found: at_start, matched: None });
-        Self { trust_file: trust_file.into(), record: path_beside(trust_file), at_start, state }
+        let record = path_beside(trust_file);
+        let last_found = Found::read(&record).unwrap_or_default();
+        let at_start = last_found.as_ref().map(|found| found.renewal);
+        Self {
+            trust_file: trust_file.into(),
+            record,
+            at_start,
+            state: State { last_found, matched: None }.into(),
+        }
     }
 
     pub fn trust_file(&self) -> &Path {
@@ -124,10 +151,13 @@ impl Fence {
     /// Fails unless the trust matches the latest renewal. An answer then counts only if the checkpoint that it was verified
     /// under is of the epoch returned, or later.
     pub fn check(&self, trust: &LightClient) -> Result<Epoch, Fenced> {
-        let found = Renewal::read(&self.record).map_err(Fenced::Unreadable)?;
         let mut state = self.state.lock();
-        state.last_found = found.or(state.last_found);
-        let Some(renewal) = state.last_found else { return Ok(Epoch(0)) };
+        if !state.last_found.as_ref().is_some_and(|found| found.is_at(&self.record))
+            && let Some(found) = Found::read(&self.record).map_err(Fenced::Unreadable)?
+        {
+            state.last_found = Some(found);
+        }
+        let Some(Found { renewal, .. }) = state.last_found else { return Ok(Epoch(0)) };
         let is_old = Some(renewal) == self.at_start;
         if is_old && !renewal.concerns(trust) {
             return Ok(Epoch(0));

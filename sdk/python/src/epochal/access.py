@@ -11,9 +11,10 @@ from pathlib import Path
 from .codec import require
 from .domains import frame
 from .ed25519 import ExpandedKey
+from .errors import Malformed
 
 _CREDENTIAL = "epochal-credential-"
-_LABEL = "endpoint:"
+_LABEL = re.compile(r"endpoint\s*:\s*(.*)", re.IGNORECASE)
 _URL = re.compile(r"(https?)://([a-z0-9._-]+|\[[0-9a-f:.]*\])(?::([0-9]+))?(?:/[!-~]*)?")
 
 
@@ -21,15 +22,17 @@ def audience(url: str) -> str | None:
     """The `host:port` at which a token or a certificate is good."""
     if not url.isascii() or not (parts := _URL.fullmatch(url.lower())):
         return None
-    scheme, host, port = parts.groups()
-    return f"{host}:{int(port or (443 if scheme == 'https' else 80))}"
+    port = int(parts[3] or (443 if parts[1] == "https" else 80))
+    return f"{parts[2]}:{port}" if port < 1 << 16 else None
 
 
 def token_for(url: str, secret: str | None, *, is_first: bool) -> str | None:
     """The token that a credential signs for this endpoint. A plain token goes to the first endpoint only."""
+    # With what an editor may put around it, a credential would pass for a plain token, and be sent.
+    secret = secret and secret.lstrip("\ufeff").strip()
     if not (secret and secret.startswith(_CREDENTIAL)):
         return secret if is_first else None
-    seed, named = secret.removeprefix(_CREDENTIAL).strip(), audience(url) or ""
+    seed, named = secret.removeprefix(_CREDENTIAL), audience(url) or ""
     require(re.fullmatch("[0-9a-fA-F]{64}", seed), "the credential is damaged")
     require(named, f"{url} is not like https://host:port")
     key = ExpandedKey.from_seed(bytes.fromhex(seed))
@@ -38,18 +41,49 @@ def token_for(url: str, secret: str | None, *, is_first: bool) -> str | None:
 
 def tls_for(urls: list[str], ca_file: Path | None) -> list[ssl.SSLContext]:
     """For each endpoint, a context that accepts only the certificates that are meant for it."""
-    text = Path(ca_file).read_bytes().decode("ascii", "ignore") if ca_file else None
-    accepted = [None if text is None else _certificates_for(url, text) for url in urls]
-    # With no data, `ssl` would fall back on the system's authorities.
-    require("" not in accepted, f"{ca_file} has no certificate for one of the endpoints")
-    contexts = {pem: ssl.create_default_context(cadata=pem) for pem in set(accepted)}
+    content = Path(ca_file).read_bytes() if ca_file else None
+    try:
+        accepted = [None if content is None else certificates_for(url, content) for url in urls]
+        # With no data, `ssl` would fall back on the system's authorities.
+        require("" not in accepted, "it has no certificate for one of the endpoints")
+        contexts = {pem: ssl.create_default_context(cadata=pem) for pem in set(accepted)}
+    except (Malformed, ssl.SSLError) as error:
+        raise Malformed(f"cannot use {ca_file}: {error}") from None
+    for context in contexts.values():
+        # As in the other SDKs, a certificate that is listed is trusted, whether or not it is a root.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     return [contexts[pem] for pem in accepted]
 
 
-def _certificates_for(url: str, text: str) -> str | None:
-    common, *parts = re.split(rf"(?m)^[ \t]*{_LABEL}(.*)$", text)
-    named = audience(url)
-    sections = zip(parts[::2], parts[1::2], strict=True)
-    if own := [pem for label, pem in sections if named and audience(label.strip()) == named]:
-        return "".join(own)
-    return common if not parts or "-----BEGIN" in common else None
+def certificates_for(url: str, content: bytes) -> str | None:
+    """The part of a file of certificates that is meant for this endpoint, or None for the system's.
+
+    A label that went unnoticed would make one bank's certificate an authority for others. So a line that may
+    be meant as one is refused unless it is one.
+    """
+    require(b"\0" not in content, "it is not text in UTF-8; save it as that")
+    common: list[str] = []
+    section, own = common, dict[str | None, list[str]]()
+    for number, encoded in enumerate(content.splitlines(), 1):
+        # Labels and PEM are ASCII. This drops byte order marks and invisible spaces, wherever they are.
+        line = encoded.decode("ascii", "ignore").strip()
+        if (label := _LABEL.fullmatch(line)) and (named := audience(label[1])):
+            section = own.setdefault(named, [])
+        elif _may_be_label(line.lower()):
+            raise Malformed(
+                f"line {number} is not like `endpoint: https://host:port`, but may be meant so; "
+                "correct it or delete it"
+            )
+        elif line:
+            section.append(line + "\n")
+    is_for_others = not own or any("-----BEGIN" in line for line in common)
+    lines = own.get(audience(url), common if is_for_others else None)
+    return None if lines is None else "".join(lines)
+
+
+def _may_be_label(line: str) -> bool:
+    """Either the word or the URL survives a slip. Comments and what OpenSSL prints may have other URLs."""
+    is_remark = line.startswith(("#", "cps:")) or "uri:" in line
+    if line.startswith("endpoint") and (":" in line or "." in line):
+        return True
+    return "://" in line and ("endpoint" in line or not is_remark)

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import os
 import threading
 from collections.abc import Coroutine, Iterator
 from typing import Any, Self, TypeVar
 
 from .client import AsyncClient, VerifiedBalance
+from .codec import require
 from .entry import Entry
 from .errors import OutcomeUnknown
 from .limits import DEADLINE
@@ -14,41 +16,95 @@ from .operations import Operation
 from .outbox import Outbox
 from .profile import Profile
 from .proofs import Receipt
+from .record_lock import Turn
 from .records import Account, CurrencyStatus
 from .request import Request, Sender
 from .slots import Sequences
 from .statement import AccountStatement, FeedPage, Lines, Listing, Mark
+from .trust import LightClient
 
 T = TypeVar("T")
 
 
-class Client:
-    """An `AsyncClient` on a thread of its own, with the same methods. Any number of threads may call it."""
+class _Connection:
+    """An `AsyncClient`, and the thread that runs it in one process."""
 
-    def __init__(self, profile: Profile, deadline: float = DEADLINE) -> None:
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="epochal", daemon=True)
+    def __init__(self, profile: Profile, deadline: float) -> None:
+        self.loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self.loop.run_forever, name="epochal", daemon=True)
         self._thread.start()
         try:
-            self._client = self._wait(AsyncClient.connect(profile, deadline))
+            self.client = self.wait(AsyncClient.connect(profile, deadline))
         except BaseException:
-            self._stop()
+            self.stop()
             raise
-        self.light_client = self._client.light_client
+
+    def wait(self, call: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(call, self.loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # In case of Ctrl-C.
+
+    def stop(self) -> None:
+        self.wait(self.loop.shutdown_asyncgens())
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        self._thread.join()
+        self.loop.close()
+
+
+_CONNECTING = Turn()
+_INHERITED: list[_Connection] = []
+"""A child shares these sockets with its parent, so it must never close them, not even by dropping them."""
+
+
+class Client:
+    """An `AsyncClient` on a thread of its own, with the same methods. Any number of threads may call it.
+
+    In a forked child it connects again on first use, as if the program had been restarted.
+    """
+
+    def __init__(self, profile: Profile, deadline: float = DEADLINE) -> None:
+        self._profile, self._deadline = profile, deadline
+        self._connection, self._pid = _Connection(profile, deadline), os.getpid()
+
+    def _connected(self, deadline: float | None = None) -> AsyncClient:
+        if self._pid != os.getpid():
+            with _CONNECTING:
+                if self._pid != os.getpid():
+                    self._connect_in_child(self._deadline if deadline is None else deadline)
+        return self._connection.client
+
+    def _connect_in_child(self, deadline: float) -> None:
+        parent = self._connection
+        require(not parent.loop.is_closed(), "the client is closed")
+        if not self._profile.trust_file:
+            # Nothing else remembers a conflict.
+            parent.client.light_client.check()
+        own = _Connection(self._profile, deadline)
+        own.client.resume(parent.client)
+        _INHERITED.append(parent)
+        self._connection, self._pid = own, os.getpid()
+
+    @property
+    def light_client(self) -> LightClient:
+        return self._connected().light_client
 
     @property
     def seen(self) -> int:
-        return self._client.seen
+        return self._connected().seen
 
     @seen.setter
     def seen(self, position: int) -> None:
+        client = self._connected()
+
         async def advance() -> None:
-            self._client.seen = position
+            client.seen = position
 
         self._wait(advance())
 
     def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
-        return self._wait(self._client.submit(request, deadline))
+        return self._wait(self._connected(deadline).submit(request, deadline))
 
     def submit_once(
         self,
@@ -58,16 +114,18 @@ class Client:
         until: int | None = None,
         deadline: float = DEADLINE,
     ) -> Receipt:
-        return self._wait(self._client.submit_once(outbox, idempotency_key, operation, until, deadline))
+        return self._wait(
+            self._connected(deadline).submit_once(outbox, idempotency_key, operation, until, deadline)
+        )
 
     def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:
-        return self._wait(self._client.receipt(sender, sequence, deadline))
+        return self._wait(self._connected(deadline).receipt(sender, sequence, deadline))
 
     def balance(self, account: int, deadline: float = DEADLINE) -> VerifiedBalance:
-        return self._wait(self._client.balance(account, deadline))
+        return self._wait(self._connected(deadline).balance(account, deadline))
 
     def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:
-        return self._wait(self._client.log(start, limit, deadline))
+        return self._wait(self._connected(deadline).log(start, limit, deadline))
 
     def follow(self, start: int) -> Iterator[list[Entry]]:
         while True:
@@ -86,33 +144,33 @@ class Client:
         reference: bytes | None = None,
         deadline: float = DEADLINE,
     ) -> Lines:
-        return self._wait(self._client.statement(account, start, limit, reference, deadline))
+        return self._wait(self._connected(deadline).statement(account, start, limit, reference, deadline))
 
     def proved_statement(
         self, account: int, since: Mark | None = None, deadline: float = DEADLINE
     ) -> AccountStatement:
-        return self._wait(self._client.proved_statement(account, since, deadline))
+        return self._wait(self._connected(deadline).proved_statement(account, since, deadline))
 
     def currencies(self, deadline: float = DEADLINE) -> Listing[str, CurrencyStatus]:
-        return self._wait(self._client.currencies(deadline))
+        return self._wait(self._connected(deadline).currencies(deadline))
 
     def accounts(self, owner: int, start: int = 0, deadline: float = DEADLINE) -> Listing[int, Account]:
-        return self._wait(self._client.accounts(owner, start, deadline))
+        return self._wait(self._connected(deadline).accounts(owner, start, deadline))
 
     def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
-        return self._wait(self._client.feed(owner, start, deadline))
+        return self._wait(self._connected(deadline).feed(owner, start, deadline))
 
     def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
-        return self._wait(self._client.sequences(sender, deadline))
+        return self._wait(self._connected(deadline).sequences(sender, deadline))
 
     def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
-        return self._wait(self._client.status(deadline))
+        return self._wait(self._connected(deadline).status(deadline))
 
     def close(self) -> None:
         """Call it once no other call is in progress."""
-        if not self._loop.is_closed():
-            self._wait(self._client.close())
-            self._stop()
+        if self._pid == os.getpid() and not self._connection.loop.is_closed():
+            self._wait(self._connection.client.close())
+            self._connection.stop()
 
     def __enter__(self) -> Self:
         return self
@@ -121,14 +179,4 @@ class Client:
         self.close()
 
     def _wait(self, call: Coroutine[Any, Any, T]) -> T:
-        future = asyncio.run_coroutine_threadsafe(call, self._loop)
-        try:
-            return future.result()
-        finally:
-            future.cancel()  # In case of Ctrl-C.
-
-    def _stop(self) -> None:
-        self._wait(self._loop.shutdown_asyncgens())
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+        return self._connection.wait(call)

@@ -5,6 +5,7 @@ import base64
 import contextlib
 import functools
 import inspect
+import os
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hashable, Sequence
 from dataclasses import dataclass, replace
@@ -92,6 +93,7 @@ def _fenced(
     @functools.wraps(call)
     async def fenced(self: "AsyncClient", /, *args: P.args, **named: P.kwargs) -> T:
         deadline: Any = args[place] if place < len(args) else named.get("deadline", DEADLINE)
+        require(self._pid == os.getpid(), "an AsyncClient cannot cross a fork; connect one in each worker")
         admitted_at = await self._cross_check.admit(deadline)
         try:
             answer = await call(self, *args, **named)
@@ -116,7 +118,7 @@ class AsyncClient:
         """Use `connect`."""
         self._endpoints, self._cross_check, self._disk = endpoints, cross_check, disk
         self.light_client = cross_check.light_client
-        self._given, self._shared = 0, Seen()
+        self._given, self._shared, self._pid = 0, Seen(), os.getpid()
         self._verified_epoch = self._verified = 0
         self._flow = Flow(len(endpoints))
         self._readers = Readers(endpoints)
@@ -139,6 +141,12 @@ class AsyncClient:
         """The same, with no new look at the disk."""
         own = Seen(self._verified_epoch, self._verified)
         return max(self._given, self._reached(own), self._reached(self._shared))
+
+    def resume(self, earlier: "AsyncClient") -> None:
+        """Takes over what an earlier client has seen. With a trust file, only the position on disk counts."""
+        self._given = earlier._given
+        if not self._disk:
+            self._verified_epoch, self._verified = earlier._verified_epoch, earlier._verified
 
     def _reached(self, seen: Seen) -> int:
         """Retired keys can vouch for any position, but their epoch's checkpoint shows where it ended."""

@@ -77,8 +77,11 @@ class Endpoint:
                     return await self._exchange(method, fields)
             return {}
 
+        task = asyncio.create_task(exchange())
+        # If the caller has been cancelled, nobody else takes its failure, and asyncio would print that.
+        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
         try:
-            return await asyncio.shield(exchange())
+            return await asyncio.shield(task)
         finally:
             scope.cancel()
 

@@ -53,7 +53,7 @@ class Declined(EpochalError):
     """
 
     def __init__(self, code: str, message: str) -> None:
-        super().__init__(f"{message} (only a receipt is final, so do not sign this under a new sequence)")
+        super().__init__(message)
         self.code = code
 
 

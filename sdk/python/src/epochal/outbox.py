@@ -9,7 +9,6 @@ import hashlib
 import itertools
 import os
 import tempfile
-import threading
 from collections.abc import Iterator
 from os import PathLike
 from pathlib import Path
@@ -17,13 +16,12 @@ from pathlib import Path
 from .codec import require
 from .errors import KeyReused
 from .operations import Operation
-from .record_lock import lock_exclusively
+from .record_lock import Turn, lock_exclusively
 from .request import Request, SecretKey, Sender, Signer
 
 MAX_KEY_BYTES = 100
 
-# A POSIX record lock, the only kind that Java can take, belongs to the whole process. So threads take turns.
-_TURN = threading.Lock()
+_TURN = Turn()
 
 
 def reference_of(idempotency_key: str) -> bytes:

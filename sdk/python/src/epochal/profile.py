@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 
+from .text import read_text
+
 
 @dataclass(frozen=True)
 class Profile:
@@ -30,7 +32,7 @@ class Profile:
     def read(cls, path: str | PathLike[str]) -> "Profile":
         """Reads an `epochal.toml`, such as the one that `epochal localnet` writes."""
         path = Path(path)
-        settings = tomllib.loads(path.read_text())
+        settings = tomllib.loads(read_text(path))
 
         def file(name: str) -> Path | None:
             return path.parent / settings[name] if name in settings else None
@@ -40,7 +42,7 @@ class Profile:
             endpoints=settings.get("endpoints", []),
             digest=settings.get("digest"),
             trust_file=file("trust_file") or path.with_suffix(".trust"),
-            token=token_file.read_text().strip() if token_file else None,
+            token=read_text(token_file).strip() if token_file else None,
             ca_file=file("ca_file"),
             client=settings.get("client"),
             key=file("key"),

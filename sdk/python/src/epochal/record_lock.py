@@ -2,8 +2,30 @@
 
 import errno
 import fcntl
+import os
+import threading
 import time
 from typing import IO, Any
+
+
+class Turn:
+    """A record lock belongs to the whole process, so its threads take turns first.
+
+    A forked child gets a free turn, since it lacks the thread that may have held its parent's.
+    """
+
+    def __init__(self) -> None:
+        self._free()
+        os.register_at_fork(after_in_child=self._free)
+
+    def _free(self) -> None:
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> None:
+        self._lock.acquire()
+
+    def __exit__(self, *_: object) -> None:
+        self._lock.release()
 
 
 def lock_exclusively(file: IO[Any]) -> None:

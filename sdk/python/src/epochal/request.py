@@ -5,7 +5,6 @@ import enum
 import threading
 from dataclasses import dataclass
 from os import PathLike
-from pathlib import Path
 from typing import Annotated
 
 from .codec import BYTES, U32, U64, Codec, decode, encode, require
@@ -23,6 +22,7 @@ from .operations import (
     Transfers,
     Void,
 )
+from .text import read_text
 
 _KEY_BYTES, _SIGNATURE_BYTES, _MAX_BYTES = 32, 64, 48 << 10
 
@@ -115,8 +115,9 @@ class SecretKey:
     @classmethod
     def read(cls, path: str | PathLike[str]) -> "SecretKey":
         """Reads a file that `epochal keygen` made."""
+        text = read_text(path)
         try:
-            return cls(bytes.fromhex(Path(path).read_text()))
+            return cls(bytes.fromhex(text))
         except ValueError:
             raise Malformed(f"{path} is not a key file, which holds 64 hexadecimal digits") from None
 

@@ -74,7 +74,8 @@ class RetryLoop(Generic[T]):
             await asyncio.gather(*self._waiting, return_exceptions=True)
         if self._is_declined():
             problem = next(iter(self._declined.values()))
-            raise Declined(problem.code, str(problem))
+            advice = " (only a receipt is final, so do not sign this under a new sequence)"
+            raise Declined(problem.code, str(problem) + (advice if self._flow else ""))
         raise OutcomeUnknown(f"no verified answer in time; it is safe to resend the same ({self._reason})")
 
     async def _await_any(self) -> set[asyncio.Task[T]]:

@@ -4,7 +4,6 @@ import asyncio
 import json
 import os
 import re
-import threading
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,11 +11,10 @@ from .endpoint import Problem
 from .errors import OutcomeUnknown
 from .fence import Fence
 from .outbox import sync_folder
-from .record_lock import lock_exclusively
+from .record_lock import Turn, lock_exclusively
 from .trust import LightClient
 
-# A POSIX record lock belongs to the whole process, so threads take turns.
-_TURN = threading.Lock()
+_TURN = Turn()
 
 
 class Seen(NamedTuple):

@@ -16,13 +16,12 @@ from .errors import Invalid, Malformed, Renewed
 from .errors import TrustError as TrustError
 from .fence import Fence, Renewal, record_beside
 from .proofs import CommitProof, Receipt
-from .record_lock import lock_exclusively
+from .record_lock import Turn, lock_exclusively
 
 _MAGIC = b"epochal trust 1\n"
 _REMEMBERED_QCS = 512
 _MICROS = 1_000_000
-# A POSIX record lock belongs to the whole process, so its threads take turns first.
-_FILE_TURN = threading.Lock()
+_FILE_TURN = Turn()
 _RENEW = "get the digest of a recent checkpoint from a source that you trust, and start from that"
 
 

@@ -5,8 +5,10 @@ import static epochal.MalformedException.require;
 import epochal.codec.Bytes;
 import epochal.codec.Domains;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -17,9 +19,9 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
  */
 final class Access {
     private static final String CREDENTIAL = "epochal-credential-";
-    private static final String LABEL = "endpoint:";
+    private static final Pattern LABEL = Pattern.compile("(?i)endpoint\\s*:\\s*(.*)");
     private static final Pattern URL =
-            Pattern.compile("(https?)://([a-z0-9._-]+|\\[[0-9a-f:.]*])(?::0*([0-9]{1,5}))?(?:/[!-~]*)?");
+            Pattern.compile("(?i)(https?)://([a-z0-9._-]+|\\[[0-9a-f:.]*])(?::0*([0-9]{1,5}))?(?:/[!-~]*)?");
 
     private Access() {}
 
@@ -42,37 +44,56 @@ final class Access {
         return "epochal-token-" + hex.formatHex(key) + "-" + hex.formatHex(signature);
     }
 
-    /** Returns the part of a file of certificates that is meant for this endpoint, or null for the JDK's. */
-    static String certificatesFor(String url, String text) {
-        String audience = audience(url);
+    /**
+     * Returns the part of a file of certificates that is meant for this endpoint, or null for the JDK's. A label that
+     * went unnoticed would make one bank's certificate an authority for others. So a line that may be meant as one is
+     * refused unless it is one.
+     */
+    static String certificatesFor(String url, byte[] content) {
+        // Labels and PEM are ASCII. This drops byte order marks and invisible spaces, wherever they are.
+        String text = new String(content, StandardCharsets.ISO_8859_1).replaceAll("\\P{ASCII}", "");
+        require(text.indexOf(0) < 0, "the file of certificates is not text in UTF-8; save it as that");
         var common = new StringBuilder();
-        StringBuilder own = null;
+        var own = new HashMap<String, StringBuilder>();
         StringBuilder section = common;
-        for (String line : text.split("\n")) {
-            if (!line.stripLeading().startsWith(LABEL)) {
+        int number = 0;
+        for (String line : text.lines().map(String::strip).toList()) {
+            number++;
+            Matcher label = LABEL.matcher(line);
+            String named = label.matches() ? audience(label.group(1)) : null;
+            if (named != null) {
+                section = own.computeIfAbsent(named, unused -> new StringBuilder());
+            } else if (mayBeLabel(line.toLowerCase(Locale.ROOT))) {
+                throw new MalformedException("line " + number + " of the file of certificates is not like"
+                        + " `endpoint: https://host:port`, but may be meant so; correct it or delete it");
+            } else if (!line.isEmpty()) {
                 section.append(line).append('\n');
-            } else if (audience != null
-                    && audience.equals(
-                            audience(line.strip().substring(LABEL.length()).strip()))) {
-                own = own == null ? new StringBuilder() : own;
-                section = own;
-            } else {
-                section = new StringBuilder();
             }
         }
-        if (own != null) {
-            return own.toString();
-        }
-        return section == common || common.indexOf("-----BEGIN") >= 0 ? common.toString() : null;
+        boolean isForOthers = own.isEmpty() || common.indexOf("-----BEGIN") >= 0;
+        return Objects.toString(own.getOrDefault(audience(url), isForOthers ? common : null), null);
+    }
+
+    /** Either the word or the URL survives a slip. Comments and what OpenSSL prints may have other URLs. */
+    private static boolean mayBeLabel(String line) {
+        boolean isRemark = line.startsWith("#") || line.startsWith("cps:") || line.contains("uri:");
+        return (line.startsWith("endpoint") && (line.contains(":") || line.contains(".")))
+                || (line.contains("://") && (line.contains("endpoint") || !isRemark));
+    }
+
+    /** Returns the text without a byte order mark, or the blanks and line ends around it. */
+    static String trimmed(String text) {
+        return text.replaceFirst("^\\uFEFF", "").strip();
     }
 
     /** Returns the {@code host:port} at which a token or a certificate is good, or null. */
-    private static String audience(String url) {
-        Matcher parts = URL.matcher(url.toLowerCase(Locale.ROOT));
+    static String audience(String url) {
+        Matcher parts = URL.matcher(url);
         if (!parts.matches()) {
             return null;
         }
-        String usualPort = parts.group(1).equals("https") ? "443" : "80";
-        return parts.group(2) + ":" + (parts.group(3) == null ? usualPort : parts.group(3));
+        String usualPort = parts.group(1).equalsIgnoreCase("https") ? "443" : "80";
+        int port = Integer.parseInt(parts.group(3) == null ? usualPort : parts.group(3));
+        return port < 1 << 16 ? parts.group(2).toLowerCase(Locale.ROOT) + ":" + port : null;
     }
 }

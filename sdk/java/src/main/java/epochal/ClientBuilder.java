@@ -11,7 +11,6 @@ import epochal.trust.Checkpoint;
 import epochal.trust.LightClient;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** A client's settings. It needs endpoints, and a digest or a trust file that exists. */
@@ -35,8 +35,10 @@ public final class ClientBuilder {
     /** Adds validators, as {@code https://host:port}. Name those of several banks. The first is preferred. */
     public ClientBuilder endpoints(String... urls) {
         for (String url : urls) {
-            require(url.matches("https?://[^/]+:[0-9]+/?"), url + " is not like https://host:port");
-            addresses.add(URI.create(url).resolve("/"));
+            String audience = Access.audience(url);
+            require(audience != null, url + " is not like https://host:port");
+            String scheme = url.substring(0, url.indexOf(':')).toLowerCase(Locale.ROOT);
+            addresses.add(URI.create(scheme + "://" + audience + "/"));
         }
         return this;
     }
@@ -59,7 +61,9 @@ public final class ClientBuilder {
 
     /** Sets the credential, which signs a token for each endpoint. A plain token goes to the first one only. */
     public ClientBuilder token(String token) {
-        this.token = token.strip();
+        // With what an editor may put around it, a credential would pass for a plain token, and be sent.
+        this.token = Access.trimmed(token);
+        require(this.token.matches("[ -~]*"), "the token is not plain text; save its file as UTF-8");
         return this;
     }
 
@@ -80,7 +84,7 @@ public final class ClientBuilder {
         require(!addresses.isEmpty(), "a client needs endpoints");
         var endpoints = new ArrayList<Endpoint>();
         try {
-            String certificates = caFile == null ? null : Files.readString(caFile, StandardCharsets.ISO_8859_1);
+            byte[] certificates = caFile == null ? null : Files.readAllBytes(caFile);
             for (URI address : addresses) {
                 String url = address.toString();
                 String accepted = certificates == null ? null : Access.certificatesFor(url, certificates);

@@ -9,7 +9,7 @@ public final class DeclinedException extends EpochalException {
 
     /** Creates one from what a validator said. */
     public DeclinedException(String code, String message) {
-        super(message + " (only a receipt is final, so do not sign this under a new sequence)");
+        super(message);
         this.code = code;
     }
 

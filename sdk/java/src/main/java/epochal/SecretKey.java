@@ -7,6 +7,7 @@ import epochal.codec.Bytes;
 import epochal.codec.Domains;
 import epochal.ledger.Request;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -38,7 +39,11 @@ public final class SecretKey {
 
     /** Reads a file that {@code epochal keygen} made. */
     public static SecretKey read(Path file) throws IOException {
-        return fromSeed(Bytes.fromHex(Files.readString(file).strip()).toArray());
+        String digits = Access.trimmed(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+        require(
+                digits.matches("\\p{XDigit}{64}"),
+                file + " is not a key file, which holds 64 hexadecimal digits in UTF-8");
+        return fromSeed(Bytes.fromHex(digits).toArray());
     }
 
     /** Returns the half that your bank registers. */

@@ -90,7 +90,8 @@ class LocalnetTest {
         client.follow(placed.position())
                 .filter(entry ->
                         entry.content() instanceof Entry.Close && entry.time().isAfter(lapsing.expires()))
-                .findFirst();
+                .findFirst()
+                .orElseThrow();
         Receipt accepted = client.submit(payee.sign(offer.accept()));
         assertEquals(new Outcome.Resolved(offer), accepted.outcome());
         assertTrue(accepted.entry().epoch() > placed.epoch());
@@ -299,7 +300,7 @@ class LocalnetTest {
     void theCommandReadsATrustFileThatTheSdkWrote() throws Exception {
         Path file = net.file("java.trust");
         try (Client keeper = net.through(net.endpoints).trustFile(file).connect()) {
-            keeper.follow(1).filter(entry -> entry.epoch() > 1).findFirst();
+            keeper.follow(1).filter(entry -> entry.epoch() > 1).findFirst().orElseThrow();
         }
         assertNotEquals(
                 0,

@@ -1,6 +1,7 @@
 package epochal;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -41,10 +42,13 @@ class TlsTest {
             Signer signer = client.signer(SecretKey.read(folder.resolve("client.key")), Sender.client(0));
             assertTrue(client.submit(signer.transfer(Transfer.of(0, 1, 4))).isDone());
 
-            assertEquals(
-                    "UNAUTHENTICATED",
-                    assertThrows(DeclinedException.class, builder.token("wrong")::connect)
-                            .code());
+            Signer stranger = new Signer(client.network(), SecretKey.fromSeed(new byte[32]), Sender.client(0), 1);
+            var declined =
+                    assertThrows(DeclinedException.class, () -> client.submit(stranger.transfer(Transfer.of(0, 1, 4))));
+            assertTrue(declined.getMessage().contains("do not sign"), declined.getMessage());
+            declined = assertThrows(DeclinedException.class, builder.token("wrong")::connect);
+            assertEquals("UNAUTHENTICATED", declined.code());
+            assertFalse(declined.getMessage().contains("sign"), declined.getMessage());
             String elsewhere = Access.tokenFor("https://b.example:7200", token, true);
             assertEquals(
                     "UNAUTHENTICATED",
@@ -56,7 +60,7 @@ class TlsTest {
             String other = Files.readString(certificate("other"));
             String labels = "endpoint: https://b.example:7200\n%sendpoint: https://" + API + "\n%s";
             Path banks = Files.writeString(folder.resolve("banks.pem"), labels.formatted(other, shown));
-            builder.token(token).caFile(banks).connect().close();
+            builder.token("\uFEFF" + token + "\r\n").caFile(banks).connect().close();
             Files.writeString(banks, labels.formatted(shown, other));
             assertEquals(
                     "CERTIFICATE_REJECTED",

@@ -21,6 +21,7 @@ import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.MetadataUtils;
@@ -49,7 +50,10 @@ public final class Endpoint implements AutoCloseable {
         ChannelCredentials credentials = InsecureChannelCredentials.create();
         if (address.getScheme().equals("https")) {
             var tls = TlsChannelCredentials.newBuilder();
-            if (certificates != null) {
+            String authority = address.getAuthority();
+            if (address.getHost() == null) {
+                tls.trustManager(new OddNameTrust(authority.substring(0, authority.indexOf(':')), certificates));
+            } else if (certificates != null) {
                 tls.trustManager(new ByteArrayInputStream(certificates.getBytes(StandardCharsets.ISO_8859_1)));
             }
             credentials = tls.build();
@@ -58,8 +62,10 @@ public final class Endpoint implements AutoCloseable {
         if (token != null) {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
         }
-        channel = Grpc.newChannelBuilder("dns:///" + address.getAuthority(), credentials)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        ManagedChannelBuilder<?> builder = address.getHost() == null
+                ? OddNames.channelTo(address.getAuthority(), credentials)
+                : Grpc.newChannelBuilderForAddress(address.getHost(), address.getPort(), credentials);
+        channel = builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
                 .maxInboundMessageSize(Limits.MAX_RESPONSE_BYTES)
                 .disableServiceConfigLookUp()
                 .disableRetry()

@@ -4,6 +4,7 @@ import static epochal.VerificationException.verifyThat;
 
 import com.google.protobuf.ByteString;
 import epochal.CalledOffException;
+import epochal.DeclinedException;
 import epochal.EpochalException;
 import epochal.OutcomeUnknownException;
 import epochal.Receipt;
@@ -181,7 +182,11 @@ public final class Submissions implements AutoCloseable {
         @Override
         public void fail(long tag, EpochalException error) {
             CompletableFuture<Receipt> future = callers.remove(tag);
-            completions.execute(() -> future.completeExceptionally(error));
+            String advice = " (only a receipt is final, so do not sign this under a new sequence)";
+            EpochalException advised = error instanceof DeclinedException declined
+                    ? new DeclinedException(declined.code(), declined.getMessage() + advice)
+                    : error;
+            completions.execute(() -> future.completeExceptionally(advised));
         }
     }
 
