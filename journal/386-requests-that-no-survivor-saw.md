@@ -1,6 +1,6 @@
 # 386. X11: a plan from a ledger that lacks even the requests to join can fork the log
 
-It is open, and is what remains of [X10](385-a-close-that-no-survivor-saw.md). `leavers_that_missed_the_requests_too_cannot_recover_alone` is expected to fail.
+[1020](1020-no-log-goes-on-without-witnesses.md) closed it by deleting the option. Until then it was what remained of [X10](385-a-close-that-no-survivor-saw.md). `leavers_that_missed_the_requests_too_cannot_recover_alone` was expected to fail.
 
 **How it shows.** As X10, but the one survivor of the old committee went down before the newcomers were admitted. It takes `--accept-loss`, and operators with over two thirds of the old stake
 who sign although they have left.

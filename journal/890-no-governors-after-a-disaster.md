@@ -1,6 +1,6 @@
 # 890. BUG: S50, without the governors a lost member holds the others up for ever
 
-**Open.** Nothing is lost, no answer is wrong, and the log goes on. It is a cost of the fix for [S22](533-a-minority-that-returns-first.md).
+**Answered by [an export](1021-exporting-a-ledger.md#s50), and now a limit.** Nothing is lost, no answer is wrong, and the log goes on. It is a cost of the fix for [S22](533-a-minority-that-returns-first.md).
 
 **How it showed.** A disaster unseated five members of ten. Four came back, and the fifth had lost its node, operator and recovery keys. Too few governors had their keys to cancel its return.
 After twenty closes and a second recovery, the four had no seats and a leaver had not left.

@@ -66,8 +66,10 @@ a transfer's. The files and types that they name may have moved.
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
 | 1010 | [Serve a newcomer faster, and never slow the log for it](1010-serve-a-newcomer-faster.md) | |
-| 095 | [Carrying the log on after a quorum is lost](095-disaster-recovery.md) | |
+| 095 | [Carrying the log on after a quorum is lost](095-disaster-recovery.md) | Accepted loss is gone, since [1020](1020-no-log-goes-on-without-witnesses.md) |
 | 096 | [A checkpoint that only its digest can vouch for](096-the-recovery-link.md) | |
+| 1020 | [A log goes on only with a blocking set of witnesses](1020-no-log-goes-on-without-witnesses.md) | |
+| 1021 | [Exporting a ledger to a new network](1021-exporting-a-ledger.md) | |
 
 ## The ledger and its state
 
@@ -380,7 +382,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 380 | [W7: a slow validator that was always an epoch behind was never waited for](380-a-validator-that-is-always-an-epoch-behind.md) | |
 | 381 | [Four planted bugs that their tests no longer caught](381-four-planted-bugs-that-were-missed.md) | |
 | 385 | [X10: two committees could each adopt a plan](385-a-close-that-no-survivor-saw.md) | |
-| 386 | [X11: a plan from a ledger that lacks even the requests to join can fork the log](386-requests-that-no-survivor-saw.md) | A known issue |
+| 386 | [X11: a plan from a ledger that lacks even the requests to join can fork the log](386-requests-that-no-survivor-saw.md) | Closed by [1020](1020-no-log-goes-on-without-witnesses.md) |
 | 387 | [X12: a mount point was taken for a new archive](387-a-mount-point-at-a-first-start.md) | |
 | 388 | [X13: a lost checkpoint could be waived only with every entry before it](388-a-checkpoint-waived-alone.md) | |
 | 389 | [X14: an outage of the disk still deleted checkpoints](389-a-witness-in-the-page-cache.md) | |
@@ -544,7 +546,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 877 | [V72: a liar could earn time to stall a reader, and deny it to an honest endpoint](877-time-is-earned-against-a-backlog.md) | |
 | 878 | [V73: a close let a page of one entry overtake a slow endpoint](878-a-close-wasted-a-trial.md) | |
 | 879 | [V74: a client cannot find its sequence while most of its endpoints are in doubt](879-most-endpoints-are-in-doubt.md) | A known issue |
-| 890 | [BUG: S50, without the governors a lost member holds the others up for ever](890-no-governors-after-a-disaster.md) | A known issue |
+| 890 | [BUG: S50, without the governors a lost member holds the others up for ever](890-no-governors-after-a-disaster.md) | Answered by [1021](1021-exporting-a-ledger.md) |
 | 891 | [BUG: S51, a newcomer that falls behind throttles the log](891-a-paused-newcomer-throttles-the-log.md) | Fixed by [1010](1010-serve-a-newcomer-faster.md) |
 | 892 | [BUG: S52, a tenth of an epoch can be too short for a newcomer under siege](892-a-tenth-of-an-epoch-is-too-short.md) | Fixed by [1010](1010-serve-a-newcomer-faster.md) |
 | 893 | [BUG: S53, readmitting a removed newcomer let in those that waited for it](893-a-readmission-ended-the-wait.md) | |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -114,7 +115,7 @@ func (s *script) lostForGood() {
 }
 
 // unreachableClose goes beyond the bound. One survivor of seven is far behind, one less so but has no state, and the third has the next checkpoint but no entries.
-// None of them may draft a plan.
+// None of them may draft a plan, and the first must export all that the second has.
 func (s *script) unreachableClose() {
 	s.auditor.Record, s.waiting = nil, context.Background()
 	payer := s.n.Clients[treasurers]
@@ -155,6 +156,12 @@ func (s *script) unreachableClose() {
 		if _, err := s.n.Try(append([]any{"disaster", "plan", "--home", n.Home, "--out", "recovery.plan"}, reports...)...); err == nil {
 			s.note("recovery from a disaster", fmt.Sprintf("node %d drafts a plan that lacks saved transfers", n.Number))
 		}
+	}
+	export := s.n.Run(append([]any{"disaster", "export", "--home", behind.Home, "--founders", 0, "--custodian", 0, "--out", "export"}, reports...)...)
+	accounts, _ := os.ReadFile(filepath.Join(s.n.Dir, "export", "accounts.csv"))
+	row := regexp.MustCompile(fmt.Sprintf(`(?m)^%d,\d+,EUR,0\.20,`, payee))
+	if uint64(export["position"].(float64)) < kept || export["whole_log"] != false || !row.Match(accounts) {
+		s.note("recovery from a disaster", fmt.Sprintf("the export lacks the 20 payments up to %d, or claims to be the whole log: %v", kept, export))
 	}
 }
 

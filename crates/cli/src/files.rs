@@ -47,6 +47,7 @@ impl Json {
     pub const FOUNDER: Self = Self("founder");
     pub const GENESIS: Self = Self("founders");
     pub const INVITATION: Self = Self("digest");
+    pub const OPENING: Self = Self("supplies");
     pub const RECEIPT: Self = Self("receipt");
     pub const REQUEST: Self = Self("says");
 

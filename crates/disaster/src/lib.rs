@@ -8,7 +8,8 @@
 //! 3. The others [work it out again](Recovery::check), and operators with a quorum of the stake give an [`Approval`].
 //! 4. Each survivor [adopts](Approved::write) it. Everyone else is given its digest.
 //!
-//! With too few witnesses the log cannot go on. An [`Export`] then gives its last certified state, for a new network.
+//! With too few witnesses the log cannot go on. An [`Export`] then gives its last certified state, and from that
+//! the [`Opening`] of a new network. The two have different ids, so no log ever has two continuations.
 //!
 //! # Why nothing is lost
 //!
@@ -34,6 +35,7 @@ mod approval;
 mod branch;
 mod error;
 mod export;
+mod opening;
 mod proof;
 mod rebuilt;
 mod recovery;
@@ -43,6 +45,7 @@ mod tally;
 pub use approval::Approval;
 pub use error::Error;
 pub use export::Export;
+pub use opening::{BadOpening, Heir, Opening, OpeningAccount, ReleasedStake};
 pub use recovery::{Approved, Plan, Recovery, Survivor};
 pub use report::{Report, ReportOptions, SignedReport, stand_down};
 pub use tally::Tally;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
-    Account, AccountId, CommitProof, CurrencyStatus, Entry, Epoch, Hash, Hold, LedgerHead, List, ListId,
-    PublicKey, Request, RequestId, Sender, Slot, SlotProof, Time,
+    Account, AccountId, ClientId, CommitProof, CurrencyStatus, Entry, Epoch, Hash, Hold, LedgerHead, List,
+    ListId, MemberId, PublicKey, Request, RequestId, Sender, Slot, SlotProof, Time,
 };
 
 use crate::context::ExecutionContext;
@@ -20,6 +20,7 @@ use crate::epoch::disaster::{self, FreshKeys};
 use crate::execution::{Execution, Run};
 use crate::layout::Committed;
 use crate::operations::accounts::transfers_in;
+use crate::operations::clients::Client;
 use crate::registry::Registry;
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, PageFetch, PageIndex, PageSource, RECORDS_PER_PAGE, State};
@@ -231,6 +232,13 @@ impl Ledger {
         let record =
             state_tree::address_of(account).map(|address| self.state.committed(address)).transpose()?;
         Ok(record.as_ref().and_then(Account::from_record))
+    }
+
+    /// A client's member and its key, or `None` if there is no such client. One that is revoked has no key.
+    pub fn client(&mut self, id: ClientId) -> Result<Option<(MemberId, Option<PublicKey>)>, Damage> {
+        let Some(slot) = self.committed.registry.header.clients.slot(id.0) else { return Ok(None) };
+        let Client { member, revoked } = Client::read(&self.state.committed(slot)?);
+        Ok(Some((member, (!revoked).then_some(PublicKey(self.state.committed(slot + 1)?)))))
     }
 
     /// Proves each account, or its absence, under the committed state root. Ascending numbers cost the least.

@@ -52,7 +52,12 @@ impl Args {
         let base = match self.checkpoint {
             Some(digest) => Base::read(&self.start, digest)?,
             None => Base::of_genesis(
-                &GenesisFiles { genesis: self.start, accounts_csv: self.accounts_csv, is_new: false },
+                &GenesisFiles {
+                    genesis: self.start,
+                    accounts_csv: self.accounts_csv,
+                    export: None,
+                    is_new: false,
+                },
                 output,
             )?,
         };

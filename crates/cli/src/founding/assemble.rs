@@ -9,10 +9,32 @@ use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisCurrenc
 use epochal_protocol::{Currency, MemberId, OfferedKey, Quota, Stake};
 use humantime::parse_duration;
 
+use super::export_folder::ExportFolder;
 use super::founder::FounderFile;
 use super::genesis_files::GenesisFiles;
 use crate::output::Output;
 use crate::{files, keygen};
+
+/// The options that an export decides.
+const EXPORTED: [&str; 17] = [
+    "clients",
+    "accounts",
+    "accounts_csv",
+    "currencies",
+    "epoch_length",
+    "trusting_period",
+    "unbonding_period",
+    "recovery_delay",
+    "rekey_interval",
+    "stake_currency",
+    "min_stake",
+    "absences_to_remove",
+    "quota_clients",
+    "quota_accounts",
+    "quota_windows",
+    "quota_holds",
+    "cutoff",
+];
 
 #[derive(clap::Args)]
 pub struct AssembleArgs {
@@ -37,6 +59,9 @@ pub struct AssembleArgs {
     /// More opening accounts: a CSV file with the columns owner, currency and balance. Every bank needs a copy
     #[arg(long, value_name = "FILE")]
     accounts_csv: Option<PathBuf>,
+    /// Take the rules, currencies, clients and accounts from `epochal disaster export`
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = EXPORTED)]
+    export: Option<ExportFolder>,
     #[arg(long, default_value = "1day", value_parser = parse_duration)]
     epoch_length: Duration,
     /// For how long a checkpoint may be relied on. Longer than an epoch
@@ -119,7 +144,7 @@ impl AssembleArgs {
     pub fn run(self, output: Output) -> Result<()> {
         let (founders, clients) = self.read_founders()?;
         let accounts = self.opening_accounts()?;
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             name: self.name,
             time: epochal_client::now(),
             rules: Rules {
@@ -147,9 +172,17 @@ impl AssembleArgs {
             clients: [clients, self.clients].concat(),
             accounts,
         };
+        if let Some(export) = &self.export {
+            export.opening()?.fill(&mut genesis)?;
+        }
         genesis.validate()?;
         files::Json::GENESIS.write(&self.out, &genesis)?;
-        let files = GenesisFiles { genesis: self.out, accounts_csv: self.accounts_csv, is_new: true };
+        let files = GenesisFiles {
+            genesis: self.out,
+            accounts_csv: self.accounts_csv,
+            export: self.export,
+            is_new: true,
+        };
         files.summarise(output)?.show(output)?;
         output.remark(format_args!(
             "Send {} to every bank to read. Agree on the digest where all of you hear the same one.",

@@ -10,6 +10,7 @@ use epochal_node::Import;
 use epochal_protocol::{Checkpoint, ClientId, Currency, Quota};
 use serde_json::json;
 
+use super::export_folder::ExportFolder;
 use crate::output::{self, Output};
 use crate::{files, owner};
 
@@ -21,6 +22,9 @@ pub struct GenesisFiles {
     /// More opening accounts: a CSV file with the columns owner, currency and balance
     #[arg(long, value_name = "FILE")]
     pub accounts_csv: Option<PathBuf>,
+    /// Your own export of the network that this one replaces. It gives the accounts, and the genesis must follow from it
+    #[arg(long, value_name = "FOLDER", conflicts_with = "accounts_csv")]
+    pub export: Option<ExportFolder>,
     /// Whether the files are being assembled, so that no digest yet says what their balances come to.
     #[arg(skip)]
     pub is_new: bool,
@@ -59,11 +63,17 @@ impl GenesisFiles {
                 );
             }
         }
+        if let Some(export) = &self.export {
+            export
+                .opening()?
+                .check(&genesis, holdings.iter().map(|(&(_, currency), it)| (currency, it.total)))?;
+        }
         Ok(Summary { genesis, checkpoint, holdings })
     }
 
     pub fn import(&self, genesis: &Genesis, output: Output) -> Result<Option<Import>> {
-        let Some(path) = &self.accounts_csv else { return Ok(None) };
+        let exported = self.export.as_ref().map(ExportFolder::accounts_file);
+        let Some(path) = exported.as_ref().or(self.accounts_csv.as_ref()) else { return Ok(None) };
         let report = move |accounts, percent| {
             output.remark(format_args!("{accounts} accounts read, {percent}% of the file"))
         };

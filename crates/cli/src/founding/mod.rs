@@ -2,6 +2,7 @@
 //! the result for itself. No secret leaves its machine.
 
 mod assemble;
+mod export_folder;
 mod founder;
 mod genesis_files;
 mod install;
@@ -10,6 +11,7 @@ pub mod kept_files;
 use anyhow::Result;
 
 use self::assemble::AssembleArgs;
+pub use self::export_folder::ExportFolder;
 use self::founder::FounderArgs;
 pub use self::founder::founder;
 pub use self::genesis_files::GenesisFiles;

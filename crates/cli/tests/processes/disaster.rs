@@ -30,8 +30,10 @@ const UNSIGNED: &str = "no committee signed";
 
 #[test]
 fn the_survivors_carry_the_log_on_by_the_runbook() {
-    let mut drill =
-        Drill { cluster: Cluster::running(&[100; 5], ""), manual: Manual::of("docs/disaster.md") };
+    let mut drill = Drill {
+        cluster: Cluster::running(&[100; 5], ""),
+        manual: Manual::of_section("docs/disaster.md", "Carry the log on"),
+    };
     let uninformed = drill.cluster.client(0..5);
     let signer = Arc::new(drill.cluster.signer(&uninformed));
     let (saved, mut in_doubt) = drill.strike_under_load(&uninformed, &signer);

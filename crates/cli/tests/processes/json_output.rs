@@ -89,6 +89,7 @@ fn every_documented_shape_is_what_the_command_prints() {
         ("backup and restore", "backup --home stopped/validator-0 --to backup"),
         ("disaster report", "disaster report --home stopped/validator-0 --erase-voting-keys --out report"),
         ("disaster plan and disaster check", "disaster plan report --home stopped/validator-0 --out plan"),
+        ("disaster export", "disaster export report --home stopped/validator-0 --founders 0 --out export"),
     ] {
         examples.check(heading, &stdout(line));
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 /// The `sh` blocks of these are run whole, beside a localnet.
 const GUIDES: [&str; 5] = ["api.md", "auditing.md", "keys.md", "paying.md", "recipes.md"];
-/// The commands of this page are run by a drill of its own.
+/// The commands of this page are run by drills of its own.
 const DRILLED: &str = "disaster.md";
 /// In these, `epochal …` is the label of a hash or a file.
 const WITH_LABELS: [&str; 2] = ["formats.md", "state.md"];
@@ -48,19 +48,22 @@ pub struct Manual {
 
 impl Manual {
     pub fn read() -> Self {
-        Self::of_all(documents().into_iter().filter(|path| !path.ends_with(DRILLED)))
+        let paths = documents().into_iter().filter(|path| !path.ends_with(DRILLED));
+        Self::of_texts(paths.map(|path| (path.clone(), fs::read_to_string(path).unwrap())))
     }
 
-    /// The commands of one document.
-    pub fn of(document: &str) -> Self {
-        Self::of_all([root().join(document)].into_iter())
+    /// The commands under one of a document's main headings.
+    pub fn of_section(document: &str, heading: &str) -> Self {
+        let text = fs::read_to_string(root().join(document)).unwrap();
+        let section = text.split("\n## ").find(|section| section.starts_with(heading)).expect(heading);
+        Self::of_texts([(document.into(), section.into())].into_iter())
     }
 
-    fn of_all(documents: impl Iterator<Item = PathBuf>) -> Self {
+    fn of_texts(documents: impl Iterator<Item = (PathBuf, String)>) -> Self {
         let is_among = |path: &Path, names: &[&str]| names.iter().any(|name| path.ends_with(name));
         let mut shown = BTreeSet::new();
-        for path in documents.filter(|path| !is_among(path, &WITH_LABELS)) {
-            let text = fs::read_to_string(&path).unwrap().replace("\\\n", " ");
+        for (path, text) in documents.filter(|(path, _)| !is_among(path, &WITH_LABELS)) {
+            let text = text.replace("\\\n", " ");
             let code = text.split("```").enumerate().flat_map(|(nth, part)| match nth % 2 {
                 0 => part.split('`').skip(1).step_by(2).collect(),
                 _ if part.starts_with("sh\n") && is_among(&path, &GUIDES) => Vec::new(),

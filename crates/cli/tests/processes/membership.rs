@@ -309,4 +309,7 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_cannot_carry_the_log_on() {
         1,
         "no survivor here has its last entries",
     );
+    let export = cluster.json("disaster export report --home node-1 --founders 1 --custodian 1 --out export");
+    assert!(export["claimed_position"].as_u64() > export["position"].as_u64(), "{export}");
+    assert_eq!(export["founders"], serde_json::json!([{ "was": 1, "name": "bank-1", "stake": 1000 }]));
 }

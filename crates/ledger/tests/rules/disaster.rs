@@ -175,17 +175,18 @@ fn a_recovery_key_ends_the_wait_for_a_lost_member_without_the_governors() {
     assert_eq!(net.seats().len(), 9);
 }
 
-/// Member 9 has no key left at all, and nor have enough governors. The other nine would keep the bound without it.
+/// Member 9 has no key left at all, and nor have enough governors. The log is the same as if attackers kept it out, so no
+/// rule may end the wait. The others found a new network instead.
 #[test]
-#[epochal_known_bug::known_bug("S50", fails_with = "they have not returned")]
-fn members_return_and_leave_after_a_disaster_that_took_the_governors_keys() {
+fn no_close_or_recovery_ends_the_wait_for_a_lost_member_without_the_governors() {
     let mut net = Net::new(&[10; 10]);
     recover(&mut net, &[0, 1, 2, 3, 4]);
     net.does(operator(4), Operation::Leave);
     (0..10).for_each(|_| net.hand_over_without(&[9]));
     recover(&mut net, &[0, 1, 2, 3, 4]);
     (0..10).for_each(|_| net.hand_over_without(&[9]));
-    assert_eq!(net.seats(), [0, 1, 2, 3, 5, 6, 7, 8].map(|id| (id, 10)), "they have not returned");
+    assert_eq!(net.seats(), [0, 1, 2, 3, 4].map(|id| (id, 10)));
+    assert_eq!((5..10).map(|id| net.member(id).bond).sum::<u64>(), 50);
 }
 
 #[test]

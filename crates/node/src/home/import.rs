@@ -6,16 +6,22 @@ use std::path::{Path, PathBuf};
 
 use epochal_input::{AmountColumn, Column, Flaw, Table};
 use epochal_ledger::{Genesis, GenesisCurrency};
-use epochal_protocol::{Account, ClientId, Currency};
+use epochal_protocol::{Account, ClientId, Currency, Freeze};
 
 use crate::{Error, Result};
 
-const COLUMNS: &[Column] =
-    &[Column::required("owner"), Column::required("currency"), Column::money("balance")];
+const COLUMNS: &[Column] = &[
+    Column::required("owner"),
+    Column::required("currency"),
+    Column::money("balance"),
+    Column::optional("account"),
+    Column::optional("frozen"),
+    Column::optional("closed"),
+];
 /// No progress is reported for fewer rows than this, which take only a moment.
 const SILENT_ROWS: u64 = 1_000_000;
 
-/// The accounts of a table with the columns `owner`, `currency` and `balance`.
+/// The accounts of a table with the columns `owner`, `currency` and `balance`, and perhaps `account`, `frozen` and `closed`.
 ///
 /// A whole number that states no unit is in minor units, unless another row is in major ones. The file is then refused.
 pub struct Import<R = File> {
@@ -25,6 +31,8 @@ pub struct Import<R = File> {
     /// How many clients genesis names.
     clients: usize,
     currencies: Vec<GenesisCurrency>,
+    /// The number that the next row's account gets.
+    next_number: u64,
     demands_units: bool,
     has_major: bool,
     /// What is wrong with the first whole number that stated no unit, should the file have major units too.
@@ -43,7 +51,8 @@ impl Import {
     /// Opens a file whose owners must be clients of this genesis.
     pub fn open(path: &Path, genesis: &Genesis) -> Result<Self> {
         let file = File::open(path).map_err(Error::file("read", path))?;
-        Self::new(file, path, genesis.clients.len(), &genesis.currencies)
+        let next_number = genesis.accounts.iter().fold(0, |sum, run| run.count.saturating_add(sum));
+        Ok(Self { next_number, ..Self::new(file, path, genesis.clients.len(), &genesis.currencies)? })
     }
 
     /// Tells `report` how many accounts have been read and what percentage of the file, each time that rises.
@@ -75,6 +84,7 @@ impl<R: Read> Import<R> {
             table,
             clients,
             currencies: currencies.into(),
+            next_number: 0,
             demands_units: false,
             has_major: false,
             doubt: None,
@@ -113,8 +123,39 @@ impl<R: Read> Import<R> {
             return Err(doubt);
         }
         let balance = balance.or_minor().minor_units(currency, decimals).map_err(|why| table.flaw(why))?;
+        let number = self.next_number;
+        if let Some(stated) = table.parse_if_any(3, str::parse::<u64>)?.filter(|&stated| stated != number) {
+            return Err(table.flaw(format!(
+                "this row opens account {number}, and not {stated}; keep every row, in order"
+            )));
+        }
+        let frozen = table.parse_if_any(4, parse_freeze)?.unwrap_or_default();
+        let closed = table.parse_if_any(5, parse_closed)?.unwrap_or_default();
+        if closed && balance > 0 {
+            return Err(table.flaw("a closed account can have no balance"));
+        }
+        self.next_number = number.saturating_add(1);
         self.progress.iter_mut().for_each(|progress| progress.count_account(table.bytes_read()));
-        Ok(Some(Account::new(balance, owner, currency)))
+        Ok(Some(Account { frozen, closed, ..Account::new(balance, owner, currency) }))
+    }
+}
+
+fn parse_freeze(text: &str) -> Result<Freeze, &'static str> {
+    let (debits, credits) = match &*text.to_ascii_lowercase() {
+        "no" => (false, false),
+        "debits" => (true, false),
+        "credits" => (false, true),
+        "both" => (true, true),
+        _ => return Err("write no, debits, credits or both"),
+    };
+    Ok(Freeze { debits, credits })
+}
+
+fn parse_closed(text: &str) -> Result<bool, &'static str> {
+    match &*text.to_ascii_lowercase() {
+        "no" => Ok(false),
+        "yes" => Ok(true),
+        _ => Err("write yes or no"),
     }
 }
 
@@ -167,6 +208,22 @@ mod tests {
         let error = balances(import(bare).demanding_units()).unwrap_err().to_string();
         assert!(error.contains("head the column `balance_major`"), "{error}");
         assert_eq!(balances(import(bare)).unwrap(), [250], "a founded network's file keeps its meaning");
+    }
+
+    #[test]
+    fn an_account_can_open_frozen_or_closed_and_only_under_its_own_number() {
+        let read = |rows| import(&format!("account,owner,currency,balance,frozen,closed\n{rows}")).collect();
+        let accounts: Result<Vec<_>> = read("0,0,JPY,5,Debits,\n1,0,JPY,0,both,yes\n,0,JPY,1,,no\n");
+        let states = accounts.unwrap().into_iter().map(|it| (it.frozen.debits, it.frozen.credits, it.closed));
+        assert_eq!(Vec::from_iter(states), [(true, false, false), (true, true, true), (false, false, false)]);
+        for (rows, expected) in [
+            ("1,0,JPY,5,no,no\n", "line 2: this row opens account 0, and not 1"),
+            ("0,0,JPY,5,yes,no\n", "line 2: in the column `frozen`"),
+            ("0,0,JPY,5,no,yes\n", "line 2: a closed account can have no balance"),
+        ] {
+            let error = read(rows).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
     }
 
     #[test]

@@ -1,25 +1,28 @@
 //! `epochal disaster`: the steps of the runbook for a quorum that is lost for good.
 
+mod export;
+mod papers;
+mod survivor;
+
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
+use anyhow::{Result, ensure};
 use epochal_client::{Client, Network, now};
-use epochal_disaster::{Approval, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down};
+use epochal_disaster::{Approval, Plan, Recovery, ReportOptions, Tally, stand_down};
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
-use epochal_protocol::{Checkpoint, Hash, Position, codec};
+use epochal_protocol::{Checkpoint, Hash, Position};
 use serde_json::json;
 use tokio::time::timeout;
 
+use self::export::ExportArgs;
+use self::papers::{PLAN_MAGIC, REPORT_MAGIC, read, read_plan, read_reports, write};
+use self::survivor::SurvivorArgs;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
 use crate::session::{block_on, load_trust};
 use crate::{files, keygen};
 
-/// Each file is one of these, and then the encoding of its value.
-const REPORT_MAGIC: &[u8] = b"epochal report 1\n";
-const PLAN_MAGIC: &[u8] = b"epochal plan 1\n";
 const PLAN_DIGEST_HELP: &str =
     "The digest that your own check printed or, if your node is lost, that banks you trust have given you";
 const NO_TRUST_FILE: &str = "No trust file was found, so see for yourself that no later epoch has begun than the one that this plan closes.";
@@ -92,14 +95,8 @@ pub enum Command {
         #[command(flatten)]
         survivor: SurvivorArgs,
     },
-}
-
-#[derive(clap::Args)]
-#[group(skip)]
-pub struct SurvivorArgs {
-    /// The home of a stopped node that has reported
-    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
-    home: PathBuf,
+    /// If no plan can be made: write this node's last certified balances, from which to found a new network
+    Export(ExportArgs),
 }
 
 impl Command {
@@ -109,8 +106,7 @@ impl Command {
                 report(&Home::at(home), ReportOptions { entries_from, recover_again }, &out, output)
             }
             Self::Plan { reports, survivor, out } => {
-                let reports = reports.iter().map(|path| read(path, REPORT_MAGIC, "report"));
-                let reports: Vec<SignedReport> = reports.collect::<Result<_>>()?;
+                let reports = read_reports(&reports)?;
                 let recovery = survivor.work(|survivor| Ok(Recovery::draft(survivor, reports, now())?))?;
                 write(&out, PLAN_MAGIC, recovery.plan())?;
                 show(&recovery, output)
@@ -135,6 +131,7 @@ impl Command {
                     format!("Approved this plan.\n{}", describe(&checkpoint)),
                 )
             }
+            Self::Export(args) => args.run(output),
             Self::Adopt { plan, approvals, digest, survivor } => {
                 let approvals: Vec<Approval> =
                     approvals.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
@@ -145,15 +142,6 @@ impl Command {
                 )
             }
         }
-    }
-}
-
-impl SurvivorArgs {
-    /// Does some work on the node's store, with its home locked.
-    fn work<T>(&self, work: impl FnOnce(Survivor) -> Result<T>) -> Result<T> {
-        let home = Home::at(&self.home);
-        let StoppedNode { store, recovered, lock: _lock, .. } = home.open_stopped()?;
-        work(Survivor { store: &store, recovered, node_key: home.node_key()?.public() })
     }
 }
 
@@ -233,27 +221,6 @@ fn check_is_not_overlooked(plan: &Plan, known: &Checkpoint) -> Result<()> {
     Ok(())
 }
 
-fn read_plan(path: &Path, digest: Hash) -> Result<Plan> {
-    let plan: Plan = read(path, PLAN_MAGIC, "plan")?;
-    ensure!(
-        plan.checkpoint.digest() == digest,
-        "{} is another plan than the one with that digest",
-        path.display()
-    );
-    Ok(plan)
-}
-
-fn read<T: BorshDeserialize>(path: &Path, magic: &[u8], command: &str) -> Result<T> {
-    let bytes = files::read(path)?;
-    files::check_format(path, &bytes, magic)?;
-    let foreign = || format!("{} is not from `epochal disaster {command}`", path.display());
-    codec::decode(bytes.strip_prefix(magic).with_context(foreign)?).with_context(foreign)
-}
-
-fn write(path: &Path, magic: &[u8], value: &impl BorshSerialize) -> Result<()> {
-    files::write_bytes(path, magic, &codec::encode(value))
-}
-
 fn show(recovery: &Recovery, output: Output) -> Result<()> {
     let checkpoint = &recovery.plan().checkpoint;
     let mut lines = vec![describe(checkpoint)];
@@ -292,9 +259,8 @@ fn describe(checkpoint: &Checkpoint) -> String {
 
 fn describe_tally(tally: &Tally) -> String {
     let Tally { epoch, witnessed, total, .. } = tally;
-    let verdict = match tally.margin() {
-        Some(margin) => format!("the reports suffice unless those of over {margin} of it are false"),
-        None => "that is too few to show that nothing more was saved".into(),
-    };
-    format!("witnesses   {witnessed} of the stake of {total} in epoch {epoch}; {verdict}")
+    let margin = tally.margin().expect("no plan is made with too few witnesses");
+    format!(
+        "witnesses   {witnessed} of the stake of {total} in epoch {epoch}; the reports suffice unless those of over {margin} of it are false"
+    )
 }
