@@ -237,7 +237,6 @@ impl World {
         self.crash_cosigner(id, Crash::Kill);
         let machine = self.cosigner_mut(id);
         (machine.disk, machine.has_gone_back) = (disk, true);
-        machine.signing_history.forget_answer();
     }
 
     pub(crate) fn ask_cosigner(&mut self, id: MachineId, request: Request) {
