@@ -68,6 +68,7 @@ async fn list(session: &Session, owner: ClientId, output: Output) -> Result<()> 
             return Ok(());
         };
         from = last.next();
+        let governors = session.client.governors_freeze(owner, session.timeout).await?;
         session.save_progress()?;
         for (id, account) in page {
             let currency = match currencies.iter().find(|known| known.currency == account.currency) {
@@ -79,9 +80,9 @@ async fn list(session: &Session, owner: ClientId, output: Output) -> Result<()> 
                 "{:<16}  {balance:>20} {}{}",
                 id.printed(),
                 account.currency,
-                notes(&account, &currency)
+                notes(&account, governors, &currency)
             );
-            output.show(output::AsOf { value: fields(id, &account), epoch, position }, text)?;
+            output.show(output::AsOf { value: fields(id, &account, governors), epoch, position }, text)?;
         }
     }
 }
@@ -106,13 +107,16 @@ impl BalanceArgs {
         session.save_progress()?;
         let proved = format!("proved at position {position}, epoch {epoch}");
         let account = account.with_context(|| format!("there is no account {id} ({proved})"))?;
-        let mut value = fields(id, &account);
+        let governors = session.client.governors_freeze(account.owner, session.timeout).await?;
+        session.save_progress()?;
+        let mut value = fields(id, &account, governors);
         (value["epoch"], value["position"]) = (json!(epoch), json!(position));
         if output.json {
             return output.show(value, "");
         }
         let currency = session.currency(account.currency).await?;
-        let (balance, notes) = (currency.format(account.balance.into()), notes(&account, &currency));
+        let (balance, notes) =
+            (currency.format(account.balance.into()), notes(&account, governors, &currency));
         output::print(format_args!(
             "Account {} of client {} holds {balance} {}{notes} ({proved})",
             id.printed(),
@@ -122,17 +126,18 @@ impl BalanceArgs {
     }
 }
 
-fn fields(id: AccountId, account: &Account) -> Value {
-    let mut value = json!(account);
+fn fields(id: AccountId, account: &Account, governors: Freeze) -> Value {
+    let mut value = epochal_node::account_json(account, governors);
     (value["account"], value["printed"]) = (json!(id), json!(id.printed()));
     value
 }
 
 /// Whatever is unusual about the account, as the end of a sentence.
-fn notes(account: &Account, currency: &CurrencyStatus) -> String {
+fn notes(account: &Account, governors: Freeze, currency: &CurrencyStatus) -> String {
     let notes = [
         (account.held > 0).then(|| format!(", with {} more on hold", currency.format(account.held.into()))),
         (account.frozen != Freeze::default()).then(|| format!(", {}", account.frozen)),
+        (governors != Freeze::default()).then(|| format!(", {governors} by the governors")),
         account.closed.then(|| ", closed".into()),
     ];
     notes.into_iter().flatten().collect()

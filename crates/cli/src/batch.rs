@@ -1,14 +1,16 @@
 //! A file of transfers. All of it is read and checked before anything is signed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use epochal_input::{Amount, AmountColumn, Column, Flaw, Table};
 use epochal_protocol::{Account, AccountId, Currency, CurrencyStatus, Reference, Transfer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::files;
+use crate::output::{Output, money};
 use crate::sending::SigningArgs;
 use crate::session::Session;
 use crate::values::parse_reference;
@@ -27,6 +29,7 @@ pub struct Batch {
     pub path: PathBuf,
     pub rows: Vec<Row>,
     amounts: AmountColumn,
+    control_sums: Vec<Amount>,
 }
 
 /// A transfer as the file has it.
@@ -36,14 +39,27 @@ pub struct Row {
     to: AccountId,
     amount: Amount,
     currency: Option<Currency>,
-    reference: Option<Reference>,
+    pub reference: Option<Reference>,
 }
 
 /// The accounts that a batch debits, each with its currency.
 pub type Payers = BTreeMap<AccountId, (Account, CurrencyStatus)>;
 
+/// How many transfers there are, and their sum in each currency.
+pub struct Totals {
+    pub count: usize,
+    pub sums: BTreeMap<Currency, (i128, CurrencyStatus)>,
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sums = Vec::from_iter(self.sums.values().map(|(sum, currency)| money(*sum, currency)));
+        write!(f, "{} transfer(s), for {}", self.count, sums.join(" and "))
+    }
+}
+
 impl Batch {
-    pub fn read(path: &Path) -> Result<Self> {
+    pub fn read(path: &Path, control_sums: Vec<Amount>) -> Result<Self> {
         let file = files::open(path)?;
         let read = || {
             let (mut table, mut rows) = (Table::new(file, COLUMNS)?, Vec::new());
@@ -59,19 +75,50 @@ impl Batch {
                 });
             }
             ensure!(!rows.is_empty(), "it has no rows below its header");
-            Ok(Self { path: path.into(), rows, amounts })
+            Ok(Self { path: path.into(), rows, amounts, control_sums })
         };
         read().with_context(|| unusable(path))
     }
 
-    /// It connects only if some row depends on its account's currency.
-    pub async fn transfers(&self, signing: &SigningArgs) -> Result<Vec<Transfer>> {
+    /// The transfers of a batch that goes in one request. It connects only if something depends on a currency.
+    pub async fn transfers(&self, signing: &SigningArgs, output: Output) -> Result<Vec<Transfer>> {
+        let reference = |given, nth| signing.reference(given, nth);
         let is_plain = |row: &Row| row.currency.is_none() && row.amount.as_minor().is_some();
-        let payers = match self.rows.iter().all(is_plain) {
-            true => Payers::new(),
-            false => signing.network.session(async |session| self.payers(session).await).await?,
-        };
-        self.transfers_of(&payers, |given, nth| signing.reference(given, nth))
+        if self.control_sums.is_empty() && self.rows.iter().all(is_plain) {
+            return self.transfers_of(&Payers::new(), reference);
+        }
+        let payers = signing.network.session(async |session| self.payers(session).await).await?;
+        let transfers = self.transfers_of(&payers, reference)?;
+        output.remark(self.add_up(&transfers, &payers)?);
+        Ok(transfers)
+    }
+
+    /// Fails unless the totals are the control sums, if any were given.
+    pub fn add_up(&self, transfers: &[Transfer], payers: &Payers) -> Result<Totals> {
+        let mut totals = Totals { count: transfers.len(), sums: BTreeMap::new() };
+        for transfer in transfers {
+            let currency = payers[&transfer.from].1;
+            totals.sums.entry(currency.currency).or_insert((0, currency)).0 += i128::from(transfer.amount);
+        }
+        if self.control_sums.is_empty() {
+            return Ok(totals);
+        }
+        let mut stated = BTreeMap::new();
+        for sum in &self.control_sums {
+            let only = totals.sums.keys().next().copied().filter(|_| totals.sums.len() == 1);
+            let (_, CurrencyStatus { currency, decimals, .. }) =
+                *(sum.currency().or(only)).and_then(|code| totals.sums.get(&code)).with_context(|| {
+                    format!("each --total must name a currency of the batch, which has {totals}")
+                })?;
+            let units = sum.minor_units(currency, decimals).map_err(|why| anyhow!("in --total, {why}"))?;
+            ensure!(
+                stated.insert(currency, i128::from(units)).is_none(),
+                "there is more than one --total in {currency}"
+            );
+        }
+        let is_equal = stated.into_iter().eq(totals.sums.iter().map(|(&code, &(sum, _))| (code, sum)));
+        ensure!(is_equal, "{}: it has {totals}, which is not what --total says", unusable(&self.path));
+        Ok(totals)
     }
 
     pub async fn payers(&self, session: &Session) -> Result<Payers> {
@@ -116,6 +163,6 @@ impl Batch {
     }
 }
 
-fn unusable(path: &Path) -> String {
+pub fn unusable(path: &Path) -> String {
     format!("nothing was signed from {}", path.display())
 }

@@ -38,12 +38,26 @@ pub enum Unsettled {
         "there is no profile with an outbox, so what an earlier run sent under this idempotency key is not known"
     )]
     NoOutbox,
+    /// A payroll was begun, and not every row has a receipt.
+    #[error(
+        "this payroll was begun and is not finished; run the command again with the same file, and no row is paid twice"
+    )]
+    Unfinished,
     /// A receipt shows that some transfers of a batch were made, and others refused.
     #[error(
         "the batch was PARTLY paid: {made} of its {total} transfers; do not run it again, but put the refused \
          transfers in a new batch"
     )]
     PartlyPaid { made: usize, total: usize },
+}
+
+/// The command refuses to pay again, and has signed nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Repeated {
+    #[error("{0}")]
+    Return(String),
+    #[error("{0}")]
+    Payroll(String),
 }
 
 /// A node gave no status in time. The SDK's own words for that are about resending a request.
@@ -57,9 +71,13 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
         None if error.is::<clap::Error>() => (BAD_USAGE, "usage"),
         None => (1, "failed"),
         Some(Unsettled::Refused(_)) => (3, "refused"),
-        Some(Unsettled::Unknown(_) | Unsettled::Stored | Unsettled::KeyIsLive | Unsettled::NoOutbox) => {
-            (4, "unknown")
-        }
+        Some(
+            Unsettled::Unknown(_)
+            | Unsettled::Stored
+            | Unsettled::KeyIsLive
+            | Unsettled::NoOutbox
+            | Unsettled::Unfinished,
+        ) => (4, "unknown"),
         Some(Unsettled::PartlyPaid { .. }) => (5, "partly_paid"),
     }
 }
@@ -77,6 +95,11 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
             cause.downcast_ref().and_then(io::Error::get_ref).and_then(|it| it.downcast_ref())
         {
             Some(reason_of_call(error))
+        } else if let Some(repeated) = cause.downcast_ref() {
+            Some(match repeated {
+                Repeated::Return(_) => "already_returned".into(),
+                Repeated::Payroll(_) => "already_begun".into(),
+            })
         } else if let Some(StatementError::Call(error)) = cause.downcast_ref() {
             Some(reason_of_call(error))
         } else if let Some(error) = cause.downcast_ref::<OutboxError>() {

@@ -25,9 +25,12 @@ mod membership;
 mod output;
 mod owner;
 mod paying;
+mod payroll;
 mod profile;
 mod reading;
 mod receipt;
+mod returnable;
+mod returning;
 mod sending;
 mod session;
 mod signed_file;
@@ -89,7 +92,7 @@ enum Command {
     /// Give a hold back to its payer, as its payee
     Reject(holding::RejectArgs),
     /// Pay back a payment that you received, naming it
-    Return(paying::ReturnArgs),
+    Return(returning::Args),
     /// Create money, as the issuer of its currency
     Issue(currencies::IssueArgs),
     /// Destroy money of your own, which its issuer then owes you outside the ledger

@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use epochal_ledger::Rules;
 use epochal_protocol::{
-    AccountId, Content, CounterTransfer, Entry, Exchange, Operation, Outcome, Request, Time, Transfer,
+    AccountId, Content, CounterTransfer, CurrencyStatus, Entry, Exchange, Operation, Outcome, Reference,
+    Request, Time, Transfer,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -54,6 +55,20 @@ pub fn date(time: Time) -> String {
     const END_OF_YEAR_9999: u64 = 253_402_300_799_000_000;
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(time.0.min(END_OF_YEAR_9999)))
         .to_string()
+}
+
+/// Like `2.50 EUR`.
+pub fn money(minor_units: i128, currency: &CurrencyStatus) -> String {
+    format!("{} {}", currency.format(minor_units), currency.currency)
+}
+
+/// A reference for a CSV file. One that a spreadsheet would take for a number, and round, gets the hyphens of a UUID.
+pub fn reference_cell(reference: Reference) -> String {
+    let digits = reference.to_string();
+    match digits.parse::<f64>() {
+        Ok(_) => [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"),
+        Err(_) => digits,
+    }
 }
 
 pub fn rules(rules: &Rules) -> String {
@@ -137,17 +152,16 @@ fn operation(operation: &Operation) -> String {
             format!("accepts hold {hold} of {amount} to account {to}{}", against(Some(*counter)))
         }
         Reject { hold } => format!("rejects hold {hold}"),
-        Return { transfer: Transfer { from, to, amount, .. }, original } => format!(
-            "returns {amount} of the payment at position {}, from account {from} to account {to}",
-            original.position
-        ),
+        Return { transfer: Transfer { from, to, amount, .. }, original } => {
+            format!("returns {amount} of the payment {original}, from account {from} to account {to}")
+        }
         CloseAccount { account } => format!("closes account {account}"),
         FreezeAccount { account, freeze } => format!("leaves account {account} {freeze}"),
     }
 }
 
 /// The counter-transfer of a hold, if it has one, as the end of a sentence.
-pub fn against(counter: Option<CounterTransfer>) -> String {
+fn against(counter: Option<CounterTransfer>) -> String {
     let words = |CounterTransfer { from, to, amount }| {
         format!(", against {amount} from account {from} to account {to}")
     };

@@ -1,15 +1,16 @@
-//! `epochal transfer` and `epochal return`.
+//! `epochal transfer`.
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use epochal_input::Amount;
-use epochal_protocol::{AccountId, Operation, PaymentId, Position, Reference, Transfer};
+use epochal_protocol::limits::MAX_TRANSFERS;
+use epochal_protocol::{AccountId, Operation, Reference, Transfer};
 
 use crate::batch::Batch;
 use crate::output::Output;
+use crate::payroll::{self, Payroll};
 use crate::sending::SigningArgs;
-use crate::session::Session;
 use crate::values::parse_reference;
 
 #[derive(clap::Args)]
@@ -26,72 +27,54 @@ pub struct TransferArgs {
     /// Your own name for it: a UUID, or 32 hexadecimal digits. It need not be unique [default: random]
     #[arg(long, value_parser = parse_reference)]
     reference: Option<Reference>,
-    /// Up to 1,024 transfers in one request: a CSV file with the columns from, to, amount and, if you like,
-    /// currency and reference. Head the amounts amount_major or amount_minor if some are whole numbers
+    /// A CSV file with the columns from, to, amount and, if you like, currency and reference. Head the amounts
+    /// amount_major or amount_minor if some are whole numbers. One of over 1,024 rows is paid in parts, and the same
+    /// command resumes it
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "reference"])]
     batch: Option<PathBuf>,
-    /// If one transfer of the batch is refused, make none
+    /// If one transfer of the batch is refused, make none. It is for up to 1,024 rows
     #[arg(long, requires = "batch")]
     all_or_nothing: bool,
+    /// A control sum: pay nothing unless the batch adds up to this. For several currencies, give each, like 100.00EUR
+    #[arg(long, value_name = "AMOUNT", requires = "batch")]
+    total: Vec<Amount>,
+    /// Write each row's result here, as CSV [default for over 1,024 rows: the batch's name, ending in .results.csv]
+    #[arg(long, value_name = "FILE", requires = "batch")]
+    results: Option<PathBuf>,
+    /// Check the batch, show its count and its total, and sign nothing
+    #[arg(long, requires = "batch")]
+    dry_run: bool,
     #[command(flatten)]
     signing: SigningArgs,
 }
 
 impl TransferArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let signing = self.signing;
+        let Self { all_or_nothing, signing, .. } = self;
         let transfers = match (&self.batch, self.from, self.to, self.amount) {
-            (Some(path), ..) => Batch::read(path)?.transfers(&signing).await?,
+            (Some(path), ..) => {
+                let batch =
+                    Batch::read(path, self.total).map_err(|error| payroll::doubt(error, path, &signing))?;
+                let is_long = batch.rows.len() > MAX_TRANSFERS;
+                ensure!(!(is_long && all_or_nothing), "--all-or-nothing is for up to {MAX_TRANSFERS} rows");
+                if self.dry_run {
+                    return payroll::preview(&batch, signing, output).await;
+                }
+                if is_long || self.results.is_some() {
+                    let results = self.results.unwrap_or_else(|| path.with_extension("results.csv"));
+                    return Payroll { batch, results, all_or_nothing, signing: signing.of_client()? }
+                        .pay(output)
+                        .await;
+                }
+                payroll::check_is_not_begun(path, &signing)?;
+                batch.transfers(&signing, output).await?
+            }
             (None, Some(from), Some(to), Some(amount)) => {
                 let amount = signing.network.minor_units(from, amount).await?;
                 vec![Transfer { from, to, amount, reference: signing.reference(self.reference, 0) }]
             }
             _ => bail!("give --from, --to and --amount, or --batch"),
         };
-        let operation = Operation::Transfers { all_or_nothing: self.all_or_nothing, transfers };
-        signing.send_as_client(operation, output).await
-    }
-}
-
-#[derive(clap::Args)]
-pub struct ReturnArgs {
-    /// The position of the payment in the log. For a hold, that of its acceptance
-    position: Position,
-    /// Which transfer of a batch, from 0. A hold's counter-transfer is 1
-    #[arg(long, default_value_t = 0)]
-    index: u32,
-    /// How much of it, like 2.50 or in minor units [default: all]
-    #[arg(long)]
-    amount: Option<Amount>,
-    #[command(flatten)]
-    signing: SigningArgs,
-}
-
-impl ReturnArgs {
-    /// The return keeps the payment's reference, so that a statement finds both by it.
-    pub async fn run(self, output: Output) -> Result<()> {
-        let Self { position, index, amount, signing } = self;
-        let find = async |Session { client, timeout, .. }: &Session| {
-            let head = client.balance(AccountId(0), *timeout).await?.position;
-            ensure!((Position(1)..=head).contains(&position), "the log has no position {position}");
-            let payment = client.log(position, 1, *timeout).await?[0].payment(index);
-            payment.with_context(|| {
-                format!("the entry at position {position} made no payment with index {index}")
-            })
-        };
-        let paid = signing.network.session(find).await?;
-        let amount = match amount {
-            Some(amount) => signing.network.minor_units(paid.to, amount).await?,
-            None => paid.amount,
-        };
-        ensure!(
-            amount <= paid.amount,
-            "the payment was of only {} minor units; nothing was signed",
-            paid.amount
-        );
-        let transfer = Transfer { from: paid.to, to: paid.from, amount, ..paid };
-        signing
-            .send_as_client(Operation::Return { transfer, original: PaymentId { position, index } }, output)
-            .await
+        signing.send_as_client(Operation::Transfers { all_or_nothing, transfers }, output).await
     }
 }

@@ -2,10 +2,12 @@
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::FromArgMatches;
-use epochal_client::{Error, Outbox, Sequences, Signer, SigningKey, VerifiedReceipt};
+use epochal_client::{Error, Outbox, Pick, Sequences, Signer, SigningKey, VerifiedReceipt};
 use epochal_keys::Location;
 use epochal_protocol::{
     ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, Sender, Sequence, Time,
@@ -13,9 +15,10 @@ use epochal_protocol::{
 use rand::Rng;
 use serde_json::{Value, json};
 
-use crate::exit::{self, Unsettled};
+use crate::exit::{self, Repeated, Unsettled};
 use crate::output::{self, Output};
 use crate::profile::{self, NetworkArgs};
+use crate::returnable::Returnable;
 use crate::session::{Session, saved_light_client};
 use crate::values::parse_deadline;
 use crate::{files, keygen, receipt, signed_file};
@@ -24,6 +27,9 @@ use crate::{files, keygen, receipt, signed_file};
 const MAX_RACES: usize = 16;
 /// The field that marks the file of a request which was signed under an idempotency key.
 const KEYED: &str = "has_idempotency_key";
+const NO_SIGNER: &str = "say who signs, with --as NUMBER";
+/// How long a return waits before it looks again whether the lowest unused sequence is free.
+const FLOOR_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Signing")]
@@ -41,10 +47,10 @@ pub struct SigningArgs {
     /// Your own name for this request. However often the command is run with it, even after a crash, the request is
     /// executed once. It is remembered in the folder `outbox`, beside the profile
     #[arg(long, value_name = "TEXT", conflicts_with = "sequence")]
-    idempotency_key: Option<String>,
+    pub idempotency_key: Option<String>,
     /// From when the ledger must refuse the request: a duration such as 10s, or a time such as 2027-01-31T17:00:00Z
     #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
-    deadline: Option<Time>,
+    pub deadline: Option<Time>,
     /// Send nothing, and write the signed request here, for `epochal submit`. With --sequence and either
     /// --network or a trust file, this needs no connection
     #[arg(long, value_name = "FILE", value_parser = files::Json::REQUEST.parser())]
@@ -54,44 +60,77 @@ pub struct SigningArgs {
     network_id: Option<NetworkId>,
     #[command(flatten)]
     pub network: NetworkArgs,
+    /// For a return: what must still be true of its payment when it is signed.
+    #[arg(skip)]
+    pub returnable: Option<Rc<Returnable>>,
 }
 
 impl SigningArgs {
     /// The reference of the request's `nth` payment, if the user gave it none. It follows from the idempotency key if
     /// there is one, so that a rerun asks for the same.
     pub fn reference(&self, given: Option<Reference>, nth: usize) -> Reference {
-        given.unwrap_or_else(|| match (&self.idempotency_key, nth) {
-            (Some(key), 0) => epochal_client::reference_of(key),
-            (Some(key), _) => epochal_client::reference_of(&format!("{key}\0{nth}")),
-            (None, _) => random_reference(),
+        given.unwrap_or_else(|| match &self.idempotency_key {
+            Some(key) => nth_reference(key, nth),
+            None => random_reference(),
         })
     }
 
-    pub async fn send_as_client(mut self, operation: Operation, output: Output) -> Result<()> {
+    /// Whether the options are only for a command that signs one request.
+    pub fn is_for_one_request(&self) -> bool {
+        self.sequence.is_some() || self.sign_to.is_some()
+    }
+
+    /// The same, with the profile's client and key where none is given.
+    pub fn of_client(mut self) -> Result<Self> {
         let profile = self.network.profile()?;
         self.signer = self.signer.or(profile.client.map(|client| client.0));
         if self.key.is_none() {
             self.key = profile.key()?;
         }
-        self.send(|id| Sender::Client(ClientId(id)), operation, output).await
+        Ok(self)
+    }
+
+    pub fn client(&self) -> Result<ClientId> {
+        self.signer.map(ClientId).context(NO_SIGNER)
+    }
+
+    pub fn open_key(&self) -> Result<SigningKey> {
+        keygen::open(self.key.as_ref().context("give the signer's secret key, with --key FILE")?)
+    }
+
+    pub async fn send_as_client(self, operation: Operation, output: Output) -> Result<()> {
+        self.of_client()?.send(|id| Sender::Client(ClientId(id)), operation, output).await
     }
 
     pub async fn send(self, kind: fn(u32) -> Sender, operation: Operation, output: Output) -> Result<()> {
-        let key = keygen::open(self.key.as_ref().context("give the signer's secret key, with --key FILE")?)?;
+        let key = self.open_key()?;
         let sender = kind(match (self.signer, kind(0)) {
             (Some(number), _) => number,
             (None, Sender::Governor(_)) => {
                 self.network.session(async |session| session.governor_with(key.public()).await).await?
             }
             // Any member can name another's public key as its own, and would then get what that key signs.
-            (None, _) => bail!("say who signs, with --as NUMBER"),
+            (None, _) => bail!(NO_SIGNER),
         });
         operation.check_new_keys(sender).context("nothing was signed")?;
         let draft = Draft {
             deadline: self.deadline,
             idempotency_key: self.idempotency_key.clone(),
+            returnable: self.returnable.clone(),
             ..Draft::new(sender, key, operation)
         };
+        if let (Some(returnable), Some(sequence)) = (&self.returnable, self.sequence) {
+            let check = async |session: &Session| {
+                // That read also brings the session up to date.
+                draft.used_sequences(session).await?;
+                match session.client.receipt(RequestId { sender, sequence }, session.timeout).await? {
+                    // Under a sequence that is used, the command can only fetch a receipt.
+                    Some(_) => Ok(()),
+                    None => returnable.check(session).await,
+                }
+            };
+            self.network.session(check).await?;
+        }
         let Some(path) = &self.sign_to else {
             let settle = async |session: &Session| match self.sequence {
                 Some(sequence) => {
@@ -135,6 +174,7 @@ impl SigningArgs {
 /// what an earlier run sent. So this judges the failure of the whole command line.
 pub fn doubt_if_key_is_used(error: anyhow::Error, command: clap::Command) -> anyhow::Error {
     let is_decided = error.is::<Unsettled>()
+        || error.is::<Repeated>()
         || matches!(exit::reason(&error).as_deref(), Some("called_off" | "idempotency_key_reused"));
     let doubt = || {
         let matches = command.try_get_matches().ok()?;
@@ -152,6 +192,14 @@ pub fn doubt_if_key_is_used(error: anyhow::Error, command: clap::Command) -> any
     }
 }
 
+/// The reference of the `nth` payment under an idempotency key.
+pub fn nth_reference(key: &str, nth: usize) -> Reference {
+    match nth {
+        0 => epochal_client::reference_of(key),
+        _ => epochal_client::reference_of(&format!("{key}\0{nth}")),
+    }
+}
+
 /// Without one, two like payments that raced for a sequence would be taken for the same.
 pub fn random_reference() -> Reference {
     let mut reference = Reference::ZERO;
@@ -166,11 +214,12 @@ pub struct Draft {
     operation: Operation,
     deadline: Option<Time>,
     idempotency_key: Option<String>,
+    returnable: Option<Rc<Returnable>>,
 }
 
 impl Draft {
     pub fn new(sender: Sender, key: SigningKey, operation: Operation) -> Self {
-        Self { sender, key, operation, deadline: None, idempotency_key: None }
+        Self { sender, key, operation, deadline: None, idempotency_key: None, returnable: None }
     }
 
     /// The same, to be executed once however often it is settled under this name.
@@ -203,6 +252,9 @@ impl Draft {
     async fn sign_next(&self, session: &Session, lost: Option<&Request>) -> Result<Request> {
         let Self { operation, deadline, .. } = self;
         let outbox = self.outbox(session)?;
+        if let Some(returnable) = &self.returnable {
+            return self.sign_return(session, &outbox, returnable, lost).await;
+        }
         if let Some(key) = &self.idempotency_key {
             return Ok(outbox
                 .request(&session.client, key, operation, *deadline, lost, session.timeout)
@@ -215,13 +267,63 @@ impl Draft {
         Ok(signer.sign_until(operation, *deadline)?)
     }
 
+    /// Every return is signed under the lowest unused sequence, once the log has been searched as far as the state that
+    /// showed it. An earlier return, from any host, is then either found or after the same sequence.
+    async fn sign_return(
+        &self,
+        session: &Session,
+        outbox: &Outbox,
+        returnable: &Returnable,
+        lost: Option<&Request>,
+    ) -> Result<Request> {
+        let Self { operation, deadline, .. } = self;
+        let Some(key) = &self.idempotency_key else {
+            let floor = self.floor_for_return(session, outbox, returnable).await?.floor;
+            let signer = Signer::new(session.client.network().id(), self.key.clone(), self.sender, floor);
+            return Ok(signer.sign_until(operation, *deadline)?);
+        };
+        if let Some(stored) = outbox.stored(key, operation)?.filter(|stored| Some(stored) != lost) {
+            return Ok(stored);
+        }
+        let used = self.floor_for_return(session, outbox, returnable).await?;
+        Ok(outbox.request_given(key, operation, *deadline, lost, used, Pick::Floor)?)
+    }
+
+    /// Waits until no request of the outbox is after the lowest unused sequence.
+    async fn floor_for_return(
+        &self,
+        session: &Session,
+        outbox: &Outbox,
+        returnable: &Returnable,
+    ) -> Result<Sequences> {
+        let began = Instant::now();
+        loop {
+            let used = self.used_sequences(session).await?;
+            returnable.check(session).await?;
+            if outbox.free_sequence(used)? == used.floor {
+                return Ok(used);
+            }
+            ensure!(
+                began.elapsed() < session.timeout,
+                "nothing was signed; a return needs the lowest unused sequence, {}, for which an earlier command has \
+                 signed a request, so submit that or void the sequence",
+                used.floor
+            );
+            tokio::time::sleep(FLOOR_RETRY).await;
+        }
+    }
+
     /// Signs under a sequence that later commands in this folder leave alone.
     async fn sign_for_later(&self, session: &Session) -> Result<Request> {
         if self.idempotency_key.is_some() {
             return self.sign_next(session, None).await;
         }
-        let used = self.used_sequences(session).await?;
-        Ok(self.outbox(session)?.sign_for_later(&self.operation, self.deadline, used)?)
+        let outbox = self.outbox(session)?;
+        let (used, pick) = match &self.returnable {
+            Some(returnable) => (self.floor_for_return(session, &outbox, returnable).await?, Pick::Floor),
+            None => (self.used_sequences(session).await?, Pick::FirstFree),
+        };
+        Ok(outbox.reserve(&self.operation, self.deadline, used, pick)?)
     }
 
     async fn used_sequences(&self, session: &Session) -> Result<Sequences> {

@@ -1,19 +1,22 @@
 //! `epochal statement` and `epochal feed`.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use anyhow::{Context, Result, ensure};
 use epochal_client::{FeedItem, Lines};
+use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    AccountId, AccountStatement, ClientId, CurrencyStatus, Line, Mark, Movement, MovementKind, NotCovered,
-    Position, Reference, Time,
+    Account, AccountId, AccountStatement, ClientId, CounterTransfer, Currency, CurrencyStatus, Line, Mark,
+    Movement, MovementKind, NotCovered, Position, Reference, Time,
 };
 use serde_json::json;
 
-use crate::output::{self, Output, date};
+use crate::output::{self, Output, date, money};
 use crate::profile::NetworkArgs;
 use crate::session::Session;
 use crate::values::{parse_reference, parse_time};
 
-const COLUMNS: &str = "position,time,kind,other_account,reference,hold,amount,change,balance,currency";
+const COLUMNS: &str = "position,time,kind,other_account,reference,hold,amount,change,balance,currency,id";
 
 #[derive(clap::Args)]
 #[command(after_help = "Some endpoint must keep statements, as a new node does by default.")]
@@ -48,7 +51,7 @@ impl Args {
     }
 
     async fn print(&self, session: &Session, output: Output) -> Result<()> {
-        let currency = session.currency(session.account(self.account).await?.currency).await?;
+        let currency = session.currency_of(self.account).await?;
         let printer = Printer { account: self.account, currency, csv: self.csv, output };
         match (self.from, self.reference) {
             (None, None) => self.print_period(session, &printer).await,
@@ -130,6 +133,14 @@ impl Args {
     }
 }
 
+/// A line or an item as JSON, with the id that `epochal return` takes.
+#[derive(serde::Serialize)]
+struct WithId<T> {
+    id: String,
+    #[serde(flatten)]
+    line: T,
+}
+
 /// Prints a statement as a table, as CSV or as JSON.
 struct Printer {
     account: AccountId,
@@ -143,31 +154,31 @@ impl Printer {
         match (self.csv, self.output.json) {
             (true, _) => output::print(COLUMNS),
             (_, true) => Ok(()),
-            _ => output::print(row("position", "time", "change", "balance", self.currency.currency)),
+            _ => output::print(row("id", "time", "change", "balance", self.currency.currency)),
         }
     }
 
     fn line(&self, line: &Line) -> Result<()> {
-        let Line { position, time, movement, .. } = *line;
+        let (Line { position, time, movement, .. }, id) = (*line, line.id());
         let [amount, change, balance] = [movement.amount.into(), line.change, line.balance.into()]
             .map(|units| self.currency.format(units));
         if !self.csv {
             return self.output.show(
-                line,
-                row(position, &date(time), &change, &balance, describe(&movement, self.account)),
+                WithId { id: id.to_string(), line },
+                row(id, &date(time), &change, &balance, describe(&movement, self.account)),
             );
         }
         // No field can hold a comma or a quote.
         let other = if movement.from == Some(self.account) { movement.to } else { movement.from };
         let [other, reference, hold] = [
             other.map(AccountId::printed),
-            movement.reference.map(|reference| reference.to_string()),
+            movement.reference.map(output::reference_cell),
             movement.hold.map(|hold| hold.to_string()),
         ]
         .map(Option::unwrap_or_default);
         let (time, kind, currency) = (date(time), movement.kind.name(), self.currency.currency);
         output::print(format_args!(
-            "{position},{time},{kind},{other},{reference},{hold},{amount},{change},{balance},{currency}"
+            "{position},{time},{kind},{other},{reference},{hold},{amount},{change},{balance},{currency},{id}"
         ))
     }
 
@@ -175,7 +186,7 @@ impl Printer {
     fn total(&self, kind: &str, balance: u64) -> Result<()> {
         let (balance, currency) = (self.currency.format(balance.into()), self.currency.currency);
         match (self.csv, self.output.json) {
-            (true, _) => output::print(format_args!(",,{kind},,,,,,{balance},{currency}")),
+            (true, _) => output::print(format_args!(",,{kind},,,,,,{balance},{currency},")),
             (_, true) => Ok(()),
             _ => output::print(row("", "", "", &balance, format_args!("{kind} balance"))),
         }
@@ -191,13 +202,13 @@ impl Printer {
 }
 
 fn row(
-    position: impl std::fmt::Display,
+    id: impl std::fmt::Display,
     time: &str,
     change: &str,
     balance: &str,
     what: impl std::fmt::Display,
 ) -> String {
-    format!("{position:>9}  {time:<24}  {change:>14}  {balance:>14}  {what}")
+    format!("{id:>14}  {time:<24}  {change:>14}  {balance:>14}  {what}")
 }
 
 fn describe(movement: &Movement, account: AccountId) -> String {
@@ -212,15 +223,13 @@ fn describe(movement: &Movement, account: AccountId) -> String {
         other,
         (kind != MovementKind::Transfer).then(|| kind.name().into()),
         hold.map(|hold| format!("(hold {hold})")),
-        original.map(|original| format!("(of position {})", original.position)),
+        original.map(|original| format!("(of {original})")),
     ];
     parts.into_iter().flatten().collect::<Vec<_>>().join("  ")
 }
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Amounts are in minor units. Some endpoint must keep statements, as a new node does by default."
-)]
+#[command(after_help = "Some endpoint must keep statements, as a new node does by default.")]
 pub struct FeedArgs {
     /// Whose accounts [default: the profile's]
     #[arg(long)]
@@ -249,11 +258,18 @@ impl FeedArgs {
         output: Output,
     ) -> Result<()> {
         let mut feed = client.feed(owner, self.from);
-        let mut end = None;
+        let (mut end, mut currencies) = (None, Currencies::default());
         let (epoch, head) = loop {
             let items = if self.follow { feed.next().await? } else { feed.poll(*timeout).await? };
             session.save_progress()?;
-            items.iter().try_for_each(|item| output.show(item, feed_line(item)))?;
+            for item in &items {
+                let text = if output.json {
+                    String::new()
+                } else {
+                    feed_line(item, session, &mut currencies).await?
+                };
+                output.show(WithId { id: item.id().to_string(), line: item }, text)?;
+            }
             let as_of = feed.as_of().expect("a poll has ended");
             // A client that is paid all the time would otherwise never be done.
             let (epoch, end) = *end.get_or_insert(as_of);
@@ -271,16 +287,43 @@ impl FeedArgs {
     }
 }
 
-fn feed_line(item: &FeedItem) -> String {
-    let FeedItem { position, time, account, movement, change, incoming_hold, .. } = *item;
-    let offer = incoming_hold.map(|hold| {
-        format!(
-            ": {} is offered{}, until {}",
-            movement.amount,
-            output::against(hold.counter),
-            date(hold.expires)
-        )
-    });
-    let (what, offer) = (describe(&movement, account), offer.unwrap_or_default());
-    format!("{position:>9}  {}  {:<12}  {change:>+14}  {what}{offer}", date(time), account.printed())
+async fn feed_line(item: &FeedItem, session: &Session, currencies: &mut Currencies) -> Result<String> {
+    let FeedItem { time, account, movement, change, incoming_hold, .. } = *item;
+    let unknown = || format!("there is no account {account}");
+    let currency = currencies.of(account, session).await?.with_context(unknown)?;
+    let mut what = describe(&movement, account);
+    if let Some(hold) = incoming_hold {
+        what += &format!(": {} is offered", money(movement.amount.into(), &currency));
+        if let Some(CounterTransfer { from, to, amount }) = hold.counter {
+            // Anyone may place a hold, and name any account in it.
+            let asked = currencies.of(from, session).await?;
+            let asked = asked.map_or(format!("{amount} minor units"), |it| money(amount.into(), &it));
+            what += &format!(", against {asked} from account {from} to account {to}");
+        }
+        what += &format!(", until {}", date(hold.expires));
+    }
+    let change = money(change, &currency);
+    Ok(format!("{:>14}  {}  {:<12}  {change:>18}  {what}", item.id(), date(time), account.printed()))
+}
+
+/// The currencies of the accounts that a feed has named. Neither they nor their decimals ever change.
+#[derive(Default)]
+struct Currencies {
+    of_accounts: BTreeMap<AccountId, Currency>,
+    by_code: BTreeMap<Currency, CurrencyStatus>,
+}
+
+impl Currencies {
+    async fn of(&mut self, id: AccountId, session: &Session) -> Result<Option<CurrencyStatus>> {
+        if id.0 < FIRST_ACCOUNT
+            && !self.of_accounts.contains_key(&id)
+            && let Some(Account { currency, .. }) = session.client.balance(id, session.timeout).await?.account
+        {
+            if let Entry::Vacant(unknown) = self.by_code.entry(currency) {
+                unknown.insert(session.currency(currency).await?);
+            }
+            self.of_accounts.insert(id, currency);
+        }
+        Ok(self.of_accounts.get(&id).map(|code| self.by_code[code]))
+    }
 }

@@ -224,6 +224,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_ready: bool) -> Ve
     }
     let mut note_if = |applies: bool, note: &str| notes.extend(applies.then(|| note.to_owned()));
     note_if(seat.is_some_and(|seat| seat.activity == Activity::Voting && !seat.whole), "rebuilding");
+    note_if(member.frozen != Default::default(), &format!("its accounts are {}", member.frozen));
     note_if(member.evicted, "evicted on evidence");
     note_if(member.accused, "accused with a retired key; its deposit is frozen until the governors decide");
     note_if(member.being_removed, "being removed by the governors");

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochal_api::{GetBalanceRequest, GetFeedRequest};
 use epochal_protocol::{
-    AccountId, Balance, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, Position,
-    Time, codec,
+    AccountId, Balance, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, PaymentId,
+    Position, Time, codec,
 };
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
@@ -39,6 +39,13 @@ pub struct FeedItem {
     pub change: i128,
     /// If the entry placed a hold that this account may accept, the hold's terms.
     pub incoming_hold: Option<Hold>,
+}
+
+impl FeedItem {
+    /// Its id. That of a payment is what a return names.
+    pub fn id(&self) -> PaymentId {
+        PaymentId { position: self.position, index: self.movement.index }
+    }
 }
 
 /// The payments and holds of one client's accounts, in the order of the log.

@@ -73,7 +73,7 @@ pub use {
     error::{Error, Rejection, Stage},
     feed::{Feed, FeedItem},
     follower::Follower,
-    outbox::{Outbox, OutboxError, reference_of},
+    outbox::{Outbox, OutboxError, Pick, reference_of},
     signer::Signer,
     signing_key::{ExternalKey, SignError, SigningKey},
     transport::access::Options,

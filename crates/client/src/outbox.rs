@@ -48,6 +48,16 @@ pub fn reference_of(idempotency_key: &str) -> Reference {
     Reference(*Sha512::digest(idempotency_key).first_chunk().expect("a digest has 64 bytes"))
 }
 
+/// Which sequence a new request gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pick {
+    /// One that is unused, and that no request of this outbox waits for.
+    FirstFree,
+    /// The lowest unused one, whatever waits for it. Of all requests that are signed so, at most one can settle without
+    /// its signer having been able to see the others in the log.
+    Floor,
+}
+
 /// One sender's stored requests. Any number of tasks and processes may share the folder.
 ///
 /// The folder is what remembers the keys, so it must be as durable as your own records. A request's file may be deleted
@@ -122,28 +132,49 @@ impl Outbox {
         lost: Option<&Request>,
         timeout: Duration,
     ) -> Result<Request, OutboxError> {
-        let path = self.path_of(idempotency_key)?;
-        let until = lost.map_or(until, Request::deadline);
-        let stored = || {
-            let Some(bytes) = read(&path)? else { return Ok(None) };
-            let request = Request::parse(bytes.into())?;
-            if request.operation() != *operation {
-                return Err(OutboxError::KeyReused(request));
-            }
-            // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
-            File::open(&self.folder)?.sync_all()?;
-            Ok(Some(request).filter(|request| Some(request) != lost))
-        };
-        if let Some(request) = self.locked(stored)? {
+        if let Some(request) = self.stored(idempotency_key, operation)?.filter(|it| Some(it) != lost) {
             return Ok(request);
         }
         let used = client.sequences(self.sender, timeout).await?;
-        self.locked(|| {
-            if let Some(request) = stored()? {
-                return Ok(request);
-            }
-            self.sign_and_reserve(operation, until, used, |request| self.write(&path, request.bytes()))
+        self.request_given(idempotency_key, operation, until, lost, used, Pick::FirstFree)
+    }
+
+    /// As [`Self::request`], for a caller that has read the sender's sequences itself.
+    pub fn request_given(
+        &self,
+        idempotency_key: &str,
+        operation: &Operation,
+        until: Option<Time>,
+        lost: Option<&Request>,
+        used: Sequences,
+        pick: Pick,
+    ) -> Result<Request, OutboxError> {
+        let (path, until) = (self.path_of(idempotency_key)?, lost.map_or(until, Request::deadline));
+        self.locked(|| match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
+            Some(request) => Ok(request),
+            None => self.sign_and_reserve(operation, until, used, pick, |it| self.write(&path, it.bytes())),
         })
+    }
+
+    /// The request that is stored under the key, if any. It fails if that is for another operation.
+    pub fn stored(
+        &self,
+        idempotency_key: &str,
+        operation: &Operation,
+    ) -> Result<Option<Request>, OutboxError> {
+        let path = self.path_of(idempotency_key)?;
+        self.locked(|| self.read_request(&path, operation))
+    }
+
+    fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
+        let Some(bytes) = read(path)? else { return Ok(None) };
+        let request = Request::parse(bytes.into())?;
+        if request.operation() != *operation {
+            return Err(OutboxError::KeyReused(request));
+        }
+        // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
+        File::open(&self.folder)?.sync_all()?;
+        Ok(Some(request))
     }
 
     /// Signs a request that will be sent later, under a sequence that this outbox then gives to no other.
@@ -153,7 +184,18 @@ impl Outbox {
         until: Option<Time>,
         used: Sequences,
     ) -> Result<Request, OutboxError> {
-        self.locked(|| self.sign_and_reserve(operation, until, used, |_| Ok(())))
+        self.reserve(operation, until, used, Pick::FirstFree)
+    }
+
+    /// As [`Self::sign_for_later`], with a choice of the sequence.
+    pub fn reserve(
+        &self,
+        operation: &Operation,
+        until: Option<Time>,
+        used: Sequences,
+        pick: Pick,
+    ) -> Result<Request, OutboxError> {
+        self.locked(|| self.sign_and_reserve(operation, until, used, pick, |_| Ok(())))
     }
 
     /// A sequence that is not used, as far as `used` tells, and that no request of this outbox waits for.
@@ -168,10 +210,14 @@ impl Outbox {
         operation: &Operation,
         until: Option<Time>,
         used: Sequences,
+        pick: Pick,
         keep: impl FnOnce(&Request) -> io::Result<()>,
     ) -> Result<Request, OutboxError> {
         let mut reserved = self.reserved()?.split_off(&used.floor);
-        let sequence = first_free(&reserved, used);
+        let sequence = match pick {
+            Pick::FirstFree => first_free(&reserved, used),
+            Pick::Floor => used.floor,
+        };
         let request = Signer::new(self.network, self.key.clone(), self.sender, sequence)
             .sign_until(operation, until)?;
         keep(&request)?;

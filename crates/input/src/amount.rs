@@ -85,6 +85,11 @@ impl Amount {
         self.unit.is_none() && decimals > 0 && self.number.bytes().any(|digit| digit != b'0')
     }
 
+    /// The currency that it names, if any.
+    pub fn currency(&self) -> Option<Currency> {
+        self.currency
+    }
+
     /// Whether it is known to be in major units.
     pub fn is_major(&self) -> bool {
         self.unit == Some(Unit::Major)

@@ -9,7 +9,7 @@ use crate::limits::MAX_UNBONDING;
 use crate::{Change, Contact, KeyChange, MemberStatus, Unbonding, Usage, Wait};
 
 /// A member's record. The fields that change most often come last, so that a change in the length of one
-/// shifts few bytes and keeps the block's effects small.
+/// shifts few bytes and keeps the block's effects small. Clients decode it as far as `freeze`, in `SlotProof::freeze_of`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
     pub name: String,

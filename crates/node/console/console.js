@@ -155,6 +155,8 @@ function notesOn(id, member, status) {
     member?.absences > 0 && tag("warn", `missed ${member.absences} roll call${member.absences > 1 ? "s" : ""}`),
     member?.withdrew && tag("warn", "withdrew awaited stake"),
     member?.being_removed && tag("bad", "being removed"),
+    member?.frozen.debits && tag("bad", "debits frozen"),
+    member?.frozen.credits && tag("bad", "credits frozen"),
     member?.accused && tag("warn", "accused"),
     member?.evicted && tag("bad", "evicted"),
   ].filter(Boolean);

@@ -56,3 +56,4 @@ fn rng() -> epochal_protocol::SeededRng {
 fn entropy(bytes: &mut [u8]) {
     getrandom::fill(bytes).expect("the operating system has randomness");
 }
+pub use telemetry::admin::account_json;

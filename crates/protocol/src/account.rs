@@ -16,6 +16,13 @@ pub struct Freeze {
     pub credits: bool,
 }
 
+impl Freeze {
+    /// What is stopped while both are in force.
+    pub fn with(self, other: Self) -> Self {
+        Self { debits: self.debits || other.debits, credits: self.credits || other.credits }
+    }
+}
+
 impl std::fmt::Display for Freeze {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(match (self.debits, self.credits) {
@@ -42,7 +49,8 @@ pub struct Account {
     /// How many [movements](crate::Movement) have named the account, which is the number of lines in its
     /// whole statement. The record keeps 56 bits.
     pub postings: u64,
-    /// What its bank has frozen. A freeze of the whole member is not shown here.
+    /// What its bank has frozen. The governors' freeze of the whole bank is in force too, and has
+    /// [a proof of its own](crate::SlotProof::freeze_of).
     pub frozen: Freeze,
     /// Whether its owner has closed it, for good.
     pub closed: bool,

@@ -165,8 +165,16 @@ mod tests {
         let line = |(position, change, balance): (u64, i128, u64)| {
             let (kind, to, amount) =
                 (MovementKind::Transfer, Some(AccountId(1)), change.unsigned_abs() as u64);
-            let movement =
-                Movement { kind, from: None, to, amount, reference: None, hold: None, original: None };
+            let movement = Movement {
+                kind,
+                from: None,
+                to,
+                amount,
+                reference: None,
+                hold: None,
+                original: None,
+                index: 0,
+            };
             Line {
                 position: Position(position),
                 epoch: Epoch(1),

@@ -66,6 +66,8 @@ pub struct Movement {
     pub hold: Option<HoldId>,
     /// The payment that it returns.
     pub original: Option<PaymentId>,
+    /// Its index in its entry, as in a [`PaymentId`]. The refused transfers of a batch count too.
+    pub index: u32,
 }
 
 impl Movement {
@@ -87,7 +89,7 @@ impl Movement {
     }
 
     fn new(kind: MovementKind, from: Option<AccountId>, to: Option<AccountId>, amount: u64) -> Self {
-        Self { kind, from, to, amount, reference: None, hold: None, original: None }
+        Self { kind, from, to, amount, reference: None, hold: None, original: None, index: 0 }
     }
 
     fn of(kind: MovementKind, Transfer { from, to, amount, reference }: Transfer) -> Self {
@@ -138,14 +140,15 @@ fn step(kind: MovementKind, hold: HoldId, transfer: Transfer) -> Movement {
 
 fn movements_of(operation: Operation, outcome: &Outcome) -> Vec<Movement> {
     use MovementKind as Kind;
+    let nth_transfer = |(index, transfer)| Movement { index, ..Movement::of(Kind::Transfer, transfer) };
     match (operation, outcome) {
         (Operation::Transfers { transfers, .. }, Outcome::Done) => {
-            transfers.into_iter().map(|transfer| Movement::of(Kind::Transfer, transfer)).collect()
+            (0..).zip(transfers).map(nth_transfer).collect()
         }
         (Operation::Transfers { transfers, .. }, Outcome::PartlyRefused(refused)) => {
             let is_made = |nth: &u32| refused.binary_search_by_key(nth, |(index, _)| *index).is_err();
             let made = (0..).zip(transfers).filter(|(nth, _)| is_made(nth));
-            made.map(|(_, transfer)| Movement::of(Kind::Transfer, transfer)).collect()
+            made.map(nth_transfer).collect()
         }
         (Operation::Return { transfer, original }, Outcome::Done) => {
             vec![Movement { original: Some(original), ..Movement::of(Kind::Return, transfer) }]
@@ -166,7 +169,8 @@ fn movements_of(operation: Operation, outcome: &Outcome) -> Vec<Movement> {
             vec![step(Kind::Hold, *hold, transfer)]
         }
         (Operation::Accept { .. }, Outcome::Resolved(hold)) => {
-            let second = hold.second_leg().map(|leg| step(Kind::Transfer, hold.id, leg));
+            let second =
+                hold.second_leg().map(|leg| Movement { index: 1, ..step(Kind::Transfer, hold.id, leg) });
             [step(Kind::Accept, hold.id, hold.transfer)].into_iter().chain(second).collect()
         }
         (Operation::Reject { .. }, Outcome::Resolved(hold)) => {

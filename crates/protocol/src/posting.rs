@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::verified::require;
-use crate::{AccountId, Entry, Epoch, Invalid, Item, Movement, Position, Receipt, Reference, Time};
+use crate::{
+    AccountId, Entry, Epoch, Invalid, Item, Movement, PaymentId, Position, Receipt, Reference, Time,
+};
 
 /// One entry of an account's statement. The receipt proves the entry, but the balances are not proved: they
 /// are only what the serving node reports.
@@ -52,6 +54,11 @@ pub struct Line {
 }
 
 impl Line {
+    /// Its id. That of a payment is what a return names.
+    pub fn id(&self) -> PaymentId {
+        PaymentId { position: self.position, index: self.movement.index }
+    }
+
     /// Whether the line has this reference.
     pub fn has(&self, reference: Reference) -> bool {
         self.movement.reference == Some(reference)

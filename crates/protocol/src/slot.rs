@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::state_tree::{LeafProof, RECORDS_PER_LEAF, Record};
 use crate::{
-    ClientId, CommitProof, Hash, Invalid, Item, LIST_RECORDS, List, Previous, Sender, Sequence, Sibling,
+    ClientId, CommitProof, Freeze, Hash, Invalid, Item, LIST_RECORDS, List, MemberId, Previous, Sender,
+    Sequence, Sibling,
 };
 
 /// The records in a client's slot.
@@ -90,6 +91,26 @@ impl Slot {
     }
 }
 
+/// A member's record as far as its freeze. It takes at most 178 bytes, and follows the member's two windows. A slot
+/// begins at a multiple of eight records, so all of it is in their leaf.
+#[derive(BorshDeserialize)]
+struct MemberPrefix {
+    _name: String,
+    _ceiling: [u64; 2],
+    _ceiling_dates_from: Option<u64>,
+    _awaited: Awaited,
+    _sanction: Option<u8>,
+    _quota_and_usage: [u64; 9],
+    freeze: Freeze,
+}
+
+#[derive(BorshDeserialize)]
+enum Awaited {
+    Not,
+    Since { _epoch: u64 },
+    Withdrawn { _epoch: u64 },
+}
+
 /// The leaf that holds a [`Slot`], and the proof that it is final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SlotProof {
@@ -105,6 +126,20 @@ impl SlotProof {
     /// Verifies a sender's window against a state root. It is `None` if the sender is proved not to exist.
     pub fn sequences(&self, sender: Sender, root: &Hash) -> Result<Option<Sequences>, Invalid> {
         Ok(self.records(Slot::Window(sender), root)?.first().map(Sequences::from_record))
+    }
+
+    /// Verifies, from the proof of a client's window, which member it belongs to. It is `None` if there is no such client.
+    pub fn member_of(&self, client: ClientId, root: &Hash) -> Result<Option<MemberId>, Invalid> {
+        let window = self.records(Slot::Window(Sender::Client(client)), root)?.first();
+        Ok(window.map(|record| MemberId(u32::from_le_bytes(record.as_chunks().0[6]))))
+    }
+
+    /// Verifies, from the proof of its operator's window, what the governors have frozen of a member. It is `None` if
+    /// there is no such member.
+    pub fn freeze_of(&self, member: MemberId, root: &Hash) -> Result<Option<Freeze>, Invalid> {
+        let slot = self.records(Slot::Window(Sender::Operator(member)), root)?;
+        let read = |records: &[Record]| MemberPrefix::deserialize(&mut records.as_flattened());
+        slot.get(2..).map(|records| Ok(read(records).or(Err(Invalid::Proof))?.freeze)).transpose()
     }
 
     /// Verifies a client's list against a state root. That of a client which does not exist is empty.

@@ -32,3 +32,21 @@ pub struct PaymentId {
     /// Its index in the request's batch, from 0. In an acceptance, the counter-transfer has index 1.
     pub index: u32,
 }
+
+/// Writes it like `P12-3`, which neither a shell nor a spreadsheet takes for anything else.
+impl std::fmt::Display for PaymentId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(&format!("P{}-{}", self.position, self.index))
+    }
+}
+
+impl std::str::FromStr for PaymentId {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Self, String> {
+        let read = || {
+            let (position, index) = text.strip_prefix(['P', 'p'])?.split_once('-')?;
+            Some(Self { position: position.parse().ok()?, index: index.parse().ok()? })
+        };
+        read().ok_or_else(|| format!("`{text}` is not a payment's id; a statement shows it, like P12-3"))
+    }
+}

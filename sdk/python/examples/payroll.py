@@ -2,8 +2,9 @@
 
     python payroll.py localnet/epochal.toml 0 march.csv
 
-The file has the columns `account` and `amount`, in minor units. The whole of it is signed, and kept as
-`march.csv.signed`, before anything is sent. Nothing else may sign for this client until the run is complete.
+The file has the columns `account` and `amount`, like 2.50. If some amounts are whole numbers, head them
+`amount_major` or `amount_minor`. The whole of it is signed, and kept as `march.csv.signed`, before
+anything is sent. Nothing else may sign for this client until the run is complete.
 """
 
 import argparse
@@ -11,23 +12,75 @@ import asyncio
 import contextlib
 import csv
 import hashlib
+import itertools
 import os
+import re
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 import epochal
 
 IN_FLIGHT = 8
+AMOUNTS = ("amount", "amount_major", "amount_minor")
 
 
-def read_payroll(path: Path, payer: int) -> list[epochal.Transfer]:
-    def reference(line: int) -> bytes:
-        return hashlib.sha256(f"{path.name}:{line}".encode()).digest()[:16]
+def read_rows(path: Path) -> Iterator[tuple[int, dict[str, str]]]:
+    """Each row that holds anything, with its line. The header may be below a title."""
+    lines = path.read_text(encoding="utf-8-sig").splitlines()
+    top = next(
+        (
+            nth
+            for nth, line in enumerate(lines)
+            if re.search(r"(?i)\baccount\W+amount|\bamount\w*\W+account", line)
+        ),
+        None,
+    )
+    if top is None or any(re.match(r'(?i)[\s"]*(\d|EP\d)', line) for line in lines[:top]):
+        raise ValueError("the rows must come below a header, such as `account,amount`")
+    delimiter = csv.Sniffer().sniff(lines[top], ",;\t").delimiter
+    header, *rows = ([cell.strip() for cell in row] for row in csv.reader(lines[top:], delimiter=delimiter))
+    names = [name.lower() for name in header]
+    if sorted(filter(None, names)) not in [["account", amount] for amount in AMOUNTS]:
+        raise ValueError(f"the columns must be `account` and one of {AMOUNTS}, not {header}")
+    for line, row in enumerate(rows, top + 2):
+        cells = [(name, cell) for name, cell in itertools.zip_longest(names, row) if cell]
+        if cells and (len(cells) != 2 or not all(name for name, _ in cells)):
+            raise ValueError(f"line {line} must have an account and an amount, and nothing else")
+        if cells:
+            yield line, dict(cells)
 
-    with path.open(newline="") as file:
-        rows = enumerate(csv.DictReader(file), 2)
-        return [epochal.Transfer(payer, int(r["account"]), int(r["amount"]), reference(n)) for n, r in rows]
+
+def minor_units(row: dict[str, str], currency: epochal.CurrencyStatus) -> int:
+    """Refuses an amount that could mean two sums."""
+    (text,) = (row[name] for name in AMOUNTS if name in row)
+    if "amount" in row and text.isdigit() and currency.decimals:
+        raise ValueError(f"{text} could be in either unit; head the column `amount_major` or `amount_minor`")
+    if currency.decimals >= 3 and re.fullmatch(r"[1-9]\d{0,2}[.,]\d{3}", text):
+        raise ValueError(f"the mark in {text} could separate thousands; give `amount_minor`")
+    return currency.minor_units(text.replace(",", "."))
+
+
+async def read_payroll(client: epochal.AsyncClient, path: Path, payer: int) -> dict[int, epochal.Transfer]:
+    """The transfers by their lines."""
+    rows, transfers = list(read_rows(path)), {}
+    if not rows:
+        raise ValueError("it has no rows below its header")
+    if "amount_minor" in rows[0][1]:
+        currency = epochal.CurrencyStatus("a minor unit", 0, None, 0, 0)
+    elif account := (await client.balance(payer)).account:
+        currency = (await client.currencies())[account.currency]
+    else:
+        raise ValueError(f"there is no account {payer}")
+    for nth, (line, row) in enumerate(rows, 2):
+        reference = hashlib.sha256(f"{path.name}:{nth}".encode()).digest()[:16]
+        try:
+            payee, amount = epochal.parse_account(row["account"]), minor_units(row, currency)
+        except (ValueError, epochal.Malformed) as flaw:
+            raise ValueError(f"line {line}: {flaw}") from None
+        transfers[line] = epochal.Transfer(payer, payee, amount, reference)
+    return transfers
 
 
 def keep(path: Path, requests: list[epochal.Request]) -> None:
@@ -52,11 +105,15 @@ async def pay(profile: epochal.Profile, payer: int, path: Path) -> int:
     """Returns how many lines were refused."""
     if profile.client is None or profile.key is None:
         raise SystemExit("the profile must name a client and its key")
-    transfers, size = read_payroll(path, payer), epochal.MAX_TRANSFERS
-    batches = [epochal.Transfers.of(transfers[at : at + size]) for at in range(0, len(transfers), size)]
-    signed = path.with_name(path.name + ".signed")
+    signed, size = path.with_name(path.name + ".signed"), epochal.MAX_TRANSFERS
 
     async with await epochal.AsyncClient.connect(profile) as client:
+        try:
+            by_line = await read_payroll(client, path, payer)
+        except (ValueError, OSError, csv.Error) as flaw:
+            raise SystemExit(f"nothing was signed from {path}: {flaw}") from None
+        lines, transfers = list(by_line), list(by_line.values())
+        batches = [epochal.Transfers.of(transfers[at : at + size]) for at in range(0, len(transfers), size)]
         if not signed.exists():
             sender, key = epochal.Sender.client(profile.client), epochal.SecretKey.read(profile.key)
             signer = epochal.Signer(
@@ -69,20 +126,20 @@ async def pay(profile: epochal.Profile, payer: int, path: Path) -> int:
 
         turns, done, refused = asyncio.Semaphore(IN_FLIGHT), 0, 0
 
-        async def settle(request: epochal.Request, first_line: int) -> None:
+        async def settle(request: epochal.Request, first: int) -> None:
             nonlocal done, refused
             async with turns:
                 results = (await client.submit(request)).entry.transfers()
-            for line, (transfer, refusal) in enumerate(results, first_line):
+            for nth, (transfer, refusal) in enumerate(results, first):
                 if refusal:
                     refused += 1
-                    print(f"line {line}: account {transfer.payee} was not paid: {refusal}")
+                    print(f"line {lines[nth]}: account {transfer.payee} was not paid: {refusal}")
             done += len(results)
             print(f"{done} of {len(transfers)}", end="\r", file=sys.stderr)
 
         async with asyncio.TaskGroup() as group:
             for nth, request in enumerate(requests):
-                group.create_task(settle(request, 2 + nth * size))
+                group.create_task(settle(request, nth * size))
     print(f"{done - refused} paid, {refused} refused")
     return refused
 

@@ -102,7 +102,7 @@ def test_a_service_killed_between_paying_and_hearing_of_it_pays_once(
 
 def test_a_payroll_that_is_run_twice_pays_once(localnet: Localnet, client: Client, tmp_path: Path) -> None:
     before, payroll = balance_of(client, 5), tmp_path / "march.csv"
-    payroll.write_text("account,amount\n" + "5,2\n" * 2_500 + "999999,1\n")
+    payroll.write_text("account,amount_minor\n" + "5,2\n" * 2_500 + "999999,1\n")
     for _ in range(2):
         result = run("payroll.py", localnet.folder / "epochal.toml", 4, payroll)
         assert (
@@ -113,15 +113,34 @@ def test_a_payroll_that_is_run_twice_pays_once(localnet: Localnet, client: Clien
         client.submit(epochal.Request(bytes.fromhex(line)))
     assert balance_of(client, 5) == before + 5_000
 
-    payroll.write_text("account,amount\n5,3\n")
+    payroll.write_text("account,amount_minor\n5,3\n")
     assert "has changed" in run("payroll.py", localnet.folder / "epochal.toml", 4, payroll).stderr
+
+
+def test_a_payroll_as_a_spreadsheet_saves_it_pays_what_it_says_or_nothing(
+    localnet: Localnet, client: Client, tmp_path: Path
+) -> None:
+    before, payroll = balance_of(client, 5), tmp_path / "may.csv"
+    for text, cause in [
+        ("account,amount\n5,12.5\n5,100\n", "line 3: 100 could be in either unit"),
+        ("account,amount\n5,2.500\n", "has 2 decimals"),
+        ("account,amount\n5,2,50\n", "line 2 must have"),
+        ("account,amount,currency\n5,2.50,USD\n", "the columns must be"),
+        ("5,2.50\naccount,amount\n5,2.50\n", "below a header"),
+    ]:
+        payroll.write_text(text)
+        assert cause in run("payroll.py", localnet.folder / "epochal.toml", 4, payroll).stderr
+    payroll.write_text("\ufeffMay\r\n\r\nAmount_Major;Account\r\n12,5;5\r\n  \r\n1;EP83-5\r\n;\r\n")
+    assert run("payroll.py", localnet.folder / "epochal.toml", 4, payroll).stdout == "2 paid, 0 refused\n"
+    client.seen = int(localnet.forward("get_status", {})["position"])
+    assert balance_of(client, 5) == before + 1_350
 
 
 def test_two_runs_of_a_payroll_at_once_pay_once(
     localnet: Localnet, client: Client, serve: Serve, tmp_path: Path
 ) -> None:
     before, payroll, profile = balance_of(client, 9), tmp_path / "april.csv", tmp_path / "epochal.toml"
-    payroll.write_text("account,amount\n9,10\n")
+    payroll.write_text("account,amount_minor\n9,10\n")
     asked, paid = threading.Event(), threading.Event()
 
     def slow(method: str, fields: Json) -> Json:
@@ -197,7 +216,7 @@ def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(
             f"endpoints = {list(endpoints)}\ndigest = '{localnet.profile.digest}'\n"
             f"client = 0\nkey = '{localnet.folder / 'client.key'}'"
         )
-        payroll.write_text("account,amount\n8,10\n")
+        payroll.write_text("account,amount_minor\n8,10\n")
         payroll.with_suffix(".csv.signed").unlink(missing_ok=True)
         # A client that remembered the close or the payment would reject the old proof, and sign nothing.
         profile.with_suffix(".trust").unlink(missing_ok=True)

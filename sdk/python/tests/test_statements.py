@@ -2,6 +2,8 @@
 
 import base64
 import dataclasses
+import os
+import subprocess
 from collections.abc import Callable
 
 import pytest
@@ -26,6 +28,10 @@ def test_pages_add_up_to_the_proved_balance(localnet: Localnet, client: Client) 
         assert first.next is not None
         last = reader.statement(7, first.next)
         assert [line.change for line in first.lines + last.lines] == [10, -1, 30, -4]
+        # The transfer that was refused has the index 1.
+        assert [str(line.id) for line in first.lines[1:]] == [
+            f"P{first.lines[1].position}-{n}" for n in (0, 2)
+        ]
         assert (last.next, last.lines[-1].balance) == (None, balance_of(client, 7))
         assert reader.statement(7, reference=invoice.reference).lines == first.lines[-1:]
 
@@ -68,3 +74,17 @@ def test_a_doctored_page_is_refused(localnet: Localnet, client: Client, serve: S
         with pytest.raises(epochal.OutcomeUnknown):
             captive.statement(8, start, deadline=3)
     assert told
+
+
+def test_a_freeze_by_the_governors_is_proved(localnet: Localnet, client: Client) -> None:
+    def govern(*words: str) -> None:
+        files = ["--key", localnet.folder / "governor.key", "--profile", localnet.folder / "epochal.toml"]
+        subprocess.run([os.environ["EPOCHAL"], *words, "--member", "0", *map(str, files)], check=True)
+        client.seen = int(localnet.forward("get_status", {})["position"])
+
+    govern("freeze", "--credits")
+    try:
+        assert client.governors_freeze(0) == epochal.Freeze(credits=True)
+    finally:
+        govern("unfreeze")
+    assert client.governors_freeze(0) == epochal.Freeze()

@@ -127,7 +127,7 @@ impl Args {
             text += &format!("  export EPOCHAL_PROFILE={}\n", folder.profile().display());
         }
         for command in [
-            "transfer --from 0 --to 1 --amount 250".into(),
+            "transfer --from 0 --to 1 --amount 2.50".into(),
             "balance 1".into(),
             "statement 1".into(),
             "currency list".into(),

@@ -104,7 +104,7 @@ fn malformed_and_oversized_messages_are_named_and_the_node_carries_on() {
     }
     fs::write(cluster.path().join("batch.csv"), format!("from,to,amount_minor\n{}", "0,1,1\n".repeat(1025)))
         .unwrap();
-    cluster.fails("transfer --batch batch.csv", 1, "from 1 to 1024 transfers");
+    cluster.fails("transfer --batch batch.csv --all-or-nothing", 1, "up to 1024 rows");
     assert_eq!(cluster.json(PAY)["position"], 1);
 }
 

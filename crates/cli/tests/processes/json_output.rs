@@ -55,6 +55,7 @@ fn every_documented_shape_is_what_the_command_prints() {
     let (_localnet, ..) = localnet::start(folder.path());
     let stdout = |line: &str| command::succeeds(folder.path(), &format!("{line} --json"));
     let stderr = |line: &str| command::run(folder.path(), &format!("{line} --json")).2;
+    std::fs::write(folder.path().join("payroll.csv"), "from,to,amount\n0,1,2.50\n").unwrap();
     let home = "localnet/validator-0";
     let mut genesis = Home::at(folder.path().join(home)).trusted().unwrap().checkpoint;
     // The evidence is of a committee of one.
@@ -63,6 +64,7 @@ fn every_documented_shape_is_what_the_command_prints() {
 
     for (heading, line) in [
         ("A receipt", "transfer --from 0 --to 1 --amount 250minor"),
+        ("A payroll", "transfer --batch payroll.csv --results results.csv"),
         ("A signed request", "account open EUR --sign-to payment.json"),
         ("balance", "balance 1"),
         ("statement", "statement 1"),

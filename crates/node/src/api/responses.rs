@@ -97,6 +97,7 @@ pub fn statement(account: AccountId, epoch: Epoch, page: Page) -> StatementRespo
         kind: movement.kind.name().into(),
         hold: movement.hold.map(|hold| hold.0),
         time: time.0,
+        index: movement.index,
     };
     StatementResponse {
         epoch: epoch.0,

@@ -171,7 +171,8 @@ impl Metrics {
         for (reason, count) in tally.refusals {
             refusals.get_or_create(&[("reason", outcome_name(&Outcome::Refused(reason)))]).inc_by(count);
         }
-        let help = "Transfers that the whole network has made, alone or in batches";
+        let help =
+            "Transfers that the whole network has made: alone, in batches, as returns or by accepting holds";
         registry.register("transfers", help, ConstCounter::new(tally.transfers));
         registry.register(
             "refusals",

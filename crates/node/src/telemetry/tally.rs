@@ -1,11 +1,11 @@
 //! Counts the transfers and the refusals in the log, as this node commits it.
 
-use epochal_protocol::{Entry, Outcome, Refusal};
+use epochal_protocol::{Entry, Outcome, Refusal, Sender};
 
 /// The counts since the node started. They hold no amount and no account.
 #[derive(Clone)]
 pub struct Tally {
-    /// Transfers that were made, alone or in batches.
+    /// Transfers that were made: alone, in batches, as returns, or by accepting a hold.
     pub transfers: u64,
     /// Requests, and transfers within batches, that were refused. There are few reasons, so a list is quickest.
     pub refusals: Vec<(Refusal, u64)>,
@@ -19,7 +19,7 @@ impl Default for Tally {
 }
 
 impl Tally {
-    /// Counts a committed entry. It decodes nothing, since it runs on the replica's thread.
+    /// Counts a committed entry. It decodes no batch, since it runs on the replica's thread.
     pub fn add(&mut self, entry: &Entry) {
         let Some((request, outcome)) = entry.request() else { return };
         match outcome {
@@ -28,7 +28,11 @@ impl Tally {
                 self.transfers += request.transfer_count().saturating_sub(refused.len()) as u64;
                 refused.iter().for_each(|(_, reason)| self.refused(*reason));
             }
-            _ => self.transfers += request.transfer_count() as u64,
+            _ if request.transfer_count() > 0 => self.transfers += request.transfer_count() as u64,
+            Outcome::Done | Outcome::Resolved(_) if matches!(request.id().sender, Sender::Client(_)) => {
+                self.transfers += (0..2).filter_map(|index| entry.payment(index)).count() as u64;
+            }
+            _ => {}
         }
     }
 

@@ -32,13 +32,13 @@ from .limits import (
     SCANT_PAGE_BYTES,
     SECOND_OPINIONS,
 )
-from .operations import Operation, Void
+from .operations import Freeze, Operation, Void
 from .outbox import Outbox
 from .paging import Attempt, Page, Readers
 from .profile import Profile
 from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LeafProof, LogPage, Receipt
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
-from .request import Request, Sender
+from .request import Request, Role, Sender
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
 from .seen import Seen, SeenFile
 from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof
@@ -511,14 +511,7 @@ class AsyncClient:
         seen, windows = self.seen, dict[Endpoint, tuple[int, Sequences]]()
 
         async def attempt(endpoint: Endpoint) -> None:
-            answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
-            proof = decode(SlotProof, unbase64(answer.get("proof")))
-            head = await self._verify_fresh(proof.commit_proof, seen, endpoint)
-            used = proof.sequences(sender, head)
-            if used is None:
-                raise Invalid("it proves that there is no such sender")
-            self._verified = max(self._verified, head.position)
-            windows[endpoint] = head.position, used
+            windows[endpoint] = await self._slot(sender, seen, endpoint, SlotProof.sequences, sender)
 
         async def second_opinion(endpoint: Endpoint) -> None:
             with contextlib.suppress(*ATTEMPT_ERRORS):
@@ -528,6 +521,39 @@ class AsyncClient:
         others = sorted((each for each in self._endpoints if each not in windows), key=lambda e: e.is_ejected)
         await asyncio.gather(*map(second_opinion, others[:SECOND_OPINIONS]))
         return max(windows.values(), key=lambda window: window[0])[1]
+
+    async def governors_freeze(self, owner: int, deadline: float = DEADLINE) -> Freeze:
+        """What the governors have frozen of all the accounts at a client's bank, with proof.
+
+        It is in force together with each account's own `frozen`.
+        """
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> Freeze:
+            _, member = await self._slot(Sender.client(owner), seen, endpoint, SlotProof.member_of, owner)
+            operator = Sender(Role.OPERATOR, member)
+            _, freeze = await self._slot(operator, seen, endpoint, SlotProof.freeze_of, member)
+            return freeze
+
+        return await self._ask(attempt, deadline)
+
+    async def _slot(
+        self,
+        sender: Sender,
+        seen: int,
+        endpoint: Endpoint,
+        read: Callable[[SlotProof, Any, LedgerHead], T | None],
+        subject: Sender | int,
+    ) -> tuple[int, T]:
+        """The position of the proof of a sender's window, and what `read` verifies in it."""
+        answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
+        proof = decode(SlotProof, unbase64(answer.get("proof")))
+        head = await self._verify_fresh(proof.commit_proof, seen, endpoint)
+        found = read(proof, subject, head)
+        if found is None:
+            raise Invalid("it proves that there is no such sender")
+        self._verified = max(self._verified, head.position)
+        return head.position, found
 
     async def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         """What one validator says of itself, with no proof."""

@@ -41,6 +41,8 @@ class Movement:
     """The hold that it is a step or a leg of."""
     original: PaymentId | None = None
     """The payment that it returns."""
+    index: int = 0
+    """Its index in its entry, as in a `PaymentId`. The refused transfers of a batch count too."""
 
     def change(self, account: int) -> int:
         """By how much it changes that account's balance."""
@@ -49,9 +51,9 @@ class Movement:
 
 
 def _of(
-    kind: Kind, transfer: Transfer, hold: int | None = None, original: PaymentId | None = None
+    kind: Kind, paid: Transfer, hold: int | None = None, original: PaymentId | None = None, index: int = 0
 ) -> Movement:
-    return Movement(kind, transfer.payer, transfer.payee, transfer.amount, transfer.reference, hold, original)
+    return Movement(kind, paid.payer, paid.payee, paid.amount, paid.reference, hold, original, index)
 
 
 def movements(entry: Entry) -> list[Movement]:
@@ -71,7 +73,7 @@ def movements(entry: Entry) -> list[Movement]:
             legs = [_of(Kind.ACCEPT, hold.transfer, hold.id)]
             if counter := hold.counter:
                 second = Transfer(counter.payer, counter.payee, counter.amount, hold.transfer.reference)
-                legs.append(_of(Kind.TRANSFER, second, hold.id))
+                legs.append(_of(Kind.TRANSFER, second, hold.id, index=1))
             return legs
         case Reject(), Resolved(hold):
             return [_of(Kind.REJECT, hold.transfer, hold.id)]
@@ -80,5 +82,6 @@ def movements(entry: Entry) -> list[Movement]:
         case Withdraw(account), Moved(amount):
             return [Movement(Kind.WITHDRAW, None, account, amount)]
         case _, Done() | PartlyRefused():
-            return [_of(Kind.TRANSFER, each) for each, refusal in entry.transfers() if refusal is None]
+            asked = enumerate(entry.transfers())
+            return [_of(Kind.TRANSFER, each, index=nth) for nth, (each, refusal) in asked if refusal is None]
     return []

@@ -69,6 +69,10 @@ class PaymentId:
     position: U64
     index: U32 = 0
 
+    def __str__(self) -> str:
+        """As statements show it, and as `epochal return` takes it."""
+        return f"P{self.position}-{self.index}"
+
 
 @dataclass(frozen=True)
 class Freeze:

@@ -4,9 +4,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from .certificates import LedgerHead
-from .codec import U64, Hash, decode, decode_prefix, encode
+from .codec import U32, U64, Hash, decode, decode_prefix, encode
 from .domains import hash_as
 from .errors import Invalid
+from .operations import Freeze
 from .proofs import CommitProof, LeafProof
 from .request import Role, Sender
 
@@ -65,6 +66,23 @@ class SlotProof:
             return None
         floor, ahead, ring = (decode(U64, records[0][at : at + 8]) for at in (0, 8, 16))
         return Sequences(floor, floor + (ahead if ring else ahead.bit_length()))
+
+    def member_of(self, client: int, head: LedgerHead) -> int | None:
+        """The client's member, from the proof of its window; None if there is no such client."""
+        records = self._records(self._tables(head).clients.address(client, 2), head)
+        return decode(U32, records[0][24:28]) if records else None
+
+    def freeze_of(self, member: int, head: LedgerHead) -> Freeze | None:
+        """What the governors have frozen of a member, from the proof of its operator's window."""
+        records = self._records(self._tables(head).members.address(member, 56), head)
+        if not records:
+            return None
+        data = b"".join(records[2:])
+        at = 4 + decode(U32, data[:4]) + 16
+        # Each of three fields has a payload of this size, unless its tag is 0.
+        for size in (8, 8, 1):
+            at += 1 + (size if data[at] else 0)
+        return decode(Freeze, data[at + 72 : at + 74])
 
     def chains(self, client: int, which: int, head: LedgerHead) -> list[bytes]:
         """The latest values of a list's chains. The lists of a client that does not exist are empty."""

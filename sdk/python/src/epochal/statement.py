@@ -8,6 +8,7 @@ from .codec import U64, require
 from .entry import Entry, PlacedHold
 from .errors import Invalid
 from .movement import Movement, movements
+from .operations import PaymentId
 from .proofs import Receipt
 from .records import Account
 
@@ -27,6 +28,11 @@ class Line:
     """Negative for a debit."""
     balance: int
     """Afterwards. It is proved only in an `AccountStatement`."""
+
+    @property
+    def id(self) -> PaymentId:
+        """That of a payment is what a `Return` names."""
+        return PaymentId(self.position, self.movement.index)
 
 
 @dataclass(frozen=True)
@@ -193,6 +199,11 @@ class FeedItem:
     change: int
     incoming_hold: PlacedHold | None
     """If the entry placed a hold that this account may accept, the hold's terms."""
+
+    @property
+    def id(self) -> PaymentId:
+        """That of a payment is what a `Return` names."""
+        return PaymentId(self.position, self.movement.index)
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,8 @@
 mod lookup;
 mod prometheus;
 
+pub use lookup::account_json;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 

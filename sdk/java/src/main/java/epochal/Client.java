@@ -8,6 +8,7 @@ import epochal.codec.Bytes;
 import epochal.ledger.Account;
 import epochal.ledger.CurrencyStatus;
 import epochal.ledger.Entry;
+import epochal.ledger.Freeze;
 import epochal.ledger.Movement;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
@@ -443,20 +444,39 @@ public final class Client implements AutoCloseable {
 
     private Sequences readSequences(Sender sender) {
         long seen = verifier.begin();
+        var windows = reads.survey(
+                seen, endpoint -> slot(sender, seen, endpoint, (proof, head) -> proof.sequences(sender, head)));
+        return Collections.max(windows, Map.Entry.comparingByKey()).getValue();
+    }
+
+    /**
+     * Returns what the governors have frozen of all the accounts at a client's bank, with proof. It is in force together
+     * with each account's own freeze.
+     */
+    public Freeze governorsFreeze(int owner) {
+        long seen = verifier.begin();
+        return reads.ask(seen, endpoint -> {
+            int member = slot(Sender.client(owner), seen, endpoint, (proof, head) -> proof.memberOf(owner, head))
+                    .getValue();
+            return slot(Sender.operator(member), seen, endpoint, (proof, head) -> proof.freezeOf(member, head))
+                    .getValue();
+        });
+    }
+
+    /** Returns the position of the proof of a sender's window, and what {@code read} verifies in it. */
+    private <T> Map.Entry<Long, T> slot(
+            Sender sender, long seen, Endpoint endpoint, BiFunction<SlotProof, LedgerHead, Optional<T>> read) {
         var call = GetSequenceRequest.newBuilder()
                 .setSender(sender.toString())
                 .setMinPosition(seen)
                 .build();
-        var windows = reads.survey(seen, endpoint -> {
-            SequenceResponse response = endpoint.unary().getSequence(call);
-            Endpoint.checkProblem(response.getProblem(), response.getPosition());
-            var proof = Borsh.decode(SlotProof.class, response.getProof().toByteArray());
-            LedgerHead head = verifyFresh(proof.commitProof(), seen, endpoint);
-            Optional<Sequences> used = proof.sequences(sender, head);
-            verifyThat(used.isPresent(), "it proves that there is no such sender");
-            return Map.entry(head.position(), used.orElseThrow());
-        });
-        return Collections.max(windows, Map.Entry.comparingByKey()).getValue();
+        SequenceResponse response = endpoint.unary().getSequence(call);
+        Endpoint.checkProblem(response.getProblem(), response.getPosition());
+        var proof = Borsh.decode(SlotProof.class, response.getProof().toByteArray());
+        LedgerHead head = verifyFresh(proof.commitProof(), seen, endpoint);
+        Optional<T> found = read.apply(proof, head);
+        verifyThat(found.isPresent(), "it proves that there is no such sender");
+        return Map.entry(head.position(), found.orElseThrow());
     }
 
     /** Closes the connections. Submissions that have no receipt yet fail with {@link OutcomeUnknownException}. */

@@ -2,6 +2,7 @@ package epochal;
 
 import epochal.ledger.Entry;
 import epochal.ledger.Movement;
+import epochal.ledger.PaymentId;
 import epochal.ledger.PlacedHold;
 import java.math.BigInteger;
 import java.util.List;
@@ -18,6 +19,11 @@ import java.util.Optional;
 public record Feed(List<Item> items, long next, long epoch, long position) {
     /** One movement that names one of the client's accounts. */
     public record Item(Entry entry, long account, Movement movement) {
+        /** Returns its id. That of a payment is what a return names. */
+        public PaymentId id() {
+            return new PaymentId(entry.position(), movement.index());
+        }
+
         /** Returns by how much it changed the account's balance. */
         public BigInteger change() {
             return movement.change(account);

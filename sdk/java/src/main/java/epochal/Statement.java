@@ -5,6 +5,7 @@ import static epochal.VerificationException.verifyThat;
 import epochal.ledger.Account;
 import epochal.ledger.Entry;
 import epochal.ledger.Movement;
+import epochal.ledger.PaymentId;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,7 +29,12 @@ public record Statement(
     }
 
     /** One movement, by how much it changed the account's balance, and the balance after it. */
-    public record Line(long position, Instant time, Movement movement, BigInteger change, BigInteger balance) {}
+    public record Line(long position, Instant time, Movement movement, BigInteger change, BigInteger balance) {
+        /** Returns its id. That of a payment is what a return names. */
+        public PaymentId id() {
+            return new PaymentId(position, movement.index());
+        }
+    }
 
     /** The entries must be verified and ascending, and lie after the mark and not after the reading. */
     static Statement prove(long number, Mark since, List<Entry> entries, VerifiedBalance reading) {

@@ -11,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import epochal.ledger.CurrencyStatus;
 import epochal.ledger.Entry;
+import epochal.ledger.Freeze;
+import epochal.ledger.Motion;
 import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
 import epochal.ledger.PlacedHold;
@@ -120,6 +122,7 @@ class LocalnetTest {
                         .map(item -> item.movement().kind())
                         .toList()
                         .toString());
+        assertEquals("P" + accepted.position() + "-0", feed.items().get(3).id().toString());
         Feed empty = client.feed(owner, feed.next());
         assertEquals(new Feed(List.of(), feed.next(), empty.epoch(), empty.position()), empty);
         assertTrue(empty.epoch() >= earlier.epoch() && empty.position() >= earlier.position());
@@ -130,6 +133,15 @@ class LocalnetTest {
                 List.of(3, 0), List.of(before.lines().size(), before.closing().intValueExact()));
         assertEquals(
                 List.of(1, 250), List.of(after.lines().size(), after.closing().intValueExact()));
+        assertEquals(feed.items().get(3).id(), after.lines().get(0).id());
+
+        Signer governor = client.signer(SecretKey.read(net.file("governor.key")), new Sender(Sender.Role.GOVERNOR, 0));
+        for (Freeze freeze : List.of(new Freeze(true, false), new Freeze(false, false))) {
+            client.submit(governor.sign(new Operation.Approve(new Motion.FreezeMember(1, freeze))));
+            assertEquals(
+                    List.of(freeze, new Freeze(false, false)),
+                    List.of(client.governorsFreeze(owner), client.governorsFreeze(0)));
+        }
     }
 
     @Test

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  * @param owner the client that may spend it
  * @param held the sum of its open holds
  * @param postings how many lines its whole statement has
- * @param frozen what its bank has frozen; a freeze of the whole member is not shown here
+ * @param frozen what its bank has frozen; what {@code Client.governorsFreeze} gives is in force too
  */
 public record Account(
         BigInteger balance, int owner, String currency, BigInteger held, long postings, Freeze frozen, boolean closed) {

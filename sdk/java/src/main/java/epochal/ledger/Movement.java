@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param reference empty for stake
  * @param hold the hold that it is a step or a leg of
  * @param original the payment that it returns
+ * @param index its index in its entry, as in a {@link PaymentId}; the refused transfers of a batch count too
  */
 public record Movement(
         Kind kind,
@@ -24,7 +25,8 @@ public record Movement(
         BigInteger amount,
         Optional<UUID> reference,
         Optional<Long> hold,
-        Optional<PaymentId> original) {
+        Optional<PaymentId> original,
+        int index) {
     /** Why money moved, as {@code docs/formats.md} tabulates. */
     public enum Kind {
         TRANSFER(-1, 1),
@@ -57,6 +59,10 @@ public record Movement(
         Optional<Long> named = Optional.of(account);
         int sign = (from.equals(named) ? kind.payerSign : 0) + (to.equals(named) ? kind.payeeSign : 0);
         return amount.multiply(BigInteger.valueOf(sign));
+    }
+
+    private Movement at(int nth) {
+        return new Movement(kind, from, to, amount, reference, hold, original, nth);
     }
 
     static List<Movement> of(Entry.Content content) {
@@ -102,7 +108,8 @@ public record Movement(
         }
         return IntStream.range(0, transfers.size())
                 .filter(index -> !refused.contains(index))
-                .mapToObj(index -> between(Kind.TRANSFER, transfers.get(index), Optional.empty(), Optional.empty()))
+                .mapToObj(index -> between(Kind.TRANSFER, transfers.get(index), Optional.empty(), Optional.empty())
+                        .at(index))
                 .toList();
     }
 
@@ -114,7 +121,8 @@ public record Movement(
                         counter.to(),
                         counter.amount(),
                         hold.transfer().reference()))
-                .map(second -> List.of(first, step(Kind.TRANSFER, second, hold.id())))
+                .map(second ->
+                        List.of(first, step(Kind.TRANSFER, second, hold.id()).at(1)))
                 .orElse(List.of(first));
     }
 
@@ -130,12 +138,13 @@ public record Movement(
                 transfer.amount(),
                 Optional.of(transfer.reference()),
                 hold,
-                original);
+                original,
+                0);
     }
 
     private static Movement oneSided(Kind kind, long account, BigInteger amount, Optional<UUID> reference) {
         Optional<Long> from = kind.payerSign == 0 ? Optional.empty() : Optional.of(account);
         Optional<Long> to = kind.payeeSign == 0 ? Optional.empty() : Optional.of(account);
-        return new Movement(kind, from, to, amount, reference, Optional.empty(), Optional.empty());
+        return new Movement(kind, from, to, amount, reference, Optional.empty(), Optional.empty(), 0);
     }
 }

@@ -4,6 +4,7 @@ import static epochal.VerificationException.verifyThat;
 
 import epochal.Sequences;
 import epochal.codec.Bytes;
+import epochal.ledger.Freeze;
 import epochal.ledger.Sender;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -35,6 +36,26 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
             long ahead = window.getLong();
             boolean hasRing = window.getLong() != 0;
             return new Sequences(floor, floor + (hasRing ? ahead : Long.SIZE - Long.numberOfLeadingZeros(ahead)));
+        });
+    }
+
+    /** Verifies, from the proof of a client's window, which member it belongs to. */
+    public Optional<Integer> memberOf(int client, LedgerHead head) {
+        return records(address(CLIENTS, client, 0, 2, head), head)
+                .map(records -> littleEndian(records.get(0)).getInt(24));
+    }
+
+    /** Verifies, from the proof of its operator's window, what the governors have frozen of a member. */
+    public Optional<Freeze> freezeOf(int member, LedgerHead head) {
+        return records(address(MEMBERS, member, 0, 56, head), head).map(records -> {
+            ByteBuffer data = ByteBuffer.allocate(32 * records.size()).order(ByteOrder.LITTLE_ENDIAN);
+            records.stream().skip(2).forEach(record -> data.put(record.toArray()));
+            int at = 4 + data.getInt(0) + 16;
+            // Each of three fields has a payload of this size, unless its tag is 0.
+            for (int size : new int[] {8, 8, 1}) {
+                at += 1 + (data.get(at) == 0 ? 0 : size);
+            }
+            return new Freeze(data.get(at + 72) != 0, data.get(at + 73) != 0);
         });
     }
 

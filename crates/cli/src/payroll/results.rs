@@ -1,0 +1,111 @@
+//! What came of each row of a payroll, and the file that says so.
+
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use epochal_client::VerifiedReceipt;
+use epochal_node::outcome_name;
+use epochal_protocol::limits::MAX_TRANSFERS;
+use epochal_protocol::{Outcome, PaymentId, Refusal, Transfer};
+
+use crate::batch::{Batch, Payers};
+use crate::files::Draft;
+use crate::output::reference_cell;
+
+/// It also marks the file as one that a later run may replace.
+const HEADER: &[u8] = b"line,from,to,amount,currency,reference,result,id\n";
+
+#[derive(Clone, Copy)]
+enum Fate {
+    /// This run has no receipt for it.
+    Unknown,
+    Paid(PaymentId),
+    Refused(Refusal),
+    /// Another row of an all-or-nothing batch was refused.
+    BatchRefused,
+    CalledOff,
+}
+
+impl Fate {
+    fn name(self) -> String {
+        match self {
+            Self::Unknown => "unknown".into(),
+            Self::Paid(_) => "paid".into(),
+            Self::Refused(refusal) => outcome_name(&Outcome::Refused(refusal)),
+            Self::BatchRefused => "batch_refused".into(),
+            Self::CalledOff => "called_off".into(),
+        }
+    }
+}
+
+pub struct Results<'a> {
+    path: &'a Path,
+    batch: &'a Batch,
+    transfers: &'a [Transfer],
+    payers: &'a Payers,
+    fates: Vec<Fate>,
+}
+
+impl<'a> Results<'a> {
+    /// Fails if the file could not be written, so that this shows before anything is paid.
+    pub fn new(
+        path: &'a Path,
+        batch: &'a Batch,
+        transfers: &'a [Transfer],
+        payers: &'a Payers,
+    ) -> Result<Self> {
+        Draft::new(path, HEADER)?;
+        Ok(Self { path, batch, transfers, payers, fates: vec![Fate::Unknown; transfers.len()] })
+    }
+
+    pub fn settle(&mut self, part: usize, saved: &VerifiedReceipt) {
+        let (fates, position) = (self.part(part), saved.entry.position);
+        match *saved.outcome() {
+            Outcome::Refused(refusal) => fates.fill(Fate::Refused(refusal)),
+            Outcome::BatchRefused(index, refusal) => {
+                fates.fill(Fate::BatchRefused);
+                fates[index as usize] = Fate::Refused(refusal);
+            }
+            Outcome::PartlyRefused(ref refused) => {
+                refused.iter().for_each(|&(index, refusal)| fates[index as usize] = Fate::Refused(refusal));
+            }
+            _ => {}
+        }
+        for index in saved.entry.movements().iter().map(|movement| movement.index) {
+            fates[index as usize] = Fate::Paid(PaymentId { position, index });
+        }
+    }
+
+    pub fn call_off(&mut self, part: usize) {
+        self.part(part).fill(Fate::CalledOff);
+    }
+
+    fn part(&mut self, nth: usize) -> &mut [Fate] {
+        self.fates.chunks_mut(MAX_TRANSFERS).nth(nth).expect("each part has rows")
+    }
+
+    pub fn paid(&self) -> usize {
+        self.fates.iter().filter(|fate| matches!(fate, Fate::Paid(_))).count()
+    }
+
+    /// Why the first row that was refused for a reason of its own was refused.
+    pub fn first_refusal(&self) -> String {
+        self.fates.iter().find(|fate| matches!(fate, Fate::Refused(_))).unwrap_or(&Fate::CalledOff).name()
+    }
+
+    /// No cell can hold a comma or a quote, or begin a formula.
+    pub fn write(&self) -> Result<()> {
+        let mut file = Draft::new(self.path, HEADER)?;
+        for ((row, transfer), fate) in self.batch.rows.iter().zip(self.transfers).zip(&self.fates) {
+            let (line, currency, result) = (row.line, self.payers[&transfer.from].1, fate.name());
+            let (from, to, code) = (transfer.from.printed(), transfer.to.printed(), currency.currency);
+            let (amount, reference) =
+                (currency.format(transfer.amount.into()), reference_cell(transfer.reference));
+            let id = if let Fate::Paid(id) = fate { id.to_string() } else { String::new() };
+            writeln!(file, "{line},{from},{to},{amount},{code},{reference},{result},{id}")
+                .with_context(|| format!("cannot write {}", self.path.display()))?;
+        }
+        file.finish()
+    }
+}

@@ -1,0 +1,61 @@
+//! What the operator of a node and the owner of an account see of freezes and holds.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use epochal_node::Home;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{command, localnet};
+
+fn admin_page(folder: &TempDir, path: &str) -> String {
+    let config = Home::at(folder.path().join("localnet/validator-0")).config().unwrap();
+    let mut socket = TcpStream::connect(config.admin_listen.unwrap()).unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\nhost: localhost\r\n\r\n").unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).unwrap();
+    answer.split_once("\r\n\r\n").unwrap().1.into()
+}
+
+#[test]
+fn a_freeze_by_the_governors_shows_wherever_an_account_does() {
+    let folder = TempDir::new().unwrap();
+    let ((_localnet, ..), here) = (localnet::start(folder.path()), folder.path());
+    command::succeeds(here, "freeze --member 0 --debits --key localnet/governor.key");
+    command::succeeds(here, "freeze 1 --credits --as 0 --key localnet/operator-0.key");
+
+    let listed = command::succeeds(here, "account list --json");
+    let looked_up: Value = serde_json::from_str(&admin_page(&folder, "/accounts/EP95-1")).unwrap();
+    let listed: Value = serde_json::from_str(listed.lines().nth(1).unwrap()).unwrap();
+    for account in [&command::json(here, "balance 1"), &listed, &looked_up["account"]] {
+        assert_eq!(account["frozen"], json!({ "debits": true, "credits": true }));
+        assert_eq!(account["frozen_by_bank"], json!({ "debits": false, "credits": true }));
+        assert_eq!(account["frozen_by_governors"], json!({ "debits": true, "credits": false }));
+    }
+    for line in ["balance 0", "account list"] {
+        assert!(command::succeeds(here, line).contains("frozen for debits by the governors"), "{line}");
+    }
+    assert!(command::succeeds(here, "status").contains("its accounts are frozen for debits"));
+
+    command::succeeds(here, "unfreeze --member 0 --key localnet/governor.key");
+    assert!(!command::succeeds(here, "balance 0").contains("frozen"));
+}
+
+#[test]
+fn accepted_holds_and_returns_count_as_transfers() {
+    let folder = TempDir::new().unwrap();
+    let ((_localnet, ..), here) = (localnet::start(folder.path()), folder.path());
+    let legs = "--to 1 --amount 1.00 --counter-from 1 --counter-to 0 --counter-amount 2.00";
+    let hold = |terms: &str| {
+        command::json(here, &format!("hold --from 0 {terms}"))["outcome"]["held"]["hold"].take()
+    };
+    command::succeeds(here, &format!("reject {}", hold(legs)));
+    command::succeeds(here, &format!("accept {} {legs}", hold(legs)));
+    let paid = command::json(here, &format!("accept {}", hold("--to 1 --amount 1.00")))["position"].take();
+    command::succeeds(here, &format!("return {paid}"));
+    // The localnet's own first payment, two legs, one hold and its return.
+    command::until("all are counted", || {
+        admin_page(&folder, "/metrics").contains("\nepochal_transfers_total 5\n")
+    });
+}
