@@ -130,6 +130,8 @@ a transfer's. The files and types that they name may have moved.
 | 054 | [Dividing the shell's resources](054-dividing-the-shells-resources.md) | |
 | 055 | [No report of success or of final failure on one node's word](055-no-report-on-one-nodes-word.md) | |
 | 076 | [The Java SDK, and a description of the JSON API](076-the-java-sdk.md) | |
+| 1040 | [A renewal fences off every program that uses the trust file](1040-a-renewal-fences-off-every-program.md) | |
+| 1041 | [A line that may be a label is read as one, or the file is refused](1041-a-label-is-read-or-refused.md) | |
 
 ## Signatures, memory and operations
 
@@ -359,7 +361,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 350 | [G11: a feed could skip a payment, and either of two endpoints could hold it up](350-a-feed-is-proved.md) | |
 | 351 | [G6: a false sequence from a client's only endpoint left a gap](351-a-window-is-proved.md) | |
 | 352 | [G16: an endpoint that served one entry at a time kept a feed behind](352-a-feed-that-is-kept-behind.md) | |
-| 360 | [V8: retired keys were believed while the honest endpoints were paused](360-enough-endpoints-must-vouch.md) | A known issue |
+| 360 | [V8: retired keys were believed while the honest endpoints were paused](360-enough-endpoints-must-vouch.md) | N3 is now a stated limit |
 | 361 | [V9: a forged receipt was verified on the forger's word that it had caught up](361-a-forger-that-has-caught-up.md) | |
 | 362 | [V10: a read was older than a receipt whose position could not be saved](362-a-note-of-the-position.md) | |
 | 363 | [V11: one failed read of the position let a stale balance through](363-a-position-that-was-not-read.md) | |
@@ -454,7 +456,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 594 | [T36: a view that outlasted a start's own ceiling forked the log](594-a-view-of-any-length.md) | |
 | 595 | [T37: a slow validator's own return undid the timeouts that it needed](595-the-slowest-seat-returns.md) | |
 | 600 | [V43: a preferred endpoint kept a reader behind](600-a-reader-tries-another-endpoint.md) | |
-| 601 | [V52: a program on a rival history undid a renewal](601-a-rival-undid-a-renewal.md) | |
+| 601 | [V52: a program on a rival history undid a renewal](601-a-rival-undid-a-renewal.md) | Superseded by [1040](1040-a-renewal-fences-off-every-program.md) |
 | 602 | [V53: the command and the Rust SDK showed a position that was not yet durable](602-a-position-that-was-not-synced.md) | |
 | 603 | [V54: an outbox told its caller to sign again, while the key could still pay](603-a-key-that-was-told-to-sign-again.md) | |
 | 615 | [BUG: a leader reads and decodes all that is forwarded to it](615-a-leader-reads-all-that-is-forwarded.md) | |
@@ -550,7 +552,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 891 | [BUG: S51, a newcomer that falls behind throttles the log](891-a-paused-newcomer-throttles-the-log.md) | Fixed by [1010](1010-serve-a-newcomer-faster.md) |
 | 892 | [BUG: S52, a tenth of an epoch can be too short for a newcomer under siege](892-a-tenth-of-an-epoch-is-too-short.md) | Fixed by [1010](1010-serve-a-newcomer-faster.md) |
 | 893 | [BUG: S53, readmitting a removed newcomer let in those that waited for it](893-a-readmission-ended-the-wait.md) | |
-| 894 | [BUG: S54, a program that was misled for a trusting period undoes a renewal](894-a-long-misled-program-undoes-a-renewal.md) | A known issue |
+| 894 | [BUG: S54, a program that was misled for a trusting period undoes a renewal](894-a-long-misled-program-undoes-a-renewal.md) | It did give a wrong answer. Corrected and closed by [1040](1040-a-renewal-fences-off-every-program.md) |
 | 895 | [What remains of V43 and V62 breaks no promise](895-a-slowed-reader-breaks-no-promise.md) | |
 | 905 | [O21: a home was said to be in use when nothing used it](905-a-lock-that-a-fork-kept.md) | |
 | 906 | [O9 and O30: after a start or a pause, handshakes held up every call](906-everyone-dials-at-once.md) | |

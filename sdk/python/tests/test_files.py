@@ -7,7 +7,7 @@ import pytest
 from conftest import Json
 from vectors import FILES
 
-from epochal import Malformed, Profile, SecretKey
+from epochal import LightClient, Malformed, Profile, SecretKey
 from epochal.access import audience, certificates_for, token_for
 
 URLS = ["https://a:1", "https://b:1", "https://c:1"]
@@ -29,6 +29,12 @@ def test_certificates_are_for_the_endpoint_that_their_label_names_or_the_file_is
 @pytest.mark.parametrize("case", FILES["endpoints"], ids=lambda case: case["url"])
 def test_an_endpoint_has_the_same_audience_as_in_the_other_sdks(case: Json) -> None:
     assert audience(case["url"]) == case["audience"]
+
+
+@pytest.mark.parametrize("case", FILES["trust_files"], ids=lambda case: case["name"])
+def test_a_trust_file_of_the_first_release_opens(case: Json, tmp_path: Path) -> None:
+    (tmp_path / "trust").write_bytes(bytes.fromhex(case["hex"]))
+    assert LightClient.load(tmp_path / "trust").latest.digest.hex() == case["latest"]
 
 
 def read_all(

@@ -116,3 +116,12 @@ fn write(light_client: &LightClient, digests: &BTreeSet<Hash>, path: &Path) -> i
     file.persist(path)?;
     File::open(folder)?.sync_all()
 }
+
+#[test]
+fn a_trust_file_of_the_first_release_opens() {
+    for case in crate::shared_cases("trust_files") {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, hex::decode(case["hex"].as_str().unwrap()).unwrap()).unwrap();
+        assert_eq!(load(file.path()).unwrap().latest().digest().to_string(), case["latest"]);
+    }
+}

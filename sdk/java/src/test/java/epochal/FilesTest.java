@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import epochal.transport.Endpoint;
+import epochal.trust.LightClient;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -52,6 +54,14 @@ class FilesTest {
                         .toList();
                 assertEquals(accepted, Vectors.JSON.valueToTree(found), each.toString());
             }
+        }
+    }
+
+    @Test
+    void aTrustFileOfTheFirstReleaseOpens() throws Exception {
+        for (JsonNode each : cases("trust_files")) {
+            var trust = LightClient.fromBytes(Vectors.bytes(each.get("hex")), InstantSource.system());
+            assertEquals(each.get("latest").asText(), trust.latest().digest().toString());
         }
     }
 
