@@ -1,8 +1,8 @@
 //! Carries out the events. Every host acts on its own validators and its own proxy; the one that gathers
 //! also speaks for the governors and operators, and says who the leader is.
 //!
-//! An event waits only for the earlier ones that it could depend on. What is done to a process waits for
-//! what was done to that process. What is asked of the ledger waits for that validator's earlier requests
+//! An event waits only for the earlier ones that it could depend on. What is done to a validator's processes
+//! waits for what was done to them. What is asked of the ledger waits for that validator's earlier requests
 //! and for the last call of a close, and such a call waits for all before it. So a request that is stuck
 //! for want of a quorum never holds up the `start` that would bring the quorum back. An upgrade also waits, as the
 //! runbook says, until this host's last one has left its validator ready.
@@ -25,12 +25,13 @@ use crate::clock::{Clock, SECOND};
 use crate::coordinator::{Coordinator, Fact, Line};
 use crate::fleet::Fleet;
 use crate::governance::Governance;
+use crate::homes::Homes;
 use crate::meter::Meter;
 use crate::plan::Plan;
 use crate::probe::Probes;
 use crate::proxy::Proxy;
 use crate::records::Mark;
-use crate::workload::Action;
+use crate::workload::{Action, Part};
 
 /// How long an event, and so those after it, may wait to learn who leads.
 const LEADER_LIMIT_US: i64 = 5 * SECOND;
@@ -68,9 +69,7 @@ impl Director {
         let (mut lanes, mut marks) = (Lanes::default(), Vec::new());
         for (index, event) in self.plan.workload.events.iter().enumerate() {
             let action = event.action;
-            if index < missed
-                && matches!(action, Action::Wipe { .. } | Action::Backup | Action::Restore { .. })
-            {
+            if index < missed && matches!(action, Action::Wipe(_) | Action::Backup(_) | Action::Restore(_)) {
                 continue;
             }
             self.clock.reach(event.at_us).await;
@@ -192,38 +191,45 @@ impl Director {
     async fn handle(self: Arc<Self>, validator: u32, action: Action) -> Result<()> {
         let fleet = &self.fleet;
         match action {
-            Action::Kill => fleet.kill(validator).await,
+            Action::Kill(part) => fleet.kill(validator, part).await,
             Action::Join { .. } if !fleet.homes.exists(validator) => self.welcome(validator).await,
-            Action::Start if !fleet.homes.exists(validator) => Ok(()),
-            Action::Start | Action::Join { .. } => fleet.start(validator),
-            Action::Pause | Action::Resume => fleet.set_paused(validator, action == Action::Pause).map(drop),
+            Action::Start(_) if !fleet.homes.exists(validator) => Ok(()),
+            Action::Start(part) => fleet.start(validator, part),
+            Action::Join { .. } => fleet.start_both(validator),
+            Action::Pause(part) => fleet.set_paused(validator, part, true).map(drop),
+            Action::Resume(part) => fleet.set_paused(validator, part, false).map(drop),
             Action::Upgrade { down_ms } | Action::Downgrade { down_ms } => {
                 ensure!(fleet.homes.exists(validator), "it has not joined");
-                fleet.terminate(validator).await?;
+                fleet.terminate(validator, Part::Node).await?;
+                fleet.terminate(validator, Part::Cosigner).await?;
                 sleep(Duration::from_millis(down_ms.into())).await;
                 fleet.set_upgraded(validator, matches!(action, Action::Upgrade { .. }));
-                fleet.start(validator)?;
+                fleet.start_both(validator)?;
                 while !self.probes.of(validator).status().await.is_some_and(|status| status.ready) {
                     sleep(READY_POLL).await;
                 }
                 Ok(())
             }
             Action::Lie(lie) => fleet.homes.lie(validator, lie),
-            Action::Backup => {
+            Action::Backup(part) => {
                 // A copy of files that are changing is no state that the disk was ever in.
-                let was_running = fleet.set_paused(validator, true)?;
-                let copied = fleet.on_homes(move |homes| homes.back_up(validator)).await;
-                fleet.set_paused(validator, !was_running).and(copied)
+                let was_running = fleet.set_paused(validator, part, true)?;
+                let copied = fleet.on_homes(move |homes| homes.back_up(validator, part)).await;
+                fleet.set_paused(validator, part, !was_running).and(copied)
             }
-            Action::Wipe { keys } | Action::Restore { keys } => {
-                ensure!(!fleet.is_alive(validator), "it is running; kill it first");
-                if keys {
+            Action::Wipe(files) | Action::Restore(files) => {
+                ensure!(!fleet.is_alive(validator, files.owner()), "it is running; kill it first");
+                let replace = if action == Action::Wipe(files) { Homes::wipe } else { Homes::restore };
+                let keeps_its_keys = fleet.on_homes(move |homes| {
+                    let held = homes.voting_keys(validator, files.owner())?;
+                    replace(homes, validator, files)?;
+                    Ok(held.is_subset(&homes.voting_keys(validator, files.owner())?))
+                });
+                // Old files are no excuse for not voting, unless a half of a key has gone with the new ones.
+                if !keeps_its_keys.await? {
                     fleet.note(Fault::LostKeys(self.plan.node_key(validator)));
                 }
-                match action {
-                    Action::Wipe { .. } => fleet.on_homes(move |homes| homes.wipe(validator, keys)).await,
-                    _ => fleet.on_homes(move |homes| homes.restore(validator, keys)).await,
-                }
+                Ok(())
             }
             Action::Leave | Action::Stake { .. } | Action::Isolate | Action::Heal | Action::CloseEpoch => {
                 Ok(())
@@ -244,7 +250,7 @@ impl Director {
         };
         let latest = light_client.heard().last().map_or_else(genesis, |heard| heard.as_ref().clone());
         self.fleet.on_homes(move |homes| homes.welcome(newcomer, &latest)).await?;
-        self.fleet.start(newcomer)?;
+        self.fleet.start_both(newcomer)?;
         tokio::spawn(self.meter.clone().time_join(newcomer));
         Ok(())
     }

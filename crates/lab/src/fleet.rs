@@ -1,4 +1,4 @@
-//! The processes of one host's validators.
+//! The processes of one host's validators: a node and a cosigner for each.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,26 +16,34 @@ use crate::clock::wall_time;
 use crate::homes::Homes;
 use crate::plan::Plan;
 use crate::process;
+use crate::workload::Part;
 
 pub struct Fleet {
     plan: Arc<Plan>,
     pub homes: Homes,
     logs: PathBuf,
-    slots: BTreeMap<u32, Mutex<Slot>>,
+    pairs: BTreeMap<u32, Mutex<Pair>>,
     faults: Mutex<Vec<(Time, Fault)>>,
+}
+
+/// One validator's processes.
+#[derive(Default)]
+struct Pair {
+    node: Slot,
+    cosigner: Slot,
+    is_upgraded: bool,
 }
 
 #[derive(Default)]
 struct Slot {
     child: Option<Child>,
     paused: bool,
-    is_upgraded: bool,
     gauge: Gauge,
     /// The part of the gauge's CPU time that earlier processes used.
     earlier_cpu: Duration,
 }
 
-/// What a validator's processes have used so far.
+/// What the processes of a node, or of a cosigner, have used so far.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gauge {
     pub running: bool,
@@ -44,9 +52,22 @@ pub struct Gauge {
     pub peak_anonymous_kib: u64,
 }
 
+impl Pair {
+    fn slot(&mut self, part: Part) -> &mut Slot {
+        match part {
+            Part::Node => &mut self.node,
+            Part::Cosigner => &mut self.cosigner,
+        }
+    }
+}
+
 impl Slot {
+    fn is_running(&self) -> bool {
+        self.child.is_some() && !self.paused
+    }
+
     fn sample(&mut self) {
-        self.gauge.running = self.child.is_some() && !self.paused;
+        self.gauge.running = self.is_running();
         let Some(pid) = self.child.as_ref().map(Child::id) else { return };
         let gauge = &mut self.gauge;
         gauge.cpu = process::cpu_time(pid).map_or(gauge.cpu, |cpu| self.earlier_cpu + cpu);
@@ -56,108 +77,121 @@ impl Slot {
 
 impl Fleet {
     pub fn new(plan: Arc<Plan>, homes: Homes, host: usize, out: &Path) -> Self {
-        let slots =
+        let pairs =
             plan.layout.validators_on(host).into_iter().map(|validator| (validator, Mutex::default()));
-        Self { slots: slots.collect(), plan, homes, logs: out.join("logs"), faults: Mutex::default() }
+        Self { pairs: pairs.collect(), plan, homes, logs: out.join("logs"), faults: Mutex::default() }
     }
 
     pub fn validators(&self) -> impl Iterator<Item = u32> {
-        self.slots.keys().copied()
+        self.pairs.keys().copied()
     }
 
     pub fn holds(&self, validator: u32) -> bool {
-        self.slots.contains_key(&validator)
+        self.pairs.contains_key(&validator)
     }
 
     pub fn logs(&self) -> &Path {
         &self.logs
     }
 
-    fn log_of(&self, validator: u32) -> PathBuf {
-        self.logs.join(format!("validator-{validator}.log"))
+    fn log_of(&self, validator: u32, part: Part) -> PathBuf {
+        self.logs.join(format!("{part}-{validator}.log"))
     }
 
-    fn slot(&self, validator: u32) -> MutexGuard<'_, Slot> {
-        self.slots[&validator].lock()
+    fn pair(&self, validator: u32) -> MutexGuard<'_, Pair> {
+        self.pairs[&validator].lock()
     }
 
     /// Whether it has a process, paused or not.
-    pub fn is_alive(&self, validator: u32) -> bool {
-        self.slot(validator).child.is_some()
+    pub fn is_alive(&self, validator: u32, part: Part) -> bool {
+        self.pair(validator).slot(part).child.is_some()
     }
 
-    pub fn start(&self, validator: u32) -> Result<()> {
-        let mut slot = self.slot(validator);
+    pub fn start(&self, validator: u32, part: Part) -> Result<()> {
+        let mut pair = self.pair(validator);
+        let command = self.homes.command(validator, part, pair.is_upgraded);
+        let slot = pair.slot(part);
         if slot.child.is_none() {
-            let command = self.homes.command(validator, slot.is_upgraded);
-            slot.child = Some(process::spawn_tied(&command, &self.log_of(validator))?);
+            slot.child = Some(process::spawn_tied(&command, &self.log_of(validator, part))?);
             (slot.paused, slot.earlier_cpu) = (false, slot.gauge.cpu);
             slot.gauge.starts += 1;
-            self.note(Fault::Up(self.plan.node_key(validator)));
+            self.note_presence(validator, &pair);
         }
         Ok(())
     }
 
+    pub fn start_both(&self, validator: u32) -> Result<()> {
+        Part::BOTH.into_iter().try_for_each(|part| self.start(validator, part))
+    }
+
     /// Signals at once, and ends when the process has let go of its ports and files.
-    pub async fn kill(&self, validator: u32) -> Result<()> {
-        let Some(mut child) = self.take(validator) else { return Ok(()) };
+    pub async fn kill(&self, validator: u32, part: Part) -> Result<()> {
+        let Some(mut child) = self.take(validator, part) else { return Ok(()) };
         child.kill()?;
-        self.note(Fault::Down(self.plan.node_key(validator)));
         tokio::task::spawn_blocking(move || child.wait()).await??;
         Ok(())
     }
 
-    /// Stops a validator as its operator would, with SIGTERM, and demands that it exits cleanly.
-    pub async fn terminate(&self, validator: u32) -> Result<()> {
-        self.set_paused(validator, false)?;
-        if let Some(mut child) = self.take(validator) {
+    /// Stops a process as its operator would, with SIGTERM, and demands that it exits cleanly.
+    pub async fn terminate(&self, validator: u32, part: Part) -> Result<()> {
+        self.set_paused(validator, part, false)?;
+        if let Some(mut child) = self.take(validator, part) {
             process::signal(&child, Signal::TERM)?;
-            self.note(Fault::Down(self.plan.node_key(validator)));
             let status = tokio::task::spawn_blocking(move || child.wait()).await??;
-            ensure!(status.success(), "it ended with {status}: {}", self.last_words(validator));
+            ensure!(status.success(), "the {part} ended with {status}: {}", self.last_words(validator, part));
         }
         Ok(())
     }
 
     /// Chooses the binary for the validator's later starts.
     pub fn set_upgraded(&self, validator: u32, is_upgraded: bool) {
-        self.slot(validator).is_upgraded = is_upgraded;
+        self.pair(validator).is_upgraded = is_upgraded;
     }
 
-    fn take(&self, validator: u32) -> Option<Child> {
-        self.gauge(validator);
-        self.slot(validator).child.take()
+    /// Takes a process that is about to be ended.
+    fn take(&self, validator: u32, part: Part) -> Option<Child> {
+        self.gauge(validator, part);
+        let mut pair = self.pair(validator);
+        pair.slot(part).child.take().inspect(|_| self.note_presence(validator, &pair))
     }
 
     /// Returns whether that changed anything.
-    pub fn set_paused(&self, validator: u32, paused: bool) -> Result<bool> {
-        let mut slot = self.slot(validator);
+    pub fn set_paused(&self, validator: u32, part: Part, paused: bool) -> Result<bool> {
+        let mut pair = self.pair(validator);
+        let slot = pair.slot(part);
         let Some(child) = slot.child.as_ref().filter(|_| slot.paused != paused) else { return Ok(false) };
         process::signal(child, if paused { Signal::STOP } else { Signal::CONT })?;
         slot.paused = paused;
-        let node = self.plan.node_key(validator);
-        self.note(if paused { Fault::Down(node) } else { Fault::Up(node) });
+        self.note_presence(validator, &pair);
         Ok(true)
     }
 
-    /// Reads a validator's gauge, and notices if it has crashed.
-    pub fn gauge(&self, validator: u32) -> Gauge {
-        let mut slot = self.slot(validator);
+    /// Reads a process's gauge, and notices if it has crashed.
+    pub fn gauge(&self, validator: u32, part: Part) -> Gauge {
+        let mut pair = self.pair(validator);
+        let slot = pair.slot(part);
         slot.sample();
         if let Some(status) = slot.child.as_mut().and_then(|child| child.try_wait().ok().flatten()) {
             slot.child = None;
-            let how = format!("validator {validator} ended with {status}: {}", self.last_words(validator));
+            let how = format!("{part} {validator} ended with {status}: {}", self.last_words(validator, part));
             eprintln!("{how}");
             self.note(Fault::Crashed { node: self.plan.node_key(validator), how });
         }
         slot.gauge
     }
 
-    fn last_words(&self, validator: u32) -> String {
-        let log = std::fs::read(self.log_of(validator)).unwrap_or_default();
+    fn last_words(&self, validator: u32, part: Part) -> String {
+        let log = std::fs::read(self.log_of(validator, part)).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(3)..].join(" / ")
+    }
+
+    /// A validator counts towards a quorum only while both of its processes run.
+    fn note_presence(&self, validator: u32, pair: &Pair) {
+        let (node, is_up) =
+            (self.plan.node_key(validator), pair.node.is_running() && pair.cosigner.is_running());
+        self.note(if is_up { Fault::Up(node) } else { Fault::Down(node) });
     }
 
     pub fn note(&self, fault: Fault) {
@@ -178,7 +212,8 @@ impl Fleet {
     }
 
     pub fn stop_all(&self) {
-        let mut children: Vec<_> = self.slots.values().filter_map(|slot| slot.lock().child.take()).collect();
+        let both = |pair: &Mutex<Pair>| Part::BOTH.map(|part| pair.lock().slot(part).child.take());
+        let mut children: Vec<_> = self.pairs.values().flat_map(both).flatten().collect();
         children.iter_mut().for_each(|child| drop(child.kill()));
         children.iter_mut().for_each(|child| drop(child.wait()));
     }

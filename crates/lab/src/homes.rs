@@ -1,24 +1,29 @@
-//! The folders of one host's validators: founding them, and what events do to them.
+//! The folders of one host's validators and their cosigners: founding them, and what events do to them.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use epochal_byzantine::Lie;
-use epochal_node::{Config, Home};
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint};
+use epochal_node::{Config, CosignerHome, Home};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, VotingKey};
+use epochal_storage::{CosignerFolder, FsDisk, Store};
 use rayon::prelude::*;
 use serde_json::Value;
 
+use crate::founding_key::FoundingKey;
 use crate::options::Machine;
 use crate::plan::{Holder, Plan};
 use crate::proxy::Proxy;
+use crate::workload::{Files, Part};
 use crate::{lying, process};
 
-/// The folder in a home that holds the backup of its `data` and `keys`.
+/// The folder in a home, or in a cosigner's folder, that holds the backup of its `data` and `keys`.
 const BACKUP: &str = "backup";
 /// More threads than this only get in each other's way.
 const MOST_THREADS: usize = 8;
@@ -50,6 +55,7 @@ impl Homes {
         let anywhere = (plan.layout.listen_on, 0).into();
         let mut template = Config::new(anywhere, anywhere);
         template.localnet = true;
+        template.cosigner_shares_machine = true;
         template.simd_verifier = !plan.scenario.portable_verifier;
         // The other half is for the page cache and for everything else. A cache takes only what it uses.
         let memory = process::memory_mib().map_or(template.cache_mib, |all| (all / 2 / local.max(1)).max(1));
@@ -86,17 +92,31 @@ impl Homes {
         Home::at(self.root.join(validator.to_string()))
     }
 
+    fn cosigner_of(&self, validator: u32) -> CosignerHome {
+        CosignerHome::at(self.root.join(format!("cosigner-{validator}")))
+    }
+
     /// Whether the validator has been founded, or has joined.
     pub fn exists(&self, validator: u32) -> bool {
         self.of(validator).trusted().is_ok()
     }
 
-    pub fn command(&self, validator: u32, is_upgraded: bool) -> Vec<OsString> {
+    pub fn command(&self, validator: u32, part: Part, is_upgraded: bool) -> Vec<OsString> {
         let binary = if is_upgraded { &self.upgraded_binary } else { &self.binary };
+        let (home, cosigner) = (self.of(validator).path().into(), self.cosigner_of(validator).path().into());
         let may_lie = self.plan.workload.events.iter().any(|event| event.may_corrupt(validator));
-        let (program, verb) =
-            if may_lie { (Path::new(process::OWN_BINARY), "liar") } else { (binary.as_path(), "node") };
-        vec![program.into(), verb.into(), "--home".into(), self.of(validator).path().into()]
+        match part {
+            Part::Cosigner => vec![binary.into(), "cosigner".into(), "--home".into(), cosigner],
+            Part::Node if may_lie => vec![
+                process::OWN_BINARY.into(),
+                "liar".into(),
+                "--home".into(),
+                home,
+                "--cosigner".into(),
+                cosigner,
+            ],
+            Part::Node => vec![binary.into(), "node".into(), "--home".into(), home],
+        }
     }
 
     pub fn lie(&self, validator: u32, lie: Lie) -> Result<()> {
@@ -113,7 +133,11 @@ impl Homes {
         let genesis = self.plan.genesis();
         let found = |&founder: &u32| -> Result<_> {
             let home = self.create(founder)?;
-            Ok(home.found(&genesis, None, self.plan.voting_key(founder))?)
+            let FoundingKey { secret, cosigners: (halves, register), .. } = self.plan.founding_key(founder);
+            let keys = self.cosigner_of(founder).keys();
+            fs::create_dir_all(&keys)?;
+            CosignerFolder::open(&FsDisk::open(keys)?)?.0.save(Some(&halves), &register)?;
+            Ok(home.found(&genesis, None, secret)?)
         };
         let missing = founders.par_iter().filter(|&&founder| !self.exists(founder));
         match missing.map(found).collect::<Result<Vec<_>>>()?.pop() {
@@ -130,6 +154,7 @@ impl Homes {
         Ok(home.trust(trusted)?)
     }
 
+    /// Makes a home, and a cosigner that is paired with it.
     fn create(&self, validator: u32) -> Result<Home> {
         let (home, place, ip) =
             (self.of(validator), self.plan.layout.place(validator), self.plan.layout.listen_on);
@@ -143,28 +168,51 @@ impl Homes {
         };
         remove(home.path())?;
         home.create(&config, &self.plan.key(Holder::Node(validator)))?;
+        let (cosigner, address) =
+            (self.cosigner_of(validator), SocketAddr::from((Ipv4Addr::LOCALHOST, place.cosigner_port)));
+        remove(cosigner.path())?;
+        home.pair(&cosigner.create(&address.to_string(), address, None)?)?;
         Ok(home)
     }
 
-    pub fn wipe(&self, validator: u32, keys: bool) -> Result<()> {
-        self.folders(validator, keys).try_for_each(|(live, _)| remove(&live))
+    pub fn wipe(&self, validator: u32, files: Files) -> Result<()> {
+        self.folders(validator, files).try_for_each(|(live, _)| remove(&live))
     }
 
-    pub fn back_up(&self, validator: u32) -> Result<()> {
-        self.folders(validator, true).try_for_each(|(live, backup)| copy(&live, &backup))
+    pub fn back_up(&self, validator: u32, part: Part) -> Result<()> {
+        self.folders(validator, part.files()).try_for_each(|(live, backup)| copy(&live, &backup))
     }
 
-    pub fn restore(&self, validator: u32, keys: bool) -> Result<()> {
-        ensure!(self.of(validator).path().join(BACKUP).exists(), "it has no backup");
-        self.folders(validator, keys).try_for_each(|(live, backup)| copy(&backup, &live))
+    pub fn restore(&self, validator: u32, files: Files) -> Result<()> {
+        ensure!(self.folders(validator, files).all(|(_, backup)| backup.exists()), "it has no backup");
+        self.folders(validator, files).try_for_each(|(live, backup)| copy(&backup, &live))
     }
 
     /// Each live folder, with the place of its backup.
-    fn folders(&self, validator: u32, keys: bool) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+    fn folders(&self, validator: u32, files: Files) -> impl Iterator<Item = (PathBuf, PathBuf)> {
         let home = self.of(validator);
-        let backup = home.path().join(BACKUP);
-        let both = [(home.data(), backup.join("data")), (home.keys(), backup.join("keys"))];
-        both.into_iter().take(if keys { 2 } else { 1 })
+        let live = match files {
+            Files::Data => vec![home.data()],
+            Files::DataAndKeys => vec![home.data(), home.keys()],
+            Files::Cosigner => vec![self.cosigner_of(validator).keys()],
+        };
+        live.into_iter().map(|live| {
+            let backup = live.with_file_name(BACKUP).join(live.file_name().unwrap_or_default());
+            (live, backup)
+        })
+    }
+
+    /// The keys of which a node, or its cosigner, holds a half.
+    pub fn voting_keys(&self, validator: u32, part: Part) -> Result<BTreeSet<VotingKey>> {
+        let keys = self.of(validator).keys();
+        Ok(match part {
+            Part::Node if !keys.exists() => BTreeSet::new(),
+            Part::Node => {
+                let keyring = Store::read_keyring(&FsDisk::open(keys)?)?;
+                keyring.iter().flat_map(|keyring| keyring.secrets()).map(|secret| secret.public()).collect()
+            }
+            Part::Cosigner => lying::halves_of(&self.cosigner_of(validator))?.public_keys().collect(),
+        })
     }
 
     pub fn remove_all(&self) -> Result<()> {

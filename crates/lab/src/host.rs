@@ -29,7 +29,7 @@ use crate::probe::Probes;
 use crate::proxy::Proxy;
 use crate::records::{HostRecord, Mark, Records};
 use crate::rude::Flood;
-use crate::workload::{Action, Call};
+use crate::workload::{Action, Call, Part};
 use crate::{export, lying, process, settlement};
 
 /// How long hosts wait for one another to be ready.
@@ -238,7 +238,7 @@ impl Host {
         let genesis = self.fleet.on_homes(move |homes| homes.found(&local)).await?;
         let network = Network::new(LightClient::new(genesis.clone())?);
         self.proxy.serve(&self.wires)?;
-        founders.iter().try_for_each(|&founder| self.fleet.start(founder))?;
+        founders.iter().try_for_each(|&founder| self.fleet.start_both(founder))?;
         // What a resumed host's clients saw is gone, so they cannot carry on.
         if resumed {
             return Ok((genesis, network, None));
@@ -274,7 +274,12 @@ impl Host {
             }
             ensure!(Instant::now() < give_up, "validator {validator} is not ready; see {logs}");
             for founder in self.fleet.validators().filter(|&validator| self.plan.is_founder(validator)) {
-                ensure!(self.fleet.gauge(founder).running, "validator {founder} did not start; see {logs}");
+                for part in Part::BOTH {
+                    ensure!(
+                        self.fleet.gauge(founder, part).running,
+                        "{part} {founder} did not start; see {logs}"
+                    );
+                }
             }
             sleep(POLL).await;
         }
@@ -318,7 +323,8 @@ impl Host {
         if coordinator.is_some() {
             let _ = timeout(CLOSE_LIMIT, self.await_closes(client)).await;
         }
-        let running = self.fleet.validators().filter(|&validator| self.fleet.gauge(validator).running);
+        let running =
+            self.fleet.validators().filter(|&validator| self.fleet.gauge(validator, Part::Node).running);
         let statuses = join_all(running.map(|validator| self.probes.of(validator).status())).await;
         let highest = statuses.iter().flatten().map(|status| Position(status.position)).fold(seen, Ord::max);
 
@@ -356,8 +362,10 @@ impl Host {
             sleep(10 * lying::NOTICE).await;
         }
         for validator in self.fleet.validators().filter(|&validator| self.fleet.homes.exists(validator)) {
-            self.fleet.start(validator)?;
-            self.fleet.set_paused(validator, false)?;
+            for part in Part::BOTH {
+                self.fleet.start(validator, part)?;
+                self.fleet.set_paused(validator, part, false)?;
+            }
         }
         Ok(())
     }
@@ -373,7 +381,7 @@ impl Host {
                 export::digests(validator, probes.of(validator), through, patience).await
             })
         };
-        let alive = self.fleet.validators().filter(|&validator| self.fleet.is_alive(validator));
+        let alive = self.fleet.validators().filter(|&validator| self.fleet.is_alive(validator, Part::Node));
         join_all(alive.map(export)).await.into_iter().flatten().collect()
     }
 

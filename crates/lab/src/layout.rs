@@ -11,8 +11,8 @@ use epochal_protocol::ClientId;
 const LOCAL_PORTS: Range<u16> = 16_384..32_768;
 /// Runs on one machine claim ports a page at a time, by listening on the page's first.
 const PAGE: u16 = 32;
-/// One port each for peers, clients and operators.
-const PORTS_PER_VALIDATOR: usize = 3;
+/// One port each for peers, clients, operators and the cosigner.
+const PORTS_PER_VALIDATOR: usize = 4;
 /// One port for the coordinator, and one for the proxy.
 const PORTS_PER_HOST: usize = 2;
 
@@ -50,6 +50,7 @@ pub struct Place {
     pub peer_port: u16,
     pub api_port: u16,
     pub admin_port: u16,
+    pub cosigner_port: u16,
 }
 
 #[derive(Debug)]
@@ -144,7 +145,14 @@ impl Layout {
 
 impl Place {
     fn new(host: usize, site: u32, port: impl Fn(usize) -> u16) -> Self {
-        Self { host, site, peer_port: port(0), api_port: port(1), admin_port: port(2) }
+        Self {
+            host,
+            site,
+            peer_port: port(0),
+            api_port: port(1),
+            admin_port: port(2),
+            cosigner_port: port(3),
+        }
     }
 }
 
@@ -174,7 +182,8 @@ mod tests {
     fn two_runs_at_once_share_no_port() {
         let layouts = [Layout::local(20, 3).unwrap(), Layout::local(20, 3).unwrap()];
         let places = layouts.iter().flat_map(|layout| &layout.places);
-        let ports: BTreeSet<_> = places.flat_map(|at| [at.peer_port, at.api_port, at.admin_port]).collect();
+        let ports: BTreeSet<_> =
+            places.flat_map(|at| [at.peer_port, at.api_port, at.admin_port, at.cosigner_port]).collect();
         assert_eq!(ports.len(), 2 * 20 * PORTS_PER_VALIDATOR);
     }
 }

@@ -1,7 +1,8 @@
 //! A validator that lies when it is told to: the real node, with a [`ByzantineNode`] round its replica.
 //!
 //! Whoever a `lie` event might name runs this from the start, so that it need not restart in order to lie.
-//! It tells the lies that a file in its home lists, and leaves a copy of every keyring beside that file.
+//! It tells the lies that a file in its home lists, and leaves a copy of every keyring beside that file. Its bank
+//! controls the cosigner too, so it keeps the other halves of its keys as well.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -12,29 +13,33 @@ use std::time::Duration;
 use anyhow::Result;
 use epochal_byzantine::{ByzantineNode, Lie};
 use epochal_consensus::Keyring;
-use epochal_node::{Home, Machine};
+use epochal_consensus::cosigning::Halves;
+use epochal_node::{CosignerHome, Home, Machine};
 use epochal_protocol::Time;
 use epochal_replica::{Action, Event, Peer, Replica};
-use epochal_storage::{FsDisk, Store};
+use epochal_storage::{CosignerFolder, FsDisk, Store};
 
 use crate::observers::{self, Targets};
 
 /// How long it may take a validator to notice that its lies have changed.
 pub const NOTICE: Duration = Duration::from_millis(20);
 
-pub fn run(home: &Home) -> Result<()> {
+pub fn run(home: &Home, cosigner: &CosignerHome) -> Result<()> {
     fs::create_dir_all(retired_keys_of(home))?;
-    let hoarded =
-        fs::read_dir(retired_keys_of(home))?.map(|file| Ok(Keyring::decode(&fs::read(file?.path())?)?));
+    let hoarded = fs::read_dir(retired_keys_of(home))?.map(|file| {
+        let (keyring, halves): (Vec<u8>, Vec<u8>) = borsh::from_slice(&fs::read(file?.path())?)?;
+        Ok((Keyring::decode(&keyring)?, Halves::decode(&halves)?))
+    });
     let hoarded = hoarded.filter_map(Result::<_>::ok);
     Ok(epochal_node::run_with(home, |setup, recovered, now| {
         let mut byzantine_node =
             ByzantineNode::new(setup.node_key.clone(), &setup.trust.given().checkpoint, &setup.tuning);
-        hoarded.for_each(|keyring| byzantine_node.steal(&keyring));
+        hoarded.for_each(|(keyring, halves)| byzantine_node.steal(&keyring, &halves));
         Ok(Lying {
             replica: Replica::new(setup, recovered, now)?,
             byzantine_node,
             home: home.clone(),
+            cosigner: cosigner.clone(),
             next_look: now,
             dialled: Vec::new(),
             targets: None,
@@ -59,6 +64,14 @@ pub fn stop(home: &Home) -> bool {
     fs::remove_file(lies_of(home)).is_ok()
 }
 
+/// What a cosigner holds, whether or not it is running.
+pub fn halves_of(cosigner: &CosignerHome) -> Result<Halves> {
+    if !cosigner.keys().exists() {
+        return Ok(Halves::default());
+    }
+    Ok(CosignerFolder::read_halves(&FsDisk::open(cosigner.keys())?)?.unwrap_or_default())
+}
+
 fn lies_of(home: &Home) -> PathBuf {
     home.path().join("lies")
 }
@@ -71,6 +84,7 @@ struct Lying {
     replica: Replica,
     byzantine_node: ByzantineNode,
     home: Home,
+    cosigner: CosignerHome,
     next_look: Time,
     /// The peers whose addresses the replica knows.
     dialled: Vec<Peer>,
@@ -101,8 +115,10 @@ impl Lying {
 
     fn steal_keys(&mut self, now: Time) -> Result<()> {
         if let Some(keyring) = Store::read_keyring(&FsDisk::open(self.home.keys())?)? {
-            self.byzantine_node.steal(&keyring);
-            fs::write(retired_keys_of(&self.home).join(now.to_string()), keyring.encode())?;
+            let halves = halves_of(&self.cosigner)?;
+            self.byzantine_node.steal(&keyring, &halves);
+            let both = borsh::to_vec(&(&keyring.encode()[..], &halves.encode()[..]))?;
+            fs::write(retired_keys_of(&self.home).join(now.to_string()), both)?;
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ mod coordinator;
 mod director;
 mod export;
 mod fleet;
+mod founding_key;
 mod governance;
 mod homes;
 mod host;
@@ -35,6 +36,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
+use epochal_node::{CosignerHome, Home};
 use epochal_protocol::Time;
 
 use crate::layout::{HostName, Layout};
@@ -83,6 +85,9 @@ enum Command {
     Liar {
         #[arg(long)]
         home: PathBuf,
+        /// Its cosigner's folder, from which it takes the other halves of its keys
+        #[arg(long)]
+        cosigner: PathBuf,
     },
     /// Becomes a command that dies when the lab does
     #[command(hide = true)]
@@ -107,7 +112,7 @@ struct Split {
     /// The clock starts then, or as soon after as every host is ready
     #[arg(long, value_name = "UNIX_SECONDS", requires = "seed")]
     start_at: u32,
-    /// The first port used: two for each host, then three for each validator
+    /// The first port used: two for each host, then four for each validator
     #[arg(long, default_value_t = 10_000)]
     port: u16,
     /// If this host was cut short in this run, carries on from its validators' homes
@@ -163,7 +168,9 @@ impl Command {
             Self::Merge { records, out, brief } => {
                 results::judge(Records::load(&records)?, &out.unwrap_or(records), brief)
             }
-            Self::Liar { home } => lying::run(&epochal_node::Home::at(home)).map(|()| true),
+            Self::Liar { home, cosigner } => {
+                lying::run(&Home::at(home), &CosignerHome::at(cosigner)).map(|()| true)
+            }
             Self::Tied { parent, command } => match process::become_tied(parent, &command)? {},
         }
     }

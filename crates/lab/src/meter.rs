@@ -15,6 +15,7 @@ use crate::fleet::{Fleet, Gauge};
 use crate::probe::Probes;
 use crate::process;
 use crate::records::{Join, Traffic, Usage};
+use crate::workload::Part;
 
 const SAMPLE_US: i64 = SECOND / 2;
 const JOIN_POLL: Duration = Duration::from_millis(100);
@@ -33,9 +34,15 @@ pub struct Window {
 }
 
 struct Snapshot {
-    gauges: BTreeMap<u32, Gauge>,
+    gauges: BTreeMap<u32, Gauges>,
     traffic: BTreeMap<u32, Channels>,
     lab_cpu: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Gauges {
+    node: Gauge,
+    cosigner: Gauge,
 }
 
 /// The part of a status's detail that is read here.
@@ -80,8 +87,12 @@ impl Meter {
         Self { fleet, probes, joins: Mutex::default() }
     }
 
-    fn gauges(&self) -> BTreeMap<u32, Gauge> {
-        self.fleet.validators().map(|validator| (validator, self.fleet.gauge(validator))).collect()
+    fn gauges(&self) -> BTreeMap<u32, Gauges> {
+        let gauges = |validator| Gauges {
+            node: self.fleet.gauge(validator, Part::Node),
+            cosigner: self.fleet.gauge(validator, Part::Cosigner),
+        };
+        self.fleet.validators().map(|validator| (validator, gauges(validator))).collect()
     }
 
     /// Keeps looking, so that no peak of memory and no crash goes unseen.
@@ -98,7 +109,7 @@ impl Meter {
             let (mut presence, samples) = (BTreeMap::new(), length_us / SAMPLE_US);
             for nth in (0..samples).skip_while(|nth| (nth + 1) * SAMPLE_US < clock.now()) {
                 clock.reach(nth * SAMPLE_US + SAMPLE_US / 2).await;
-                for (validator, _) in self.gauges().into_iter().filter(|(_, gauge)| gauge.running) {
+                for (validator, _) in self.gauges().into_iter().filter(|(_, gauges)| gauges.node.running) {
                     *presence.entry(validator).or_default() += 1.0 / samples as f64;
                 }
             }
@@ -111,7 +122,7 @@ impl Meter {
 
     async fn snapshot(&self) -> Snapshot {
         let (gauges, lab_cpu) = (self.gauges(), process::cpu_time(std::process::id()).unwrap_or_default());
-        let running = gauges.iter().filter(|(_, gauge)| gauge.running);
+        let running = gauges.iter().filter(|(_, gauges)| gauges.node.running);
         let ask = |(&validator, _)| async move {
             Some((validator, Detail::of(&self.probes.of(validator).status().await?)?.traffic))
         };
@@ -120,14 +131,18 @@ impl Meter {
     }
 
     pub fn usage(&self, window: &Window) -> Vec<Usage> {
-        let usage = |(validator, now): (u32, Gauge)| {
+        let usage = |(validator, now): (u32, Gauges)| {
             let (first, last) = (window.first.gauges[&validator], window.last.gauges[&validator]);
+            let used_us = |first: Gauge, last: Gauge| last.cpu.saturating_sub(first.cpu).as_micros() as u64;
+            let cosigner_cpu_us = used_us(first.cosigner, last.cosigner);
             Usage {
                 validator,
                 presence: window.presence.get(&validator).copied().unwrap_or(0.0),
-                cpu_us: last.cpu.saturating_sub(first.cpu).as_micros() as u64,
-                peak_anonymous_kib: now.peak_anonymous_kib,
-                traffic: window.traffic(validator).filter(|_| first.starts == last.starts),
+                cpu_us: used_us(first.node, last.node) + cosigner_cpu_us,
+                peak_anonymous_kib: now.node.peak_anonymous_kib + now.cosigner.peak_anonymous_kib,
+                cosigner_cpu_us,
+                cosigner_peak_anonymous_kib: now.cosigner.peak_anonymous_kib,
+                traffic: window.traffic(validator).filter(|_| first.node.starts == last.node.starts),
             }
         };
         self.gauges().into_iter().map(usage).collect()
@@ -139,10 +154,10 @@ impl Meter {
         let (started, mut by_process) = (Instant::now(), BTreeMap::new());
         loop {
             sleep(JOIN_POLL).await;
-            let process = self.fleet.gauge(validator).starts;
+            let process = self.fleet.gauge(validator, Part::Node).starts;
             let Some(status) = self.probes.of(validator).status().await else { continue };
             let Some(detail) = Detail::of(&status) else { continue };
-            if process != self.fleet.gauge(validator).starts {
+            if process != self.fleet.gauge(validator, Part::Node).starts {
                 continue;
             }
             by_process.insert(process, detail.copy.unwrap_or_default());

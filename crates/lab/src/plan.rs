@@ -10,14 +10,12 @@ use std::sync::Arc;
 
 use epochal_checker::{Accounts, FirstRules, Terms};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
-use epochal_protocol::{
-    AccountId, ClientId, Epoch, MemberId, NetworkId, PublicKey, Quota, Seat, SecretKey, Stake, Time,
-    VotingSecret,
-};
+use epochal_protocol::{AccountId, ClientId, MemberId, PublicKey, Quota, Seat, SecretKey, Stake, Time};
 use rayon::prelude::*;
 use serde_json::json;
 
 use crate::clock::SECOND;
+use crate::founding_key::FoundingKey;
 use crate::layout::Layout;
 use crate::options::Scenario;
 use crate::workload::{Population, Workload};
@@ -131,9 +129,9 @@ impl Plan {
         self.key(Holder::Node(validator)).public()
     }
 
-    /// A founder's first. Later ones are the node's own, and random.
-    pub fn voting_key(&self, founder: u32) -> VotingSecret {
-        VotingSecret::from_seed(&self.derive(&("voting", founder)))
+    /// A founder's first voting key. Later ones are random.
+    pub fn founding_key(&self, founder: u32) -> FoundingKey {
+        FoundingKey::from_seed(self.derive(&("voting", founder)))
     }
 
     fn derive<const N: usize>(&self, name: &impl std::fmt::Debug) -> [u8; N] {
@@ -222,13 +220,14 @@ impl Plan {
     pub fn genesis(&self) -> Genesis {
         let (population, rules) = (self.population(), self.rules());
         let founder = |(validator, &stake): (usize, &u64)| {
-            let (validator, secret) = (validator as u32, self.voting_key(validator as u32));
+            let validator = validator as u32;
+            let FoundingKey { secret, possession, .. } = self.founding_key(validator);
             Founder {
                 name: member_name(validator),
                 operator_key: self.key(Holder::Operator(validator)).public(),
                 node_key: self.node_key(validator),
                 voting_key: secret.public(),
-                possession: secret.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
+                possession,
                 address: self.layout.peer_address(validator),
                 stake: Stake(stake),
                 ceiling: Some(self.ceiling(validator)),

@@ -94,15 +94,18 @@ pub struct RudeRecord {
     pub ran_out: bool,
 }
 
-/// What one validator used in the measured window.
+/// What one validator used in the measured window, node and cosigner together.
 #[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     pub validator: u32,
-    /// The share of the window for which it ran.
+    /// The share of the window for which its node ran.
     pub presence: f64,
     pub cpu_us: u64,
-    /// The most anonymous memory that it held at any time in the run.
+    /// The most anonymous memory that each process held at any time in the run, summed.
     pub peak_anonymous_kib: u64,
+    /// The cosigner's share of those two.
+    pub cosigner_cpu_us: u64,
+    pub cosigner_peak_anonymous_kib: u64,
     /// Its traffic with peers, or `None` unless one process ran from the window's start to its end.
     pub traffic: Option<Traffic>,
 }

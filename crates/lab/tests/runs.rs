@@ -1,4 +1,5 @@
-//! The lab itself, on real validator processes. Nothing here depends on how fast they are.
+//! The lab itself, on real validator processes. Nothing here depends on how fast they are, except for one promised limit
+//! on a pause.
 
 use std::fs;
 use std::net::TcpListener;
@@ -180,10 +181,10 @@ fn a_bad_file_is_refused_with_its_line_number_before_anything_starts() {
 }
 
 #[test]
-fn validators_die_with_a_lab_that_is_killed() {
+fn validators_and_cosigners_die_with_a_lab_that_is_killed() {
     let folder = tempfile::tempdir().unwrap();
     let out = folder.path().join("out").display().to_string();
-    let validators = || {
+    let processes = || {
         let commands = fs::read_dir("/proc")
             .unwrap()
             .filter_map(|entry| fs::read(entry.ok()?.path().join("cmdline")).ok());
@@ -191,13 +192,13 @@ fn validators_die_with_a_lab_that_is_killed() {
     };
     let wait_for = |count| {
         let give_up = Instant::now() + Duration::from_secs(120);
-        while validators() != count {
-            assert!(Instant::now() < give_up, "there are {} validators, not {count}", validators());
+        while processes() != count {
+            assert!(Instant::now() < give_up, "there are {} processes, not {count}", processes());
             std::thread::sleep(Duration::from_millis(20));
         }
     };
     let mut run = lab(folder.path(), &format!("run --out {out} --seconds 150 {SMALL}")).spawn().unwrap();
-    wait_for(4);
+    wait_for(8);
     run.kill().unwrap();
     run.wait().unwrap();
     wait_for(0);
@@ -257,4 +258,63 @@ fn a_client_that_registers_during_a_run_is_numbered_after_the_rude_ones() {
     let rude = "--rude many-keys --rude-depth 64 --rude-rate 200";
     let flags = format!("run --out out --seconds 3 --two-phase 5 {rude} {SMALL}");
     summary_of(lab(folder.path(), &flags).output().unwrap());
+}
+
+/// Runs these events on four validators of equal stake, at 200 transfers a second.
+fn summary_among_equals(rows: &str, seconds: u32, flags: &str) -> Value {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let network =
+        json!({"validators": 4, "stakes": [5, 5, 5, 5], "clients": 10, "accounts": 100, "balance": 1000});
+    fs::write(folder.join("network.json"), network.to_string()).unwrap();
+    let transfer = |nth: u32| format!("{},{},transfer,{},{},1\n", 5000 * nth, nth % 10, nth % 100, nth % 7);
+    let trace: String = (0..200 * seconds).map(transfer).collect();
+    fs::write(folder.join("trace.csv"), format!("at_us,client,op,from,to,amount\n{trace}")).unwrap();
+    write_events(folder, rows);
+    summary_of(lab(folder, &format!("run --out out --workload . {flags}")).output().unwrap())
+}
+
+#[test]
+fn with_one_of_four_dead_a_restored_node_and_a_killed_or_restored_cosigner_stop_receipts_for_under_two_seconds()
+ {
+    let rows = "1000,backup,0,\n1000,backup-cosigner,2,\n2000,kill,3,\n\
+                6000,kill,0,\n6000,restore,0,keys\n6000,start,0,\n\
+                10000,kill-cosigner,1,\n10000,start-cosigner,1,\n\
+                14000,kill-cosigner,2,\n14000,restore-cosigner,2,\n14000,start-cosigner,2,\n\
+                18000,kill,1,\n18000,start,1,\n";
+    let summary = summary_among_equals(rows, 22, "");
+    assert!(summary["longest_gap_ms"].as_f64().unwrap() < 2000.0, "{summary}");
+    assert_eq!(summary["handovers"], json!([]), "nobody needs a new key");
+    let (cosigner, whole) = (&summary["cosigner"], &summary["per_validator"]);
+    for (part, whole) in
+        [(&cosigner["cores"], &whole["cores"]), (&cosigner["max_rss_mib"], &summary["max_rss_mib"])]
+    {
+        assert!(0.0 < part.as_f64().unwrap() && part.as_f64() < whole.as_f64(), "{summary}");
+    }
+}
+
+#[test]
+fn a_quorum_that_needs_a_paused_cosigner_settles_nothing_until_it_resumes() {
+    let rows = "0,kill,3,\n2000,pause-cosigner,0,\n6000,resume-cosigner,0,\n";
+    let summary = summary_among_equals(rows, 8, "");
+    assert!(summary["longest_gap_ms"].as_f64().unwrap() > 3000.0, "{summary}");
+}
+
+#[test]
+fn a_validator_whose_cosigner_is_wiped_under_load_asks_for_a_close_and_completes_the_quorum() {
+    let rows = "1000,kill-cosigner,1,\n1000,wipe-cosigner,1,\n1500,start-cosigner,1,\n9000,kill,2,\n";
+    let summary = summary_among_equals(rows, 11, "--rekey-interval 1");
+    assert_eq!(summary["handovers"].as_array().unwrap().len(), 1, "{summary}");
+}
+
+#[test]
+fn slow_syncs_delay_every_transfer_if_each_quorum_has_a_slow_validator() {
+    let folder = tempfile::tempdir().unwrap();
+    // This builds the node, if need be.
+    drop(lab(folder.path(), ""));
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/slow-syncs/run"));
+    script.args(format!("--sync-ms 200 --slow 0 1 --repeats 1 --seconds 2 {SMALL}").split(' '));
+    let printed = stdout_of(script.arg("--bin").arg(Path::new(LAB).parent().unwrap()).output().unwrap());
+    let median: f64 = printed.trim().rsplit_once("median_p50_ms=").unwrap().1.parse().unwrap();
+    assert!(median > 200.0, "{printed}");
 }

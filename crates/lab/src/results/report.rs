@@ -69,6 +69,8 @@ fn figures(summary: &Summary) -> String {
         ("p99", summary.p99_ms, "ms"),
         ("Longest wait", summary.max_ms, "ms"),
         ("Memory, largest validator", summary.max_rss_mib, "MiB"),
+        ("Of that CPU, the cosigner", summary.cosigner.cpu_us_per_transfer, "µs"),
+        ("Memory, largest cosigner", summary.cosigner.max_rss_mib, "MiB"),
     ];
     let tiles =
         figures.map(|(name, value, unit)| format!("<div><dt>{name}<dd>{} {unit}</div>", number(value)));

@@ -37,6 +37,7 @@ pub struct Summary {
     pub cpu_us_per_transfer_per_validator: f64,
     pub max_rss_mib: f64,
     pub per_validator: PerValidator,
+    pub cosigner: CosignerShare,
     pub generator: Generator,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub two_phase: Option<TwoPhase>,
@@ -104,6 +105,15 @@ pub struct PerValidator {
     pub received_messages_per_s: f64,
 }
 
+/// The cosigners' share of the validators' figures.
+#[derive(Serialize)]
+pub struct CosignerShare {
+    /// The mean over the validators.
+    pub cores: f64,
+    pub cpu_us_per_transfer: f64,
+    pub max_rss_mib: f64,
+}
+
 #[derive(Serialize)]
 pub struct Generator {
     pub fell_behind: bool,
@@ -138,6 +148,7 @@ impl Summary {
         let (whole, hosts, length) = (waits.whole(), &records.hosts, records.length_us as f64);
         let usage: Vec<_> = hosts.iter().flat_map(|host| &host.usage).collect();
         let per_validator = PerValidator::new(&usage, length);
+        let cosigner_cores = mean_cores(&usage, length, |used| used.cosigner_cpu_us);
         let lag = Percentiles::of(load.lags_us.drain(..).map(i64::from).collect());
         let failures: Vec<_> =
             records.failures.iter().chain(hosts.iter().flat_map(|host| &host.failures)).collect();
@@ -164,11 +175,13 @@ impl Summary {
             handovers: handovers(history, waits),
             joins,
             cpu_us_per_transfer_per_validator: round(per_validator.cores * 1e6 / whole.settled_per_s, 2),
-            max_rss_mib: round(
-                usage.iter().map(|used| used.peak_anonymous_kib).max().unwrap_or(0) as f64 / 1024.0,
-                1,
-            ),
+            max_rss_mib: most_mib(&usage, |used| used.peak_anonymous_kib),
             per_validator,
+            cosigner: CosignerShare {
+                cores: cosigner_cores,
+                cpu_us_per_transfer: round(cosigner_cores * 1e6 / whole.settled_per_s, 2),
+                max_rss_mib: most_mib(&usage, |used| used.cosigner_peak_anonymous_kib),
+            },
             generator: Generator {
                 fell_behind: lag.p99 > LATE_MS,
                 lag_p99_ms: lag.p99,
@@ -225,19 +238,28 @@ impl Summary {
 
 impl PerValidator {
     fn new(usage: &[&Usage], length_us: f64) -> Self {
-        let running: f64 = usage.iter().map(|used| used.presence).sum();
         let traffic: Vec<_> = usage.iter().filter_map(|used| used.traffic).collect();
         let rate = |count: fn(&Traffic) -> u64| {
             (traffic.iter().map(count).sum::<u64>() as f64 * 1e6 / length_us / traffic.len() as f64).round()
         };
         Self {
-            cores: round(usage.iter().map(|used| used.cpu_us).sum::<u64>() as f64 / length_us / running, 4),
+            cores: mean_cores(usage, length_us, |used| used.cpu_us),
             sent_bytes_per_s: rate(|traffic| traffic.sent_bytes),
             sent_messages_per_s: rate(|traffic| traffic.sent_messages),
             received_bytes_per_s: rate(|traffic| traffic.received_bytes),
             received_messages_per_s: rate(|traffic| traffic.received_messages),
         }
     }
+}
+
+/// The mean over the validators that were running.
+fn mean_cores(usage: &[&Usage], length_us: f64, cpu_us: fn(&Usage) -> u64) -> f64 {
+    let running: f64 = usage.iter().map(|used| used.presence).sum();
+    round(usage.iter().copied().map(cpu_us).sum::<u64>() as f64 / length_us / running, 4)
+}
+
+fn most_mib(usage: &[&Usage], kib: fn(&Usage) -> u64) -> f64 {
+    round(usage.iter().copied().map(kib).max().unwrap_or(0) as f64 / 1024.0, 1)
 }
 
 impl Checked {

@@ -64,15 +64,18 @@ pub fn write_validators(records: &Records, history: &History, out: &Path) -> Res
     let mut usage: Vec<_> = records.hosts.iter().flat_map(|host| &host.usage).collect();
     usage.sort_by_key(|used| used.validator);
     let header = "validator,presence,cpu_us,rss_kib,entries_compared,\
-                  sent_bytes,sent_messages,received_bytes,received_messages";
+                  sent_bytes,sent_messages,received_bytes,received_messages,cosigner_cpu_us,cosigner_rss_kib";
     table(&out.join("validators.csv"), header, usage, |file, used| {
-        let Usage { validator, presence, cpu_us, peak_anonymous_kib, traffic } = used;
+        let Usage { validator, presence, cpu_us, peak_anonymous_kib, traffic, .. } = used;
         let export = history.exports.iter().find(|export| export.validator == *validator);
         let entries = export.map_or(0, |export| export.entries());
         write!(file, "{validator},{presence:.2},{cpu_us},{peak_anonymous_kib},{entries},")?;
-        let Some(Traffic { sent_bytes, sent_messages, received_bytes, received_messages }) = traffic else {
-            return writeln!(file, ",,,");
-        };
-        writeln!(file, "{sent_bytes},{sent_messages},{received_bytes},{received_messages}")
+        match traffic {
+            Some(Traffic { sent_bytes, sent_messages, received_bytes, received_messages }) => {
+                write!(file, "{sent_bytes},{sent_messages},{received_bytes},{received_messages}")?
+            }
+            None => write!(file, ",,,")?,
+        }
+        writeln!(file, ",{},{}", used.cosigner_cpu_us, used.cosigner_peak_anonymous_kib)
     })
 }

@@ -11,6 +11,8 @@ use super::table::{number, rows};
 
 /// The most validators in a run, founders and newcomers together.
 const MAX_VALIDATORS: u32 = 4096;
+/// Ends the name of an action that befalls a cosigner, and not its node.
+const OF_COSIGNER: &str = "-cosigner";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
@@ -21,15 +23,15 @@ pub struct Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    Kill,
-    Start,
-    Pause,
-    Resume,
+    Kill(Part),
+    Start(Part),
+    Pause(Part),
+    Resume(Part),
     Upgrade { down_ms: u32 },
     Downgrade { down_ms: u32 },
-    Wipe { keys: bool },
-    Backup,
-    Restore { keys: bool },
+    Wipe(Files),
+    Backup(Part),
+    Restore(Files),
     Isolate,
     Heal,
     Join { stake: u64 },
@@ -37,6 +39,50 @@ pub enum Action {
     Stake { stake: u64 },
     CloseEpoch,
     Lie(Lie),
+}
+
+/// One of a validator's two processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Node,
+    Cosigner,
+}
+
+/// What is erased, or put back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Files {
+    Data,
+    DataAndKeys,
+    /// The cosigner's halves and its copy of the signing record.
+    Cosigner,
+}
+
+impl Part {
+    /// In the order in which they are started.
+    pub const BOTH: [Self; 2] = [Self::Cosigner, Self::Node];
+
+    /// All that it stores.
+    pub fn files(self) -> Files {
+        match self {
+            Self::Node => Files::DataAndKeys,
+            Self::Cosigner => Files::Cosigner,
+        }
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Node => "validator",
+            Self::Cosigner => "cosigner",
+        })
+    }
+}
+
+impl Files {
+    pub fn owner(self) -> Part {
+        if self == Self::Cosigner { Part::Cosigner } else { Part::Node }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -92,8 +138,8 @@ pub fn parse(text: &str, founders: u32) -> Result<Vec<Event>> {
 struct Cast {
     everyone: BTreeSet<u32>,
     members: BTreeSet<u32>,
-    maybe_dead: BTreeSet<u32>,
-    maybe_backed_up: BTreeSet<u32>,
+    maybe_dead: BTreeSet<(u32, Part)>,
+    maybe_backed_up: BTreeSet<(u32, Part)>,
 }
 
 impl Cast {
@@ -102,14 +148,17 @@ impl Cast {
         let members: BTreeSet<_> = (0..founders).collect();
         let everyone: BTreeSet<_> =
             joins.flat_map(|join| &join.whom.listed).chain(&members).copied().collect();
-        Self { maybe_dead: &everyone - &members, everyone, members, maybe_backed_up: BTreeSet::new() }
+        let newcomers = everyone.difference(&members);
+        let maybe_dead = newcomers.flat_map(|&newcomer| Part::BOTH.map(|part| (newcomer, part))).collect();
+        Self { maybe_dead, everyone, members, maybe_backed_up: BTreeSet::new() }
     }
 
     fn follow(&mut self, &Event { action, ref whom, .. }: &Event) -> Result<()> {
+        let every = |part| self.everyone.iter().map(move |&validator| (validator, part));
         match action {
-            Action::Kill if whom.leader => self.maybe_dead.clone_from(&self.everyone),
-            Action::Backup if whom.leader => self.maybe_backed_up.clone_from(&self.everyone),
-            Action::Wipe { .. } | Action::Restore { .. } if whom.leader => {
+            Action::Kill(part) if whom.leader => self.maybe_dead.extend(every(part)),
+            Action::Backup(part) if whom.leader => self.maybe_backed_up.extend(every(part)),
+            Action::Wipe(_) | Action::Restore(_) if whom.leader => {
                 bail!("`{action}` is for a killed validator, by number")
             }
             _ => {}
@@ -121,20 +170,23 @@ impl Cast {
             };
             ensure!(known.contains(&validator), "validator {validator} is no founder, and has not joined");
             match action {
-                Action::Kill => drop(self.maybe_dead.insert(validator)),
-                Action::Start | Action::Upgrade { .. } | Action::Downgrade { .. } => {
-                    self.maybe_dead.remove(&validator);
+                Action::Kill(part) => drop(self.maybe_dead.insert((validator, part))),
+                Action::Start(part) => drop(self.maybe_dead.remove(&(validator, part))),
+                Action::Upgrade { .. } | Action::Downgrade { .. } => {
+                    self.maybe_dead.retain(|&(dead, _)| dead != validator);
                 }
                 Action::Join { .. } => {
                     self.members.insert(validator);
-                    self.maybe_dead.remove(&validator);
+                    self.maybe_dead.retain(|&(dead, _)| dead != validator);
                 }
-                Action::Backup => drop(self.maybe_backed_up.insert(validator)),
-                Action::Wipe { .. } | Action::Restore { .. } if !self.maybe_dead.contains(&validator) => {
-                    bail!("kill validator {validator} before `{action}`")
+                Action::Backup(part) => drop(self.maybe_backed_up.insert((validator, part))),
+                Action::Wipe(files) | Action::Restore(files)
+                    if !self.maybe_dead.contains(&(validator, files.owner())) =>
+                {
+                    bail!("kill {} {validator} before `{action}`", files.owner())
                 }
-                Action::Restore { .. } if !self.maybe_backed_up.contains(&validator) => {
-                    bail!("validator {validator} has no backup to restore")
+                Action::Restore(files) if !self.maybe_backed_up.contains(&(validator, files.owner())) => {
+                    bail!("{} {validator} has no backup to restore", files.owner())
                 }
                 _ => {}
             }
@@ -154,9 +206,12 @@ impl Action {
     }
 
     fn parse(name: &str, value: &str) -> Result<Self> {
-        let keys = || match value {
-            "keys" => Ok(true),
-            "" | "0" => Ok(false),
+        let (verb, part) =
+            name.strip_suffix(OF_COSIGNER).map_or((name, Part::Node), |verb| (verb, Part::Cosigner));
+        let files = || match (part, value) {
+            (Part::Node, "keys") => Ok(Files::DataAndKeys),
+            (Part::Node, "" | "0") => Ok(Files::Data),
+            (Part::Cosigner, "keys" | "" | "0") => Ok(Files::Cosigner),
             _ => bail!("the value of `{name}` is `keys` or nothing, not `{value}`"),
         };
         let stake = || {
@@ -164,16 +219,17 @@ impl Action {
             ensure!((1..=Population::MAX_STAKE).contains(&stake), "a stake is from 1 to 2^44");
             Ok(stake)
         };
-        Ok(match name {
-            "kill" => Self::Kill,
-            "start" => Self::Start,
-            "pause" => Self::Pause,
-            "resume" => Self::Resume,
+        Ok(match verb {
+            "kill" => Self::Kill(part),
+            "start" => Self::Start(part),
+            "pause" => Self::Pause(part),
+            "resume" => Self::Resume(part),
+            "wipe" => Self::Wipe(files()?),
+            "backup" => files().map(|_| Self::Backup(part))?,
+            "restore" => Self::Restore(files()?),
+            _ if part == Part::Cosigner => bail!("`{name}` is not an action; docs/lab.md lists them"),
             "upgrade" => Self::Upgrade { down_ms: number("value", value)? },
             "downgrade" => Self::Downgrade { down_ms: number("value", value)? },
-            "wipe" => Self::Wipe { keys: keys()? },
-            "backup" => keys().map(|_| Self::Backup)?,
-            "restore" => Self::Restore { keys: keys()? },
             "isolate" => Self::Isolate,
             "heal" => Self::Heal,
             "join" => Self::Join { stake: stake()? },
@@ -189,16 +245,17 @@ impl Action {
 
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Kill => "kill",
-            Self::Start => "start",
-            Self::Pause => "pause",
-            Self::Resume => "resume",
+        let of = |part| if part == Part::Cosigner { OF_COSIGNER } else { "" };
+        f.write_str(match *self {
+            Self::Kill(part) => return write!(f, "kill{}", of(part)),
+            Self::Start(part) => return write!(f, "start{}", of(part)),
+            Self::Pause(part) => return write!(f, "pause{}", of(part)),
+            Self::Resume(part) => return write!(f, "resume{}", of(part)),
+            Self::Wipe(files) => return write!(f, "wipe{}", of(files.owner())),
+            Self::Backup(part) => return write!(f, "backup{}", of(part)),
+            Self::Restore(files) => return write!(f, "restore{}", of(files.owner())),
             Self::Upgrade { .. } => "upgrade",
             Self::Downgrade { .. } => "downgrade",
-            Self::Wipe { .. } => "wipe",
-            Self::Backup => "backup",
-            Self::Restore { .. } => "restore",
             Self::Isolate => "isolate",
             Self::Heal => "heal",
             Self::Join { .. } => "join",
@@ -224,8 +281,8 @@ mod tests {
         let whom = |listed: &[u32], leader| Whom { listed: listed.into(), leader };
         let expected = [
             (Action::Join { stake: 900 }, whom(&[4, 5], false)),
-            (Action::Kill, whom(&[5], true)),
-            (Action::Wipe { keys: true }, whom(&[2], false)),
+            (Action::Kill(Part::Node), whom(&[5], true)),
+            (Action::Wipe(Files::DataAndKeys), whom(&[2], false)),
             (Action::CloseEpoch, whom(&[], false)),
         ];
         assert_eq!(events, expected.map(|(action, whom)| Event { at_us: 5000, action, whom }));
@@ -249,6 +306,8 @@ mod tests {
             ("6,kill,,", "needs validators"),
             ("6,wipe,1,", "kill validator 1 before"),
             ("6,restore,0,", "no backup"),
+            ("6,wipe-cosigner,0,", "kill cosigner 0 before `wipe-cosigner`"),
+            ("6,leave-cosigner,1,", "not an action"),
             ("6,join,4,", "`value`"),
             ("6,lie,1,fib", "not a lie"),
             ("6,explode,1,", "not an action"),

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 
-pub use events::{Action, Event};
+pub use events::{Action, Event, Files, Part};
 pub use population::Population;
 pub use trace::{Call, Step};
 
