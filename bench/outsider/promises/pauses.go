@@ -7,7 +7,7 @@ import (
 	"outsider/cluster"
 )
 
-// longPause is over the half minute after which docs/protocol.md has a validator start again.
+// longPause outlasts the timeouts of every link, the one to the cosigner included.
 const longPause = 35 * time.Second
 
 // longPauses pauses validators under the large client's load: one that is needed just as it resumes, many closes later;
@@ -36,8 +36,8 @@ func (s *script) longPauses() {
 	})
 }
 
-// bareOldDisk restarts a validator of a bare quorum, and copies its home in the wait that follows. It is put back to that copy
-// once the validator has signed again, or just before, and restarted twice more. Only then does the fourth return.
+// bareOldDisk restarts a validator of a bare quorum, and copies its home a few seconds later. It is put back to that copy, at once or
+// when the log has grown, and restarted twice more. It must complete the quorum after each start, and only then does the fourth return.
 func (s *script) bareOldDisk() {
 	var steps []func()
 	for _, folders := range []string{"data statements", "data keys statements"} {
@@ -47,12 +47,11 @@ func (s *script) bareOldDisk() {
 				cluster.Kill(down)
 				s.awaitClose()
 				s.outage(0, n)
-				s.nap(3500, 4500)
+				s.mustGoOn(n, s.draw(3500, 4500))
 				s.copyHome(n, ".old")
 				if seen := s.followed.Load(); hasSigned {
 					cluster.Await(recovery, func() bool { return s.followed.Load() > seen })
 				}
-				defer s.impair(n)()
 				cluster.Kill(n)
 				for _, folder := range strings.Fields(folders) {
 					cluster.Copy(n.Home+".old/"+folder, n.Path(folder))
@@ -61,11 +60,11 @@ func (s *script) bareOldDisk() {
 				for range 2 {
 					n.Disk = "old " + folders
 					cluster.Start(n)
-					s.nap(1500, 3500)
+					s.mustGoOn(n, s.draw(1500, 3500))
 					cluster.Kill(n)
 				}
 				cluster.Start(n)
-				s.nap(6000, 8000)
+				s.mustGoOn(n, s.draw(6000, 8000))
 				cluster.Start(down)
 				s.settle()
 			})

@@ -23,15 +23,16 @@ func (s *script) grows() bool {
 	return cluster.Await(recovery, func() bool { return s.followed.Load() > end })
 }
 
-// powerLoss cuts the power of all nodes at once, again and again, under the large client's load. Often a bare quorum comes back first, and
+// powerLoss cuts the power of all nodes and cosigners at once, again and again, under the large client's load. Often a bare quorum comes back first, and
 // must go on without the one that may have known most. Some cuts come during a start, a state sync, or just after a plain kill.
 func (s *script) powerLoss() {
 	const cuts = 16
 	nodes, b, share := s.n.Nodes, s.newBulk(s.bulk/8), s.bulk/8/cuts/s.rounds
+	machines := cluster.WithCosigners(nodes...)
 	var disks []*cluster.Disk
 	on := func() {
 		disks = nil
-		for _, n := range nodes {
+		for _, n := range machines {
 			if disks = append(disks, cluster.PowerOn(n.Home)); n.Settings.Prune {
 				disks = append(disks, cluster.PowerOn(n.Home+".archive"))
 			}
@@ -40,18 +41,18 @@ func (s *script) powerLoss() {
 	allLost := 0
 	cut := func() {
 		loss, mended := []power.Loss{power.All, power.Torn}[s.rng.IntN(2)], s.impair(nodes...)
-		syncs, lost := cluster.PowerOff(disks, loss, func() { s.nap(0, 30); cluster.Kill(nodes...) })
+		syncs, lost := cluster.PowerOff(disks, loss, func() { s.nap(0, 30); cluster.Kill(machines...) })
 		s.say("all lose their power, after %d syncs; %d sectors and names are lost (%s)", syncs, lost, loss)
-		for _, n := range nodes {
+		for _, n := range machines {
 			n.Disk = "what a power loss left"
 		}
 		allLost += lost
 		mended()
 		on()
 	}
-	cluster.Kill(nodes...)
+	cluster.Kill(machines...)
 	on()
-	cluster.Start(nodes...)
+	cluster.Start(machines...)
 	b.start(0, 1)
 	s.hurried = true
 	for i := 0; i < cuts*s.rounds && s.settle() && s.grows(); i++ {
@@ -70,35 +71,35 @@ func (s *script) powerLoss() {
 			cluster.Start(n)
 			s.nap(200, 2500)
 		case i%4 == 1: // it reads what it wrote and never synced
-			s.outage(0, nodes...)
+			s.outage(0, machines...)
 			s.nap(200, 1500)
 		}
 		for cut(); s.rng.IntN(3) == 0; cut() {
-			cluster.Start(nodes...)
+			cluster.Start(machines...)
 			s.nap(20, 900)
 		}
 		if wiped || s.rng.IntN(2) == 0 {
-			cluster.Start(nodes...)
+			cluster.Start(machines...)
 			s.settle()
 			mended()
 			s.waitUntil("whole", n)
 			continue
 		}
 		s.say("all but node %d come back", n.Number)
-		cluster.Start(slices.DeleteFunc(slices.Clone(nodes), func(o *cluster.Node) bool { return o == n })...)
+		cluster.Start(slices.DeleteFunc(slices.Clone(machines), func(o *cluster.Node) bool { return o.Number == n.Number })...)
 		s.settle()
 		s.awaitClose()
-		cluster.Start(n)
+		cluster.Start(n.Cosigner, n)
 		mended()
 	}
 	time.Sleep(time.Second)
-	cluster.PowerOff(disks, power.All, func() { cluster.Kill(nodes...) })
+	cluster.PowerOff(disks, power.All, func() { cluster.Kill(machines...) })
 	for _, n := range nodes {
 		if _, err := s.n.Try("verify", "--home", n.Home); err != nil {
 			s.note("damaged by a power loss", err)
 		}
 	}
-	cluster.Start(nodes...)
+	cluster.Start(machines...)
 	if s.settle(); allLost == 0 {
 		cluster.Must(errors.New("no power loss lost anything"))
 	}
