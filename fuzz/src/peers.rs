@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_consensus::cosigning::InMemory;
 use epochal_consensus::{Keyring, Pledge, ViewCertificate};
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof};
 use epochal_protocol::*;
