@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::cosigning::InMemory;
-use epochal_consensus::{Keyring, Pledge, ViewCertificate};
+use epochal_consensus::{Keyring, Pledge, SigningRecord, ViewCertificate};
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof};
 use epochal_protocol::*;
 use epochal_replica::{
@@ -23,15 +23,18 @@ type Script = Vec<(u8, Message)>;
 
 pub fn feed(bytes: &[u8]) {
     let Some(script) = decode::<Script>(bytes) else { return };
-    let (mut replica, mut now) = (start(), NOW);
+    let signing = Keyring::founding(NETWORK.checkpoint.clone(), NETWORK.voting_keys[0].clone());
+    let (mut cosigner, mut replica, mut now) = (InMemory::enrolling(&signing), start(signing), NOW);
+    replica.handle(now, Event::CosignerLink(true));
     let mut executor = Executor::default();
     for seat in 1..4 {
-        deliver(&mut replica, &mut executor, now, Event::Connected(node_key(seat)));
+        deliver(&mut replica, &mut cosigner, &mut executor, now, Event::Connected(node_key(seat)));
     }
     for (from, message) in script.into_iter().take(24) {
         now = now + Duration::from_millis(u64::from(from / 4) * 20);
         deliver(
             &mut replica,
+            &mut cosigner,
             &mut executor,
             now,
             Event::Message { from: node_key((from % 4).max(1)), message: signed(message) },
@@ -43,7 +46,7 @@ fn node_key(seat: u8) -> PublicKey {
     NETWORK.committee[SeatIndex(seat.into())].node_key
 }
 
-fn start() -> Replica {
+fn start(signing: (Keyring, SigningRecord)) -> Replica {
     let genesis = &NETWORK.checkpoint;
     let setup = Setup {
         node_key: key_of(Sender::Node(MemberId(0))),
@@ -56,7 +59,7 @@ fn start() -> Replica {
     };
     let commit_proof = Some(CommitProof::Checkpoint(Arc::new(genesis.ledger_head)));
     let recovered = Recovered {
-        signing: Some(Keyring::founding(genesis.clone(), NETWORK.voting_keys[0].clone())),
+        signing: Some(signing),
         state: Some(RecoveredState { ledger: NETWORK.ledger(), commit_proof, blocks: Vec::new() }),
         checkpoints: None,
         gaps: Vec::new(),
@@ -64,8 +67,8 @@ fn start() -> Replica {
     Replica::new(setup, recovered, NOW).unwrap()
 }
 
-/// Jobs, commands and pledges are done at once, and challenges are answered, so that the replica votes and leads.
-fn deliver(replica: &mut Replica, executor: &mut Executor, now: Time, event: Event) {
+/// Jobs, commands, pledges and the cosigner's part are done at once, and challenges are answered, so that the replica votes and leads.
+fn deliver(replica: &mut Replica, cosigner: &mut InMemory, executor: &mut Executor, now: Time, event: Event) {
     let mut events = vec![event];
     while !events.is_empty() {
         events.drain(..).for_each(|event| replica.handle(now, event));
@@ -80,11 +83,11 @@ fn deliver(replica: &mut Replica, executor: &mut Executor, now: Time, event: Eve
                     events.push(Event::TaskDone(TaskResult::Signed(signed)));
                 }
                 Action::Send { to, message: Message::Challenge { epoch, nonce } } => {
-                    let message =
-                        Message::Report { epoch, nonce, certificates: Vec::new() };
+                    let message = Message::Report { epoch, nonce, certificates: Vec::new() };
                     events
                         .extend(to.into_iter().map(|from| Event::Message { from, message: message.clone() }));
                 }
+                Action::Cosign(request) => events.extend(cosigner.exchange(&request).map(Event::Cosigned)),
                 Action::Halt(reason) => panic!("a peer halted the replica: {reason}"),
                 _ => {}
             }

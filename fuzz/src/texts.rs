@@ -1,6 +1,7 @@
 //! The client API's protobuf and JSON, a genesis file, a signing folder, and values typed as text.
 
 use epochal_api as api;
+use epochal_consensus::cosigning::{self, Halves, InMemory};
 use epochal_consensus::{Keyring, SigningRecord};
 use epochal_ledger::Genesis;
 use epochal_protocol::*;
@@ -34,7 +35,9 @@ pub fn feed(bytes: &[u8]) {
 
     let is_small = |genesis: &Genesis| genesis.accounts.iter().all(|run| run.count < 1000);
     let _ = serde_json::from_slice(bytes).ok().filter(is_small).map(|genesis| genesis.in_memory());
-    let _ = (Keyring::decode(bytes), decode::<SigningRecord>(bytes));
+    let _ = (Keyring::decode(bytes), Keyring::decode_format_2(bytes), decode::<SigningRecord>(bytes));
+    let _ = (Halves::decode(bytes), decode::<cosigning::Answer>(bytes));
+    let _ = decode(bytes).map(|request| InMemory::new(Default::default()).exchange(&request));
     if let Ok(text) = str::from_utf8(bytes) {
         let _ = (
             text.parse::<Sender>(),
