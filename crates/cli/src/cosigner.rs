@@ -1,7 +1,7 @@
 //! `epochal cosigner`, which makes, runs and pairs a validator's second machine, and `epochal migrate`.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use epochal_node::{CosignerHome, Home, PairingFile};
@@ -9,6 +9,7 @@ use epochal_protocol::is_address;
 use serde_json::json;
 
 use crate::output::Output;
+use crate::pairing::PairingArgs;
 use crate::{home, owner};
 
 #[derive(clap::Args)]
@@ -61,24 +62,6 @@ struct InitArgs {
     out: PathBuf,
 }
 
-/// The options with which a command pairs a home.
-#[derive(clap::Args)]
-#[group(skip)]
-pub struct PairingArgs {
-    /// The pairing file from `epochal cosigner init`. A node needs a cosigner to vote
-    #[arg(long, value_name = "FILE")]
-    cosigner: Option<PathBuf>,
-    /// Allow that cosigner to run on this machine, which must then never be restored from a snapshot or cloned
-    #[arg(long)]
-    cosigner_shares_machine: bool,
-}
-
-/// What those options ask for, once the file has been read.
-pub struct Offered {
-    file: Option<PairingFile>,
-    shares_machine: bool,
-}
-
 impl Args {
     pub fn run(self, output: Output) -> Result<()> {
         match self.command {
@@ -126,41 +109,6 @@ impl InitArgs {
                 out.display()
             ),
         )
-    }
-}
-
-impl PairingArgs {
-    /// Reads the file, so that a wrong path is refused before the command has done anything.
-    pub fn read(&self) -> Result<Offered> {
-        let read = |path: &Path| owner::on_file(path, || PairingFile::read(path));
-        Ok(Offered {
-            file: self.cosigner.as_deref().map(read).transpose()?,
-            shares_machine: self.cosigner_shares_machine,
-        })
-    }
-}
-
-impl Offered {
-    /// Pairs the home, unless that would cost it another cosigner.
-    pub fn pair(&self, home: &Home) -> Result<()> {
-        if let Some((offered, held)) = self.file.as_ref().zip(home.pairing()?) {
-            ensure!(
-                offered.cosigner_key == held.cosigner_key,
-                "{} has a cosigner already, at {}, which holds half of its voting key; if that one is lost for good, run \
-                 `epochal cosigner pair` with --replace",
-                home.path().display(),
-                held.address
-            );
-        }
-        self.replace(home)
-    }
-
-    fn replace(&self, home: &Home) -> Result<()> {
-        self.file.iter().try_for_each(|file| home.pair(file))?;
-        if self.shares_machine {
-            home.allow_cosigner_on_this_machine()?;
-        }
-        Ok(())
     }
 }
 

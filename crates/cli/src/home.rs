@@ -13,7 +13,7 @@ use epochal_protocol::SecretKey;
 use rustix::process::{Signal, getpid, kill_process};
 use zeroize::Zeroizing;
 
-use crate::cosigner::PairingArgs;
+use crate::pairing::PairingArgs;
 use crate::{credentials, files};
 
 /// The file in a home with the token of its own profile.

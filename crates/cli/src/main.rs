@@ -25,6 +25,7 @@ mod localnet;
 mod membership;
 mod output;
 mod owner;
+mod pairing;
 mod paying;
 mod payroll;
 mod profile;

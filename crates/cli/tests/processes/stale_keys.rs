@@ -314,7 +314,7 @@ fn it_does_once_half_of_them_are_out_of_doubt() {
 
 /// The thief runs every home, node keys included. Cosigners of his own, and the banks' own after the close, are no help.
 #[test]
-fn homes_that_were_stolen_from_every_validator_certify_nothing() {
+fn homes_that_were_stolen_from_every_validator_certify_nothing_after_the_close() {
     let mut truth = Cluster::found(&[1000; FOUNDERS], "");
     let mut rival = truth.copy(FOUNDERS);
     (0..FOUNDERS).for_each(|n| truth.start(n));
