@@ -173,6 +173,7 @@ a transfer's. The files and types that they name may have moved.
 | 106 | [Attacking disaster recovery](106-attacking-disaster-recovery.md) | |
 | 1001 | [A known bug names its failure](1001-a-known-bug-names-its-failure.md) | |
 | 1011 | [A guard on the main job](1011-a-guard-on-the-main-job.md) | |
+| 1080 | [Cosigners in the lab and in the outside checker](1080-cosigners-in-the-lab.md) | |
 | 1012 | [The read gate without chatter: a measurement and a design](1012-the-gate-without-chatter.md) | Not built |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |

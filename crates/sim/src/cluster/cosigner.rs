@@ -211,6 +211,12 @@ impl World {
         self.cosigner_mut(id).paused_until = self.now + span;
     }
 
+    /// Ends a [pause](Self::pause_cosigner) early.
+    pub fn resume_cosigner(&mut self, id: MachineId) {
+        self.cosigner_mut(id).paused_until = self.now;
+        self.event_queue.add(self.now, SimEvent::Cosigner(CosignerEvent::Turn(id)));
+    }
+
     /// Copies the disk of a machine's cosigner, for [`Self::restore_cosigner`].
     pub fn back_up_cosigner(&mut self, id: MachineId) {
         let seed = self.rng.seed();

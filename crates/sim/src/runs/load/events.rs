@@ -47,6 +47,7 @@ enum Action {
     },
     CloseEpoch,
     Lie(Attack),
+    Cosigner(fn(&mut World, MachineId)),
 }
 
 impl FromStr for Script {
@@ -74,6 +75,13 @@ impl FromStr for ScriptedEvent {
             "wipe" => Action::Wipe { keys: value == "keys" },
             "backup" => Action::Backup,
             "restore" => Action::Restore { keys: value == "keys" },
+            "kill-cosigner" => Action::Cosigner(|world, id| world.stop_cosigner(id, Crash::Kill)),
+            "start-cosigner" => Action::Cosigner(World::start_cosigner),
+            "pause-cosigner" => Action::Cosigner(|world, id| world.pause_cosigner(id, FOR_EVER)),
+            "resume-cosigner" => Action::Cosigner(World::resume_cosigner),
+            "wipe-cosigner" => Action::Cosigner(World::wipe_cosigner),
+            "backup-cosigner" => Action::Cosigner(World::back_up_cosigner),
+            "restore-cosigner" => Action::Cosigner(World::restore_cosigner),
             "isolate" => Action::Isolate,
             "heal" => Action::Heal,
             "join" => Action::Join { stake: number(value)? },
@@ -135,6 +143,7 @@ impl ScriptedEvent {
                     world.lose_keys(id);
                 }
             }
+            Action::Cosigner(act) => act(world, id),
             Action::Backup => world.back_up(id),
             Action::Restore { keys } => world.restore(id, keys),
             Action::Join { stake } if id == world.machines().len() => {
