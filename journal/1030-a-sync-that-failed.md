@@ -35,4 +35,6 @@ move only after one, and a redo rewrites every word after them whether or not th
 
 **A wrong turn.** The first `DoubleSlot` fix saved the newest value afresh. That would have stamped an old value with the present format's number.
 
+**Seeds** draw the fault too. 1,500 passed, in which it was set 1,719 times. With four planted bugs in at once, the two for this fault among them, 2 of the same seeds failed.
+
 **Not shown.** No test fails a real device's sync. A failed sync of a folder is not modelled: ext4 and XFS shut the file system down.

@@ -28,6 +28,21 @@ could later overwrite a sector that had come back.
 **A release.** The reading before a claim waits until the segment with the departure has ended, holds each stripe against its parity, and makes whatever is missing. So old history delays a release by one
 reading, as it always did. An archive that refuses the upload of a parity four times is passed over with a warning, or a bucket that has become read-only would hold a leaver for ever.
 
+## What it costs
+
+From `log_cost`: 3,000 blocks of 600 transfers, back to back, on three cores of a machine with a load of 50 on 32. For the last three rows it was changed to make parity on a second thread, as a node does,
+or to end the segment at every sync. The runs alternated.
+
+| | Without | With |
+|---|---|---|
+| Processor and disk time to make parity, for each entry | | 437, 523 and 392 ns, or 1.4% of a core at 30,000 a second |
+| One step of 4 MiB, median (worst) | | 14 (27), 16 (32) and 12 (24) ms, and then a pause of 50 ms |
+| The log's sync while parity is made: median of eight runs' medians | 638 µs | 604 µs |
+| The same, each run's p99 | 5, 6, 8, 11, 10, 8, 1, 8 ms | 7, **90**, 10, 9, 9, 4, 7, 6 ms |
+| A batch that begins a segment, as one does after a close: write and sync, medians | 711, 846, 989 µs | 859, 1,044, 1,209 µs |
+
+So a close costs one vote about 0.2 ms. The run with a p99 of 90 ms did not recur, and the disk was shared with several builds, but that is no proof that parity had no part in it. No handover of real validators was timed.
+
 ## What went wrong on the way
 
 - The scrub first checked only that each parity was intact, and read the segment as a client would. A test that rotted each file in turn showed that it then missed the bytes which hold no entry, as

@@ -47,6 +47,7 @@ fn main() -> Result<()> {
         let flush = Vec::from_iter(ledger.state().flush(time).map(Task::Flush));
         let flushed = |stored| match stored {
             TaskResult::Flushed(done) => ledger.state().flushed(done),
+            TaskResult::Archives(_) => {}
             other => panic!("{other:?}"),
         };
         timed(&mut upkeep, || store.run::<u64>(Lane::Background, flush, flushed))?;
