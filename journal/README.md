@@ -90,6 +90,11 @@ a transfer's. The files and types that they name may have moved.
 | 071 | [Currencies, deadlines and freezes, at little cost to the plain transfer](071-a-ledger-for-settlement.md) | |
 | 072 | [Holds: a heap in the state, and a bounded number of expiries](072-holds.md) | |
 | 073 | [Proving a statement complete, and paying once for a key](073-proving-a-statement.md) | |
+| 1050 | [An amount means one sum, or is refused](1050-an-amount-means-one-sum.md) | |
+| 1051 | [The header shows the delimiter](1051-the-header-shows-the-delimiter.md) | |
+| 1052 | [A payment is returned once, with no rule in the ledger](1052-a-payment-is-returned-once.md) | |
+| 1053 | [A payroll goes through the outbox](1053-a-payroll-through-the-outbox.md) | |
+| 1054 | [Proving the governors' freeze from slots that nodes already serve](1054-proving-a-governors-freeze.md) | |
 
 ## The log, the archive and catching up
 

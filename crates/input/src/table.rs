@@ -7,7 +7,8 @@ use std::io::{self, Chain, Cursor, Read};
 use csv::ByteRecord;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
-/// How much of a file's beginning decides what separates its columns.
+const DELIMITERS: [u8; 3] = *b",;\t";
+/// How much of a file's beginning is searched for the header that shows its delimiter.
 const SAMPLE_BYTES: u64 = 16 << 10;
 
 /// A column that a table may have.
@@ -82,12 +83,8 @@ impl<R: Read> Table<R> {
         let (mut text, mut sample) = (LineFeeds { inner: decoded, is_after_return: false }, Vec::new());
         let read = text.by_ref().take(SAMPLE_BYTES).read_to_end(&mut sample);
         read.map_err(|error| Flaw { line: 1, why: error.to_string() })?;
-        let sniffed = csv_nose::Sniffer::new().sniff_bytes(&sample);
-        let delimiter = sniffed.map_err(|error| Flaw { line: 1, why: error.to_string() })?.dialect.delimiter;
-        let reader = csv::ReaderBuilder::new()
-            .delimiter(delimiter)
-            .has_headers(false)
-            .flexible(true)
+        let delimiter = DELIMITERS.into_iter().find(|&it| has_header(&sample, it, columns)).unwrap_or(b',');
+        let reader = dialect(delimiter)
             // Every row then ends a line, from which its number follows.
             .from_reader(Cursor::new(sample).chain(text).chain(&b"\n"[..]));
         let places = vec![None; columns.len()];
@@ -100,15 +97,18 @@ impl<R: Read> Table<R> {
     /// A row is a title only if it has too few cells to be a row of data, which must never be skipped.
     fn skip_title(&mut self) -> Result<(), Flaw> {
         let required = Vec::from_iter(self.columns.iter().filter(|it| it.is_required).map(|it| it.name));
+        let header = required.join(",");
+        let why =
+            format!("the rows must come below a header, such as `{header}`, with commas, semicolons or tabs");
         while self.next_filled_row()? {
             if self.filled().any(|(_, cell)| self.columns.iter().any(|it| it.suffix_in(&cell).is_some())) {
                 return Ok(());
             }
             if self.filled().count() >= required.len() {
-                break;
+                return Err(self.flaw(why));
             }
         }
-        Err(self.flaw(format!("the rows must come below a header, such as `{}`", required.join(","))))
+        Err(Flaw { line: 1, why })
     }
 
     fn read_header(&mut self) -> Result<(), Flaw> {
@@ -219,6 +219,22 @@ impl<R: Read> Table<R> {
     }
 }
 
+fn dialect(delimiter: u8) -> csv::ReaderBuilder {
+    let mut builder = csv::ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
+    builder
+}
+
+/// Whether some row, split there, names several columns. The rows of data cannot tell, since each may have a decimal comma.
+fn has_header(sample: &[u8], delimiter: u8, columns: &[Column]) -> bool {
+    let is_name = |cell: &&str| columns.iter().any(|column| column.suffix_in(cell.trim()).is_some());
+    dialect(delimiter)
+        .from_reader(sample)
+        .records()
+        .flatten()
+        .any(|row| row.iter().filter(is_name).count() > 1)
+}
+
 /// Turns every line end into a line feed. The `csv` crate takes any, but would number the lines wrongly.
 struct LineFeeds<R> {
     inner: R,
@@ -286,6 +302,15 @@ mod tests {
     }
 
     #[test]
+    fn a_decimal_comma_in_every_row_is_not_taken_for_the_delimiter() {
+        for delimiter in [";", "\t"] {
+            let file = format!("Salaries, Berlin\n\nfrom;to;amount\n{}", "0;1;2,50\n".repeat(3000));
+            let rows = read(file.replace(';', delimiter).as_bytes()).unwrap();
+            assert_eq!((rows.len(), &rows[2999]), (3000, &(3003, "0 1 2,50".into())));
+        }
+    }
+
+    #[test]
     fn no_row_and_no_cell_is_ever_ignored() {
         for (file, cause) in [
             ("from,to,amount,fee\n0,1,2.50,1\n", "line 1: the column `fee` is not understood"),
@@ -295,7 +320,8 @@ mod tests {
             ("0,1,2.50\nfrom,to,amount\n0,1,2.50\n", "line 1: the rows must come below a header"),
             ("from,to,amount\r\n0,1,2.50\r\n0,1,2,50\r\n", "line 3: `50` is under no heading"),
             ("from,to,amount\n0,1,2.50\n0,1\n", "line 3: the column `amount` is empty"),
-            ("", "mpty"),
+            ("from|to|amount\n0|1|2.50\n", "with commas, semicolons or tabs"),
+            ("", "line 1: the rows must come below a header"),
         ] {
             let flaw = read(file.as_bytes()).unwrap_err().to_string();
             assert!(flaw.contains(cause), "{file}: {flaw}");

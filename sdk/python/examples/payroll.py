@@ -57,6 +57,8 @@ def minor_units(row: dict[str, str], currency: epochal.CurrencyStatus) -> int:
     (text,) = (row[name] for name in AMOUNTS if name in row)
     if "amount" in row and text.isdigit() and currency.decimals:
         raise ValueError(f"{text} could be in either unit; head the column `amount_major` or `amount_minor`")
+    if re.search(r"\d[.,\s']\d+[.,\s']\d", text):
+        raise ValueError(f"{text} has a separator between thousands; write it without")
     if currency.decimals >= 3 and re.fullmatch(r"[1-9]\d{0,2}[.,]\d{3}", text):
         raise ValueError(f"the mark in {text} could separate thousands; give `amount_minor`")
     return currency.minor_units(text.replace(",", "."))

@@ -108,7 +108,7 @@ impl<R: Read> Import<R> {
         if owner.0 as usize >= self.clients {
             return Err(table.flaw(format!("genesis has no client {owner}")));
         }
-        let currency: Currency = table.parse(1, str::parse)?;
+        let currency: Currency = table.parse(1, |code| code.to_ascii_uppercase().parse())?;
         let (balance, decimals) =
             (self.balances.read(table)?, GenesisCurrency::decimals_of(currency, &self.currencies));
         if balance.lacks_unit(decimals) {
@@ -233,7 +233,7 @@ mod tests {
             ("0,EUR,2.50\n0,EUR,1\n", "line 3: `1` could be in major or in minor units"),
             ("0,EUR,2.500\n", "line 2: EUR has 2 decimals"),
             ("8,EUR,1\n", "line 2: genesis has no client 8"),
-            ("0,euro,1\n", "line 2: in the column `currency`"),
+            ("0,euros,1\n", "line 2: in the column `currency`"),
             ("0,EUR,1,000\n", "line 2: `000` is under no heading"),
         ] {
             let error = balances(import(&format!("owner,currency,balance\n{rows}"))).unwrap_err().to_string();
