@@ -1,5 +1,6 @@
 """A renewal of a trust file fences off every program that uses it, until the program's trust matches."""
 
+import inspect
 import json
 import os
 import subprocess
@@ -71,6 +72,12 @@ def test_every_call_of_a_misled_client_fails_and_changes_no_file(
             with pytest.raises(epochal.Renewed):
                 call()
     assert {each: each.read_bytes() for each in tmp_path.glob("epochal.*")} == before
+
+
+def test_every_call_passes_the_fence_unless_it_proves_nothing_or_ends_in_one_that_does() -> None:
+    calls = inspect.getmembers(epochal.AsyncClient, inspect.iscoroutinefunction)
+    unfenced = {name for name, call in calls if not name.startswith("_") and not hasattr(call, "__wrapped__")}
+    assert unfenced == {"close", "connect", "status", "submit_once"}
 
 
 def test_a_forged_receipt_that_was_on_its_way_is_withheld(serve: Serve, tmp_path: Path) -> None:

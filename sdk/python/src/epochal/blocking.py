@@ -164,7 +164,7 @@ class Client:
         return self._wait(self._connected(deadline).sequences(sender, deadline))
 
     def governors_freeze(self, owner: int, deadline: float = DEADLINE) -> Freeze:
-        return self._wait(self._client.governors_freeze(owner, deadline))
+        return self._wait(self._connected(deadline).governors_freeze(owner, deadline))
 
     def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         return self._wait(self._connected(deadline).status(deadline))

@@ -522,6 +522,7 @@ class AsyncClient:
         await asyncio.gather(*map(second_opinion, others[:SECOND_OPINIONS]))
         return max(windows.values(), key=lambda window: window[0])[1]
 
+    @_fenced
     async def governors_freeze(self, owner: int, deadline: float = DEADLINE) -> Freeze:
         """What the governors have frozen of all the accounts at a client's bank, with proof.
 

@@ -454,6 +454,10 @@ public final class Client implements AutoCloseable {
      * with each account's own freeze.
      */
     public Freeze governorsFreeze(int owner) {
+        return verifier.fenced(() -> readFreeze(owner));
+    }
+
+    private Freeze readFreeze(int owner) {
         long seen = verifier.begin();
         return reads.ask(seen, endpoint -> {
             int member = slot(Sender.client(owner), seen, endpoint, (proof, head) -> proof.memberOf(owner, head))
