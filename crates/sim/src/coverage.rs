@@ -20,6 +20,7 @@ const EXPECTED: &[&str] = &[
     "disk filled", "paused", "slowed", "clock skewed",
     "data wiped", "keys lost", "old data restored", "old data and keys restored", "stopped on corruption",
     "correct machine rolled back", "lost its cosigner's process", "had its cosigner paused", "had its cosigner restored",
+    "cloned", "memory snapshot taken", "any number rolled back",
     "keys corrupted", "burst of batches", "twinned", "block forged",
     "bare quorum, the rest Dead", "bare quorum, the rest Silent", "bare quorum, the rest Hostile",
     "asked to join", "asked to leave", "asked to change its stake", "early close called",

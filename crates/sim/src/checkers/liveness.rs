@@ -104,7 +104,9 @@ fn revive(world: &mut World, id: MachineId) -> Verdict {
     if world.machines[id].skew.unsigned_abs() > 500 * world.plan.tuning.clock_drift_ms {
         world.skew_clock(id, 0);
     }
-    world.start(id)
+    world.start(id)?;
+    world.reach_cosigner(id);
+    Ok(())
 }
 
 /// Waits for a goal. It restarts any of `running` that goes down meanwhile, from corruption or from a crash that was

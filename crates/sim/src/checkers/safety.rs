@@ -73,6 +73,38 @@ impl SigningHistory {
     }
 }
 
+/// What the copies of one node have released. A copy that is paused can release a signature long after its cosigner took it,
+/// and after another copy has signed more. So they are judged in the order of their sessions, as the cosigner saw them.
+#[derive(Clone)]
+pub struct Sessions {
+    before_cloning: SigningHistory,
+    released: Vec<(u64, Signed)>,
+}
+
+impl Sessions {
+    pub fn after(before_cloning: SigningHistory) -> Self {
+        Self { before_cloning, released: Vec::new() }
+    }
+
+    /// Adds a signature, and returns those that must now be judged. If it is late, that is all of them, and `signing_history`
+    /// is taken back to where they begin.
+    pub fn add(
+        &mut self,
+        session: u64,
+        signed: &Signed,
+        signing_history: &mut SigningHistory,
+    ) -> Vec<Signed> {
+        let place = self.released.partition_point(|(other, _)| *other <= session);
+        let is_late = place < self.released.len();
+        self.released.insert(place, (session, signed.clone()));
+        if !is_late {
+            return vec![signed.clone()];
+        }
+        *signing_history = self.before_cloning.clone();
+        self.released.iter().map(|(_, signed)| signed.clone()).collect()
+    }
+}
+
 impl SafetyChecker {
     pub fn switch_off(&mut self) {
         self.is_off = true;
@@ -80,9 +112,10 @@ impl SafetyChecker {
 
     pub fn saw_header(&mut self, header: &Header) {
         let id = header.id();
-        self.headers.insert(id, header.clone());
-        self.order.push(id);
-        *self.places.entry((header.epoch, header.rank())).or_default() += 1;
+        if self.headers.insert(id, header.clone()).is_none() {
+            self.order.push(id);
+            *self.places.entry((header.epoch, header.rank())).or_default() += 1;
+        }
     }
 
     /// How many blocks have been signed.

@@ -8,7 +8,7 @@ use epochal_protocol::{SecretKey, SeededRng, Time};
 use epochal_replica::Event;
 use epochal_storage::{CosignerFolder, FaultyDisk, StoreError};
 
-use crate::checkers::safety::SigningHistory;
+use crate::checkers::safety::{Sessions, SigningHistory};
 use crate::world::SimEvent;
 use crate::{Crash, MachineId, Rng, World};
 
@@ -23,6 +23,9 @@ pub(crate) struct CosignerMachine {
     pub backup: Option<FaultyDisk>,
     /// What every node that uses this cosigner has signed. They must look like one node.
     pub signing_history: SigningHistory,
+    /// The same, session by session, once a node has been cloned. And how many sessions have opened.
+    pub sessions: Option<Sessions>,
+    pub opened: u64,
     /// Whether its disk has gone back, and whether a node's has. The two together can fork the log.
     pub has_gone_back: bool,
     pub has_node_gone_back: bool,
@@ -69,6 +72,8 @@ impl CosignerMachine {
             disk: FaultyDisk::new(rng.seed()),
             backup: None,
             signing_history: SigningHistory::default(),
+            sessions: None,
+            opened: 0,
             has_gone_back: false,
             has_node_gone_back: false,
             is_stopped: false,

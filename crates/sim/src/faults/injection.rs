@@ -9,6 +9,8 @@ use epochal_replica::{Event, Message, Milestone, Tuning};
 use epochal_storage::Disk;
 use epochal_storage::FaultyDisk;
 
+use crate::checkers::safety::Sessions;
+use crate::cluster::cosigner::CosignerMachine;
 use crate::cluster::network::Filter;
 use crate::world::SimEvent;
 use crate::{MachineId, Verdict, World};
@@ -399,6 +401,8 @@ impl World {
         self.copy_disks(id, clone);
         self.machines[clone].cosigner = self.machines[id].cosigner;
         self.on_keys_replaced(id);
+        let CosignerMachine { sessions, signing_history, .. } = self.cosigner_mut(id);
+        sessions.get_or_insert_with(|| Sessions::after(signing_history.clone()));
         clone
     }
 

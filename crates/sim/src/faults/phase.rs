@@ -7,6 +7,7 @@ use epochal_byzantine::Lie as Attack;
 use epochal_protocol::Motion;
 use epochal_replica::{Message, Role};
 
+use crate::cluster::cosigner::CosignerMachine;
 use crate::coverage::MILESTONES;
 use crate::{Crash, CrashPoint, Lie, LinkFaults, MachineId, Rng, Verdict, Victims, World, ms};
 
@@ -45,17 +46,18 @@ enum Fault {
     LoseKeys,
     Corrupt,
     Twin,
+    Clone,
     Lie,
     Attack,
 }
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 29] = {
+const FAULTS: [Fault; 30] = {
     use Fault::*;
     [
         Crash, CrashInMidWrite, CrashAtMilestone, CrashEveryone, Stop, FullDisk, Pause, SlowDown, SkewClock,
         BadLinks, Cut, Partition, IsolateLeader, CorruptKeys, Burst, Restake, Join, CallClose, FailedSync,
-        CrashCosigner, PauseCosigner, Wipe, Restore, RestoreCosigner, LoseKeys, Corrupt, Twin, Lie, Attack,
+        CrashCosigner, PauseCosigner, Wipe, Restore, RestoreCosigner, LoseKeys, Corrupt, Twin, Clone, Lie, Attack,
     ]
 };
 
@@ -121,8 +123,8 @@ impl FaultPhase {
         self.roll_back_a_correct_machine(world)
     }
 
-    /// Rolls back a correct machine, keys and all, and starts it while some other cannot be heard for less time than it
-    /// will wait. Any machine will do that the rest can spare, since it may find out and wait for them.
+    /// Rolls back a correct machine, keys and all, and starts it while some other cannot be heard. Any machine will do that the
+    /// rest can spare, since it may lose its next key.
     fn roll_back_a_correct_machine(&mut self, world: &mut World) -> Verdict {
         let is_voting = |&id: &MachineId| world.status(id).is_some_and(|status| status.role == Role::Voting);
         let voters: BTreeSet<_> = world.machines().filter(is_voting).collect();
@@ -147,6 +149,52 @@ impl FaultPhase {
         self.heal_everyone_counting_on(world, &(&voters - &[id].into()))
     }
 
+    /// Takes back the node, or else the cosigner, of any number of validators, behind partitions. They may lose keys and blocks
+    /// that the log needs, so only safety is owed from here on.
+    pub fn roll_back_any_number(&mut self, world: &mut World) -> Verdict {
+        let rng = &mut self.rng;
+        let odds = rng.one_of([50, 100]);
+        let victims = Vec::from_iter(world.machines().filter(|&id| world.is_up(id) && rng.percent(odds)));
+        for &id in &victims {
+            if rng.percent(50) {
+                world.back_up_with_trust(id)
+            } else {
+                world.back_up(id)
+            }
+            world.back_up_cosigner(id);
+        }
+        if rng.percent(30) {
+            world.call_close();
+        }
+        let split = |world: &mut World, rng: &mut Rng| {
+            world.heal_network();
+            let side = Vec::from_iter(world.machines().filter(|_| rng.percent(25)));
+            world.partition(&side, rng.percent(50));
+            world.pay(None);
+            let span = rng.one_of([ms(50), ms(600)]);
+            world.run_for(rng.up_to(span))
+        };
+        split(world, rng)?;
+        world.coverage.note("any number rolled back");
+        for &id in &victims {
+            let CosignerMachine { has_gone_back, has_node_gone_back, .. } = *world.cosigner(id);
+            match rng.within(0..=3) {
+                0 if !has_node_gone_back => world.restore_cosigner(id),
+                _ if has_gone_back => {}
+                1 if world.machines().len() < self.max_machines => run_twice(world, id, rng)?,
+                _ => world.restore(id, true),
+            }
+        }
+        for _ in 0..3 {
+            for &id in &victims {
+                world.start(id)?;
+                world.reach_cosigner(id);
+            }
+            split(world, rng)?;
+        }
+        Ok(())
+    }
+
     /// Uses every kind of fault, at a pace that lets the network make progress between them.
     pub fn endless(world: &World) -> Self {
         Self { faults: FAULTS.to_vec(), mean_gap: ms(200), ..Self::new(world) }
@@ -158,6 +206,7 @@ impl FaultPhase {
         for id in world.machines() {
             if self.rng.percent(50) {
                 world.start(id)?;
+                world.reach_cosigner(id);
             }
         }
         match self.rng.within(0..=9) {
@@ -306,6 +355,11 @@ impl FaultPhase {
                     world.partition(&side, rng.percent(50));
                 }
             }
+            (Fault::Clone, Some(id))
+                if world.machines().len() < self.max_machines && !world.cosigner(id).has_gone_back =>
+            {
+                run_twice(world, id, rng)?
+            }
             (Fault::Attack, Some(id)) => {
                 // A false age changes nothing without a deep backlog, and links here have no bandwidth to exhaust.
                 let is_idle = |attack: &Attack| {
@@ -333,6 +387,21 @@ impl FaultPhase {
             world.restake(id, stake);
         }
     }
+}
+
+/// Starts a clone of a node. The first may go on, lose its link to the cosigner, or be paused for long enough that the clone takes
+/// over. It then resumes as a snapshot of its memory would.
+fn run_twice(world: &mut World, id: MachineId, rng: &mut Rng) -> Verdict {
+    let clone = world.clone_node(id);
+    world.start(clone)?;
+    if rng.percent(60) {
+        world.coverage.note("memory snapshot taken");
+        world.pause(id, rng.up_to(ms(2500)));
+    }
+    if rng.percent(50) {
+        world.break_cosigner_link(id);
+    }
+    Ok(())
 }
 
 /// Perhaps turns one machine's link slow, or keeps the blocks of some machines from some others.

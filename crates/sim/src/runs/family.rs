@@ -55,10 +55,12 @@ impl Family {
             }
             _ => {}
         }
-        FaultPhase::new(&world).run(&mut world)?;
+        let mut phase = FaultPhase::new(&world);
+        phase.run(&mut world)?;
         world.count_trades();
         world.count_administration();
         world.change_keys_behind_a_node()?;
+        phase.roll_back_any_number(&mut world)?;
         Ok(world.coverage)
     }
 }

@@ -179,9 +179,6 @@ impl Forge {
                 Message::FetchBlocks { epoch, newest, count: 1 + u64::from(ancestors) }
             }
             Move::Challenge => Message::Challenge { epoch, nonce: self.rng.seed() },
-            Move::Reminder { views_ahead } => {
-                Message::Challenge { epoch, nonce: known.view.0 + u64::from(views_ahead) }
-            }
             Move::Lagging => Message::Lagging,
             Move::Frame { victim } => {
                 let accusation = world.retired_key_accusation(self.setting.victim(victim))?;

@@ -3,7 +3,7 @@
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, WINDOW};
 
 use super::strategy::{
-    Audience, Blocks, Coding, Contents, Filter, Kind, Member, Move, NewNodeKey, Outage, ParentChoice,
+    Audience, Blocks, Coding, Contents, Copied, Filter, Kind, Member, Move, NewNodeKey, Outage, ParentChoice,
     Puppets, QcChoice, RollBack, Rule, Setting, Strategy, Trigger, ViewChoice, Window,
 };
 use crate::Rng;
@@ -59,8 +59,8 @@ impl Draw for Setting {
             outages: (0..rng.one_of([0, 0, 0, 1, 2])).map(|_| Outage::draw(rng)).collect(),
             no_seeds: rng.percent(50),
             rise: rng.percent(15),
-            new_node_keys: if rng.percent(10) { several(rng, 1, 1) } else { Vec::new() },
-            roll_backs: if rng.percent(8) { several(rng, 1, 1) } else { Vec::new() },
+            new_node_keys: if rng.percent(10) { several(rng, 1, 2) } else { Vec::new() },
+            roll_backs: if rng.percent(20) { several(rng, 1, 3) } else { Vec::new() },
         };
         // The adversary takes as much stake as the fault bound allows.
         for id in rng.shuffled(0..seats) {
@@ -75,7 +75,13 @@ impl Draw for Outage {
     fn draw(rng: &mut Rng) -> Self {
         let during = Window { from: rng.within(0..=60) as u8, length: rng.within(1..=35) as u8 };
         let slow_ms = if rng.percent(20) { rng.within(1..=300) as u32 } else { 0 };
-        Self { victim: rng.within(0..=9) as u8, during, power_loss: rng.percent(60), slow_ms }
+        Self {
+            victim: rng.within(0..=9) as u8,
+            during,
+            power_loss: rng.percent(60),
+            slow_ms,
+            of_cosigner: rng.percent(25),
+        }
     }
 }
 
@@ -87,7 +93,12 @@ impl Draw for NewNodeKey {
 
 impl Draw for RollBack {
     fn draw(rng: &mut Rng) -> Self {
-        Self { victim: rng.within(0..=9) as u8, backup_at: rng.within(0..=40) as u8, age: small(rng, 0, 50) }
+        Self {
+            victim: rng.within(0..=9) as u8,
+            backup_at: rng.within(0..=40) as u8,
+            age: small(rng, 0, 50),
+            of: rng.one_of([Copied::Node, Copied::Cosigner, Copied::Memory]),
+        }
     }
 }
 
@@ -235,8 +246,7 @@ impl Draw for Move {
             17 => Self::Ping { epochs_ahead: small(rng, 60, 4), views_ahead: age, declines: flag },
             18 | 19 => Self::FetchBlocks { age, largest: flag, ancestors: small(rng, 40, u8::MAX) },
             20 => Self::FetchHistory,
-            21 => Self::Challenge,
-            22 => Self::Reminder { views_ahead: small(rng, 80, 2) },
+            21 | 22 => Self::Challenge,
             23 => Self::Lagging,
             24 => Self::Frame { victim: rng.within(0..=9) as u8 },
             _ => Self::Repeat { kind: Kind::draw(rng), age, garbled: spoiled },

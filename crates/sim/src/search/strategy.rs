@@ -46,15 +46,15 @@ pub(super) struct Setting {
     /// that it lags.
     #[serde(default)]
     pub rise: bool,
-    /// Only the first is made, and none if a validator loses power.
+    /// Only the first of each validator is made.
     #[serde(default)]
     pub new_node_keys: Vec<NewNodeKey>,
-    /// Only the first is made, and then there are neither outages nor new node keys.
+    /// Only the first of each validator is made.
     #[serde(default)]
     pub roll_backs: Vec<RollBack>,
 }
 
-/// An honest member asks for a new node key. Once every honest validator has committed that, its own restarts with the key.
+/// An honest member asks for a new node key. Once that has a receipt, its validator restarts with the key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct NewNodeKey {
@@ -64,7 +64,7 @@ pub(super) struct NewNodeKey {
     pub at: u8,
 }
 
-/// An honest validator restarts from a backup of its whole machine, with its keys and its signing record.
+/// One of an honest validator's two machines goes back.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct RollBack {
@@ -73,6 +73,20 @@ pub(super) struct RollBack {
     /// When the backup is taken, and how much later it is put back, in percent of the attack.
     pub backup_at: u8,
     pub age: u8,
+    #[serde(default)]
+    pub of: Copied,
+}
+
+/// What goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Copied {
+    /// The node's disks, with its keys and its signing record.
+    #[default]
+    Node,
+    Cosigner,
+    /// The node is paused while a clone runs in its place. The clone then dies, and the node resumes.
+    Memory,
 }
 
 /// One founder.
@@ -95,6 +109,9 @@ pub(super) struct Outage {
     /// If not zero, neither happens, and this is added to its links instead.
     #[serde(default)]
     pub slow_ms: u32,
+    /// Whether it is the cosigner that loses power, or is paused, and not the node.
+    #[serde(default)]
+    pub of_cosigner: bool,
 }
 
 /// A part of the attack, in percent of its length.
@@ -243,10 +260,6 @@ pub(super) enum Move {
     /// Asks for entries, checkpoints and state.
     FetchHistory,
     Challenge,
-    /// A challenge which says that the sender sits a view out.
-    Reminder {
-        views_ahead: u8,
-    },
     /// Says that the sender is far behind.
     Lagging,
     /// Evidence against the honest validator in this place, made with its first voting key once that has retired.

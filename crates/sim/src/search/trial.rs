@@ -18,10 +18,10 @@ use crate::{Coverage, Hardware, LinkFaults, Plan, Trace, Verdict, World, ms, sec
 const WARM_UP: Duration = ms(400);
 /// How long an attack lasts, in terms and timeouts. It goes on for as long as anything begun in that time is unfinished.
 const TURNS: u32 = 10;
-/// How long after the attack a validator that was rolled back is waited for. It may itself wait six seconds.
+/// How long after the attack a validator that was rolled back is waited for.
 const ROLL_BACK_WAIT: Duration = seconds(10);
 /// How often the monitor looks at the clock.
-const TICK: Duration = ms(10);
+pub(super) const TICK: Duration = ms(10);
 /// A timer that outlasts any trial.
 const NEVER_MS: u64 = 1 << 40;
 /// Delivering so many bytes takes about as long to simulate as one action.

@@ -1,0 +1,82 @@
+//! A copy of a validator must not tell a node that has just started that nothing has happened, and a cosigner that has gone
+//! back must not keep a retired half.
+
+use epochal_protocol::{Epoch, RequestId};
+use epochal_replica::Role;
+use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const COPY: MachineId = 1;
+
+/// m3 is cut off, and the other three give a receipt. m0 is Byzantine, and forgets it. Returns its request.
+fn receipt_that_m0_denies(world: &mut World) -> Verdict<RequestId> {
+    world.judge_outcomes_only();
+    world.partition(&[3], true);
+    world.run_for(ms(20))?;
+    world.back_up(0);
+    world.back_up_cosigner(0);
+    let payment = world.pay(Some(2));
+    wait(world, "the transfer is saved", |world| world.saved(payment).is_some())?;
+    world.restore(0, true);
+    world.restore_cosigner(0);
+    Ok(payment)
+}
+
+/// m3 restarts while it can hear only m0 and the copy, whose cosigner is slow to answer.
+fn is_never_denied_by_m3(world: &mut World, payment: RequestId) -> Verdict {
+    world.heal_network();
+    world.partition(&[2], true);
+    world.pause_cosigner(COPY, seconds(8));
+    world.resume(COPY);
+    world.crash(3, Crash::Kill);
+    [0, COPY, 3].into_iter().try_for_each(|id| world.start(id))?;
+    let op = world.look_up(payment, Some(3));
+    world.run_for(seconds(12))?;
+    assert_eq!(
+        world.coverage.count("client told NotFound"),
+        0,
+        "m3 has denied a receipt from before its start"
+    );
+    world.heal_network();
+    wait(world, "m3 finds the receipt", |world| world.is_finished(op))
+}
+
+#[test]
+fn a_validator_that_is_restored_to_before_its_key_does_not_help_a_start_to_deny_a_receipt() -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    world.back_up(COPY);
+    hand_over(&mut world)?;
+    world.run_for(ms(200))?;
+    let payment = receipt_that_m0_denies(&mut world)?;
+    world.restore(COPY, true);
+    is_never_denied_by_m3(&mut world, payment)
+}
+
+#[test]
+fn a_snapshot_of_the_memory_does_not_help_a_start_to_deny_a_receipt() -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    world.pause(COPY, seconds(1000));
+    let clone = world.clone_node(COPY);
+    world.partition(&[COPY], true);
+    world.start(clone)?;
+    wait_for_role(&mut world, clone, Role::Voting)?;
+    let payment = receipt_that_m0_denies(&mut world)?;
+    world.crash(clone, Crash::Kill);
+    is_never_denied_by_m3(&mut world, payment)
+}
+
+/// Its node has no seat, and so never asks for a signature again.
+#[test]
+fn a_leavers_cosigner_that_is_restored_erases_the_retired_half_again() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    let retired = world.history.seats(Epoch(1))[3].voting_key;
+    let is_erased = |world: &World| world.halves(3).secret(retired).is_none();
+    world.back_up_cosigner(3);
+    world.leave(3);
+    hand_over(&mut world)?;
+    wait(&mut world, "the half is erased", is_erased)?;
+    world.restore_cosigner(3);
+    assert!(!is_erased(&world));
+    wait(&mut world, "the half is erased again", is_erased)
+}

@@ -1,0 +1,256 @@
+//! Thieves have a copy of every validator's home, node keys included, and can reach no cosigner.
+//!
+//! Each attack on a retired committee also runs with the cosigners' halves, and must then succeed.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_consensus::ViewCertificate;
+use epochal_protocol::{
+    BlsMessage, Certifiable, Checkpoint, CommitProof, Committee, Epoch, Hash, Height, LightClient, Proposal,
+    Qc, QuorumSignature, SeatIndex, SignatureAggregator, Tc, Timeout, View, VotingSecret,
+};
+use epochal_replica::{Message, Role};
+use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_storage::Store;
+
+use crate::script::*;
+
+const STAYER: MachineId = 3;
+
+struct Thieves {
+    genesis: Checkpoint,
+    committee: Committee,
+    secrets: Vec<VotingSecret>,
+    /// The committee whose keys those secrets would be the whole of. It only serves to add up their shares.
+    own: Committee,
+}
+
+/// A message of the true committee, whichever committee's keys sign it.
+struct Signable(BlsMessage);
+
+impl Certifiable for Signable {
+    type Certificate = QuorumSignature;
+
+    fn message(&self, _: &Committee) -> BlsMessage {
+        self.0.clone()
+    }
+
+    fn certified_by(&self, quorum: QuorumSignature) -> QuorumSignature {
+        quorum
+    }
+}
+
+impl Thieves {
+    fn rob(world: &World, has_cosigners: bool) -> Self {
+        let genesis = world.history.latest_checkpoint().checkpoint.clone();
+        let (mut own, mut secrets) = (genesis.clone(), Vec::new());
+        for (id, seat) in own.next.iter_mut().enumerate() {
+            let keyring = Store::read_keyring(&world.disks(id)[1].copy(0)).expect("its disk works");
+            let half = keyring.expect("it has keys").secrets().next().expect("it sits").clone();
+            assert_eq!(half.public(), seat.voting_key);
+            if !has_cosigners {
+                seat.voting_key = half.own_half();
+            }
+            secrets.push(if has_cosigners { world.halves(id).join(&half) } else { half });
+        }
+        let [committee, own] = [&genesis, &own].map(|it| it.next_committee().expect("it sits"));
+        Self { genesis, committee, secrets, own }
+    }
+
+    fn certify<T: Certifiable>(
+        &self,
+        subject: &T,
+        signers: impl IntoIterator<Item = SeatIndex>,
+    ) -> T::Certificate {
+        let message = subject.message(&self.committee);
+        let mut aggregator = SignatureAggregator::new(Signable(message.clone()));
+        let add = |seat: SeatIndex| {
+            let share = self.secrets[usize::from(seat.0)].share(&message);
+            aggregator.add(&self.own, seat, &share, &mut BTreeSet::new())
+        };
+        subject.certified_by(signers.into_iter().find_map(add).expect("they are a quorum").into_inner())
+    }
+
+    /// The same QC, as the thieves can sign it.
+    fn sign_again(&self, qc: &Qc) -> Qc {
+        if qc.quorum == QuorumSignature::NONE {
+            qc.clone()
+        } else {
+            self.certify(&qc.vote_data, qc.quorum.signers())
+        }
+    }
+
+    /// Timeouts need no cosigner's half.
+    fn tc(&self, view: View, high_qc: &Qc) -> Message {
+        let high_qc = high_qc.clone().verify(&self.committee).expect("it is a true QC");
+        let timeouts = Vec::from_iter(self.committee.indices().zip(&self.secrets).map(|(seat, secret)| {
+            let timeout = Timeout::sign(&self.committee, seat, secret, view, high_qc.rank());
+            timeout.verify(&self.committee).expect("it is signed")
+        }));
+        let tc = Tc::assemble(&self.committee, view, timeouts.iter(), &high_qc).expect("they are a quorum");
+        Message::Certificate(ViewCertificate::Tc(Arc::new(tc.into_inner())))
+    }
+
+    fn rival_checkpoint(&self, world: &World) -> epochal_protocol::CertifiedCheckpoint {
+        let mut rival = world.history.latest_checkpoint().checkpoint.clone();
+        (rival.ledger_head.log_root, rival.next) = (Hash::ZERO, self.genesis.next[..3].to_vec());
+        self.certify(&rival, self.committee.indices())
+    }
+
+    /// The old epoch as it goes on in a second world with the same keys, with every signature made by the thieves.
+    fn rival_blocks(&self, world: &World) -> Verdict<Vec<Message>> {
+        let mut false_world = World::new(world.plan.clone())?;
+        let sent = Rc::new(RefCell::new(Vec::new()));
+        let record = sent.clone();
+        false_world.lose_messages(Box::new(move |_, _, message| {
+            record.borrow_mut().push(message.clone());
+            false
+        }));
+        settle(&mut false_world, None)?;
+        false_world.crash(STAYER, Crash::PowerLoss);
+        settle(&mut false_world, Some(0))?;
+        false_world.run_for(ms(300))?;
+
+        let forge = |message| match message {
+            Message::Pong(..) => Some(message),
+            Message::Certificate(ViewCertificate::Qc(qc)) => {
+                Some(Message::Certificate(ViewCertificate::Qc(Arc::new(self.sign_again(&qc)))))
+            }
+            Message::Block(mut block) => {
+                let mut header = block.header().clone();
+                header.justify = self.sign_again(&header.justify);
+                let leader = &self.secrets[usize::from(self.committee.leader(header.view).0)];
+                block.proposal = Proposal::sign(self.committee.network(), header, leader);
+                Some(Message::Block(block))
+            }
+            _ => None,
+        };
+        Ok(sent.take().into_iter().filter_map(forge).collect())
+    }
+}
+
+/// The stayer is down while the first epoch closes.
+fn after_a_missed_close(has_cosigners: bool) -> Verdict<(World, Thieves)> {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    let thieves = Thieves::rob(&world, has_cosigners);
+    world.crash(STAYER, Crash::PowerLoss);
+    hand_over(&mut world)?;
+    Ok((world, thieves))
+}
+
+/// The stayer starts while it is cut off. The thieves wait, and then it hears only them, under the node keys of all its peers.
+fn stayer_hears_only(world: &mut World, forged: &[Message], (wait, alone): (Duration, Duration)) -> Verdict {
+    world.partition(&[STAYER], true);
+    world.start(STAYER)?;
+    world.run_for(wait)?;
+    for _ in 0..4 {
+        for message in forged {
+            (0..3).for_each(|peer| world.slip(peer, STAYER, message.clone()));
+            world.run_for(ms(1))?;
+        }
+        world.run_for(alone / 4)?;
+    }
+    Ok(())
+}
+
+/// The others commit only if the stayer votes in their history.
+fn stayer_votes_with_the_others(world: &mut World) -> Verdict {
+    world.heal_network();
+    wait_for_role(world, STAYER, Role::Voting)?;
+    world.crash(0, Crash::Kill);
+    settle(world, Some(STAYER))?;
+    assert_eq!(world.status(STAYER).expect("running").trouble, None);
+    assert!(world.machines().all(|id| !world.history.was_accused(world.member(id))));
+    Ok(())
+}
+
+const TIMINGS: [(Duration, Duration); 4] = [
+    (Duration::ZERO, ms(500)),
+    (Duration::ZERO, seconds(20)),
+    (seconds(20), seconds(20)),
+    (ms(100), seconds(300)),
+];
+
+#[test]
+fn old_homes_commit_no_block_at_a_validator_that_missed_the_close_and_hears_only_the_thieves() -> Verdict {
+    let attack = |has_cosigners, timing| {
+        let (mut world, thieves) = after_a_missed_close(has_cosigners)?;
+        let mut forged = thieves.rival_blocks(&world)?;
+        forged.push(thieves.tc(View(1000), &Qc::root(&thieves.committee)));
+        stayer_hears_only(&mut world, &forged, timing)?;
+        stayer_votes_with_the_others(&mut world)
+    };
+    let fork = attack(true, TIMINGS[1]).expect_err("whole keys can carry the epoch on");
+    assert!(fork.to_string().contains("two entries at"), "{fork}");
+    TIMINGS.into_iter().try_for_each(|timing| attack(false, timing))
+}
+
+#[test]
+fn old_homes_show_no_checkpoint_to_a_validator_that_missed_the_close_and_hears_only_the_thieves() -> Verdict {
+    let attack = |has_cosigners, timing| {
+        let (mut world, thieves) = after_a_missed_close(has_cosigners)?;
+        let rival = Message::Checkpoints(vec![Arc::new(thieves.rival_checkpoint(&world))]);
+        let verdict = stayer_hears_only(&mut world, &[rival], timing);
+        let is_misled = verdict.is_err() || world.status(STAYER).is_some_and(|it| it.epoch > Epoch(1));
+        assert_eq!(is_misled, has_cosigners, "{verdict:?}");
+        if is_misled { Ok(()) } else { stayer_votes_with_the_others(&mut world) }
+    };
+    attack(true, TIMINGS[1])?;
+    TIMINGS.into_iter().try_for_each(|timing| attack(false, timing))
+}
+
+#[test]
+fn old_homes_prove_nothing_to_a_client_that_missed_the_close() -> Verdict {
+    for has_cosigners in [false, true] {
+        let (world, thieves) = after_a_missed_close(has_cosigners)?;
+        let mut client = LightClient::new(thieves.genesis.clone()).expect("it sits");
+        let now = world.history.latest_checkpoint().checkpoint.ledger_head.time;
+        let forged = thieves.rival_blocks(&world)?;
+        let commit = forged.iter().filter_map(qc_in).rfind(|qc| qc.vote_data.commits.is_some());
+        let proof = CommitProof::Commit(Arc::new(commit.expect("the false world commits").clone()));
+        assert_eq!(client.verify(&proof, now).is_ok(), has_cosigners);
+        assert_eq!(client.update(thieves.rival_checkpoint(&world), now).is_ok(), has_cosigners);
+    }
+    Ok(())
+}
+
+/// The limit, by which a home that is stolen while its key sits counts against the third. m0 alone knows of a commit, and gives
+/// its receipt. A forged TC then hides the block's QC, and opens a view of m3, which has not seen that QC.
+#[test]
+fn homes_that_are_stolen_beyond_the_bound_while_their_keys_sit_can_undo_a_receipt() -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    let thieves = Thieves::rob(&world, false);
+    world.judge_outcomes_only();
+    wait_for_a_fresh_term_of_m0(&mut world)?;
+    world.run_for(ms(20))?;
+    let (hidden, old_qc) = (Cell::new(Height(u64::MAX)), Rc::new(Cell::new(None)));
+    let seen = old_qc.clone();
+    world.lose_messages(Box::new(move |_, to, message| {
+        if let Message::Block(block) = message
+            && block.header().payload_len > 0
+            && block.header().height < hidden.get()
+        {
+            hidden.set(block.header().height);
+            seen.set(Some(block.header().justify.clone()));
+        }
+        qc_in(message).is_some_and(|qc| match to {
+            3 => qc.rank().height >= hidden.get(),
+            _ => qc.vote_data.commits.is_some_and(|commit| commit.block.height >= hidden.get()),
+        })
+    }));
+    settle(&mut world, Some(0))?;
+
+    world.crash(0, Crash::Kill);
+    let now = world.status(1).expect("running").view.0;
+    let view = (now..).map(View).find(|view| thieves.committee.leader(view.next()) == SeatIndex(3));
+    let tc = thieves.tc(view.expect("m3 leads some time"), &old_qc.take().expect("m0 has proposed"));
+    (1..4).for_each(|id| world.slip(0, id, tc.clone()));
+    world.call_close();
+    let fork = world.run_for(seconds(5)).expect_err("the receipt stands");
+    assert!(fork.to_string().contains("two entries at"), "{fork}");
+    Ok(())
+}
