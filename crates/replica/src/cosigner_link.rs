@@ -121,6 +121,9 @@ mod tests {
         fn new() -> Self {
             let mut scene = Self(Fixture::new(), CosignerLink::default());
             scene.1.on_link(true, &mut scene.0.safety);
+            assert_eq!(scene.sent(), [Request::Read], "the cosigner may have been restored");
+            scene.answer(&Request::Read);
+            scene.0.advance(PING_PERIOD);
             scene
         }
 

@@ -185,6 +185,7 @@ impl Replica {
             self.on_fatal(fatal);
         }
         if !self.has_halted() {
+            self.startup.check_for_owed(&mut self.safety, &mut self.out);
             self.cosigner.poll(now, &mut self.safety, &mut self.out);
         }
         let mut actions = self.out.take_actions();

@@ -34,6 +34,8 @@ pub(crate) enum Outcome {
     Released(Vec<Signed>),
     /// The cosigner has taken this record under a new life.
     Opened(Box<SigningRecord>),
+    /// The cosigner still held this node's record when it was [checked](Client::check).
+    Checked,
     /// The cosigner allows no more proposals in this one's view.
     TermEnded(Fence),
     /// Its half of the key that was asked for, and that half's proof.
@@ -184,6 +186,19 @@ impl Client {
         self.others.push((Asked::new(Request::MakeHalf { key, offered_for, offer }), None));
     }
 
+    /// Whether the session is open, and no check is under way.
+    pub fn can_check(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+            && self.others.iter().all(|(asked, _)| asked.request != Request::Read)
+    }
+
+    /// Reads the cosigner's record again. If that is not this node's latest, one of the two has gone back, and the session ends.
+    pub fn check(&mut self) {
+        if self.can_check() {
+            self.others.push((Asked::new(Request::Read), None));
+        }
+    }
+
     /// Forgets what is of no use in a new epoch. A save that is in flight must still be seen through.
     pub fn end_epoch(&mut self) {
         self.queued.clear();
@@ -242,10 +257,14 @@ impl Client {
         self.others.iter_mut().map(|(asked, _)| asked).chain(save).filter_map(Asked::take_unsent).collect()
     }
 
-    /// What was sent may have been lost, or may not have been looked at. A cosigner that was foreign may have been replaced.
+    /// What was sent may have been lost, or may not have been looked at. A cosigner that was foreign may have been replaced,
+    /// and any may have been restored, with halves that it had erased.
     pub fn resend(&mut self) {
         if matches!(self.phase, Phase::Foreign) {
             self.reopen();
+        }
+        if self.saving.is_none() {
+            self.check();
         }
         let save = self.saving.as_mut().map(|saving| &mut saving.asked);
         self.others.iter_mut().map(|(asked, _)| asked).chain(save).for_each(|asked| asked.is_sent = false);
@@ -280,8 +299,12 @@ impl Client {
         match (self.others.remove(nth), reply) {
             ((_, Some(proposal)), Reply::Done) => Some(Outcome::Released(vec![Signed::Proposal(proposal)])),
             ((_, Some(proposal)), _) => Some(Outcome::TermEnded(Fence::of(&proposal.header))),
-            ((Asked { request: Request::Read, .. }, _), Reply::Held { record, .. }) => {
-                self.phase = match record.map(|sealed| self.pairing.as_ref()?.unseal(&sealed)) {
+            ((Asked { request: Request::Read, .. }, _), Reply::Held { record, halves }) => {
+                let theirs = record.map(|sealed| self.pairing.as_ref()?.unseal(&sealed));
+                if matches!(self.phase, Phase::Open) {
+                    return self.finish_check(theirs.flatten(), halves);
+                }
+                self.phase = match theirs {
                     Some(None) => Phase::Foreign,
                     theirs => Phase::Read(theirs.flatten().map(Box::new)),
                 };
@@ -292,6 +315,16 @@ impl Client {
             }
             _ => None,
         }
+    }
+
+    fn finish_check(&mut self, theirs: Option<SigningRecord>, halves: Vec<Half>) -> Option<Outcome> {
+        let is_theirs = |ours: &SigningRecord| Some(ours) == theirs.as_ref();
+        if !is_theirs(&self.held) && !self.saving.as_ref().is_some_and(|saving| is_theirs(&saving.record)) {
+            self.reopen();
+            return None;
+        }
+        self.halves = halves;
+        Some(Outcome::Checked)
     }
 
     fn finish_save(&mut self) -> Option<Outcome> {

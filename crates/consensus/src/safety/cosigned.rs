@@ -46,6 +46,8 @@ pub struct Progress {
     pub released: Vec<Signed>,
     /// Whether a session has just opened, which may have changed the record and the view.
     pub has_opened: bool,
+    /// Whether a [check](Safety::check_record) has just passed.
+    pub is_checked: bool,
 }
 
 impl Safety {
@@ -70,6 +72,16 @@ impl Safety {
     /// Makes every unanswered request due again.
     pub fn resend_requests(&mut self) {
         self.client.resend();
+    }
+
+    /// Whether [`Self::check_record`] would begin a new check.
+    pub fn can_check_record(&self) -> bool {
+        self.client.can_check()
+    }
+
+    /// Asks the cosigner whether this node's record is still the latest. A memory that was resumed has no other way to know.
+    pub fn check_record(&mut self) {
+        self.client.check();
     }
 
     /// A pledge is on the node's own disk.
@@ -103,6 +115,7 @@ impl Safety {
                 self.open(*chosen);
                 progress.has_opened = true;
             }
+            Some(Outcome::Checked) => progress.is_checked = true,
             Some(Outcome::TermEnded(fence)) => {
                 let refused = self.last_signed.proposal.as_mut().filter(|rank| rank.view == fence.view);
                 refused.into_iter().for_each(forbid_more);

@@ -432,12 +432,12 @@ impl Safety {
         self.session() == Session::Open && self.key().is_ok()
     }
 
-    /// Whether the node holds a half of its seat's key, and cannot show that its record is the latest. What it would report
-    /// of its certificates may then be old.
+    /// Whether the node has a seat, and cannot show that its record covers all that the seat's key has signed. What it would
+    /// report of its certificates may then be old. It may lack that key just because it is an old copy.
     pub fn may_be_a_copy(&self) -> bool {
+        let is_covered = |seat: SeatIndex| self.is_covered(self.committee[seat].voting_key) == Some(true);
         let seat = self.committee.seat_of(&self.node_key);
-        seat.is_some_and(|seat| self.keyring.secret(&self.committee[seat].voting_key).is_some())
-            && !self.can_sign()
+        seat.is_some_and(|seat| self.session() != Session::Open || !is_covered(seat))
     }
 
     /// Whether this node could do with a new key for a seat. It has none that is of use, or one from before there were

@@ -308,6 +308,7 @@ fn a_key_whose_record_was_replaced_counts_as_lost() {
     assert_eq!(old.settle(&mut stage.cosigner).len(), 1);
     stage.restart();
     assert_eq!(stage.safety.time_out(), Err(SafetyError::NoKey));
+    assert!(stage.safety.may_be_a_copy());
 }
 
 #[test]

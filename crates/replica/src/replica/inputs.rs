@@ -167,7 +167,7 @@ impl Replica {
                 self.on_peer_status(from, status);
             }
             Message::Pong(number, status) => self.on_pong(from, number, status),
-            Message::Challenge { nonce, .. } if self.safety.may_be_a_copy() => {
+            Message::Challenge { nonce, .. } if self.cx.committee.seat_of(&self.cx.me).is_some() => {
                 self.startup.owe_report(from, nonce)
             }
             Message::Challenge { nonce, .. } => self.serving.on_challenge(flow(), from, nonce),

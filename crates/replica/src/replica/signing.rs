@@ -37,7 +37,7 @@ impl Replica {
         self.on_progress(progress);
     }
 
-    fn on_progress(&mut self, Progress { released, has_opened }: Progress) {
+    fn on_progress(&mut self, Progress { released, has_opened, is_checked }: Progress) {
         if has_opened {
             // The record may be the cosigner's, and know of more than this node's own did.
             self.catch_up.on_record_taken_up(&self.safety);
@@ -46,10 +46,12 @@ impl Replica {
             if self.cosigner.note_opened() {
                 self.startup.ask_again(self.cx.now, &mut self.out.rng);
             }
-            for (peer, nonce) in self.startup.take_owed() {
+            self.out.reached(Milestone::CosignerOpened);
+        }
+        if is_checked {
+            for (peer, nonce) in self.startup.take_checked() {
                 self.serving.on_challenge(self.peers.flow(&peer), peer, nonce);
             }
-            self.out.reached(Milestone::CosignerOpened);
         }
         released.into_iter().for_each(|signed| self.release(signed));
     }

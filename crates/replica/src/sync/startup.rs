@@ -26,6 +26,8 @@ use crate::peers::Peers;
 use crate::{Message, Milestone};
 
 const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
+/// However many challenges come, the cosigner is asked about them no more often than this.
+const CHECK_PERIOD: Duration = Duration::from_millis(5);
 
 /// What a node may do, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,8 +48,10 @@ pub(crate) struct Startup {
     /// The height of the high QC that a quorum reported, until as much is committed. A leader may have given receipts
     /// that far and died with the only commit certificate, so an earlier read could lack them.
     in_doubt: Option<Height>,
-    /// Each peer's latest challenge, while this node's own record may be old.
+    /// Each peer's latest challenge that waits for a check of this node's record, and those that the check under way is for.
     owed: BTreeMap<PublicKey, u64>,
+    checking: BTreeMap<PublicKey, u64>,
+    next_check: Time,
 }
 
 #[derive(Debug)]
@@ -71,7 +75,8 @@ impl Stage {
 
 impl Startup {
     pub fn new(now: Time, rng: &mut SeededRng) -> Self {
-        Self { stage: Stage::asking(now, rng), in_doubt: None, owed: BTreeMap::new() }
+        let (owed, checking) = Default::default();
+        Self { stage: Stage::asking(now, rng), in_doubt: None, owed, checking, next_check: Time(0) }
     }
 
     /// A node whose ledger is not live is at best catching up.
@@ -115,9 +120,19 @@ impl Startup {
         self.owed.insert(peer, nonce);
     }
 
-    /// The challenges that were kept.
-    pub fn take_owed(&mut self) -> BTreeMap<PublicKey, u64> {
-        std::mem::take(&mut self.owed)
+    /// Has the cosigner check the record for the challenges that wait. Only a check that begins after a challenge shows that no
+    /// other copy of this node had signed before it.
+    pub fn check_for_owed(&mut self, safety: &mut Safety, out: &mut Outbox) {
+        let is_wanted = !self.owed.is_empty() || !self.checking.is_empty();
+        if is_wanted && safety.can_check_record() && out.poll_every(CHECK_PERIOD, &mut self.next_check) {
+            self.checking.append(&mut self.owed);
+            safety.check_record();
+        }
+    }
+
+    /// The challenges for which a check has passed.
+    pub fn take_checked(&mut self) -> BTreeMap<PublicKey, u64> {
+        std::mem::take(&mut self.checking)
     }
 
     /// Counts a report whose certificates have been observed. The nonce shows that it was made after we started.

@@ -134,6 +134,12 @@ impl<'a> Adversary<'a> {
         }
     }
 
+    /// An honest validator now also runs on this machine, which is the newest.
+    pub fn on_clone(&mut self, clone: MachineId) {
+        self.honest.push(clone);
+        self.epochs.resize(clone + 1, Epoch(1));
+    }
+
     /// A restarted validator has lost its connections.
     pub fn on_restart(&mut self, id: MachineId) {
         self.connected.retain(|(validator, _)| *validator != id);

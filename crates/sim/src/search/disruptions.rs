@@ -89,7 +89,7 @@ impl<'a> Disruptions<'a> {
         self.follow_outages(world, adversary, monitor, percent)?;
         self.change_keys(world, adversary, monitor, percent)?;
         for (&id, rolling_back) in &mut self.roll_backs {
-            if rolling_back.go_on(world, id, percent)? {
+            if rolling_back.go_on(world, adversary, id, percent)? {
                 restart(world, adversary, monitor, id)?;
             }
         }
@@ -158,7 +158,13 @@ impl<'a> Disruptions<'a> {
 
 impl RollingBack<'_> {
     /// Takes the backup or puts it back, if that is due. Returns whether it has killed the node.
-    fn go_on(&mut self, world: &mut World, id: MachineId, percent: u64) -> Verdict<bool> {
+    fn go_on(
+        &mut self,
+        world: &mut World,
+        adversary: &mut Adversary,
+        id: MachineId,
+        percent: u64,
+    ) -> Verdict<bool> {
         let RollBack { backup_at, age, of, .. } = *self.plan;
         match self.stage {
             Stage::NoBackup if percent >= backup_at.into() => {
@@ -168,6 +174,7 @@ impl RollingBack<'_> {
                 if let Some(clone) = clone {
                     world.pause(id, seconds(3600));
                     world.break_cosigner_link(id);
+                    adversary.on_clone(clone);
                     world.start(clone)?;
                 }
                 self.stage = Stage::BackedUp(clone);

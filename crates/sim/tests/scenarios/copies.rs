@@ -578,7 +578,10 @@ fn second_voter_was_behind(has_quorum: bool) -> Verdict {
         let is_ping = matches!(message, Message::Ping(..) | Message::Pong(..));
         is_lost || (behind.get() && to == 2 && !(from == 0 && is_ping))
     }));
-    wait_for_a_fresh_term_of_m0(&mut world)?;
+    // Terms are long here, and it is chance who leads now.
+    for id in [1, 0] {
+        world.run_until(&format!("m{id} leads"), seconds(60), |world| leader(world, 0) == id)?;
+    }
     if !has_quorum {
         world.run_for(ms(5400))?;
     }

@@ -113,12 +113,16 @@ impl Thieves {
         settle(&mut false_world, None)?;
         false_world.crash(STAYER, Crash::PowerLoss);
         settle(&mut false_world, Some(0))?;
-        false_world.run_for(ms(300))?;
+        false_world.run_for(ms(20))?;
 
         let forge = |message| match message {
             Message::Pong(..) => Some(message),
             Message::Certificate(ViewCertificate::Qc(qc)) => {
                 Some(Message::Certificate(ViewCertificate::Qc(Arc::new(self.sign_again(&qc)))))
+            }
+            Message::Certificate(ViewCertificate::Tc(tc)) => {
+                let tc = Tc { high_qc: self.sign_again(&tc.high_qc), ..Tc::clone(&tc) };
+                Some(Message::Certificate(ViewCertificate::Tc(Arc::new(tc))))
             }
             Message::Block(mut block) => {
                 let mut header = block.header().clone();
@@ -245,6 +249,7 @@ fn homes_that_are_stolen_beyond_the_bound_while_their_keys_sit_can_undo_a_receip
     settle(&mut world, Some(0))?;
 
     world.crash(0, Crash::Kill);
+    world.heal_network();
     let now = world.status(1).expect("running").view.0;
     let view = (now..).map(View).find(|view| thieves.committee.leader(view.next()) == SeatIndex(3));
     let tc = thieves.tc(view.expect("m3 leads some time"), &old_qc.take().expect("m0 has proposed"));
