@@ -43,6 +43,8 @@ struct RuleState {
 pub(super) struct Adversary<'a> {
     strategy: &'a Strategy,
     honest: Vec<MachineId>,
+    /// The second machines of honest validators.
+    clones: Vec<MachineId>,
     forge: Forge,
     /// When the attack begins, and its length, of which windows are parts.
     begins: Time,
@@ -77,6 +79,7 @@ impl<'a> Adversary<'a> {
         Self {
             strategy,
             honest: strategy.setting.honest(),
+            clones: Vec::new(),
             forge: Forge::new(world, &strategy.setting),
             begins,
             length,
@@ -129,15 +132,19 @@ impl<'a> Adversary<'a> {
             {
                 self.on_view(world, *view);
             }
-            Sighting::Admitted(keys) if self.honest.contains(&id) => self.connect_observers(world, id, keys),
+            Sighting::Admitted(keys) if self.is_honest(id) => self.connect_observers(world, id, keys),
             _ => {}
         }
     }
 
     /// An honest validator now also runs on this machine, which is the newest.
     pub fn on_clone(&mut self, clone: MachineId) {
-        self.honest.push(clone);
+        self.clones.push(clone);
         self.epochs.resize(clone + 1, Epoch(1));
+    }
+
+    fn is_honest(&self, id: MachineId) -> bool {
+        self.honest.contains(&id) || self.clones.contains(&id)
     }
 
     /// A restarted validator has lost its connections.
@@ -167,7 +174,7 @@ impl<'a> Adversary<'a> {
     }
 
     fn on_message(&mut self, world: &mut World, from: MachineId, to: &[PublicKey], message: &Message) {
-        let is_honest = self.honest.contains(&from);
+        let is_honest = self.is_honest(from);
         if !is_honest && self.is_suppressed(message) {
             return;
         }
@@ -178,7 +185,7 @@ impl<'a> Adversary<'a> {
         }
         self.forge.remember(message, size(message));
         for recipient in world.machines() {
-            let is_ours = !is_honest || !self.honest.contains(&recipient);
+            let is_ours = !is_honest || !self.is_honest(recipient);
             if is_ours && to.contains(&world.machines[recipient].node_key) {
                 self.carry(world, from, recipient, message);
             }
@@ -208,9 +215,9 @@ impl<'a> Adversary<'a> {
         let mut delay =
             world.link_faults.delay + world.machines[from].link_delay + world.machines[to].link_delay;
         let mut copies = 1;
-        let (inbound, kind) = (self.honest.contains(&from), Kind::of(message));
+        let (inbound, kind) = (self.is_honest(from), Kind::of(message));
         let peer = if inbound { from } else { to };
-        if let Some(percent) = self.percent(world.now).filter(|_| self.honest.contains(&peer)) {
+        if let Some(percent) = self.percent(world.now).filter(|_| self.is_honest(peer)) {
             for filter in &self.strategy.filters {
                 let matches = filter.kinds.is_empty() || filter.kinds.contains(&kind);
                 if !matches || filter.inbound != inbound || !filter.during.contains(percent) {
@@ -325,7 +332,7 @@ impl<'a> Adversary<'a> {
         if !process.peers.contains_key(&from) || bytes > MAX_MESSAGE_BYTES {
             return;
         }
-        if self.strategy.setting.hardware && self.honest.contains(&to) {
+        if self.strategy.setting.hardware && self.is_honest(to) {
             let unread = self.unread.entry(to).or_default();
             if !world.has_events(to) {
                 unread.clear();

@@ -231,6 +231,30 @@ fn a_bare_quorum_commits_within_two_seconds_of_a_kill_or_a_restore() -> Verdict 
     Ok(())
 }
 
+/// The checker holds m0's signatures against those that it made before the restore.
+#[test]
+fn a_needed_validator_that_loses_power_twice_in_its_start_after_a_restore_contradicts_nothing() -> Verdict {
+    for life in (0..12).map(ms).chain([seconds(10)]) {
+        let mut world = running(Plan::calm(&[25; 4]))?;
+        world.back_up(0);
+        world.crash(3, Crash::Kill);
+        world.run_for(seconds(2))?;
+        settle(&mut world, Some(1))?;
+        world.restore(0, true);
+        for _ in 0..2 {
+            world.start(0)?;
+            world.run_for(life)?;
+            world.crash(0, Crash::PowerLoss);
+        }
+        world.start(0)?;
+        settle(&mut world, Some(1))?;
+        world.start(3)?;
+        world.crash(1, Crash::Kill);
+        settle(&mut world, Some(0))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_bare_quorum_that_loses_power_with_its_cosigners_commits_again() -> Verdict {
     let mut world = running(Plan::calm(&[25; 4]))?;
@@ -441,6 +465,16 @@ fn forgotten_qc_is_not_bypassed_after(
     is_m2_deaf: bool,
     meanwhile: impl Fn(&mut World) -> Verdict,
 ) -> Verdict {
+    stands_unless_both_go_back(|back| forgets_a_qc(back, timeouts_ms, withheld_for, is_m2_deaf, &meanwhile))
+}
+
+fn forgets_a_qc(
+    back: Back,
+    timeouts_ms: [u64; 4],
+    withheld_for: Duration,
+    is_m2_deaf: bool,
+    meanwhile: impl Fn(&mut World) -> Verdict,
+) -> Verdict {
     let mut plan = Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) };
     (plan.tuning.timeout_ms, plan.tuning.term_ms) = (timeouts_ms[0], 1000);
     let mut world = running(plan)?;
@@ -479,7 +513,7 @@ fn forgotten_qc_is_not_bypassed_after(
     }));
     // A Byzantine validator can say what m3 says, and can do without m2's report.
     let restart = |world: &mut World, id: MachineId, liar: MachineId| {
-        restore(world, id, if id == 0 { Back::Both } else { Back::Node });
+        restore(world, id, if id == 0 { Back::Both } else { back });
         world.start(id)?;
         world.run_for(ms(40))?;
         world.slip(liar, id, report.take().expect("m3 has reported"));
@@ -516,7 +550,8 @@ fn forgotten_qc_is_not_bypassed_after(
     }));
     restart(&mut world, 0, 2)?;
     let later = world.pay(Some(3));
-    world.run_for(seconds(1))?;
+    // The cut must outlast the view, and one that m2 leads.
+    world.run_for(seconds(1) + 3 * ms(timeouts_ms[0]))?;
     world.heal_network();
     wait(&mut world, "the later transfer is saved", |world| world.saved(later).is_some())?;
     assert!(world.saved(later).is_some_and(|later| later.position > saved.position));
@@ -527,16 +562,16 @@ fn forgotten_qc_is_not_bypassed_after(
 /// free to vote on the forgotten QC.
 #[test]
 fn a_forgotten_qc_is_not_bypassed_if_the_second_voter_restarted_some_views_ago() -> Verdict {
-    second_voter_was_behind(true)
+    stands_unless_both_go_back(|back| second_voter_was_behind(back, true))
 }
 
 /// m2's reports are some views old. It challenges m1's new life, and then goes on without an answer.
 #[test]
 fn a_forgotten_qc_is_not_bypassed_if_the_second_voter_is_still_starting() -> Verdict {
-    second_voter_was_behind(false)
+    stands_unless_both_go_back(|back| second_voter_was_behind(back, false))
 }
 
-fn second_voter_was_behind(has_quorum: bool) -> Verdict {
+fn second_voter_was_behind(back: Back, has_quorum: bool) -> Verdict {
     let mut plan = Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) };
     (plan.tuning.timeout_ms, plan.tuning.term_ms) = (2600, if has_quorum { 1000 } else { 8000 });
     let mut world = running(plan)?;
@@ -592,7 +627,7 @@ fn second_voter_was_behind(has_quorum: bool) -> Verdict {
     world.run_for(ms(80))?;
     assert!(world.saved(first).is_none());
     shown_to.set(0);
-    world.restore(1, true);
+    restore(&mut world, 1, back);
     world.start(1)?;
     world.run_for(ms(40))?;
     if !has_quorum {
@@ -627,7 +662,7 @@ fn second_voter_was_behind(has_quorum: bool) -> Verdict {
     world.slip(2, 0, report.take().expect("m3 has reported"));
     world.run_for(ms(20))?;
     let later = world.pay(Some(3));
-    world.run_for(seconds(1))?;
+    world.run_for(seconds(1) + 3 * ms(world.plan.tuning.timeout_ms))?;
     world.heal_network();
     wait(&mut world, "the later transfer is saved", |world| world.saved(later).is_some())?;
     assert!(world.saved(later).is_some_and(|later| later.position > saved.position));

@@ -55,6 +55,11 @@ fn a_strategy_can_change_keys_frame_a_validator_and_roll_one_back() -> Verdict {
     assert_eq!(coverage.count("link delayed"), 3);
     let coverage = run(include_str!("../strategies/roll-back.toml"))?;
     assert_eq!(coverage.count("old data and keys restored"), 1);
+    for (of, what) in [("cosigner", "had its cosigner restored"), ("memory", "cloned")] {
+        let strategy = include_str!("../strategies/roll-back.toml");
+        let coverage = run(&strategy.replace("age = 10", &format!("age = 10, of = \"{of}\"")))?;
+        assert_eq!(coverage.count(what), 1, "{what}");
+    }
     Ok(())
 }
 
@@ -171,7 +176,7 @@ fn one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds() -> Verdict 
     Ok(())
 }
 
-/// The views that fail meanwhile raise the ceiling on a turn, and with it the hold in the next epoch.
+/// The views that fail meanwhile raise the ceiling on a turn.
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
 fn one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds() -> Verdict {
