@@ -64,6 +64,8 @@ a transfer's. The files and types that they name may have moved.
 | 1070 | [Modelling the cosigner before building it](1070-modelling-the-cosigner.md) | |
 | 1071 | [A cosigner for every validator, in place of the start's waits](1071-a-cosigner-for-every-validator.md) | It supersedes 139 and every entry on those waits |
 | 1075 | [Running a cosigner, and migrating to one](1075-running-a-cosigner.md) | |
+| 1085 | [Attacking the cosigner](1085-attacking-the-cosigner.md) | |
+| 1086 | [The tests that the cosigner replaced, checked by a second reader](1086-the-tests-that-the-cosigner-replaced.md) | |
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |

@@ -285,6 +285,7 @@ fn a_copy_without_the_key_neither_blanks_the_record_nor_erases_the_half() {
     stage.restart();
     stage.safety.erase_retired_keys(.., &stage.genesis.checkpoint);
     stage.settle();
+    assert!(stage.cosigner.disk.0.secret(key).is_some());
     let tree = std::mem::replace(&mut stage.block_tree, Stage::new().block_tree);
     stage.close(1, key);
     assert!(stage.safety.needs_new_key());
