@@ -41,14 +41,14 @@ pub struct VotingKey {
 
 /// What a proof of possession offers a voting key for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Offer {
+pub enum KeyOffer {
     /// A member's answer to the roll call of an epoch. See [`VotingKey::is_possessed`].
     RollCall(NetworkId, MemberId, Epoch),
     /// The seat of the node with this key in a recovery checkpoint. See [`VotingKey::is_offered_by`].
     Recovery(NetworkId, PublicKey),
 }
 
-impl Offer {
+impl KeyOffer {
     /// A founder's seat. Its network and its number are not known yet.
     pub const FOUNDING: Self = Self::RollCall(NetworkId::ZERO, MemberId(0), Epoch(0));
 
@@ -81,12 +81,12 @@ impl VotingKey {
         member: MemberId,
         epoch: Epoch,
     ) -> bool {
-        self.has_signed(&Offer::RollCall(network, member, epoch).message(self), proof)
+        self.has_signed(&KeyOffer::RollCall(network, member, epoch).message(self), proof)
     }
 
     /// Whether `proof` shows that the key's holder offers it for this node's seat in a recovery checkpoint.
     pub fn is_offered_by(&self, proof: &BlsSignature, network: NetworkId, node_key: PublicKey) -> bool {
-        self.has_signed(&Offer::Recovery(network, node_key).message(self), proof)
+        self.has_signed(&KeyOffer::Recovery(network, node_key).message(self), proof)
     }
 
     fn has_signed(&self, message: &BlsMessage, proof: &BlsSignature) -> bool {
@@ -193,7 +193,7 @@ impl VotingSecret {
         &self,
         half: BlsKey,
         proof: &SignatureShare,
-        offer: Offer,
+        offer: KeyOffer,
     ) -> Option<(Self, BlsSignature)> {
         let split = self.with_half(half)?;
         let message = offer.message(&split.public());
@@ -202,7 +202,7 @@ impl VotingSecret {
     }
 
     /// This half's part of the proof of possession of `whole`.
-    pub fn prove_half(&self, whole: VotingKey, offer: Offer) -> SignatureShare {
+    pub fn prove_half(&self, whole: VotingKey, offer: KeyOffer) -> SignatureShare {
         self.share(&offer.message(&whole))
     }
 
@@ -234,13 +234,13 @@ impl VotingSecret {
     /// Makes the proof that [`VotingKey::is_possessed`] verifies.
     pub fn prove_possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsSignature {
         BlsSignature(
-            self.sign_bls(&Offer::RollCall(network, member, epoch).message(&self.0.public)).compress(),
+            self.sign_bls(&KeyOffer::RollCall(network, member, epoch).message(&self.0.public)).compress(),
         )
     }
 
     /// Makes the proof that [`VotingKey::is_offered_by`] verifies.
     pub fn prove_offer(&self, network: NetworkId, node_key: PublicKey) -> BlsSignature {
-        BlsSignature(self.sign_bls(&Offer::Recovery(network, node_key).message(&self.0.public)).compress())
+        BlsSignature(self.sign_bls(&KeyOffer::Recovery(network, node_key).message(&self.0.public)).compress())
     }
 
     /// Signs the message of a [`VoteData`](crate::VoteData) or a [`Checkpoint`](crate::Checkpoint).

@@ -32,12 +32,13 @@ mod world;
 
 pub use checkers::history::History;
 pub use checkers::liveness::PROGRESS_LIMIT;
+pub use cluster::crash::Crash;
 pub use cluster::network::{Filter, LinkFaults};
 pub use cluster::resources::{Costs, Hardware, HostSpec, Resource, RoundTrips};
 pub use coverage::Coverage;
 pub use epochal_byzantine::Lie as Attack;
 pub use epochal_workload::{Rudeness, Skew};
-pub use faults::injection::{Crash, CrashPoint, Victims};
+pub use faults::injection::{CrashPoint, Victims};
 pub use faults::phase::FaultPhase;
 pub use faults::tampering::Lie;
 pub use plan::Plan;

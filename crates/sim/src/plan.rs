@@ -7,6 +7,10 @@ use epochal_storage::Options;
 
 use crate::{Hardware, LinkFaults, Population, Rng, ms};
 
+/// How many scripted clients make transfers. They are clients 0 and up, and account `a` belongs to client `a % PAYERS`.
+pub const PAYERS: u64 = 3;
+pub const OPENING_BALANCE: u64 = 1_000;
+
 /// All that is fixed before a run begins.
 #[derive(Clone, Debug)]
 pub struct Plan {

@@ -2,7 +2,9 @@
 //!
 //! It owns the stamps. It knows nothing of the safety rules, and is given the record whenever it needs one.
 
-use epochal_protocol::{BlsKey, BlsMessage, Epoch, Hash, Offer, Proposal, SignatureShare, Vote, VotingKey};
+use epochal_protocol::{
+    BlsKey, BlsMessage, Epoch, Hash, KeyOffer, Proposal, SignatureShare, Vote, VotingKey,
+};
 
 use super::messages::{Answer, Batch, Fence, Half, Pairing, Reply, Request, Save};
 use crate::signing_record::Stamp;
@@ -182,7 +184,7 @@ impl Client {
     }
 
     /// Asks for the other half of a key.
-    pub fn make_half(&mut self, key: VotingKey, offered_for: Epoch, offer: Offer) {
+    pub fn make_half(&mut self, key: VotingKey, offered_for: Epoch, offer: KeyOffer) {
         self.others.push((Asked::new(Request::MakeHalf { key, offered_for, offer }), None));
     }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    BlockRef, BlsKey, BlsMessage, Domain, Epoch, Hash, Header, NetworkId, Offer, PublicKey, SecretKey,
+    BlockRef, BlsKey, BlsMessage, Domain, Epoch, Hash, Header, KeyOffer, NetworkId, PublicKey, SecretKey,
     Signature, SignatureShare, SignedMessage, SigningDomain, View, VotingKey, codec,
 };
 
@@ -36,7 +36,7 @@ pub enum Request {
         /// The first epoch that the key could serve.
         offered_for: Epoch,
         /// What to prove its possession for.
-        offer: Offer,
+        offer: KeyOffer,
     },
     /// Gives a cosigner that was never used the record of keys that were made whole, before there were cosigners.
     Enrol {

@@ -1,7 +1,7 @@
 //! The cosigner's part in commands that run while the node is stopped. Each takes an `exchange`, which sends one request
 //! and waits for its answer.
 
-use epochal_protocol::{BlsSignature, Epoch, Offer, SeededRng, VotingSecret};
+use epochal_protocol::{BlsSignature, Epoch, KeyOffer, SeededRng, VotingSecret};
 
 use super::messages::{Answer, Half, Pairing, Refusal, Reply, Request};
 use crate::signing_record::Stamp;
@@ -46,7 +46,7 @@ pub(crate) fn ask<E>(
 pub(crate) fn split_key<E>(
     pairing: &Pairing,
     secret: &VotingSecret,
-    (offered_for, offer): (Epoch, Offer),
+    (offered_for, offer): (Epoch, KeyOffer),
     exchange: impl FnMut(&Request) -> Result<Answer, E>,
 ) -> Result<(VotingSecret, BlsSignature), Error<E>> {
     match ask(pairing, &Request::MakeHalf { key: secret.own_half(), offered_for, offer }, exchange)?.reply {
@@ -63,7 +63,7 @@ pub fn make_founding_key<E>(
     rng: &mut SeededRng,
     exchange: impl FnMut(&Request) -> Result<Answer, E>,
 ) -> Result<(VotingSecret, BlsSignature), Error<E>> {
-    split_key(pairing, &VotingSecret::generate(rng), (Epoch(1), Offer::FOUNDING), exchange)
+    split_key(pairing, &VotingSecret::generate(rng), (Epoch(1), KeyOffer::FOUNDING), exchange)
 }
 
 /// Puts whole keys and their record under a cosigner that was never used. It can be repeated until the node has run.

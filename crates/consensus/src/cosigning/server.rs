@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Entropy, Epoch, Hash, Offer, SecretKey, SeededRng, Time, VotingKey, VotingSecret};
+use epochal_protocol::{Entropy, Epoch, Hash, KeyOffer, SecretKey, SeededRng, Time, VotingKey, VotingSecret};
 
 use super::halves::{Halves, HeldHalf};
 use super::messages::{Answer, Fence, Half, Refusal, Reply, Request, Save, SealedRecord};
@@ -194,7 +194,7 @@ impl Cosigner {
         Ok(Reply::Done)
     }
 
-    fn make_half(&mut self, nodes: VotingKey, offered_for: Epoch, offer: Offer) -> Result<Reply, Refusal> {
+    fn make_half(&mut self, nodes: VotingKey, offered_for: Epoch, offer: KeyOffer) -> Result<Reply, Refusal> {
         let (key, secret) = match self.halves.0.iter().find(|half| half.key.ed25519 == nodes.ed25519) {
             Some(half) => (half.key, half.secret.clone().ok_or(Refusal::BadKey)?),
             None if self.halves.0.len() >= MAX_HALVES => return Err(Refusal::BadKey),

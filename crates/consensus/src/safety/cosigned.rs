@@ -1,43 +1,18 @@
 //! Rule 5: how a signature gets out, by way of the node's disk and its [cosigner](crate::cosigning), and which keys the
 //! record that they agree on allows to sign.
 
-use std::collections::BTreeMap;
-
 use epochal_protocol::{
-    BlsMessage, BlsSignature, Checkpoint, Epoch, Height, Offer, Qc, Rank, SeededRng, Tc, Timeout, VotingKey,
+    BlsMessage, BlsSignature, Epoch, Height, KeyOffer, Qc, Rank, SeededRng, Tc, Timeout, VotingKey,
     VotingSecret,
 };
 
+use super::clearance::{Clearance, Settled};
 use super::{Answering, Safety};
 use crate::cosigning::client::{Draft, Outcome, Pledges};
 use crate::cosigning::offline::{ask, split_key};
 use crate::cosigning::{Answer, Error, Request, Session};
 use crate::signing_record::LastSigned;
 use crate::{Pledge, Recorded, Signed, SigningRecord, Standby, ViewCertificate};
-
-/// What the node and its cosigner agreed on when the session opened.
-#[derive(Debug)]
-pub(super) struct Clearance {
-    /// The keys whose halves the cosigner has, each with the latest epoch in which it had signed by then.
-    signed_in: BTreeMap<VotingKey, Epoch>,
-    /// The chosen record, while the node has yet to reach its epoch.
-    ahead: Option<SigningRecord>,
-}
-
-/// The latest checkpoint that is beyond doubt, as far as erasing needs it.
-#[derive(Debug, Default)]
-pub(super) struct Settled {
-    /// The epoch that it begins, and the keys that it seats.
-    begins: Epoch,
-    seated: Vec<VotingKey>,
-}
-
-impl Settled {
-    pub fn by(checkpoint: &Checkpoint) -> Self {
-        let seated = checkpoint.next.iter().map(|seat| seat.voting_key).collect();
-        Self { begins: checkpoint.epoch().next(), seated }
-    }
-}
 
 /// What has come of an answer or of a write.
 #[derive(Debug, Default)]
@@ -300,7 +275,12 @@ impl Safety {
             }
             kept => {
                 let secret = kept.unwrap_or_else(|| VotingSecret::generate(rng));
-                split_key(&pairing, &secret, (next, Offer::Recovery(network, self.node_key)), &mut exchange)?
+                split_key(
+                    &pairing,
+                    &secret,
+                    (next, KeyOffer::Recovery(network, self.node_key)),
+                    &mut exchange,
+                )?
             }
         };
         let mut keyring = self.keyring.clone();

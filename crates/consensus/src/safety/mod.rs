@@ -1,5 +1,6 @@
 //! The safety rules, and the only code that signs with a voting key. The crate's documentation numbers them.
 
+mod clearance;
 mod cosigned;
 
 use std::ops::RangeBounds;
@@ -7,13 +8,13 @@ use std::sync::Arc;
 
 use epochal_protocol::{
     BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash,
-    Header, Height, MemberId, Offer, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex,
-    SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey,
-    VotingSecret,
+    Header, Height, KeyOffer, MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId,
+    SeatIndex, SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote, VoteData,
+    VotingKey, VotingSecret,
 };
 
+use self::clearance::{Clearance, Settled};
 pub use self::cosigned::Progress;
-use self::cosigned::{Clearance, Settled};
 use crate::cosigning::client::Client;
 use crate::cosigning::{Pairing, Session};
 use crate::signing_record::LastSigned;
@@ -398,8 +399,8 @@ impl Safety {
         Some(Pledge { signed: Signed::Answer(answer), ..self.save() })
     }
 
-    fn offer(&self, member: MemberId) -> Offer {
-        Offer::RollCall(self.committee.network(), member, self.committee.epoch())
+    fn offer(&self, member: MemberId) -> KeyOffer {
+        KeyOffer::RollCall(self.committee.network(), member, self.committee.epoch())
     }
 
     fn is_open(&self, header: &Header) -> Result<(), SafetyError> {

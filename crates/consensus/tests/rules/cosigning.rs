@@ -5,7 +5,7 @@ use epochal_consensus::cosigning::{
 };
 use epochal_consensus::{Keyring, Safety, SafetyError, Signed, SigningRecord};
 use epochal_protocol::{
-    BlockRef, Certifiable, Epoch, MemberId, NetworkId, Offer, SeatIndex, SecretKey, SeededRng,
+    BlockRef, Certifiable, Epoch, KeyOffer, MemberId, NetworkId, SeatIndex, SecretKey, SeededRng,
     SignatureAggregator, Time, Vote, VotingSecret,
 };
 use rand::SeedableRng;
@@ -195,7 +195,7 @@ fn a_node_that_is_behind_does_not_replace_the_record_of_its_next_key() {
 fn an_erasure_by_a_node_that_is_behind_leaves_the_cosigners_record() {
     let mut stage = Stage::new();
     let forgotten =
-        Request::MakeHalf { key: secret(7).public(), offered_for: Epoch(1), offer: Offer::FOUNDING };
+        Request::MakeHalf { key: secret(7).public(), offered_for: Epoch(1), offer: KeyOffer::FOUNDING };
     stage.cosigner.exchange(&forgotten).unwrap();
     let (key, block) = restored_to_an_epoch_where_it_never_signed(&mut stage);
     stage.safety.erase_retired_keys(.., &stage.genesis.checkpoint);
@@ -247,7 +247,11 @@ fn a_half_that_is_not_proved_is_refused() {
     let [nodes, half, other] = [1, 2, 3].map(|seed| VotingSecret::from_seed(&[seed; 64]));
     let whole = nodes.public().plus(half.public().bls).unwrap();
     let accepts = |prover: &VotingSecret| {
-        nodes.accept_half(half.public().bls, &prover.prove_half(whole, Offer::FOUNDING), Offer::FOUNDING)
+        nodes.accept_half(
+            half.public().bls,
+            &prover.prove_half(whole, KeyOffer::FOUNDING),
+            KeyOffer::FOUNDING,
+        )
     };
     assert!(whole.is_possessed(&accepts(&half).unwrap().1, NetworkId::ZERO, MemberId(0), Epoch(0)));
     assert!(accepts(&other).is_none());

@@ -73,7 +73,7 @@ mod tests {
         assert_eq!(recipients(&mut fixture, &qc, Source::Leader(leader)), []);
 
         assert!(fixture.tree.insert(at, block));
-        let _vote = fixture.safety.vote(&fixture.tree, fixture.tree.get(at).unwrap()).unwrap();
+        fixture.safety.vote(&fixture.tree, fixture.tree.get(at).unwrap()).unwrap();
         assert_eq!(recipients(&mut fixture, &qc, stranger), []);
         fixture.fail_view();
         assert_eq!(recipients(&mut fixture, &qc, stranger), [], "its view is over");

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochal_protocol::{AccountId, ClientId, Outcome, Position, Refusal, Transfer};
 
-use crate::cluster::participants::{OPENING_BALANCE, PAYERS};
+use crate::plan::{OPENING_BALANCE, PAYERS};
 
 /// Every balance that each account has had.
 #[derive(Default)]

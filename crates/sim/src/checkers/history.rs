@@ -14,7 +14,7 @@ use crate::Verdict;
 use crate::checkers::balances::Balances;
 use crate::checkers::money::Money;
 use crate::checkers::seating::Seating;
-use crate::cluster::participants::PAYERS;
+use crate::plan::PAYERS;
 
 /// The log and the checkpoints, as the first node to commit each part of them had it.
 pub struct History {

@@ -1,6 +1,7 @@
 //! The machines, the network between them, and the keys that they run with.
 
 pub(crate) mod cosigner;
+pub(crate) mod crash;
 pub(crate) mod executor;
 pub(crate) mod machine;
 pub(crate) mod network;

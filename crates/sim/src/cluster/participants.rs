@@ -7,14 +7,12 @@ use epochal_protocol::{
 };
 
 use crate::cluster::cosigner::CosignerMachine;
+use crate::plan::{OPENING_BALANCE, PAYERS};
 use crate::workload::traffic::{Accounts, BALANCE, RUDE_CLIENTS, Traffic};
 use crate::{Plan, Rng};
 
 /// The time at which every run begins.
 pub const START_TIME: Time = Time(1_800_000_000_000_000);
-/// How many scripted clients make transfers. They are clients 0 and up, and account `a` belongs to client `a % PAYERS`.
-pub const PAYERS: u64 = 3;
-pub const OPENING_BALANCE: u64 = 1_000;
 /// The ceiling that a bank starts with, unless its first stake is higher. Storms ask for stakes on both sides of it.
 const FIRST_CEILING: u64 = 50;
 const TREASURY_BALANCE: u64 = 1 << 40;

@@ -13,16 +13,7 @@ use crate::checkers::safety::Sessions;
 use crate::cluster::cosigner::CosignerMachine;
 use crate::cluster::network::Filter;
 use crate::world::SimEvent;
-use crate::{MachineId, Verdict, World};
-
-/// How a machine goes down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Crash {
-    /// The process dies. What it wrote stays, synced or not.
-    Kill,
-    /// Any sector or name that was not synced may be lost.
-    PowerLoss,
-}
+use crate::{Crash, MachineId, Verdict, World};
 
 /// A crash that is set off when some machine reaches a milestone. It happens once.
 #[derive(Clone, Debug)]

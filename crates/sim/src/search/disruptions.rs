@@ -1,6 +1,7 @@
 //! What the setting does to honest validators: outages, slow links, new node keys and roll-backs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use epochal_protocol::{Epoch, Position, RequestId};
 use epochal_replica::{Message, Milestone};
@@ -9,8 +10,10 @@ use super::adversary::Adversary;
 use super::monitor::Monitor;
 use super::strategy::{Copied, Outage, RollBack, Setting};
 use super::tap::Sighting;
-use super::trial::TICK;
 use crate::{Crash, MachineId, Verdict, World, ms, seconds};
+
+/// How often the monitor looks at the clock.
+pub(super) const TICK: Duration = ms(10);
 
 /// A request for a node key, and the machine that holds the key meanwhile.
 struct Moving {

@@ -7,7 +7,7 @@ use epochal_replica::Tuning;
 
 use super::adversary::Adversary;
 use super::bounds::Scores;
-use super::disruptions::Disruptions;
+use super::disruptions::{Disruptions, TICK};
 use super::monitor::Monitor;
 use super::strategy::{Puppets, Setting, Strategy};
 use super::tap::Tap;
@@ -20,8 +20,6 @@ const WARM_UP: Duration = ms(400);
 const TURNS: u32 = 10;
 /// How long after the attack a validator that was rolled back is waited for.
 const ROLL_BACK_WAIT: Duration = seconds(10);
-/// How often the monitor looks at the clock.
-pub(super) const TICK: Duration = ms(10);
 /// A timer that outlasts any trial.
 const NEVER_MS: u64 = 1 << 40;
 /// Delivering so many bytes takes about as long to simulate as one action.

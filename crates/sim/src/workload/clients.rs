@@ -11,8 +11,8 @@ use epochal_protocol::{
 };
 use epochal_replica::{Call, CallError, CallId, ConnectionId, Event, Reply, Response};
 
-use crate::cluster::participants::{OPENING_BALANCE, PAYERS};
 use crate::cluster::resources::limits::REPLY_TIMEOUT;
+use crate::plan::{OPENING_BALANCE, PAYERS};
 use crate::world::SimEvent;
 use crate::{MachineId, Plan, Rng, Verdict, World, ms};
 

@@ -74,7 +74,7 @@ fn a_block_on_whose_leader_we_have_timed_out_is_asked_for_at_once_unless_it_has_
     let chain = scene.chain(2);
     scene.certify(&chain[1]);
     assert!(!scene.is_due_after(0, &mut BlockFetcher::default(), &chain[1]));
-    let _timeout = scene.fixture.safety.time_out().unwrap();
+    scene.fixture.safety.time_out().unwrap();
     scene.fixture.fail_view();
     assert!(scene.is_due_after(0, &mut BlockFetcher::default(), &chain[1]));
     assert!(scene.offer_header(&chain[1]));
@@ -147,7 +147,7 @@ fn the_blocks_that_a_leader_has_withheld_are_asked_of_different_peers_at_once() 
     let chain = scene.chain(4);
     scene.certify(&chain[3]);
     chain.iter().rev().for_each(|block| assert!(scene.offer_header(block)));
-    let _timeout = scene.fixture.safety.time_out().unwrap();
+    scene.fixture.safety.time_out().unwrap();
     let mut fetcher = BlockFetcher::default();
     assert!(scene.is_due_after(INTERVAL, &mut fetcher, &chain[0]));
     let Fixture { cx, safety, tree, peers, out, .. } = &mut scene.fixture;
