@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use epochal_protocol::{LedgerHead, Position, ProvedEntries, PublicKey, Time};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use crate::context::Context;
 use crate::job::Work;
@@ -30,6 +31,8 @@ const LARGE_PAGE_ROUND_TRIPS: u32 = 8;
 /// Each silence lengthens the wait by this factor, up to the cap. Late pages are used, so the cap costs no progress.
 const BACKOFF: f64 = 1.25;
 const MAX_BACKOFF: f64 = 4.0;
+/// No page is hedged once so many peers owe it.
+const MOST_HEDGED: usize = 3;
 
 #[derive(Debug)]
 pub(crate) struct RangeFetch {
@@ -52,6 +55,8 @@ pub(crate) struct RangeFetch {
     /// How long a peer is given before any back-off.
     patience: Duration,
     backoff: f64,
+    /// How long the last page took.
+    took: Duration,
     /// The peers that have reached the ledger head and yet lack the next page, and when the first said so.
     lacking: BTreeSet<PublicKey>,
     lacking_since: Option<Time>,
@@ -71,6 +76,7 @@ impl RangeFetch {
             verifying: VecDeque::new(),
             patience: Duration::ZERO,
             backoff: 1.0,
+            took: Duration::ZERO,
             lacking: BTreeSet::new(),
             lacking_since: None,
         }
@@ -83,6 +89,32 @@ impl RangeFetch {
     /// Who served the last page, or is being asked for the next.
     pub fn peer(&self) -> Option<PublicKey> {
         self.peer
+    }
+
+    /// Who finished the stretch in good time, and how long that page took.
+    pub fn finisher(&self) -> Option<(Duration, PublicKey)> {
+        self.peer.filter(|_| self.is_done()).map(|peer| (self.took, peer))
+    }
+
+    /// Turns to one of these `servers` as well, without a back-off, once the last peer asked has been silent for `after`.
+    pub fn hedge(
+        &mut self,
+        now: Time,
+        after: Duration,
+        servers: &[PublicKey],
+        peers: &mut Peers,
+        out: &mut Outbox,
+    ) {
+        let is_open = self.waiting && self.verifying.is_empty() && self.asked.len() < MOST_HEDGED;
+        if is_open
+            && let Some((silent, &since)) = self.peer.and_then(|peer| self.asked.get_key_value(&peer))
+            && out.poll(since + after)
+            && let Some(server) =
+                servers.iter().filter(|it| !self.asked.contains_key(it)).choose(&mut out.rng)
+        {
+            peers.on_not_served(Service::Entries, silent, now - since);
+            (self.peer, self.waiting, self.next) = (Some(*server), false, now);
+        }
     }
 
     /// Whether the next page begins here.
@@ -217,7 +249,7 @@ impl RangeFetch {
             return None;
         };
         let bytes = proved.as_ref().map_or(0, |proved| limits::bytes_of(&proved.entries));
-        let mut rest = Self::new(last.next(), self.through, self.under, self.peer);
+        let mut rest = Self { took, ..Self::new(last.next(), self.through, self.under, self.peer) };
         if last < self.through && bytes < SCANT_PAGE_BYTES {
             peers.on_not_served(Service::Entries, &server, took);
             (rest.peer, rest.first_asked) = (None, self.first_asked);

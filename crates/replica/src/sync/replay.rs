@@ -147,7 +147,11 @@ impl Replay {
         } else {
             usize::from(self.ordered_bytes < limits::REPLAY_AHEAD_BYTES)
         };
+        let hedge = self.hedge(cx);
         for (range, _) in self.ranges.iter_mut().take(open_ranges) {
+            if let Some((after, servers)) = &hedge {
+                range.hedge(cx.now, *after, servers, peers, out);
+            }
             // The peer may hold the blocks without knowing that they are committed.
             if let (Some(peer), CommitProof::Commit(qc)) =
                 (range.poll(cx, peers, timeout, out), &self.commit_proof)
@@ -155,6 +159,17 @@ impl Replay {
                 out.send(peer, Message::certificate(qc));
             }
         }
+    }
+
+    /// After how long a range is also asked of a peer that has finished a later one, and who those are. These are hedged
+    /// requests (Dean and Barroso, "The Tail at Scale", 2013). Among many ranges, one nearly always goes to a Byzantine
+    /// server, and all the others would wait out its timeout.
+    fn hedge(&self, cx: &Context) -> Option<(Duration, Vec<PublicKey>)> {
+        let mut finishers = Vec::from_iter(self.ranges.iter().filter_map(|(range, _)| range.finisher()));
+        finishers.sort_unstable();
+        let &(median, _) =
+            finishers.get(finishers.len() / 2).filter(|_| 3 * finishers.len() >= self.ranges.len())?;
+        Some((2 * median + cx.round_trip, finishers.into_iter().map(|(_, peer)| peer).collect()))
     }
 
     /// The range whose next page begins here.
@@ -275,19 +290,24 @@ mod tests {
         assert_eq!([epochal_protocol::limits::MAX_TRANSFERS, 1].map(gives_way), [true, false]);
     }
 
-    /// How long a replay of 60,000 transfers takes. Honest peers serve a full page in 80 ms. The Byzantine seats, which
-    /// are the last, answer a little sooner, with one true entry.
-    fn time_to_replay(seats: u16, byzantine: u16) -> Duration {
+    /// How long a replay of so many transfers takes. Honest peers serve a full page in 80 ms. The Byzantine seats, which
+    /// are the last, seem a little nearer, and answer after such a time with so many true entries.
+    fn time_to_replay(
+        transfer_count: u64,
+        seats: u16,
+        byzantine: u16,
+        their_service: (Duration, usize),
+    ) -> Duration {
         let mut fixture = Fixture::with_stakes(&vec![1; seats.into()]);
         fixture.connect_all();
         fixture.cx.round_trip = millis(80);
         let liars = Vec::from_iter((seats - byzantine..seats).map(node));
-        let service = |peer| if liars.contains(&peer) { (millis(75), 1) } else { (millis(80), 4096) };
+        let service = |peer| if liars.contains(&peer) { their_service } else { (millis(80), 4096) };
         for peer in (1..seats).map(node) {
-            fixture.peers.on_round_trip(&peer, service(peer).0);
+            fixture.peers.on_round_trip(&peer, millis(if liars.contains(&peer) { 75 } else { 80 }));
         }
         let mut replay = Replay::new(&fixture.cx, &fixture.safety, Position(0)).unwrap();
-        replay.goal.position = Position(60_000);
+        replay.goal.position = Position(transfer_count);
         let content = transfers(&fixture, 1).1;
         let entry =
             |at| Entry { position: Position(at), epoch: Epoch(1), time: Time(at), content: content.clone() };
@@ -307,8 +327,12 @@ mod tests {
             fixture.advance(millis(5));
             let Fixture { cx, peers, out, .. } = &mut fixture;
             for (_, peer, from, under, page) in answers.extract_if(.., |(due, ..)| *due <= cx.now) {
-                replay.range_at(from).unwrap().on_page(cx.now, peer, under, Some(page.clone()), peers, out);
-                replay.on_verified(cx, from, Some(page), peers);
+                peers.on_page_answered(&peer);
+                let Some(range) = replay.range_at(from) else { continue };
+                range.on_page(cx.now, peer, under, Some(page.clone()), peers, out);
+                if replay.awaits(from) {
+                    replay.on_verified(cx, from, Some(page), peers);
+                }
             }
             replay.shift();
             while !replay.take_blocks().is_empty() {}
@@ -319,7 +343,16 @@ mod tests {
     /// If the Byzantine seats also stop voting, nothing commits until the replay ends.
     #[test]
     fn peers_that_answer_first_with_one_entry_do_not_keep_the_replay() {
-        let times = [(4, 0), (4, 1), (100, 33)].map(|(seats, byzantine)| time_to_replay(seats, byzantine));
+        let times = [(4, 0), (4, 1), (100, 33)]
+            .map(|(seats, byzantine)| time_to_replay(60_000, seats, byzantine, (millis(75), 1)));
         assert!(times.iter().all(|time| *time < millis(3000)), "{times:?}");
+    }
+
+    /// The log of the main job grows by these 300,000 transfers in ten seconds.
+    #[test]
+    fn a_third_of_a_large_committee_that_is_silent_or_slow_does_not_hold_up_every_range() {
+        let delays = [millis(3_600_000), millis(800)];
+        let times = delays.map(|delay| time_to_replay(300_000, 100, 33, (delay, 4096)));
+        assert!(times.iter().all(|time| *time < millis(5000)), "{times:?}");
     }
 }
