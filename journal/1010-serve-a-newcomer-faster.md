@@ -13,6 +13,7 @@ node that is slow from one under siege. And the two open bugs pulled apart: S51 
 1. History and state go in equal shares to all members that have a seat or ask for one. By stake, a newcomer with a hundredth of the stake had about a sixth of the mean share, and needed as many bytes as anyone.
 2. A node serves history at five times its log's recent rate, from 32 MiB/s, as before, to a cap of 128 that the operator can set. A node cannot measure what its link can spare.
 3. A replay fetches one range for each seat, from 8 to 48, within the same 32,768 entries in flight. Up to eight seats nothing changes.
+4. Once a third of the ranges are done, one that has taken twice their median and a round trip is also asked of a server that has finished one: a hedged request.
 
 `Lagging` and the roll call's extra minute stay, since they hold up only a close. The message `Throttle`, the rationing of time, the throttled budget, their model and three planted bugs are gone.
 
@@ -28,11 +29,19 @@ node that is slow from one under siege. And the two open bugs pulled apart: S51 
 **What each part gains.** In the simulator, equal seats are at three sites 80 ms apart, and just under a third crowd every server and send the newcomer nothing. It asks for the least stake, and is paused for 5 s. The
 figure is the seconds that it then takes to come within a second of the head (`time_to_catch_up` in `blinded_newcomers.rs`, one seed).
 
-| Seats, and transfers a second | All three | Shares by stake | A fixed 32 MiB/s | Eight ranges |
-|---|---|---|---|---|
-| 16, 30,000 | 4.7 | **not within 20** | | 5.4 |
-| 16, 60,000 | 5.4 | | 14.6 | |
-| 16, 100,000 | 8.3 | | | |
+| Seats, and transfers a second | All four | Without 4 | Nor 1: shares by stake | Nor 2: a fixed 32 MiB/s | Nor 3: eight ranges |
+|---|---|---|---|---|---|
+| 16, 30,000 | 2.75 | 4.7 | **not within 20** | | 5.4 |
+| 16, 60,000 | | 5.4 | | 14.6 | |
+| 16, 100,000 | 4.0 | 8.3 | | | |
+| 31, 30,000 | 4.5 | not within 15 | | | |
+| 48, 30,000 | within 1.4 s of the head after 6.5, and no nearer than 1.2 when the run was stopped at 10 | 16.3 | | | |
+
+Each of the last three columns lacks the hedge and that one part. The gain of many ranges is small at 16 seats, and was not measured beyond: a run of 48 takes up to an hour. Nothing larger was run.
+
+**A wrong guess.** The first three parts passed every siege, and seemed enough. But the sieges have six seats. Among 31 the newcomer stood still for seven seconds. Entries are executed in order, and among 31 ranges
+one nearly always goes to a silent server, and then to another. So more ranges made that more likely. Servers that answer just within the timeout were worse, since nothing replaced them.
+In `replay.rs`'s test, with a third of 100 seats Byzantine, 300,000 entries took 2.6 s beside silent servers and 7.2 s beside slow ones. With the hedge both take 1.3 s.
 
 **Cost.** Byzantine members with most of the seats and little stake now get most of each server of history, where they got under half. The scenarios of `kept_behind.rs` have such attackers, and pass unchanged.
 Wire version 7.

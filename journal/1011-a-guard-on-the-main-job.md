@@ -16,6 +16,11 @@ a shortage of processors would measure the machine. Each model checks that its n
 | Worst-window p99, ms | 1b93e7e4 | Without the throttle |
 |---|---|---|
 | In the simulator, which allows 450 | 3,275 | 306 |
+| `bench/main-job` | 10,664 | 2,798; 733 |
+| Four validators at one site, and one paused newcomer | 5,171, on a quiet machine | 790; 648; 354 |
+
+The real runs shared 32 cores with compilers, at load averages of 25 to 60, so they show the regression and are no measure of speed. Only the last figure of each cell is with hedged requests. At load averages
+of 70 to 175 neither build carried the load: the script failed three times of three, and the small run took 46 s with both.
 
 **Counting messages.** Between 2c17eeb and a5f8e55 the messages of a validator among 150 rose from 155 to 247 a second, and no test noticed. A total would hide that in a small committee, where votes and forwarded
 requests dominate, and where some kinds even fall as seats are added. So the test counts each kind among 12 and among 48 seats, and bounds the slope: messages a second for each further seat.
