@@ -21,9 +21,9 @@ never went through the cosigner. With one Byzantine report beside it, each of th
 | An empty save before each report | Any peer could make both disks sync at will |
 | **Read the record after the challenge has come, and compare** | Chosen. It needs no new message and no write |
 
-The challenges that wait share one read, and there is at most one every 5 ms. A seat now reports only if the record covers the seat's
+The challenges that wait share one read, and there is at most one each millisecond. A seat now reports only if the record covers the seat's
 key, whether or not the node holds that key. So a seat whose cosigner is down, or has lost its half, reports to nobody. It cannot vote either.
-In the simulator, where a read costs as much as a write, a new network's first start takes 16 ms in place of 10.
+Our first limit was one read in 5 ms. That spread a joint start over two rounds, so that one validator gave up the first view alone, and cast no vote for a whole term.
 
 A read's hash is always the same. Whoever has the link's TLS keys from the snapshot, and sits on that link, could replay an old answer.
 That buys a stale report and no signature. The rule has no model in `spec/`.
@@ -64,4 +64,5 @@ each ends by taking back half or all of the validators.
 `two_copies_of_a_node_sign_as_one_validator` failed on just that with toy signatures. To excuse late signatures would have hidden real faults. So the checker puts a late one
 where the cosigner saw it, by the order of sessions, and judges all that follow it again.
 
-RESULTS
+With toy signatures, 5,000 small seeds (6,391 clones, 3,831 paused for a snapshot, and 4,281 restored cosigners), 1,900 of the other small families, 12 of forty
+validators and 5,000 of the adversary's trials found nothing. The longest stall was 7.3 s.

@@ -112,6 +112,20 @@ fn of_two_copies_in_one_session_only_the_first_to_ask_gets_its_vote_out() {
     assert_eq!(copy.vote(&stage, rival), Err(SafetyError::ForsakesLastVote));
 }
 
+#[test]
+fn a_check_fails_at_a_copy_that_has_not_seen_the_latest_save() {
+    let mut stage = Stage::new();
+    let (mut copy, block) = (Copy::in_step_with(&mut stage), stage.first_block(1));
+    let mut passes = |stage: &mut Stage| {
+        copy.safety.check_record();
+        let Ok(answer) = stage.cosigner.exchange(&copy.safety.take_requests()[0]);
+        (copy.safety.on_cosigned(answer).unwrap().is_checked, copy.safety.may_be_a_copy())
+    };
+    assert_eq!(passes(&mut stage), (true, false));
+    stage.vote(block).unwrap();
+    assert_eq!(passes(&mut stage), (false, true));
+}
+
 /// The loser's disk has the same stamp as the cosigner's, and however much it goes on signing, never a higher one.
 #[test]
 fn a_copy_that_lost_a_stamp_does_not_restart_from_its_own_record() {

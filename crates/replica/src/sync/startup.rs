@@ -27,7 +27,7 @@ use crate::{Message, Milestone};
 
 const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
 /// However many challenges come, the cosigner is asked about them no more often than this.
-const CHECK_PERIOD: Duration = Duration::from_millis(5);
+const CHECK_PERIOD: Duration = Duration::from_millis(1);
 
 /// What a node may do, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

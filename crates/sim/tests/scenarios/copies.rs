@@ -372,14 +372,19 @@ fn a_snapshot_that_was_taken_soon_after_a_start_does_not_undo_a_receipt() -> Ver
 /// The snapshot is from before the first start. Nobody gets the blocks of the first two leaders.
 #[test]
 fn a_founder_that_is_rolled_back_to_genesis_does_not_propose_twice_in_a_view() -> Verdict {
-    for view in [View(1), View(2)] {
+    for (view, back) in
+        [View(1), View(2)].into_iter().flat_map(|view| [(view, Back::Node), (view, Back::Cosigner)])
+    {
         let mut world = World::new(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
         let id = if view == View(1) {
             leader(&world, 0)
         } else {
             world.next_leaders(0).next().expect("somebody leads")
         };
-        world.back_up(id);
+        if back == Back::Cosigner {
+            wait(&mut world, "it has a record", |world| world.coverage.count("CosignerOpened") == 4)?;
+        }
+        back_up(&mut world, id);
         let proposals = Rc::new(Cell::new(0));
         let seen = proposals.clone();
         world.lose_messages(Box::new(move |from, to, message| match message {
@@ -392,7 +397,7 @@ fn a_founder_that_is_rolled_back_to_genesis_does_not_propose_twice_in_a_view() -
             _ => false,
         }));
         wait(&mut world, "it proposes", |_| proposals.get() > 0)?;
-        world.restore(id, true);
+        restore(&mut world, id, back);
         world.run_for(ms(20))?;
         proposals.set(0);
         world.start(id)?;

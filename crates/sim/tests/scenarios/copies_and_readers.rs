@@ -2,7 +2,7 @@
 //! back must not keep a retired half.
 
 use epochal_protocol::{Epoch, RequestId};
-use epochal_replica::Role;
+use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -66,21 +66,21 @@ fn a_snapshot_of_the_memory_does_not_help_a_start_to_deny_a_receipt() -> Verdict
     is_never_denied_by_m3(&mut world, payment)
 }
 
-/// It resumes alone, and its cosigner is down, so only the time can tell it that it may be old.
+/// Only the time can tell it that it may be a snapshot, and so it must hear from a quorum before it answers.
 #[test]
-fn a_snapshot_whose_clock_shows_its_age_denies_no_receipt_itself() -> Verdict {
+fn a_validator_that_resumes_after_half_a_minute_denies_no_receipt_and_challenges_the_committee() -> Verdict {
     let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
     world.pause(COPY, seconds(31));
-    world.partition(&[COPY], false);
-    world.stop_cosigner(COPY, Crash::Kill);
+    world.lose_messages(Box::new(|_, to, message| to == COPY && matches!(message, Message::Report { .. })));
     let payment = world.pay(Some(2));
-    world.run_for(seconds(32))?;
-    assert!(world.saved(payment).is_some());
+    world.run_for(seconds(31))?;
     let op = world.look_up(payment, Some(COPY));
-    world.run_for(seconds(2))?;
-    assert_eq!(world.coverage.count("client told NotFound"), 0);
+    world.run_for(seconds(5))?;
+    assert_eq!(world.status(COPY).map(|status| status.role), Some(Role::Recovering));
     world.heal_network();
-    wait(&mut world, "it finds the receipt", |world| world.is_finished(op))
+    wait(&mut world, "it finds the receipt", |world| world.is_finished(op))?;
+    assert_eq!(world.coverage.count("client told NotFound"), 0);
+    Ok(())
 }
 
 /// Its node has no seat, and so never asks for a signature again.
