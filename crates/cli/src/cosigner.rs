@@ -51,7 +51,7 @@ struct InitArgs {
     /// Where its node will reach it, as host:port
     #[arg(long)]
     address: String,
-    /// Where to listen for that node [default: 0.0.0.0, or [::] for an IPv6 address, with the port of --address]
+    /// Where to listen for that node [default: 0.0.0.0, or `[::]` for an IPv6 address, with the port of --address]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Where to serve metrics and health. Keep it off public networks

@@ -31,7 +31,7 @@ const OWN_FILES: [&str; 7] =
 #[command(next_help_heading = "A new home's config.toml")]
 #[group(skip)]
 pub struct ConfigArgs {
-    /// Where to listen for other nodes [default: 0.0.0.0:7100, or [::]:7100 for a node with an IPv6 address]
+    /// Where to listen for other nodes [default: 0.0.0.0:7100, or `[::]:7100` for a node with an IPv6 address]
     #[arg(long, value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
     /// Where to listen for clients [default: likewise, on port 7200]

@@ -153,14 +153,14 @@ fn members_that_flood_the_next_leader_do_not_fill_a_term_of_small_blocks() -> Ve
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
 fn two_restarts_in_a_row_stall_a_bare_quorum_for_under_ten_seconds_after_the_last() -> Verdict {
-    let stalls = stalls(include_str!("../open-strategies/two-restarts-in-a-row.toml"), 3)?;
+    let stalls = stalls(include_str!("../strategies/two-restarts-in-a-row.toml"), 3)?;
     assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
     Ok(())
 }
 
 /// The longest stall, with the strategy's own seed.
 fn stall_with_one_restart(edit: impl Fn(&str) -> String) -> Verdict<u64> {
-    let strategy = edit(include_str!("../open-strategies/one-restart-in-a-roll-call.toml"));
+    let strategy = edit(include_str!("../strategies/one-restart-in-a-roll-call.toml"));
     let trial = Trial::run(&strategy.parse().expect("it is a strategy"), Trace::from_environment());
     trial.verdict.map(|()| trial.scores.worst(Measure::Stall))
 }
@@ -180,7 +180,7 @@ fn one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds() -> Verdict 
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
 fn one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds() -> Verdict {
-    let stalls = stalls(include_str!("../open-strategies/one-restart-among-failing-views.toml"), 8)?;
+    let stalls = stalls(include_str!("../strategies/one-restart-among-failing-views.toml"), 8)?;
     assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
     Ok(())
 }
@@ -188,7 +188,7 @@ fn one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds() -> Ver
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
 fn one_restart_shortly_before_a_close_holds_a_transfer_for_under_ten_seconds() -> Verdict {
-    let stalls = stalls(include_str!("../open-strategies/one-restart-before-a-close.toml"), 8)?;
+    let stalls = stalls(include_str!("../strategies/one-restart-before-a-close.toml"), 8)?;
     assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
     Ok(())
 }
