@@ -160,6 +160,7 @@ a transfer's. The files and types that they name may have moved.
 | 1060 | [What an archive takes from the environment](1060-what-an-archive-takes-from-the-environment.md) | |
 | 1061 | [Access ends with a removal](1061-access-ends-with-a-removal.md) | |
 | 1062 | [Statements on a new node](1062-statements-on-a-new-node.md) | |
+| 1095 | [Wrong sums and leaks of the same kinds, sought by a second reader](1095-the-same-kinds-once-more.md) | It ends an exception each of 1050 and 1060 |
 
 ## Testing
 

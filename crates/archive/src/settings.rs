@@ -88,6 +88,11 @@ impl Settings {
         self.values.contains_key(&Key::AccessKeyId) && !self.values.contains_key(&Key::Token)
     }
 
+    /// Whether there is a token, or a way to get one, with nothing to say whose it is.
+    fn has_stray_token(&self) -> bool {
+        self.endpoint().is_none() && self.has_credentials() && !self.has_lasting_key()
+    }
+
     /// Completes an archive's own settings from the environment. `docs/storage.md` states these rules.
     pub fn over(mut self, environment: Self, purpose: Purpose) -> io::Result<Self> {
         let is_same_provider = match (self.endpoint(), environment.endpoint()) {
@@ -103,7 +108,14 @@ impl Settings {
         };
         let may_borrow = match purpose {
             _ if is_same_provider || self.signs() == Some(true) => true,
-            Purpose::Own if environment.endpoint().is_none() => environment.has_credentials(),
+            Purpose::Own
+                if !self.has_credentials() && self.signs().is_none() && environment.has_stray_token() =>
+            {
+                return Err(io::Error::other(
+                    "the environment has a session token or a role and names no endpoint, so that may be Amazon's; \
+                     give the archive its own keys or, if that is for its endpoint, `skip_signature = \"false\"`",
+                ));
+            }
             Purpose::Own | Purpose::Publish => environment.has_lasting_key(),
             Purpose::Read => false,
         };
@@ -114,8 +126,8 @@ impl Settings {
                 Key::Bucket => false,
                 Key::Endpoint | Key::Region | Key::Client(_) => true,
                 _ if *key == Key::SkipSignature || is_credential(key) => borrows,
-                // These include the keys for encryption.
-                _ => borrows || purpose == Purpose::Own,
+                // These include the keys for encryption, which are sent as they are.
+                _ => (borrows && is_same_provider) || purpose == Purpose::Own,
             }
         });
         self.values = taken.into_iter().chain(self.values).collect();
@@ -248,6 +260,21 @@ mod tests {
     }
 
     #[test]
+    fn a_public_archive_elsewhere_is_lent_a_lasting_key_and_not_the_key_for_encryption() {
+        let settings =
+            merge(ELSEWHERE, &format!("{LASTING} AWS_SSE_CUSTOMER_KEY_BASE64=sse"), Publish).unwrap();
+        assert!(has_the_nodes_secrets(&settings) && settings.values.values().all(|value| value != "sse"));
+    }
+
+    #[test]
+    fn the_nodes_own_archive_elsewhere_gets_no_token_that_may_be_amazons() {
+        for environment in [SESSION, ROLE, "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI=node"] {
+            let why = merge(ELSEWHERE, environment, Own).err().expect("it is refused").to_string();
+            assert!(why.contains("skip_signature"), "{why}");
+        }
+    }
+
+    #[test]
     fn the_environments_credentials_reach_the_provider_that_they_are_for() {
         let named = format!("{SESSION} AWS_ENDPOINT_URL=https://other.example/");
         for (table, environment, purpose) in [
@@ -255,7 +282,7 @@ mod tests {
             ("endpoint=https://bucket.vpce-1a.s3.eu-west-1.vpce.amazonaws.com", ROLE, Read),
             (ELSEWHERE, &named, Read),
             (ELSEWHERE, LASTING, Publish),
-            (ELSEWHERE, SESSION, Own),
+            ("endpoint=https://other.example skip_signature=false", SESSION, Own),
             ("endpoint=https://other.example skip_signature=false", SESSION, Read),
         ] {
             let settings = merge(table, environment, purpose).unwrap();

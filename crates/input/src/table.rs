@@ -83,7 +83,8 @@ impl<R: Read> Table<R> {
         let (mut text, mut sample) = (LineFeeds { inner: decoded, is_after_return: false }, Vec::new());
         let read = text.by_ref().take(SAMPLE_BYTES).read_to_end(&mut sample);
         read.map_err(|error| Flaw { line: 1, why: error.to_string() })?;
-        let delimiter = DELIMITERS.into_iter().find(|&it| has_header(&sample, it, columns)).unwrap_or(b',');
+        let headers = DELIMITERS.into_iter().filter_map(|it| Some((header_row(&sample, it, columns)?, it)));
+        let delimiter = headers.min().map_or(b',', |(_, delimiter)| delimiter);
         let reader = dialect(delimiter)
             // Every row then ends a line, from which its number follows.
             .from_reader(Cursor::new(sample).chain(text).chain(&b"\n"[..]));
@@ -104,11 +105,21 @@ impl<R: Read> Table<R> {
             if self.filled().any(|(_, cell)| self.columns.iter().any(|it| it.suffix_in(&cell).is_some())) {
                 return Ok(());
             }
-            if self.filled().count() >= required.len() {
+            if self.filled().count() >= required.len() || self.is_data_with_another_delimiter(required.len())
+            {
                 return Err(self.flaw(why));
             }
         }
         Err(Flaw { line: 1, why })
+    }
+
+    /// Files that were joined may differ in their delimiters. Every row of data has two numbers, each alone in its cell.
+    fn is_data_with_another_delimiter(&self, required: usize) -> bool {
+        let row = Vec::from_iter(self.filled().map(|(_, cell)| cell));
+        let cells =
+            Vec::from_iter(row.iter().flat_map(|it| it.split(DELIMITERS.map(char::from))).map(str::trim));
+        let is_number = |cell: &&&str| cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(' ');
+        cells.len() >= required && cells.iter().filter(is_number).count() > 1
     }
 
     fn read_header(&mut self) -> Result<(), Flaw> {
@@ -225,14 +236,12 @@ fn dialect(delimiter: u8) -> csv::ReaderBuilder {
     builder
 }
 
-/// Whether some row, split there, names several columns. The rows of data cannot tell, since each may have a decimal comma.
-fn has_header(sample: &[u8], delimiter: u8, columns: &[Column]) -> bool {
+/// Where the first row begins that, split there, names several columns. The rows of data cannot show the delimiter, since each
+/// may have a decimal comma.
+fn header_row(sample: &[u8], delimiter: u8, columns: &[Column]) -> Option<u64> {
     let is_name = |cell: &&str| columns.iter().any(|column| column.suffix_in(cell.trim()).is_some());
-    dialect(delimiter)
-        .from_reader(sample)
-        .records()
-        .flatten()
-        .any(|row| row.iter().filter(is_name).count() > 1)
+    let mut rows = dialect(delimiter).from_reader(sample).into_records().flatten();
+    Some(rows.find(|row| row.iter().filter(is_name).count() > 1)?.position()?.byte())
 }
 
 /// Turns every line end into a line feed. The `csv` crate takes any, but would number the lines wrongly.
@@ -308,6 +317,22 @@ mod tests {
             let rows = read(file.replace(';', delimiter).as_bytes()).unwrap();
             assert_eq!((rows.len(), &rows[2999]), (3000, &(3003, "0 1 2,50".into())));
         }
+    }
+
+    #[test]
+    fn rows_with_another_delimiter_are_never_taken_for_a_title() {
+        let below = "from,to,amount\n0,2,3.00\n";
+        for (above, cause) in [
+            ("from;to;amount\n0;1;2,50\n", "line 3: the column `to` is empty"),
+            ("from\tto\tamount\n0\t1\t2.50\n", "line 3: the column `to` is empty"),
+            ("0;1;2,50\n", "line 1: the rows must come below a header"),
+            ("0 \t EP95-4\t2.50\n", "line 1: the rows must come below a header"),
+        ] {
+            let flaw = read(format!("{above}{below}").as_bytes()).unwrap_err().to_string();
+            assert!(flaw.contains(cause), "{above}: {flaw}");
+        }
+        let titled = read(b"Salaries, Berlin, March 3, 2027\nfrom;to;amount\n0;1;2,50\n").unwrap();
+        assert_eq!(titled, [(3, "0 1 2,50".into())]);
     }
 
     #[test]

@@ -1,10 +1,11 @@
 """Account statements, which the localnet's first validator keeps."""
 
 import base64
+import contextlib
 import dataclasses
 import os
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import pytest
 from conftest import Json, Localnet, Serve, balance_of
@@ -76,7 +77,8 @@ def test_a_doctored_page_is_refused(localnet: Localnet, client: Client, serve: S
     assert told
 
 
-def test_a_freeze_by_the_governors_is_proved(localnet: Localnet, client: Client) -> None:
+@contextlib.contextmanager
+def credits_frozen_by_the_governors(localnet: Localnet, client: Client) -> Iterator[None]:
     def govern(*words: str) -> None:
         files = ["--key", localnet.folder / "governor.key", "--profile", localnet.folder / "epochal.toml"]
         subprocess.run([os.environ["EPOCHAL"], *words, "--member", "0", *map(str, files)], check=True)
@@ -84,7 +86,22 @@ def test_a_freeze_by_the_governors_is_proved(localnet: Localnet, client: Client)
 
     govern("freeze", "--credits")
     try:
-        assert client.governors_freeze(0) == epochal.Freeze(credits=True)
+        yield
     finally:
         govern("unfreeze")
+
+
+def test_a_freeze_by_the_governors_is_proved(localnet: Localnet, client: Client) -> None:
+    with credits_frozen_by_the_governors(localnet, client):
+        assert client.governors_freeze(0) == epochal.Freeze(credits=True)
     assert client.governors_freeze(0) == epochal.Freeze()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.RaisesExc(AssertionError, match="looks free"), reason="known bug S56"
+)
+def test_an_account_shows_a_freeze_by_the_governors(localnet: Localnet, client: Client) -> None:
+    with credits_frozen_by_the_governors(localnet, client):
+        account = client.balance(0).account
+    assert account is not None
+    assert account.frozen.credits, "it looks free"

@@ -60,7 +60,8 @@ def profile(
         f"--home home --name bank --address {peer} --stake 1000000 --operator-key {operator} "
         f"--tls-certificate api.pem --tls-key api.key --peer-listen {peer} --api-listen {api} --out bank.json"
     )
-    run(f"genesis assemble bank.json --name n --governor {governor} --client 0:{client} --accounts 0:EUR:9:2")
+    accounts = f"--client 0:{client} --accounts 0:EUR:0.09:2"
+    run(f"genesis assemble bank.json --name n --governor {governor} {accounts}")
     digest = json.loads(run("genesis digest genesis.json --json"))["digest"]
     run(f"genesis install genesis.json --home home --digest {digest}")
     run("credential payroll --out payroll.token --home home")

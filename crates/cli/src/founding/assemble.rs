@@ -128,11 +128,8 @@ impl AssembleArgs {
         Ok((founders, clients))
     }
 
-    /// Nobody has given decimals to a currency that is not listed, so a whole number of it is in its smallest unit.
     fn opening_accounts(&self) -> Result<Vec<AccountRun>> {
         let open = |(run, balance): &(AccountRun, Amount)| {
-            let is_listed = self.currencies.iter().any(|listed| listed.currency == run.currency);
-            let balance = if is_listed { balance.clone() } else { balance.clone().or_minor() };
             let decimals = GenesisCurrency::decimals_of(run.currency, &self.currencies);
             let balance =
                 balance.minor_units(run.currency, decimals).map_err(|why| anyhow!("in --accounts, {why}"))?;

@@ -121,11 +121,6 @@ fn connect(
     }
     let member = genesis.founders.iter().position(|founder| founder.node_key == own_key);
     let client = genesis.clients.iter().position(|client| Some(client.member.0 as usize) == member);
-    let own = profile::Profile {
-        client: client.map(|id| ClientId(id as u32)),
-        // Founders who gave decimals to no currency count in whole minor units.
-        minor_units: genesis.currencies.is_empty(),
-        ..Default::default()
-    };
+    let own = profile::Profile { client: client.map(|id| ClientId(id as u32)), ..Default::default() };
     contact::write_profile(home, &endpoints, digest, OWN_TOKEN.as_ref(), own)
 }

@@ -70,11 +70,24 @@ fn a_batch_pays_what_its_rows_say_or_nothing() {
 }
 
 #[test]
-fn opening_balances_in_a_listed_currency_state_their_unit() {
+fn a_founders_profile_takes_no_whole_number_though_genesis_lists_no_currency() {
+    let cluster = Cluster::running(&[1000], "");
+    let pay = "transfer --from 0 --to 1 --profile node-0/epochal.toml --as 0 --key client-0.key --amount";
+    cluster.fails(&format!("{pay} 100"), 1, "100minor");
+    cluster.succeeds(&format!("{pay} 100EUR"));
+    assert_eq!(cluster.json("balance 1")["balance"], 1_010_000);
+}
+
+#[test]
+fn opening_balances_state_their_unit_whether_or_not_their_currency_is_listed() {
+    ["--currency EUR:2", ""].into_iter().for_each(check_opening_balances);
+}
+
+fn check_opening_balances(currencies: &str) {
     let cluster = Cluster::found(&[1000], "");
     let (governor, client) = (cluster.keygen("governor"), cluster.keygen("client"));
     let assemble = format!(
-        "genesis assemble bank-0.json --name n --governor {governor} --client 0:{client} --currency EUR:2"
+        "genesis assemble bank-0.json --name n --governor {governor} --client 0:{client} {currencies}"
     );
     cluster.fails(&format!("{assemble} --accounts 0:EUR:100:1"), 1, "100minor");
     let save = |text: &str| fs::write(cluster.path().join("accounts.csv"), text).unwrap();

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_node::{ApiTls, Config, Home};
+use epochal_protocol::{AccountId, ClientId, Operation, Reference, Sender, Transfer, codec};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -89,8 +90,12 @@ fn malformed_and_oversized_messages_are_named_and_the_node_carries_on() {
     let cluster = Cluster::running(&[1000], "");
     let api = cluster.api_address(0);
     let request = |len: usize| json!({ "request": BASE64_STANDARD.encode(vec![0xff; len]) }).to_string();
+    let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: Reference::ZERO };
+    let too_many = Operation::Transfers { all_or_nothing: false, transfers: vec![transfer; 1025] };
+    let too_many = codec::encode(&([0u8; 32], Sender::Client(ClientId(0)), 0u64, too_many, [0u8; 64]));
     for (body, expected) in [
         ("{".into(), "HTTP/1.1 400"),
+        (json!({ "request": BASE64_STANDARD.encode(too_many) }).to_string(), "from 1 to 1024 transfers"),
         (request(200), "MALFORMED"),
         (request(49 << 10), "from 96 to 49152 bytes"),
         (request(8 << 20), "longer than 98304 bytes"),

@@ -69,7 +69,7 @@ fn a_bank_refuses_a_genesis_in_which_the_assembler_has_swapped_one_of_its_keys()
         ));
     }
     let assemble = |first: &str| {
-        let options = "--accounts 0:EUR:250:2 --accounts 1:EUR:7:1 --ceiling 1:99";
+        let options = "--accounts 0:EUR:2.50:2 --accounts 1:EUR:0.07:1 --ceiling 1:99";
         let summary =
             command(&format!("genesis assemble {first} b.json --name x --governor {thief} {options}"));
         (summary.lines().find_map(|line| line.strip_prefix("digest")).unwrap().trim().to_owned(), summary)

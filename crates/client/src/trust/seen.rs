@@ -52,7 +52,9 @@ pub struct SeenFile {
 impl SeenFile {
     /// It has the trust file's name, with the extension `seen`.
     pub fn beside(trust_file: &Path, network: NetworkId) -> Self {
-        Self { path: trust_file.with_extension("seen"), network, fence: Fence::new(trust_file).into() }
+        // A program may change its folder later, and would then miss every renewal.
+        let trust_file = std::path::absolute(trust_file).unwrap_or_else(|_| trust_file.into());
+        Self { path: trust_file.with_extension("seen"), network, fence: Fence::new(&trust_file).into() }
     }
 
     /// The furthest position in the file and its notes. That of another network does not count.

@@ -92,6 +92,42 @@ async fn every_call_of_a_misled_client_fails_however_far_it_has_followed_the_riv
     }
 }
 
+/// The folder belongs to the whole process, so the test runs again in a process of its own.
+#[tokio::test]
+async fn a_client_that_changes_its_folder_as_a_daemon_does_is_still_fenced_off() {
+    if std::env::var_os("IS_ALONE").is_none() {
+        let name = "renewals::a_client_that_changes_its_folder_as_a_daemon_does_is_still_fenced_off";
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = again.args(["--exact", name]).env("IS_ALONE", "1").output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(said.contains("1 passed"), "{said}");
+        return;
+    }
+    let (fork, elsewhere) = (Fork::new(3), tempfile::tempdir().unwrap());
+    let endpoints = fork.scene.endpoints(1)[..1].to_vec();
+    let misled = Client::new(Network::new(from_latest(&fork.rival)), endpoints, Options::default());
+    std::env::set_current_dir(&fork.folder).unwrap();
+    misled.keep_position_beside("epochal.trust".as_ref());
+    std::env::set_current_dir(&elsewhere).unwrap();
+    fork.renew();
+    let paid = fork.pay(&misled).await;
+    assert!(matches!(paid, Err(Error::Renewed)), "{paid:?}");
+}
+
+#[tokio::test]
+#[epochal_known_bug::known_bug("S55", fails_with = "a forged receipt was returned")]
+async fn a_client_that_names_the_trust_file_through_a_link_is_fenced_off() {
+    let fork = Fork::new(3);
+    let (link, trust) = (fork.folder.path().join("link.trust"), from_latest(&fork.rival));
+    trust_file::save(&trust, &fork.path()).unwrap();
+    std::os::unix::fs::symlink(fork.path(), &link).unwrap();
+    let endpoints = fork.scene.endpoints(1)[..1].to_vec();
+    let misled = Client::new(Network::new(trust), endpoints, Options::default());
+    misled.keep_position_beside(&link);
+    fork.renew();
+    assert!(fork.pay(&misled).await.is_err(), "a forged receipt was returned");
+}
+
 #[tokio::test]
 async fn a_forged_receipt_that_was_on_its_way_is_withheld() {
     let fork = Fork::new(3);

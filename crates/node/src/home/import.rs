@@ -92,7 +92,7 @@ impl<R: Read> Import<R> {
         })
     }
 
-    /// Also refuses a whole number with no unit in a currency that genesis lists with decimals. That is for whoever
+    /// Also refuses a whole number with no unit in a currency that has decimals. That is for whoever
     /// assembles a genesis: later readers have its digest, which leaves no doubt.
     pub fn demanding_units(self) -> Self {
         Self { demands_units: true, ..self }
@@ -113,7 +113,7 @@ impl<R: Read> Import<R> {
             (self.balances.read(table)?, GenesisCurrency::decimals_of(currency, &self.currencies));
         if balance.lacks_unit(decimals) {
             let doubt = || table.flaw(self.balances.doubt(&balance));
-            if self.demands_units && self.currencies.iter().any(|listed| listed.currency == currency) {
+            if self.demands_units {
                 return Err(doubt());
             }
             self.doubt.get_or_insert_with(doubt);
@@ -200,14 +200,15 @@ mod tests {
         for text in [
             "owner;currency;balance\n0;CHF;2,5\n0;JPY;100\n0;CHF;0\n",
             "owner,currency,balance_minor\n0,CHF,250\n0,JPY,100\n0,CHF,0\n",
-            "owner,currency,balance\n0,EUR,250\n0,EUR,100\n0,EUR,0\n",
+            "owner,currency,balance_major\n0,EUR,2.5\n0,EUR,1\n0,EUR,0\n",
         ] {
             assert_eq!(balances(import(text).demanding_units()).unwrap(), [250, 100, 0], "{text}");
         }
-        let bare = "owner,currency,balance\n0,CHF,250\n";
-        let error = balances(import(bare).demanding_units()).unwrap_err().to_string();
-        assert!(error.contains("head the column `balance_major`"), "{error}");
-        assert_eq!(balances(import(bare)).unwrap(), [250], "a founded network's file keeps its meaning");
+        for bare in ["owner,currency,balance\n0,CHF,250\n", "owner,currency,balance\n0,EUR,250\n"] {
+            let error = balances(import(bare).demanding_units()).unwrap_err().to_string();
+            assert!(error.contains("head the column `balance_major`"), "{error}");
+            assert_eq!(balances(import(bare)).unwrap(), [250], "a founded network's file keeps its meaning");
+        }
     }
 
     #[test]

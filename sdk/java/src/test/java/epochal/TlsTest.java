@@ -114,7 +114,7 @@ class TlsTest {
                         + " --tls-key api.key --address %s --peer-listen %s --api-listen %s --operator-key %s",
                 PEER, PEER, API, epochal("keygen operator.key"));
         epochal(
-                "genesis assemble bank.json --name n --governor %s --client 0:%s --accounts 0:EUR:9:2",
+                "genesis assemble bank.json --name n --governor %s --client 0:%s --accounts 0:EUR:0.09:2",
                 epochal("keygen governor.key"), epochal("keygen client.key"));
         String digest = Vectors.JSON
                 .readTree(epochal("genesis digest genesis.json --json"))
