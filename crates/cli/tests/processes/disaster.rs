@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use epochal_client::{Client, Signer, VerifiedReceipt};
 use epochal_protocol::{AccountId, Certifiable, Epoch, Hash, Outcome, QuorumSignature, Request, codec};
-use epochal_replica::Role;
+use epochal_replica::{CosignerState, Role};
 use futures_util::future::join_all;
 use serde_json::Value;
 use tokio::task::JoinHandle;
@@ -99,11 +99,16 @@ impl Drill {
         signer: &Signer,
     ) -> Request {
         [0, 1, 3, 4].into_iter().for_each(|node| self.cluster.start(node));
-        until("the lost validators vote again", || {
-            LOST.iter().all(|&node| self.cluster.status(node).role.votes())
+        // A survivor that has erased its key answers no starting peer, so the lost validators do not even get to vote.
+        until("each has its cosigner and the three others", || {
+            [0, 1, 3, 4].map(|node| self.cluster.status(node)).iter().all(|status| {
+                let connected = status.committee.iter().filter(|seat| seat.connected);
+                status.cosigner == CosignerState::Ready && connected.count() == 4
+            })
         });
         let request = transfer(signer);
-        assert!(self.cluster.runtime.block_on(client.submit(&request, PATIENCE)).is_err());
+        assert!(self.cluster.runtime.block_on(client.submit(&request, 2 * PATIENCE)).is_err());
+        assert!([0, 1, 3, 4].iter().all(|&node| !self.cluster.status(node).role.votes()));
         [0, 1, 3, 4].into_iter().for_each(|node| self.cluster.kill(node));
         request
     }

@@ -378,12 +378,12 @@ impl Proposer {
         let BlockBody { payload, shards, relays, .. } = term.unsigned.take()?;
         let block = Block { proposal, payload };
         stage("published", block.header().height);
+        // The payload still follows, since a Byzantine leader may have shown it to few.
+        if term.handover == Some(HandoverBlock::Carried) {
+            out.send_all(peers.connected(), Message::Header(Box::new(block.proposal.clone())));
+        }
         match shards {
             Some(shards) => {
-                // The shards still follow, since a Byzantine leader may have shown the payload to few.
-                if term.handover == Some(HandoverBlock::Carried) {
-                    out.send_all(peers.connected(), Message::Header(Box::new(block.proposal.clone())));
-                }
                 for (relay, shard) in relays.into_iter().zip(shards.under(&block.proposal)) {
                     out.send(relay, Message::Shard(shard));
                 }

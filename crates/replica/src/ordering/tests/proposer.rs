@@ -201,6 +201,14 @@ fn a_carried_payload_is_due_at_once_and_its_header_goes_to_everyone_ahead_of_the
 }
 
 #[test]
+fn a_carried_payload_that_is_sent_whole_has_its_header_sent_ahead_too() {
+    let mut scene = Scene::in_its_stride();
+    scene.propose_with(BlockBody::new(transfers(0, 0..1, 1), Vec::new()), Some(HandoverBlock::Carried));
+    let sent = Vec::from_iter(scene.fixture.sent().into_iter().map(|(_, message)| message));
+    assert!(matches!(sent[..], [Message::Header(_), Message::Block(_)]));
+}
+
+#[test]
 fn a_term_ends_before_it_has_more_bytes_than_validators_vote_for() {
     let (mut scene, requests, mut bytes) = (Scene::new(), transfers(0, 0..40, 1024), 0);
     loop {
