@@ -29,6 +29,7 @@ mod lists;
 mod member;
 mod operations;
 mod parallel;
+mod postings;
 mod registry;
 mod replay_window;
 mod rules;
