@@ -72,7 +72,11 @@ impl<'a> Run<'a> {
 
     pub fn execute(&mut self, requests: &[Request]) -> Result<(), Damage> {
         meter::note(Usage::Execute(requests.len()));
+        let postings = 2 * requests.iter().map(Request::transfer_count).sum::<usize>();
         self.entries.reserve(requests.len());
+        self.context.postings.reserve(postings);
+        // A request writes its sender's window. A posting writes its account, and now and then its owner's feed.
+        self.context.state.reserve_writes(requests.len() + postings + postings / 2);
         if self.is_open() {
             self.pass_time()?;
             self.move_roll_call()?;

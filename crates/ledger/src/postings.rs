@@ -24,6 +24,11 @@ pub struct Postings {
 }
 
 impl Postings {
+    /// Makes room for so many more postings.
+    pub fn reserve(&mut self, postings: usize) {
+        self.of_entries.reserve(postings);
+    }
+
     /// Notes a posting of the entry that is being made.
     #[inline]
     pub fn note(&mut self, owner: ClientId, account: AccountId) {

@@ -137,6 +137,11 @@ impl State {
         Ok(())
     }
 
+    /// Makes room in the undo log for so many more writes, so that it is not copied as it grows.
+    pub(crate) fn reserve_writes(&mut self, writes: usize) {
+        self.open.reserve(writes);
+    }
+
     /// Loads records that are about to be used. Their disk reads and cache misses overlap here, whereas
     /// successive calls of [`Self::get`] would wait for each in turn.
     pub fn prefetch(&mut self, addresses: impl IntoIterator<Item = u64>) -> Result<(), Damage> {
