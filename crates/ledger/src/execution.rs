@@ -186,15 +186,8 @@ impl<'a> Run<'a> {
         let transfers = admitted.iter().flat_map(|admitted| accounts::transfers_in(&admitted.operation));
         let opened = self.context.registry.accounts;
         let accounts = transfers.flat_map(|transfer| [transfer.from, transfer.to]);
-        let addresses = Vec::from_iter(accounts.filter(|account| account.0 < opened).filter_map(address_of));
-        self.context.state.load_pages_of(addresses.iter().copied(), |_| ())?;
-        let mut ahead = addresses.into_iter();
-        ahead.by_ref().take(12).for_each(|address| self.context.state.prefetch_cached(address));
-        admitted.drain(..).try_for_each(|admitted| {
-            let used = 2 * accounts::transfers_in(&admitted.operation).len();
-            ahead.by_ref().take(used).for_each(|address| self.context.state.prefetch_cached(address));
-            self.enter(admitted)
-        })
+        self.context.state.prefetch(accounts.filter(|account| account.0 < opened).filter_map(address_of))?;
+        admitted.drain(..).try_for_each(|admitted| self.enter(admitted))
     }
 
     fn enter(&mut self, Admitted { request, operation, pass }: Admitted) -> Result<(), Damage> {

@@ -158,29 +158,12 @@ impl State {
     /// Loads records that are about to be used. Their disk reads and cache misses overlap here, whereas
     /// successive calls of [`Self::get`] would wait for each in turn.
     pub fn prefetch(&mut self, addresses: impl IntoIterator<Item = u64>) -> Result<(), Damage> {
-        self.load_pages_of(addresses, |record| prefetch_index(record, 0))
-    }
-
-    /// Starts to bring a record into the processor's caches, if its page is cached.
-    #[inline]
-    pub(crate) fn prefetch_cached(&self, address: u64) {
-        if let Some(slot) = self.cache.peek(PageIndex::of(address)) {
-            prefetch_index(self.cache[slot].frame.record(address), 0);
-        }
-    }
-
-    /// Loads the missing pages of these records together. `cached` is called with each record that was there already.
-    pub(crate) fn load_pages_of(
-        &mut self,
-        addresses: impl IntoIterator<Item = u64>,
-        cached: impl Fn(&Record),
-    ) -> Result<(), Damage> {
         let addresses = Vec::from_iter(addresses.into_iter().filter(|&address| address < 2 * FIRST_ACCOUNT));
         self.cache.prefetch_pages(addresses.iter().map(|&address| PageIndex::of(address)));
         let mut missing = Vec::new();
         for address in addresses {
             match self.cache.peek(PageIndex::of(address)) {
-                Some(slot) => cached(self.cache[slot].frame.record(address)),
+                Some(slot) => prefetch_index(self.cache[slot].frame.record(address), 0),
                 None => missing.push(PageIndex::of(address)),
             }
         }
