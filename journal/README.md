@@ -18,6 +18,7 @@ a transfer's. The files and types that they name may have moved.
 | 074 | [Parts that own their state](074-parts-that-own-their-state.md) | Continued in [1000](1000-subsystems.md) |
 | 1000 | [Subsystems between the replica and its parts](1000-subsystems.md) | |
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
+| 1110 | [The executor's serial time](1110-the-executors-serial-time.md) | Not in effect |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
 ## Consensus, and spreading blocks
@@ -42,6 +43,7 @@ a transfer's. The files and types that they name may have moved.
 | 080 | [A ceiling on a turn](080-a-ceiling-on-a-turn.md) | |
 | 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
 | 089 | [Overlapping the handover](089-overlapping-the-handover.md) | |
+| 1099 | [A header goes ahead of every carried block](1099-a-header-ahead-of-every-carried-block.md) | |
 | 090 | [Short terms, and a length that all agree on](090-short-terms.md) | Terms are long again under load, by [113](113-long-terms-under-load.md) |
 | 091 | [Proposing before the last QC, which was not kept](091-proposing-before-the-last-qc.md) | |
 | 078 | [Why slow validators fell behind](078-slow-validators.md) | Its last two rows had another cause, in [103](103-staying-on-the-blocks.md) |
@@ -591,6 +593,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 996 | [Two planted bugs went uncaught](996-two-planted-bugs-went-uncaught.md) | |
 | 997 | [BUG: Z30, a flood of handshakes from a few addresses makes new callers fail](997-a-flood-of-handshakes.md) | A known issue |
 | 998 | [BUG: T72, a newcomer in doubt followed the forgers](998-a-newcomer-followed-the-forgers.md) | |
+| 1098 | [BUG: H49, a validator is ready before it is whole](1098-ready-before-whole.md) | A known issue |
 
 ## Where the replaced designs are
 
