@@ -71,9 +71,13 @@ impl GenesisFiles {
         Ok(Summary { genesis, checkpoint, holdings })
     }
 
+    /// The table of opening accounts, whichever option names it.
+    pub fn accounts_file(&self) -> Option<PathBuf> {
+        self.export.as_ref().map(ExportFolder::accounts_file).or_else(|| self.accounts_csv.clone())
+    }
+
     pub fn import(&self, genesis: &Genesis, output: Output) -> Result<Option<Import>> {
-        let exported = self.export.as_ref().map(ExportFolder::accounts_file);
-        let Some(path) = exported.as_ref().or(self.accounts_csv.as_ref()) else { return Ok(None) };
+        let Some(path) = &self.accounts_file() else { return Ok(None) };
         let report = move |accounts, percent| {
             output.remark(format_args!("{accounts} accounts read, {percent}% of the file"))
         };

@@ -68,7 +68,7 @@ impl InstallArgs {
         // A rerun must not undo what the operator has changed since, such as a revocation.
         if !home.path().join(profile::FILE_NAME).exists() {
             if !self.keep.no_statements {
-                kept_files::keep(&home, genesis, self.files.accounts_csv.as_deref())?;
+                kept_files::keep(&home, genesis, self.files.accounts_file().as_deref())?;
             }
             connect(&home, genesis, founders, digest, output)?;
         }

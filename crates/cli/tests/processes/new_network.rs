@@ -59,6 +59,7 @@ fn one_survivor_founds_a_network_with_all_the_money_and_nothing_else_of_the_old_
         ["currency", "owner", "closed"].iter().for_each(|field| assert_eq!(is[field], was[field], "{was}"));
     }
     keeps_who_may_pay(new);
+    new.succeeds("statement 0");
     drill.neither_network_takes_the_others_requests_or_receipts();
     drill.new.succeeds("audit genesis.json --accounts-csv export/accounts.csv");
 }
