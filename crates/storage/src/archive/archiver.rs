@@ -34,8 +34,8 @@ pub struct Archiver {
     checkpoints: BTreeSet<Epoch>,
     /// The names under which it keeps those that a disaster recovery gave up.
     given_up: BTreeSet<String>,
-    /// Segments that an earlier run uploaded, and that the archive still lists.
-    uploaded: BTreeSet<SegmentName>,
+    /// Segments that an earlier run uploaded, and that the archive still lists, each with whether it lacks parity there.
+    uploaded: BTreeMap<SegmentName, bool>,
     /// The scrub goes on from this leaf and from this checkpoint.
     next_leaf: u64,
     next_epoch: Epoch,
@@ -50,19 +50,20 @@ impl Archiver {
         let listed: BTreeMap<_, _> = archive.objects().map_err(StoreError::Archive)?.into_iter().collect();
         check_network(dir, archive, &listed)?;
         let local = dir.disk().list()?;
-        let mut uploaded = BTreeSet::new();
+        let mut uploaded = BTreeMap::new();
         for (name, leaves) in local.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST)) {
             let files = [name.to_string(), name.beside(&leaves, INDEX)];
             let manifest = Manifest::load(dir.disk(), &name.beside(&leaves, MANIFEST))?;
             let both_are =
                 |test: &dyn Fn(&Digest) -> bool| manifest.as_ref().is_some_and(|it| it.0.iter().all(test));
             let is_listed = both_are(&|it| listed.get(&it.name) == Some(&it.size));
-            if is_listed && !both_are(&|it| listed.contains_key(&parity::name_for(&it.name))) {
-                dir.archive_cache().want_renewal(Renewal::Parity, leaves.start);
-            }
+            let lacks_parity = !both_are(&|it| listed.contains_key(&parity::name_for(&it.name)));
             let [has_segment, has_index] = files.map(|file| local.binary_search(&file).is_ok());
             if is_listed && has_segment && has_index {
-                uploaded.insert(name);
+                // It can be renewed only once `upload` has marked it as archived.
+                uploaded.insert(name, lacks_parity);
+            } else if is_listed && lacks_parity {
+                dir.archive_cache().want_renewal(Renewal::Parity, leaves.start);
             } else if !(is_listed || (has_segment && has_index)) {
                 dir.catalog().suspect(&Segment { name, leaves, stage: Stage::Pruned });
             }
@@ -92,14 +93,18 @@ impl Archiver {
             }
         }
         let Some(segment) = dir.catalog().oldest_unarchived() else { return Ok(false) };
-        let is_uploaded = self.uploaded.remove(&segment.name)
-            && Manifest::load(dir.disk(), &segment.manifest_name())?.is_some();
+        let lacks_parity = self.uploaded.remove(&segment.name);
+        let is_uploaded =
+            lacks_parity.is_some() && Manifest::load(dir.disk(), &segment.manifest_name())?.is_some();
         let uploaded = if is_uploaded { Ok(()) } else { upload_segment(dir, archive, &segment) };
         let mut catalog = dir.catalog();
         match uploaded {
             Err(StoreError::Damaged(_)) => catalog.suspect(&segment),
             Err(error) => return Err(error),
             Ok(()) if catalog.current(&segment).is_some_and(|held| matches!(held.stage, Stage::Sealed)) => {
+                if is_uploaded && lacks_parity == Some(true) {
+                    dir.archive_cache().want_renewal(Renewal::Parity, segment.leaves.start);
+                }
                 catalog.insert(Segment { stage: Stage::Archived, ..segment });
             }
             // It was repaired meanwhile.

@@ -222,6 +222,22 @@ fn an_archive_gains_the_parity_that_it_lacks_and_replaces_what_has_rotted() {
     }
 }
 
+/// Such a segment counts as archived only some steps after a start, and may be pruned long before a scrub comes to it.
+#[test]
+fn a_start_gives_parity_to_every_archived_segment_that_the_disk_still_holds() {
+    let (disk, archive) = (founded(0), FaultyDisk::new(0));
+    let options = Options { keep_segments: None, ..pruning(&archive) };
+    archived(&disk, options.clone()).unwrap();
+    let sound = archive.copy(0);
+    lose_parity(&archive);
+    let node = Node::open_with(&disk, options).unwrap();
+    while node.store.archive().unwrap() {}
+    // Each step renews one segment.
+    indexes(&sound).iter().for_each(|_| _ = node.store.archive().unwrap());
+    assert_eq!(named(&archive, &["parity-"]), named(&sound, &["parity-"]));
+    assert!(is_same(&archive, &sound));
+}
+
 /// An archive that takes no parity.
 #[derive(Debug)]
 struct Refusing(FaultyDisk);

@@ -107,7 +107,7 @@ fn no_corrupt_byte_of_a_volume_is_ever_served() {
     let (disk, options, _) = forgetful(&archives);
     let name = &volumes(&archives[0])[1];
     let (head, size) = (CHAIN.ledger_head(BLOCKS), archives[0].open(name).unwrap().unwrap().size().unwrap());
-    for offset in (0..220).chain((2200..size).step_by(37)) {
+    for offset in (0..16 + 220).chain((16 + 2200..size).step_by(37)) {
         let spoilt = archives[0].copy(0);
         assert!(spoilt.corrupt(name, offset));
         let mut node = Node::open_with(
