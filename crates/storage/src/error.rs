@@ -44,7 +44,9 @@ pub enum StoreError {
     #[error("the folder is already in use; choose an empty one")]
     NotEmpty,
     /// The voting keys are from before there were cosigners.
-    #[error("the voting keys have no cosigner yet; set one up, and run `epochal migrate` on this home")]
+    #[error(
+        "the voting keys have no cosigner yet; set one up, and run `epochal migrate` on this home. If it is a backup or a copy, delete its keys/ instead, or it could sign twice"
+    )]
     Unmigrated,
     /// The genesis is invalid.
     #[error(transparent)]

@@ -158,6 +158,12 @@ fn a_migration_that_was_cut_short_is_repeated_and_an_old_copy_cannot_be_migrated
     cluster.copy_folder("old-keys", "node-0/keys");
     cluster.fails("migrate --home node-0", 1, "has been used already");
     cluster.fails("node --home node-0", 1, "epochal migrate");
+
+    // A new cosigner would take these keys, and knows nothing of what they have signed since.
+    cluster.fails("node --home node-0", 1, "If it is a backup or a copy, delete its keys/");
+    fs::remove_dir_all(cluster.home(0).keys()).unwrap();
+    cluster.start(0);
+    until("it is ready", || cluster.status(0).ready);
 }
 
 #[test]
