@@ -1,18 +1,20 @@
 //! Pins the bytes on disk. If these fail, nodes cannot read their own data after an upgrade: raise the format
-//! in `frame.rs` and go on reading the old one. Before a release, `EPOCHAL_BLESS=1` rewrites the fixture.
+//! in `frame.rs` and go on reading the old one. `EPOCHAL_BLESS=1` rewrites the fixture that no release has written.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochal_consensus::Keyring;
 use epochal_protocol::codec;
-use epochal_storage::{Disk, FaultyDisk, Store};
+use epochal_storage::{Disk, FaultyDisk, Store, StoreError};
 
 use crate::archive::{archived, pruning};
 use crate::chain::{BLOCKS, CHAIN, voting_key};
 use crate::node::{Node, founded};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2.bin");
+/// The keys folder alone has a later format.
+const KEYS_FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/keys-3.bin");
 
 /// Each file's size, and its sectors that are not zeros.
 type Image = BTreeMap<String, (u64, BTreeMap<u64, Vec<u8>>)>;
@@ -62,9 +64,10 @@ fn written() -> [Image; 3] {
 fn the_pinned_format_is_what_is_written_and_can_be_read() {
     let written = written();
     if std::env::var_os("EPOCHAL_BLESS").is_some() {
-        std::fs::write(FIXTURE, codec::encode(&written)).unwrap();
+        std::fs::write(KEYS_FIXTURE, codec::encode(&written[1])).unwrap();
     }
-    let pinned: [Image; 3] = codec::decode(&std::fs::read(FIXTURE).unwrap()).unwrap();
+    let [data, _, archive]: [Image; 3] = codec::decode(&std::fs::read(FIXTURE).unwrap()).unwrap();
+    let pinned = [data, codec::decode(&std::fs::read(KEYS_FIXTURE).unwrap()).unwrap(), archive];
     for (written, pinned) in written.iter().zip(&pinned) {
         // Parity is optional, and the fixture is from before it. `disk/parity.rs` pins its own.
         let mut names = written.keys().chain(pinned.keys()).filter(|name| !name.starts_with("parity-"));
@@ -79,6 +82,16 @@ fn the_pinned_format_is_what_is_written_and_can_be_read() {
     assert!(recovered.signing.unwrap().0.public_keys().eq([voting_key(1).public()]));
 }
 
+#[test]
+fn keys_of_the_second_format_open_only_once_they_are_migrated() {
+    let pinned: [Image; 3] = codec::decode(&std::fs::read(FIXTURE).unwrap()).unwrap();
+    let [data, keys, archive] = pinned.clone().map(disk);
+    let open = || Store::open(Arc::new(data.clone()), Arc::new(keys.clone()), pruning(&archive));
+    assert!(matches!(open(), Err(StoreError::Unmigrated)) && image(&keys) == pinned[1]);
+    assert!(Store::migrate_keys(&keys, |_| Ok::<_, StoreError>(())).unwrap());
+    assert!(open().unwrap().1.signing.unwrap().0.public_keys().eq([voting_key(1).public()]));
+}
+
 /// Its votes signed no checkpoint.
 #[test]
 fn the_first_format_is_refused_and_left_as_it_is() {
@@ -86,6 +99,6 @@ fn the_first_format_is_refused_and_left_as_it_is() {
     let pinned: [Image; 3] = codec::decode(&bytes).unwrap();
     let [data, keys, archive] = pinned.clone().map(disk);
     let opened = Store::open(Arc::new(data.clone()), Arc::new(keys.clone()), pruning(&archive));
-    assert!(matches!(opened, Err(epochal_storage::StoreError::Format(1))));
+    assert!(matches!(opened, Err(StoreError::Format(1))));
     assert!([data, keys, archive].map(|disk| image(&disk)) == pinned);
 }
