@@ -152,6 +152,11 @@ impl Chain {
         piece
     }
 
+    /// The same report with every block. Most random reports lack some that a plan needs, and so test only its refusals.
+    fn with_every_block(&self, report: &Report) -> Report {
+        Report { blocks: self.blocks.clone(), ..report.clone() }
+    }
+
     /// How many entries it has in common with another.
     fn shares_with(&self, other: &Self) -> u64 {
         self.entries.iter().zip(&other.entries).take_while(|(one, other)| one == other).count() as u64
@@ -320,6 +325,8 @@ fn attack(seeds: Range<u64>) -> Verdict {
             }
             signed.push(world.sign_report(id, lie));
         }
+        let mut filled = signed.clone();
+        filled[1] = world.sign_report(0, truth.with_every_block(&reports[1]));
         let signed = rng.shuffled(signed);
 
         // Nothing shows a forgery by keys that no honest survivor knows to have retired.
@@ -327,11 +334,20 @@ fn attack(seeds: Range<u64>) -> Verdict {
 
         let honest_ones = &self::signed(&world, &reports[0], &reports[1..]);
         match exported(&world, honest_ones, &reports[0], is_in_replay) {
-            Ok(head) if is_head_of(&truth.entries, head) && head.position >= proved => plans += 1,
+            Ok(head) if is_head_of(&truth.entries, head) && head.position >= proved => {}
             Err(Error::InReplay) if is_in_replay && proved <= start => {}
             verdict => wrong.push(format!("seed {seed}: {proved} is proved, and the export is {verdict:?}")),
         }
-        for signed in [with_every_witness(&world, &templates, &signed), signed] {
+        // An export takes a liar's word, but only for what follows all that the honest reports prove.
+        if let Ok(head) = exported(&world, &signed, &reports[0], is_in_replay) {
+            let chain = [&truth].into_iter().chain(&forgeries).find(|it| is_head_of(&it.entries, head));
+            let end = chain.map_or(0, |chain| head.position.0.min(truth.shares_with(chain)));
+            let flaw =
+                format!("seed {seed}, {liars} liars: the export is true up to {end}, and not {proved}");
+            wrong.extend((end < proved.0).then_some(flaw));
+        }
+        let witnessed = [&signed, &filled].map(|signed| with_every_witness(&world, &templates, signed));
+        for signed in witnessed.into_iter().chain([signed]) {
             let flaw = match kept(&world, &signed, &reports[0], is_in_replay) {
                 Ok(entries) => {
                     plans += 1;
@@ -527,11 +543,10 @@ fn with_too_few_witnesses_a_survivor_takes_no_certificate_on_trust() -> Verdict 
     let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
     for lie in lies(&rival, &templates[0], fork) {
         let own = &templates[LAGGARD];
+        // With the block, only the count of witnesses stands in its way.
+        let lie = if lie.certificates.is_empty() { lie } else { rival.with_certified_block(lie) };
         let verdict = kept(&world, &signed(&world, own, &[lie]), own, false).map(|it| it.len());
-        assert!(
-            matches!(verdict, Err(Error::TooFewWitnesses { .. } | Error::MissingBlock(..))),
-            "{verdict:?}"
-        );
+        assert!(matches!(verdict, Err(Error::TooFewWitnesses { .. })), "{verdict:?}");
     }
     Ok(())
 }
@@ -652,11 +667,11 @@ fn a_checkpoint_that_is_not_at_a_close_does_not_cut_the_log_short() -> Verdict {
 
 /// The liar has no retired keys. Its checkpoint is a true one, changed so as to pass for a later close or an earlier recovery.
 /// If it `spoils` the checkpoint, that has a head which was never certified too, or is reported beside the true ones.
-fn invent_checkpoints(draws: u64, spoils: bool) -> Verdict {
+fn invent_checkpoints(draws: u64, spoils: bool, plans_due: u64) -> Verdict {
     let (mut world, truth) = run(None)?;
     let templates = templates(&mut world, &truth);
     let (own, start, commits) = (&templates[LAGGARD], templates[LAGGARD].position, truth.commits());
-    let mut plans = 0;
+    let (mut plans, mut exports) = (0, 0);
     for draw in 0..draws {
         let rng = &mut Rng::new(draw, "reports");
         let mut others = Vec::from_iter((0..=below(rng, 4)).map(|id| truth.cut(&templates[id], start, rng)));
@@ -688,29 +703,32 @@ fn invent_checkpoints(draws: u64, spoils: bool) -> Verdict {
         }
         others.push(lie);
         if let Ok(head) = exported(&world, &signed(&world, own, &others), own, false) {
-            plans += 1;
+            exports += 1;
             let is_far_enough = head.position >= proved || !truth.certifies_closes(&others[..honest], proved);
             assert!(is_head_of(&truth.entries, head) && is_far_enough, "draw {draw}: {head:?}, not {proved}");
         }
-        let Ok(entries) = kept_from(&world, &templates, &others) else { continue };
-        plans += 1;
-        let true_ones = entries.iter().zip(&truth.entries[start.0 as usize..]);
-        let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
-        assert!(end >= proved.0, "draw {draw}: true up to {end}, and not {proved}");
+        let filled = [&[truth.with_every_block(&others[0])], &others[1..]].concat();
+        for others in [others, filled] {
+            let Ok(entries) = kept_from(&world, &templates, &others) else { continue };
+            plans += 1;
+            let true_ones = entries.iter().zip(&truth.entries[start.0 as usize..]);
+            let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
+            assert!(end >= proved.0, "draw {draw}: true up to {end}, and not {proved}");
+        }
     }
-    println!("{plans} plans");
-    assert!(plans > draws / 4, "only {plans} plans were made");
+    println!("{plans} plans, {exports} exports");
+    assert!(plans > plans_due && exports > draws / 4, "only {plans} plans and {exports} exports were made");
     Ok(())
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn an_invented_checkpoint_makes_no_plan_drop_what_honest_reports_prove() -> Verdict {
-    invent_checkpoints(1500, false)
+    invent_checkpoints(1500, false, 375)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn nor_does_one_with_an_invented_head_or_among_the_earlier_ones() -> Verdict {
-    invent_checkpoints(3000, true)
+    invent_checkpoints(9000, true, 750)
 }
