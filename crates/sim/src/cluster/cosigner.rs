@@ -32,8 +32,10 @@ pub(crate) struct CosignerMachine {
     /// It stays down until it is started by name.
     pub is_stopped: bool,
     pub paused_until: Time,
+    /// How it stops when its disk fails. After a failed sync the page cache must outlast it.
+    crash_on_disk_error: Crash,
     process: Option<Process>,
-    rng: Rng,
+    pub rng: Rng,
 }
 
 struct Process {
@@ -78,6 +80,7 @@ impl CosignerMachine {
             has_node_gone_back: false,
             is_stopped: false,
             paused_until: Time(0),
+            crash_on_disk_error: Crash::PowerLoss,
             process: None,
             rng: Rng::new(rng.seed(), "cosigner"),
         }
@@ -158,7 +161,7 @@ impl World {
             return;
         }
         if self.cosigner_mut(id).boot().is_err() {
-            return self.crash_cosigner(id, Crash::PowerLoss);
+            return self.crash_cosigner(id, self.cosigner(id).crash_on_disk_error);
         }
         for node in self.users(id) {
             if let Some(process) = &mut self.machines[node].process
@@ -185,10 +188,19 @@ impl World {
         self.event_queue.add(restart, SimEvent::Cosigner(CosignerEvent::Restart(id)));
     }
 
+    /// Lets this many more syncs of a machine's cosigner succeed, and [fails the next](Self::fail_sync).
+    pub fn fail_cosigner_sync(&mut self, id: MachineId, syncs: u64) {
+        self.note(id, "a sync of its cosigner is to fail");
+        let machine = self.cosigner_mut(id);
+        machine.disk.fail_sync_after(syncs);
+        machine.crash_on_disk_error = Crash::Kill;
+    }
+
     pub(crate) fn end_cosigner(&mut self, id: MachineId, how: Crash) {
         self.note(id, "lost its cosigner's process");
         let machine = self.cosigner_mut(id);
         (machine.process, machine.paused_until) = (None, Time(0));
+        machine.crash_on_disk_error = Crash::PowerLoss;
         machine.disk.mend();
         if how == Crash::PowerLoss {
             machine.disk.lose_power();
@@ -299,7 +311,7 @@ impl World {
         {
             match deferred.persist(|halves, register| folder.save(halves, register)) {
                 Ok(answer) => schedule(now + DELAY, CosignerEvent::Answer(to, Box::new(answer))),
-                Err(_) => return self.crash_cosigner(id, Crash::PowerLoss),
+                Err(_) => return self.crash_cosigner(id, self.cosigner(id).crash_on_disk_error),
             }
         }
         for (from, request) in unread.drain(..) {

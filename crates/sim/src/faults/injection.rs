@@ -70,12 +70,18 @@ impl World {
     }
 
     /// Fails one of the next few syncs, which stops the machine, and leaves some of what it covered in the page cache alone.
+    /// Now and then one of its cosigner's fails too.
     pub fn fail_sync(&mut self, id: MachineId) {
         self.note(id, "a sync is to fail");
         let machine = &mut self.machines[id];
         let disk = if self.rng.percent(30) { &machine.keys } else { &machine.data };
         disk.fail_sync_after(self.rng.within(0..=4));
         machine.crash_on_disk_error = Some(Crash::Kill);
+        let rng = &mut self.cosigner_mut(id).rng;
+        if rng.percent(30) {
+            let syncs = rng.within(0..=4);
+            self.fail_cosigner_sync(id, syncs);
+        }
     }
 
     /// Makes every write to the machine's data disk fail, which stops it.

@@ -267,6 +267,24 @@ fn a_bare_quorum_that_loses_power_with_its_cosigners_commits_again() -> Verdict 
     settle(&mut world, Some(0)).map(drop)
 }
 
+/// The sync is one of a close's, among which are those that make and erase halves. A half that only the page cache held would go
+/// with the power, and the quorum with it.
+#[test]
+fn a_bare_quorum_goes_on_after_a_cosigner_fails_a_sync_and_later_loses_power() -> Verdict {
+    for syncs in 0..24 {
+        let mut world = running(Plan { seed: syncs, load: None, ..Plan::calm(&[25; 3]) })?;
+        world.fail_cosigner_sync(0, syncs);
+        hand_over(&mut world)?;
+        world.back_up(0);
+        settle(&mut world, None)?;
+        world.crash_cosigner(0, Crash::PowerLoss);
+        world.restore(0, true);
+        world.start(0)?;
+        settle(&mut world, None)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_bare_quorum_commits_within_ten_seconds_of_a_long_pause() -> Verdict {
     let mut world = running(Plan::calm(&[25; 4]))?;
