@@ -24,7 +24,24 @@ func (n *Node) newCosigner() *Node {
 
 // setUpCosigner follows "Set up a cosigner", and gives the flags that pair a home with it.
 func (n *Node) setUpCosigner() (flags []any) {
-	c := n.newCosigner()
+	n.newCosigner()
+	return n.initCosigner()
+}
+
+// ReplaceCosigner follows "A cosigner's disk is lost", up to the start of the node. The node may be running.
+func (n *Node) ReplaceCosigner() {
+	Kill(n.Cosigner)
+	Must(os.RemoveAll(n.Cosigner.Home))
+	Must(os.RemoveAll(n.Cosigner.Home + ".pairing"))
+	n.Cosigner.Disk = "a new folder"
+	flags := n.initCosigner()
+	Stop(n)
+	n.network.Run(append([]any{"cosigner", "pair", "--home", n.Home, "--replace"}, flags...)...)
+	n.Disk = "its own disk and a new cosigner"
+}
+
+func (n *Node) initCosigner() (flags []any) {
+	c := n.Cosigner
 	pairing := c.Home + ".pairing"
 	n.network.Run("cosigner", "init", "--home", c.Home, "--address", c.Address, "--listen", c.Address, "--out", pairing)
 	Start(c)
@@ -54,7 +71,7 @@ func (n *Node) copyCosigner(of *Node) {
 // Cosigners lists those of the nodes that have one.
 func Cosigners(nodes ...*Node) (cosigners []*Node) {
 	for _, n := range nodes {
-		if n.Cosigner != nil {
+		if n.Cosigner != nil && !slices.Contains(cosigners, n.Cosigner) {
 			cosigners = append(cosigners, n.Cosigner)
 		}
 	}

@@ -114,6 +114,9 @@ func (s *script) lostForGood() {
 	}
 }
 
+// lacksEntries matches the refusals that docs/disaster.md lists for a plan that could lose the end of the log.
+var lacksEntries = regexp.MustCompile("gather more reports|reports more of the log|is in no report|no survivor here has its last entries")
+
 // unreachableClose goes beyond the bound. One survivor of seven is far behind, one less so but has no state, and the third has the next checkpoint but no entries.
 // None of them may draft a plan, and the first must export all that the second has.
 func (s *script) unreachableClose() {
@@ -153,8 +156,9 @@ func (s *script) unreachableClose() {
 		reports = append(reports, n.Home+".report")
 	}
 	for _, n := range survivors {
-		if _, err := s.n.Try(append([]any{"disaster", "plan", "--home", n.Home, "--out", "recovery.plan"}, reports...)...); err == nil {
-			s.note("recovery from a disaster", fmt.Sprintf("node %d drafts a plan that lacks saved transfers", n.Number))
+		_, err := s.n.Try(append([]any{"disaster", "plan", "--home", n.Home, "--out", "recovery.plan"}, reports...)...)
+		if s.say("node %d drafts a plan: %v", n.Number, err); err == nil || !lacksEntries.MatchString(err.Error()) {
+			s.note("recovery from a disaster", fmt.Sprintf("node %d does not refuse a plan for its lack of saved transfers: %v", n.Number, err))
 		}
 	}
 	export := s.n.Run(append([]any{"disaster", "export", "--home", behind.Home, "--founders", 0, "--custodian", 0, "--out", "export"}, reports...)...)
