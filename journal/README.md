@@ -68,6 +68,7 @@ a transfer's. The files and types that they name may have moved.
 | 1075 | [Running a cosigner, and migrating to one](1075-running-a-cosigner.md) | |
 | 1085 | [Attacking the cosigner](1085-attacking-the-cosigner.md) | |
 | 1086 | [The tests that the cosigner replaced, checked by a second reader](1086-the-tests-that-the-cosigner-replaced.md) | |
+| 1090 | [Checking the cosigner from outside](1090-checking-the-cosigner-from-outside.md) | |
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
@@ -629,3 +630,4 @@ then dropped is named, with its commit, in its own entry.
 - [Performance](performance-history.md), with every run that the performance page once listed.
 - [Sizing](sizing-history.md), with the earlier runs of large states and of the soak.
 - [Assurance](assurance-history.md), with the audits' seeds.
+- [The promises](promises-history.md), with the outside runs up to the first release, and the bugs that were found against each.

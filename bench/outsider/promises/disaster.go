@@ -114,9 +114,6 @@ func (s *script) lostForGood() {
 	}
 }
 
-// lacksEntries matches the refusals that docs/disaster.md lists for a plan that could lose the end of the log.
-var lacksEntries = regexp.MustCompile("gather more reports|reports more of the log|is in no report|no survivor here has its last entries")
-
 // unreachableClose goes beyond the bound. One survivor of seven is far behind, one less so but has no state, and the third has the next checkpoint but no entries.
 // None of them may draft a plan, and the first must export all that the second has.
 func (s *script) unreachableClose() {
@@ -157,8 +154,12 @@ func (s *script) unreachableClose() {
 	}
 	for _, n := range survivors {
 		_, err := s.n.Try(append([]any{"disaster", "plan", "--home", n.Home, "--out", "recovery.plan"}, reports...)...)
-		if s.say("node %d drafts a plan: %v", n.Number, err); err == nil || !lacksEntries.MatchString(err.Error()) {
-			s.note("recovery from a disaster", fmt.Sprintf("node %d does not refuse a plan for its lack of saved transfers: %v", n.Number, err))
+		reason := "no complete state"
+		if n == behind { // the only one whose state was left
+			reason = "no survivor here has its last entries"
+		}
+		if s.say("node %d drafts a plan: %v", n.Number, err); err == nil || !strings.Contains(err.Error(), reason) {
+			s.note("recovery from a disaster", fmt.Sprintf("node %d does not refuse a plan with %q: %v", n.Number, reason, err))
 		}
 	}
 	export := s.n.Run(append([]any{"disaster", "export", "--home", behind.Home, "--founders", 0, "--custodian", 0, "--out", "export"}, reports...)...)
