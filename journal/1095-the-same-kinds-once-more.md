@@ -15,6 +15,7 @@ Each has a test that failed before its fix.
 | The node's own archive at another provider was sent the environment's session token, or that of its role at Amazon | It was lent them whenever the environment named no endpoint, which is just how Amazon's are given | It is refused, and the message names the setting that says whose they are |
 | A public archive at another provider was sent the environment's key for SSE-C | It was lent a lasting key, and every other setting came with that. The test tried only a reader | Another provider is lent only the key that signs |
 | A Rust program that changed its folder returned a forged receipt after `trust renew` | It kept the trust file's relative path, and a missing record means that there was no renewal. Python and Java made the path absolute | Rust does too |
+| S55: a program that named its trust file through a symbolic link returned a forged receipt after `trust renew` | The record, the locks and the position were beside whichever name was given, and a save renamed over the link | The command and the three SDKs resolve the link where they take the path |
 
 **An unlisted currency is as much in doubt as any.** [1050](1050-an-amount-means-one-sum.md) says so for payments, and then excepts the founders. The ledger gives such a currency two decimals, prints `1.00` and takes `2.50`.
 
@@ -30,10 +31,19 @@ The node's own archive still gets the environment's key for SSE-C at any endpoin
 
 **A title** is refused if it has enough pieces for a row, between any of the three delimiters, and two of them are single words with a digit. Counting pieces alone would refuse `Salaries, Berlin, March` above semicolons.
 
+**A link to the trust file.** Resolving it only for the record would not do, since the locks and the position must be shared too. The first release kept a position beside the link, and no read may be older than that.
+
+| Option | Why not |
+|---|---|
+| Read both positions | A renewal by the real name cannot find the link's, so a forged position would outlive it |
+| Merge it at the start | The same, if the renewal comes first. It also needs both locks, in three languages |
+| **Refuse, and say which file to move** | Chosen. Notes count too |
+
+A link that dangles is refused, since neither Rust's nor Java's library resolves one. Rust's `keep_position_beside` returns no error, so there each call fails with the reason.
+A hard link, or a link that the first release has replaced with a copy, is a trust file of its own.
+
 ## Left open
 
-- **S55, a trust file that is named through a link.** The record is looked for beside the link. Resolving the link only for the record would not do: a save renames over the link, and the locks and the position file are beside it too.
-  All three SDKs must resolve it once, and carry over the position that the first release kept beside the link.
 - **S56, the governors' freeze in the SDKs.** It is a fault: `frozen` means both freezes in the command's JSON, and one in an SDK. Two more calls for each `balance` would triple the busiest read, and a cached answer would be stale.
   The cure is for the ledger to keep the members' freezes where one short proof shows them, which is a change of format ([1054](1054-proving-a-governors-freeze.md)).
 - **By reading only:** a batch of up to 1,024 rows with no key and no `--results` is no payroll. So the rest of a killed payroll, saved under a new name, is paid without a look at the register.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use epochal_client::Options;
+use epochal_client::{Options, trust_file};
 use epochal_keys::Location;
 use epochal_protocol::{ClientId, Hash};
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,12 @@ impl NetworkArgs {
             profile.is_digest_given = true;
         }
         profile.trust_file = self.trust_file.clone().or(profile.trust_file);
+        for file in [&mut profile.trust_file, &mut profile.unused_trust_file].into_iter().flatten() {
+            let real = trust_file::resolve(file).with_context(|| format!("cannot use {}", file.display()))?;
+            // The link may be the owner's.
+            ensure!(real == *file || !owner::is_roots(&real), "{} is a link to root's file", file.display());
+            *file = real;
+        }
         profile.token_file = self.token_file.clone().or(profile.token_file);
         profile.ca_file = self.ca_file.clone().or(profile.ca_file);
         Ok(profile)

@@ -161,3 +161,28 @@ def test_a_position_file_that_the_first_release_renewed_still_counts(serve: Serv
             json.dumps([client.light_client.network.hex(), 1, 7, 0, GENESIS])
         )
         assert client.seen == 7
+
+
+@pytest.mark.parametrize(("used", "renewed"), [("link", "real"), ("real", "link")])
+def test_a_link_to_the_trust_file_hides_neither_a_renewal_nor_a_position(
+    serve: Serve, tmp_path: Path, used: str, renewed: str
+) -> None:
+    link, real = tmp_path / "link.trust", tmp_path / "real.trust"
+    link.symlink_to(real.name)
+    forger = serve(validator("receipt in epoch 2", history=TRUE_HISTORY))
+    pinned("checkpoint 1").save(real)
+    with Client(Profile([forger], trust_file=tmp_path / f"{used}.trust")) as misled:
+        misled.submit(REQUEST)
+        pinned("checkpoint 1 of a rival").save(tmp_path / f"{renewed}.trust")
+        with pytest.raises(epochal.Renewed):
+            misled.submit(REQUEST)
+    assert link.is_symlink() and list(tmp_path.glob("link.*")) == [link]
+
+    for left in (tmp_path / "link.seen", tmp_path / "link.seen-0123456789abcdef-1-7"):
+        left.touch()
+        with pytest.raises(OSError, match=f"move {left} "):
+            Client(Profile([forger], trust_file=link))
+        left.unlink()
+    real.unlink()
+    with pytest.raises(OSError, match="cannot follow the link"):
+        Client(Profile([forger], GENESIS, link))

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use epochal_protocol::{Hash, SavedTrust, codec};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
@@ -10,6 +10,40 @@ use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 use crate::record_lock::lock_exclusively;
 
 pub const MAGIC: &[u8] = b"epochal trust 1\n";
+
+/// The trust file's own name, if this is a symbolic link to it. Its locks, position and renewal record are beside that name.
+///
+/// It fails if the link dangles, or if the first release left a position beside the link, which nobody would read.
+pub fn resolve(path: &Path) -> io::Result<PathBuf> {
+    if !path.is_symlink() {
+        return Ok(path.into());
+    }
+    let unusable = |error| io::Error::other(format!("cannot follow the link {}: {error}", path.display()));
+    let real = path.canonicalize().map_err(unusable)?;
+    let folder = folder_of(path).canonicalize().map_err(unusable)?;
+    let (old, new) = (path.with_extension("seen"), real.with_extension("seen"));
+    let name = old.file_name().unwrap_or_default();
+    if folder.join(name) == new {
+        return Ok(real);
+    }
+    for file in std::fs::read_dir(folder).map_err(unusable)? {
+        let found = file.map_err(unusable)?.file_name();
+        let text = found.to_string_lossy();
+        // A note's name goes on after a hyphen.
+        if let Some(rest) = text.strip_prefix(&*name.to_string_lossy())
+            && (rest.is_empty() || rest.starts_with('-'))
+        {
+            return Err(io::Error::other(format!(
+                "a position was kept beside the link {}; stop its programs, and move {} to {}{rest}; \
+                 if both exist, keep the one with the later epoch, or else the higher position",
+                path.display(),
+                path.with_file_name(&found).display(),
+                new.display()
+            )));
+        }
+    }
+    Ok(real)
+}
 
 /// What a trust file holds, with no signature verified.
 pub fn decode(path: &Path) -> io::Result<(SavedTrust, Vec<Hash>)> {

@@ -117,6 +117,8 @@ fn path_beside(trust_file: &Path) -> PathBuf {
 /// One program's standing with the renewals of one trust file.
 pub struct Fence {
     trust_file: PathBuf,
+    /// Why the name that was given could not be resolved. Nothing is then read or written.
+    unresolved: Option<String>,
     record: PathBuf,
     /// The renewal that was there when the program began to use the file.
     at_start: Option<Renewal>,
@@ -132,25 +134,31 @@ struct State {
 
 impl Fence {
     pub fn new(trust_file: &Path) -> Self {
+        let (trust_file, unresolved) = match disk::resolve(trust_file) {
+            Ok(real) => (real, None),
+            Err(error) => (trust_file.into(), Some(error.to_string())),
+        };
+        // A program may change its folder later, and would then miss every renewal.
+        let trust_file = std::path::absolute(&trust_file).unwrap_or(trust_file);
         // A record that cannot be read fails each check, and counts as new once it can.
-        let record = path_beside(trust_file);
+        let record = path_beside(&trust_file);
         let last_found = Found::read(&record).unwrap_or_default();
         let at_start = last_found.as_ref().map(|found| found.renewal);
-        Self {
-            trust_file: trust_file.into(),
-            record,
-            at_start,
-            state: State { last_found, matched: None }.into(),
-        }
+        Self { trust_file, unresolved, record, at_start, state: State { last_found, matched: None }.into() }
     }
 
     pub fn trust_file(&self) -> &Path {
         &self.trust_file
     }
 
+    pub fn check_name(&self) -> io::Result<()> {
+        self.unresolved.as_deref().map_or(Ok(()), |why| Err(io::Error::other(why)))
+    }
+
     /// Fails unless the trust matches the latest renewal. An answer then counts only if the checkpoint that it was verified
     /// under is of the epoch returned, or later.
     pub fn check(&self, trust: &LightClient) -> Result<Epoch, Fenced> {
+        self.check_name().map_err(Fenced::Unreadable)?;
         let mut state = self.state.lock();
         if !state.last_found.as_ref().is_some_and(|found| found.is_at(&self.record))
             && let Some(found) = Found::read(&self.record).map_err(Fenced::Unreadable)?

@@ -12,6 +12,7 @@ use std::path::Path;
 
 use epochal_protocol::{Hash, LightClient, TrustError, codec};
 
+pub use crate::trust::disk::resolve;
 use crate::trust::disk::{MAGIC, decode, folder_of, lock};
 use crate::trust::fence::{Fence, Fenced, Renewal};
 use crate::trust::network::now;
@@ -25,6 +26,7 @@ pub fn save(light_client: &LightClient, path: &Path) -> io::Result<()> {
 
 /// Like [`save`]. The trust takes the place of this digest, as it does of all that the file lists, so [`load_with`] accepts it.
 pub fn save_replacing(digest: Option<Hash>, light_client: &LightClient, path: &Path) -> io::Result<()> {
+    let path = &resolve(path)?;
     let _lock = lock(path)?;
     let mut digests = read(path).map(|(_, digests)| digests).unwrap_or_default();
     digests.extend(digest.into_iter().chain([light_client.pinned().digest()]));
@@ -36,6 +38,7 @@ pub fn save_replacing(digest: Option<Hash>, light_client: &LightClient, path: &P
 /// Adds what the light client has learned to the file, and returns the result. What the file rules out is not added, so
 /// this undoes neither a renewal nor a conflict that another process has saved.
 pub fn merge(light_client: &LightClient, path: &Path) -> io::Result<LightClient> {
+    let path = &resolve(path)?;
     let _lock = lock(path)?;
     let is_fenced = Renewal::of(path)?
         .is_some_and(|renewal| renewal.concerns(light_client) && !renewal.is_followed_by(light_client, path));
@@ -44,6 +47,7 @@ pub fn merge(light_client: &LightClient, path: &Path) -> io::Result<LightClient>
 
 /// Like [`merge`], for trust that may have matched the file's renewal with a checkpoint that it has since dropped.
 pub(super) fn merge_behind(fence: &Fence, light_client: &LightClient) -> io::Result<()> {
+    fence.check_name()?;
     let _lock = lock(fence.trust_file())?;
     match fence.check(light_client) {
         Ok(_) => add(light_client, fence.trust_file()).map(drop),
@@ -82,6 +86,7 @@ pub fn load(path: &Path) -> io::Result<LightClient> {
 /// Like [`load`], for a program that is also given a digest. One that the file lists changes nothing. A new one is pinned
 /// and listed if the file holds its checkpoint, and is otherwise refused, with [`io::ErrorKind::InvalidInput`].
 pub fn load_with(digest: Hash, path: &Path) -> io::Result<LightClient> {
+    let path = &resolve(path)?;
     let (saved, digests) = read(path)?;
     if digests.contains(&digest) {
         return Ok(saved);

@@ -50,11 +50,11 @@ pub struct SeenFile {
 }
 
 impl SeenFile {
-    /// It has the trust file's name, with the extension `seen`.
+    /// It has the trust file's name, with the extension `seen`. If that name cannot be
+    /// [resolved](crate::trust_file::resolve), every use fails and says why.
     pub fn beside(trust_file: &Path, network: NetworkId) -> Self {
-        // A program may change its folder later, and would then miss every renewal.
-        let trust_file = std::path::absolute(trust_file).unwrap_or_else(|_| trust_file.into());
-        Self { path: trust_file.with_extension("seen"), network, fence: Fence::new(&trust_file).into() }
+        let fence = Fence::new(trust_file);
+        Self { path: fence.trust_file().with_extension("seen"), network, fence: fence.into() }
     }
 
     /// The furthest position in the file and its notes. That of another network does not count.
@@ -83,6 +83,7 @@ impl SeenFile {
     }
 
     fn read_with_notes(&self) -> Result<(Seen, Vec<PathBuf>)> {
+        self.fence.check_name()?;
         let read = || {
             // A note is deleted only once the file has it, so the notes are read first.
             let (notes, noted): (Vec<_>, Vec<_>) = self.notes()?.into_iter().unzip();
@@ -227,6 +228,7 @@ impl SeenFile {
     }
 
     fn lock(&self) -> Result<impl Sized> {
+        self.fence.check_name()?;
         lock(&self.path).map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
     }
 

@@ -115,7 +115,6 @@ async fn a_client_that_changes_its_folder_as_a_daemon_does_is_still_fenced_off()
 }
 
 #[tokio::test]
-#[epochal_known_bug::known_bug("S55", fails_with = "a forged receipt was returned")]
 async fn a_client_that_names_the_trust_file_through_a_link_is_fenced_off() {
     let fork = Fork::new(3);
     let (link, trust) = (fork.folder.path().join("link.trust"), from_latest(&fork.rival));
@@ -125,7 +124,39 @@ async fn a_client_that_names_the_trust_file_through_a_link_is_fenced_off() {
     let misled = Client::new(Network::new(trust), endpoints, Options::default());
     misled.keep_position_beside(&link);
     fork.renew();
-    assert!(fork.pay(&misled).await.is_err(), "a forged receipt was returned");
+    assert!(matches!(fork.pay(&misled).await, Err(Error::Renewed)), "a forged receipt was returned");
+}
+
+#[tokio::test]
+async fn a_renewal_through_a_link_fences_off_a_client_that_names_the_file() {
+    let fork = Fork::new(3);
+    let (link, renewed) = (fork.folder.path().join("link.trust"), from_latest(&fork.scene.history()));
+    trust_file::save(&from_latest(&fork.rival), &fork.path()).unwrap();
+    std::os::unix::fs::symlink("epochal.trust", &link).unwrap();
+    let misled = fork.misled().await;
+    SeenFile::beside(&link, NETWORK).renew(None, &renewed, true, |_| None).unwrap();
+    assert!(matches!(fork.pay(&misled).await, Err(Error::Renewed)));
+    trust_file::save(&renewed, &link).unwrap();
+    assert!(link.is_symlink());
+}
+
+#[tokio::test]
+async fn a_link_that_dangles_or_has_a_position_beside_it_is_refused() {
+    let fork = Fork::new(0);
+    let (link, trust) = (fork.folder.path().join("link.trust"), from_latest(&fork.rival));
+    std::os::unix::fs::symlink(fork.path(), &link).unwrap();
+    let refusal = async || {
+        let client = Client::new(Network::new(trust.clone()), fork.scene.endpoints(0), Options::default());
+        client.keep_position_beside(&link);
+        client.balance(AccountId(0), DEADLINE).await.unwrap_err().to_string()
+    };
+    assert!(refusal().await.contains("cannot follow the link"));
+    trust_file::save(&trust, &fork.path()).unwrap();
+    for left in ["seen", "seen-0123456789abcdef-1-7"].map(|extension| link.with_extension(extension)) {
+        fs::write(&left, "").unwrap();
+        assert!(refusal().await.contains(&format!("move {} ", left.display())));
+        fs::remove_file(left).unwrap();
+    }
 }
 
 #[tokio::test]

@@ -159,9 +159,9 @@ class AsyncClient:
         urls = list(dict.fromkeys(profile.endpoints))
         tokens = [token_for(url, profile.token, is_first=url == urls[0]) for url in urls]
         endpoints = list(map(Endpoint, urls, tokens, tls_for(urls, profile.ca_file)))
-        fence = Fence(profile.trust_file) if profile.trust_file else None
         try:
-            light_client = await _first_light_client(profile, endpoints, deadline)
+            fence = Fence(profile.trust_file) if profile.trust_file else None
+            light_client = await _first_light_client(profile, fence, endpoints, deadline)
             light_client.check()
         except BaseException:
             await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
@@ -648,12 +648,12 @@ def _is_scant(page: Sequence[object], encoded: bytes, limit: int = 0) -> bool:
 
 
 async def _first_light_client(
-    profile: Profile, endpoints: Sequence[Endpoint], deadline: float
+    profile: Profile, fence: Fence | None, endpoints: Sequence[Endpoint], deadline: float
 ) -> LightClient:
     digest = bytes.fromhex(profile.digest or "")
-    if profile.trust_file:
+    if fence:
         with contextlib.suppress(FileNotFoundError):  # `exists` takes other errors for this one too.
-            return LightClient.load(profile.trust_file, digest or None)
+            return LightClient.load(fence.trust_file, digest or None)
     require(len(digest) == 32, "there is no trust file, so the profile needs the digest of a checkpoint")
     return await RetryLoop(endpoints, 0, functools.partial(_find, digest)).run(deadline)
 

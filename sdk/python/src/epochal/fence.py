@@ -1,5 +1,6 @@
 """A renewal of a trust file fences off every program that uses that file. See `docs/formats.md`."""
 
+import os
 import re
 import secrets
 import threading
@@ -36,6 +37,28 @@ class Renewal(NamedTuple):
         return f"epochal renewal 1 {self.id} {self.network} {self.epoch} {self.digest}\n".encode()
 
 
+def resolve(trust_file: str | os.PathLike[str]) -> Path:
+    """The trust file's own name. Its locks, position and renewal record are beside that, and not a link."""
+    path = Path(trust_file).absolute()
+    if not path.is_symlink():
+        return path
+    try:
+        real = Path(os.path.realpath(path, strict=True))
+    except OSError as error:
+        raise OSError(f"cannot follow the link {path}: {error}") from error
+    # The first release kept the position, and its notes, beside the link.
+    old, new = path.with_suffix(".seen"), real.with_suffix(".seen")
+    if old.parent.resolve() / old.name != new:
+        for left in old.parent.iterdir():
+            if left == old or left.name.startswith(f"{old.name}-"):
+                raise OSError(
+                    f"a position was kept beside the link {path}; stop its programs, and move {left} to "
+                    f"{new}{left.name.removeprefix(old.name)}; if both exist, keep the one with the later "
+                    "epoch, or else the higher position"
+                )
+    return real
+
+
 def record_beside(trust_file: Path) -> Path:
     return trust_file.absolute().with_name(trust_file.name + ".renewal")
 
@@ -48,7 +71,7 @@ class Fence:
     """One program's standing with the renewals of one trust file. Make it before the trust is loaded."""
 
     def __init__(self, trust_file: Path) -> None:
-        self.trust_file = Path(trust_file).absolute()
+        self.trust_file = resolve(trust_file)
         self._record, self._lock = record_beside(self.trust_file), threading.Lock()
         try:
             self._at_start = self._read()

@@ -26,7 +26,7 @@ class Seen(NamedTuple):
 
 class SeenFile:
     def __init__(self, trust_file: Path, trust: LightClient, fence: Fence) -> None:
-        self._path, self._network = Path(trust_file).absolute().with_suffix(".seen"), trust.network.hex()
+        self._path, self._network = trust_file.with_suffix(".seen"), trust.network.hex()
         self._trust, self._fence = trust, fence
         self._note_name = re.compile(rf"{re.escape(self._path.name)}-{self._network[:16]}-([0-9]+)-([0-9]+)")
         self._wanted = self._saved = Seen()

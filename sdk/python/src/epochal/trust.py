@@ -14,7 +14,7 @@ from .codec import U64, Hash, decode, encode, require
 from .domains import hash_as
 from .errors import Invalid, Malformed, Renewed
 from .errors import TrustError as TrustError
-from .fence import Fence, Renewal, record_beside
+from .fence import Fence, Renewal, record_beside, resolve
 from .proofs import CommitProof, Receipt
 from .record_lock import Turn, lock_exclusively
 
@@ -224,19 +224,20 @@ class LightClient:
 
         It is a renewal: every program with that file fails its calls until it holds this latest checkpoint.
         """
-        with self._lock, _locked(Path(path)):
+        path = resolve(path)
+        with self._lock, _locked(path):
             with contextlib.suppress(FileNotFoundError, Invalid, Malformed):
-                self._digests.update(_Saved.read(Path(path)).digests)
-            self._saved().write(Path(path))
+                self._digests.update(_Saved.read(path).digests)
+            self._saved().write(path)
             # A program that starts accepts the renewal that it finds, so it must then find this trust too.
-            _replace(record_beside(Path(path)), bytes(Renewal.to(self)))
+            _replace(record_beside(path), bytes(Renewal.to(self)))
 
     def merge(self, path: str | os.PathLike[str], fence: Fence | None = None) -> None:
         """Saves to a file that others share, and takes in what they have saved: a renewal, or a conflict.
 
         A client gives its `fence`, and then nothing happens unless it has matched the latest renewal.
         """
-        path = Path(path)
+        path = resolve(path)
         with self._lock, _locked(path):
             try:
                 _ = fence and fence.check(self)
@@ -254,7 +255,7 @@ class LightClient:
 
         A digest that is new to the file is pinned if the file holds its checkpoint, and otherwise refused.
         """
-        path = Path(path)
+        path = resolve(path)
         saved = _Saved.read(path)
         if digest is None or digest in saved.digests:
             return cls._restore(saved)

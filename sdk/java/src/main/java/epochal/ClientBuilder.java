@@ -90,8 +90,9 @@ public final class ClientBuilder {
                 String accepted = certificates == null ? null : Access.certificatesFor(url, certificates);
                 endpoints.add(new Endpoint(address, Access.tokenFor(url, token, endpoints.isEmpty()), accepted));
             }
-            Fence fence = trustFile == null ? null : new Fence(trustFile);
-            LightClient lightClient = lightClient(endpoints, fence);
+            Path file = trustFile == null ? null : TrustFiles.resolve(trustFile);
+            Fence fence = file == null ? null : new Fence(file);
+            LightClient lightClient = lightClient(endpoints, file, fence);
             lightClient.check();
             return new Client(endpoints, lightClient, fence, timeout);
         } catch (IOException | RuntimeException e) {
@@ -100,14 +101,14 @@ public final class ClientBuilder {
         }
     }
 
-    private LightClient lightClient(List<Endpoint> endpoints, Fence fence) throws IOException {
-        if (trustFile != null && !Files.notExists(trustFile)) {
-            return TrustFiles.load(trustFile, digest);
+    private LightClient lightClient(List<Endpoint> endpoints, Path file, Fence fence) throws IOException {
+        if (file != null && !Files.notExists(file)) {
+            return TrustFiles.load(file, digest);
         }
         require(digest != null, "there is no trust file, so a client needs the digest of a checkpoint");
         Checkpoint pinned = new Reads(endpoints, timeout, () -> {}).ask(0, endpoint -> endpoint.find(digest));
         var lightClient = new LightClient(pinned, InstantSource.system());
-        if (trustFile != null) {
+        if (file != null) {
             TrustFiles.merge(lightClient, fence);
         }
         return lightClient;

@@ -34,13 +34,17 @@ final class SeenFile {
     private boolean hasLastWriteBegun = true;
 
     SeenFile(Fence fence, LightClient trust) {
-        Path trustFile = fence.trustFile();
         this.fence = fence;
-        String name = trustFile.getFileName().toString().replaceFirst("(?<=.)\\.[^.]*$", "") + ".seen";
-        this.file = trustFile.toAbsolutePath().resolveSibling(name);
+        this.file = beside(fence.trustFile());
+        String name = file.getFileName().toString();
         this.trust = trust;
         this.network = trust.pinned().network().toString();
         noteName = Pattern.compile(Pattern.quote(name + "-" + this.network.substring(0, 16)) + "-(\\d+)-(\\d+)");
+    }
+
+    static Path beside(Path trustFile) {
+        String name = trustFile.getFileName().toString().replaceFirst("(?<=.)\\.[^.]*$", "") + ".seen";
+        return trustFile.toAbsolutePath().resolveSibling(name);
     }
 
     Seen read() {

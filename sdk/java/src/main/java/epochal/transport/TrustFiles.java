@@ -17,6 +17,37 @@ import java.time.InstantSource;
 public final class TrustFiles {
     private TrustFiles() {}
 
+    /** Returns the file's own name. Its locks, position and renewal record are beside that, and not beside a link. */
+    public static Path resolve(Path file) throws IOException {
+        if (!Files.isSymbolicLink(file)) {
+            return file;
+        }
+        Path real;
+        try {
+            real = file.toRealPath();
+        } catch (IOException e) {
+            throw new IOException("cannot follow the link " + file + ": " + e, e);
+        }
+        // The first release kept the position, and its notes, beside the link.
+        Path old = SeenFile.beside(file);
+        Path kept = SeenFile.beside(real);
+        String name = old.getFileName().toString();
+        if (old.getParent().toRealPath().resolve(name).equals(kept)) {
+            return real;
+        }
+        try (var files = Files.newDirectoryStream(old.getParent())) {
+            for (Path left : files) {
+                String found = left.getFileName().toString();
+                if (found.equals(name) || found.startsWith(name + "-")) {
+                    throw new IOException("a position was kept beside the link " + file
+                            + "; stop its programs, and move " + left + " to " + kept + found.substring(name.length())
+                            + "; if both exist, keep the one with the later epoch, or else the higher position");
+                }
+            }
+        }
+        return real;
+    }
+
     /** Reads the file, and has it {@linkplain LightClient#obey obey} the digest, unless that is null. */
     public static synchronized LightClient load(Path file, Bytes digest) throws IOException {
         LightClient lightClient = read(file);
