@@ -187,6 +187,7 @@ a transfer's. The files and types that they name may have moved.
 | 1080 | [Cosigners in the lab and in the outside checker](1080-cosigners-in-the-lab.md) | |
 | 1100 | [The upgrade, parity and the export, tried by someone who did not write them](1100-a-second-reader-on-the-upgrade.md) | |
 | 1101 | [The tests that went with accepted loss, the throttle and U24, checked by a second reader](1101-the-tests-that-went-with-three-mechanisms.md) | |
+| 1120 | [A third reading of changed tests](1120-a-third-reading-of-changed-tests.md) | By reading only |
 | 1012 | [The read gate without chatter: a measurement and a design](1012-the-gate-without-chatter.md) | Not built |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
