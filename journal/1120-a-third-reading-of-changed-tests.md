@@ -1,7 +1,7 @@
 # 1120. A third reading of changed tests
 
 A changed fault test must be as strict as the one that it replaced. Someone who wrote none of these changes compared each with its earlier form, after [1086](1086-the-tests-that-the-cosigner-replaced.md)
-and [1101](1101-the-tests-that-went-with-three-mechanisms.md). **It was done by reading only.** Nothing was built or run, so the mends below are untried, and this entry makes none of them.
+and [1101](1101-the-tests-that-went-with-three-mechanisms.md). **It was done by reading only.** Nothing was built or run, and the mends were made afterwards.
 
 ## Weaker
 
@@ -13,6 +13,8 @@ and [1101](1101-the-tests-that-went-with-three-mechanisms.md). **It was done by 
 | `a_report_that_is_two_closes_ahead_stops_every_plan` | It accepts a refusal for a missing block, which the forger can supply. 69759741 mended just that in the test above it | The forger supplies it, and the refusal must be `Behind` |
 | The lab's `the_committee_is_changed_while_…` (3cee8c36) | It still checks all that a pass used to mean, but ignores the exit status. And no test reaches the verdict "no promise broken, but" any more | Demand 1 if a join is unmet, and else 0. Add a run in which only a change of stake is unmet |
 | The wait of 60 s in `second_voter_was_behind` (6d4c77a0) | It is right for `…is_still_starting`: four terms of 8 s do not fit in ten seconds, and the wait precedes the restore and every check. But it also loosens `…restarted_some_views_ago`, whose terms last 1 s | Ten seconds for that one |
+
+All six mends were then made, but for two parts: the seeds' forgers in `tampering.rs` still let a true header go ahead, and no run of the lab reaches "no promise broken, but".
 
 ## As strict
 

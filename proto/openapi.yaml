@@ -528,7 +528,7 @@ components:
           description: The position to ask for next, or 0 if this is the last page.
     Line:
       type: object
-      required: [position, debit, credit, balance, kind, time]
+      required: [position, debit, credit, balance, kind, time, index]
       properties:
         position:
           $ref: "#/components/schemas/Uint64"
@@ -555,6 +555,9 @@ components:
         time:
           $ref: "#/components/schemas/Uint64"
           description: In microseconds since 1970.
+        index:
+          $ref: "#/components/schemas/Uint32"
+          description: With `position`, the line's id, which a return names.
     FeedResponse:
       type: object
       required: [epoch, position, notices, proof]

@@ -20,6 +20,16 @@ impl ByzantineNode {
         let (header, payload) = match truth {
             Message::Block(block) => (block.header(), block.payload.clone()),
             Message::Shard(shard) => (&shard.proposal.header, Payload::default()),
+            // A true header that went ahead of a carried payload would undo the lie about its block.
+            Message::Header(proposal) => {
+                let is_own =
+                    proposal.header.epoch == self.committee.epoch() && self.leads(proposal.header.view);
+                let is_about_blocks = matches!(
+                    lie,
+                    Lie::Equivocate | Lie::Withhold | Lie::Slow | Lie::BadRequests | Lie::WrongTimes
+                );
+                return (is_own && is_about_blocks).then(Vec::new);
+            }
             _ => return None,
         };
         if header.epoch != self.committee.epoch() || !self.leads(header.view) {
@@ -93,7 +103,11 @@ impl ByzantineNode {
     /// Lets only one peer commit. The next view must then recover the commit from what the others' timeouts report.
     pub(crate) fn hide_commit(&mut self, to: &[PublicKey], truth: &Message) -> Option<Vec<Sending>> {
         match truth {
-            Message::Block(_) | Message::Shard(_) | Message::Certificate(_) | Message::Timeout { .. }
+            Message::Block(_)
+            | Message::Header(_)
+            | Message::Shard(_)
+            | Message::Certificate(_)
+            | Message::Timeout { .. }
                 if self.hides_commit =>
             {
                 Some(Vec::new())

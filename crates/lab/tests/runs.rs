@@ -138,8 +138,11 @@ fn the_committee_is_changed_while_most_of_the_validators_that_the_events_name_ar
     let folder = tempfile::tempdir().unwrap();
     write_events(folder.path(), "0,kill,3,\n500,join,4 5 6,100\n");
     let flags = format!("run --out out --seconds 2 --events events.csv {SMALL}");
-    let stdout = lab(folder.path(), &flags).output().unwrap().stdout;
-    assert_eq!(summary_of_any_verdict(&String::from_utf8_lossy(&stdout))["failures"], json!([]));
+    let output = lab(folder.path(), &flags).output().unwrap();
+    let summary = summary_of_any_verdict(&String::from_utf8_lossy(&output.stdout));
+    assert_eq!(summary["failures"], json!([]));
+    let lacks_a_newcomer = summary["unmet_changes"] != json!([]);
+    assert_eq!(output.status.code(), Some(lacks_a_newcomer.into()), "{summary}");
 }
 
 #[test]

@@ -98,6 +98,10 @@ impl Sessions {
         let is_late = place < self.released.len();
         self.released.insert(place, (session, signed.clone()));
         if !is_late {
+            // Each copy has a keys disk of its own.
+            if place == 0 || self.released[place - 1].0 != session {
+                signing_history.on_keys_replaced();
+            }
             return vec![signed.clone()];
         }
         *signing_history = self.before_cloning.clone();

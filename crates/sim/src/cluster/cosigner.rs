@@ -88,11 +88,16 @@ impl CosignerMachine {
 
     /// A second machine with a copy of this one's disk.
     pub fn copy(&self, rng: &mut Rng) -> Self {
+        let mut signing_history = self.signing_history.clone();
+        // If the node was cloned, the last answer may be on the other copy's keys disk.
+        if self.sessions.is_some() {
+            signing_history.on_keys_replaced();
+        }
         Self {
             key: self.key.clone(),
             pairing: self.pairing.clone(),
             disk: self.disk.copy(rng.seed()),
-            signing_history: self.signing_history.clone(),
+            signing_history,
             has_gone_back: self.has_gone_back,
             has_node_gone_back: self.has_node_gone_back,
             ..Self::new(rng)

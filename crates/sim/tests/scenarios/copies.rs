@@ -638,7 +638,9 @@ fn second_voter_was_behind(back: Back, has_quorum: bool) -> Verdict {
     }));
     // Terms are long here, and it is chance who leads now.
     for id in [1, 0] {
-        world.run_until(&format!("m{id} leads"), seconds(60), |world| leader(world, 0) == id)?;
+        world.run_until(&format!("m{id} leads"), seconds(if has_quorum { 10 } else { 60 }), |world| {
+            leader(world, 0) == id
+        })?;
     }
     if !has_quorum {
         world.run_for(ms(5400))?;

@@ -83,6 +83,23 @@ fn a_validator_that_resumes_after_half_a_minute_denies_no_receipt_and_challenges
     Ok(())
 }
 
+/// It resumes alone, and its cosigner is down, so only the time can tell it that it may be old.
+#[test]
+fn a_snapshot_whose_clock_shows_its_age_denies_no_receipt_itself() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    world.pause(COPY, seconds(31));
+    world.partition(&[COPY], false);
+    world.stop_cosigner(COPY, Crash::Kill);
+    let payment = world.pay(Some(2));
+    world.run_for(seconds(32))?;
+    assert!(world.saved(payment).is_some());
+    let op = world.look_up(payment, Some(COPY));
+    world.run_for(seconds(2))?;
+    assert_eq!(world.coverage.count("client told NotFound"), 0);
+    world.heal_network();
+    wait(&mut world, "it finds the receipt", |world| world.is_finished(op))
+}
+
 /// Its node has no seat, and so never asks for a signature again.
 #[test]
 fn a_leavers_cosigner_that_is_restored_erases_the_retired_half_again() -> Verdict {

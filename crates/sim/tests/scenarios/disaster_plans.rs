@@ -564,8 +564,9 @@ fn a_report_that_is_two_closes_ahead_stops_every_plan() -> Verdict {
     assert!(refusal.to_string().contains("disaster export"), "{refusal}");
 
     for lie in lies(&rival, &templates[1], fork) {
+        let lie = if lie.certificates.is_empty() { lie } else { rival.with_certified_block(lie) };
         let verdict = kept_from(&world, &templates, &[ahead.clone(), lie]).map(|it| it.len());
-        assert!(matches!(verdict, Err(Error::Behind(_) | Error::MissingBlock(..))), "{verdict:?}");
+        assert!(matches!(verdict, Err(Error::Behind(_))), "{verdict:?}");
     }
 
     // A survivor that was catching up has such a checkpoint itself, and cannot leave its own report out.

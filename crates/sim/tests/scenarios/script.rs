@@ -92,7 +92,7 @@ pub fn forgery() -> epochal_protocol::Request {
 pub fn withhold_votes_and_blocks(world: &mut World, id: MachineId) {
     world.lose_messages(Box::new(move |from, to, message| match message {
         Message::Vote(_) => from == id || to == id,
-        Message::Block(_) | Message::Shard(_) => from == id,
+        Message::Block(_) | Message::Header(_) | Message::Shard(_) => from == id,
         _ => false,
     }));
 }
@@ -123,6 +123,7 @@ pub fn qc_in(message: &Message) -> Option<&epochal_protocol::Qc> {
         Message::Certificate(epochal_consensus::ViewCertificate::Qc(qc)) => Some(qc),
         Message::Timeout { high_qc, .. } => Some(high_qc),
         Message::Block(block) => Some(&block.header().justify),
+        Message::Header(proposal) => Some(&proposal.header.justify),
         _ => None,
     }
 }
