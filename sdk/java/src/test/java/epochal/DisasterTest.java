@@ -12,6 +12,8 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,9 +27,27 @@ class DisasterTest {
     @TempDir
     Path folder;
 
+    private Process cosigner;
+
+    @BeforeEach
+    void foundANetworkOfOneAndStartOnlyItsCosigner() throws Exception {
+        run("localnet --once --validators 1 --listen " + ADDRESS);
+        cosigner = new ProcessBuilder(command("cosigner --stop-with-stdin --home localnet/cosigner-0"))
+                .directory(folder.toFile())
+                .start();
+        assertTrue(cosigner.errorReader().lines().anyMatch(line -> line.contains("started")));
+    }
+
+    @AfterEach
+    void stopTheCosigner() throws InterruptedException {
+        if (cosigner != null) {
+            cosigner.destroy();
+            cosigner.waitFor();
+        }
+    }
+
     @Test
     void onlyTheDigestLeadsAClientAcrossARecovery() throws Exception {
-        run("localnet --once --validators 1 --listen " + ADDRESS);
         String genesis = digestFrom("genesis digest localnet/genesis.json");
         run("disaster report --erase-voting-keys --out report" + HOME);
         String digest = digestFrom("disaster plan report --out plan" + HOME);
