@@ -49,4 +49,4 @@ it, in every family. We put five bugs in the ledger, one at a time, and ran seed
 | Redeeming leaves the supply as it was | 13 |
 | A restart forgets that a member is frozen | 7 |
 
-A two-phase payment is two requests and two waits, and [takes twice as long](../docs/performance.md#two-phase-payments) as a transfer.
+A two-phase payment is two requests and two waits, and [takes twice as long](performance-history.md#two-phase-payments) as a transfer.

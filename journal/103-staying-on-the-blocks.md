@@ -26,7 +26,7 @@ Two more causes showed once that one was gone.
   shrank to its floor, and its clients waited five times as long as it lagged. The node now measures its lag, and adds that.
 
 At full scale and 100,000 a second, one run with the first change alone had no replay on any validator, and a longest latency of 11.6 s. Five of the
-36 machines were 92 to 96% busy, and their validators executed up to 3.8 s late. [The performance page](../docs/performance.md) has the final figures.
+36 machines were 92 to 96% busy, and their validators executed up to 3.8 s late. [The performance page of the time](performance-history.md#at-d881327-and-its-neighbours) has the final figures.
 
 **Left.** A client of such a node waits at least as long as the node lags, and the SDK does not leave a validator that is slow but steady. Refusing
 calls while lagging would move it, but would starve a client that has no other validator.

@@ -185,6 +185,7 @@ a transfer's. The files and types that they name may have moved.
 | 1001 | [A known bug names its failure](1001-a-known-bug-names-its-failure.md) | |
 | 1011 | [A guard on the main job](1011-a-guard-on-the-main-job.md) | |
 | 1105 | [The main job without the throttle, and with cosigners](1105-the-main-job-with-cosigners.md) | |
+| 1106 | [What the cosigner costs, and a lighter scale model](1106-the-cosigners-cost-and-a-lighter-model.md) | |
 | 1080 | [Cosigners in the lab and in the outside checker](1080-cosigners-in-the-lab.md) | |
 | 1100 | [The upgrade, parity and the export, tried by someone who did not write them](1100-a-second-reader-on-the-upgrade.md) | |
 | 1101 | [The tests that went with accepted loss, the throttle and U24, checked by a second reader](1101-the-tests-that-went-with-three-mechanisms.md) | |

@@ -1,11 +1,11 @@
 # Performance: earlier results
 
 Every run that the performance page once listed, as it listed them. "Now", "final" and "latest" mean as of the commit that is named.
-[The page itself](../docs/performance.md) now gives only the latest figure for each measurement.
+[The page itself](../docs/performance.md) gives the figures of the present code.
 
 Every figure is from [the lab](../docs/lab.md): open-loop load from 2,000 clients, one signature for each transfer, fsync and the
 state root on, and a latency that ends when the client holds a verified receipt. The checker passed every run unless it
-says otherwise. **Bold** marks a missed target. Each figure names its commit. The latest code, except in [the last section](#at-692ff42), is 2dbfa29. Since 756ea0e, which differs from f72196d by one log line, only reads and the SDK have changed.
+says otherwise. **Bold** marks a missed target. Each figure names its commit. The latest code, except in the last two sections, is 2dbfa29. Since 756ea0e, which differs from f72196d by one log line, only reads and the SDK have changed.
 Older figures are kept where they compare two things, or were not measured again.
 
 ## 150 validators on separate machines
@@ -338,3 +338,205 @@ ce2520c. **This was not repeated**, and the present code takes more processor ti
 
 At its own peak, Epochal's p99 is 2 to 4.3 s. The two systems were not run in turn; `bench/compare 50:14000` does that for one point.
 [The comparison](../bench/cometbft/README.md) is generous to CometBFT, which keeps no Merkle state and gives its clients no proof.
+
+## At d881327 and its neighbours
+
+This is the page as 1b93e7e4 had it. Its figures are from before the regression that [journal 1010](1010-serve-a-newcomer-faster.md) ended, and from before the cosigner.
+
+150 validators, 2,000 clients, 30,000 transfers a second and 2 GB of state, while 30 validators join and 30 leave. Times are in
+milliseconds, and **bold** marks a missed target. A cell gives each run, in order.
+
+| At d881327 | Now | Target |
+|---|---|---|
+| Three sites, 80 ms apart: p50 | 293, 293, 288 | 300 |
+| The same: p99 in the worst 10-second window | **664, 565, 616** | 550 |
+| The same: maximum latency | 1,256, 945, 1,064 | |
+| One site: p50 | **84, 95, 96** | 80 |
+| The same: worst-window p99 | 225, **319, 364** | 250 |
+| The same: maximum latency | 751, 777, 1,612 | |
+
+![The p50 and p99 latency of each second, through a handover in three sites and in one](performance-d881327.svg)
+
+The plots are of the median runs. Sets of machines differ, so a comparison with ce2520c, the last version of the old design, holds only on one set:
+
+| | Now | ce2520c |
+|---|---|---|
+| Three sites, at b662b0e: p50 | 281, 269, 271 | 355, 349, 362 |
+| The same: worst-window p99 | **875**, 527, **562** | 658, 695, 758 |
+| The same: the pause in the handover | 154, 171, 155 | 310, 331, 297 |
+| One site, with the first seed above: p50; worst-window p99 | 84; 225 | 85; 250, in one run |
+
+So between sites the median fell by a quarter, and the worst window by less. **In one site no gain is shown.** The 875 came when one machine's validators timed out alone, for a reason that is not known.
+
+Later commits than those named on this page changed how a leader ends its term and whom a lagging node asks, under attack, or only tests and documents.
+
+### How it was measured
+
+Every figure is from [the lab](../docs/lab.md). Load is open loop, each transfer has its own signature, and fsync and the state root are
+on. Latency runs from when a transfer was due until its client holds a verified receipt. The checker passed every run that is given.
+
+```
+epochal-lab host --hosts … --load-hosts … --index I --seed S --start-at T --out DIR \
+    --validators 150 --rate 30000 --seconds 115 --accounts 64000000 --threads 2 --events bench/events/tidewater-handover.csv
+```
+
+The validators shared 36 virtual machines of eight cores (EPYC, with IFMA), which is 1.6 to 1.9 cores each. The machines were noisy and uneven, with a round trip of 2 to 3 ms within a site, and 1 Gbit/s from each
+to another site.
+
+### What the fixes cost
+
+Every other figure on this page is from before the fixes of [journals 117 and later](README.md#bugs-and-their-fixes). These are three alternating runs on an idle 32-core EPYC,
+with [the command for one machine](#throughput-on-one-machine-1). It is not known which fixes added the latency, or the messages.
+
+| Validators, and rate offered | 2c17eeb | a5f8e55 |
+|---|---|---|
+| 4 at 180,000: thousands settled a second | 121, 121, 121 | 119, 121, 120 |
+| 16 at 40,000: p50 | 156, 152, 151 | 170, 185, 175 |
+| The same: p99 | 272, 236, 238 | 315, 323, 302 |
+| 150 at 3,000: p50 | 437, 355, 364 | 555, 496, 489 |
+| The same: p99 | 695, 550, 596 | 876, 748, 762 |
+| The same: messages that a validator sends in a second | 139, 157, 155 | 238, 247, 254 |
+
+Under three times the best rate, the fixes up to b71afa59 cost about 3% of throughput. Both commits miss the target of `bench/overload --validators 16 --guess 65000 --seconds 8`,
+in [three alternating runs](985-an-overload-with-cores-to-spare.md) on an idle 32-core EPYC. Every transfer settled.
+
+| | 2c17eeb | b71afa59 | Target |
+|---|---|---|---|
+| Thousands settled a second in the overload | 45.8, 45.9, 46.3 | 43.2, 45.1, 44.4 | |
+| The same, in percent of the best rate | **72, 70, 70** | **67, 72, 68** | 80 |
+| Seconds from the backlog's end until latency is normal | 0.6, 1.4, 0.7 | 1.0, 1.2, 0.5 | 10 |
+
+Each journal entry gives its own fix's cost in availability. The largest was that a bare quorum which restarted waited six seconds, until [the cosigner](1071-a-cosigner-for-every-validator.md).
+
+### At peak load, on separate machines
+
+| | Commit | Settled a second | p50 | Worst-window p99 | Maximum | Target |
+|---|---|---|---|---|---|---|
+| 150 validators in three sites, 60,000 a second, with the leader and 29% of the stake frozen in the roll call (`tidewater-freeze.csv`) | b662b0e | | | 1,174, 2,308, 1,283 | **3,726, 4,737, 4,255** | A maximum of 2,500 |
+| 150 in three sites, 100,000 a second for 30 s | b662b0e | 98,600 | 834 | 16,555 | **19,555** | A maximum of 2,000 |
+| The same, on other machines | d881327 | 100,900 | 486 | 3,073 | **6,839** | |
+| 24 with a machine each, in three sites, 250,000 a second | b662b0e | 251,000 | 313 | **1,844** (the whole run) | 5,318 | A p99 of 1,000 |
+| 24 in one site, 300,000 a second for 15 s | d881327 | **275,000** | 633 | **10,301** | 15,085 | All, with a p99 of 1,000 |
+
+With the stake frozen, the longest gaps between receipts were 261, 360 and 236, against a target of 1,200. The other rows are one run each. At ce2520c, on other machines, 24 validators settled 158,000 a second in one site and
+147,000 in three. Near the peak the median stays low and the tail does not, since [an overload falls on the largest clients](087-overload-in-the-sdk.md#why-the-largest-clients-wait-so-long).
+
+**Two more runs at 100,000 a second never reached a verdict**, and were stopped after two and five minutes. The one whose logs were kept had carried its load to the end, and the lab was still collecting the validators' logs. [A fault with that symptom](192-h3-one-large-commit.md) has since been reproduced and fixed, but these runs have not been repeated.
+
+### Between sites, when validators fail
+
+From `bench/latency --accounts 200000` on an idle 32-core EPYC without IFMA, with sites 80 ms apart. These are three alternating runs of 6ec9dc9 and ce2520c, of 14 to 18 s, with the same seed for each pair.
+
+| Scenario | Now | ce2520c | Target |
+|---|---|---|---|
+| `handover`, 9 validators: p50 | 188, 188, 186 | 278, 277, 278 | 200 |
+| The same: worst-window p99 | 287, 285, 285 | 464, 405, 416 | 300 |
+| `frozen-leader`, 20 validators: worst-window p99 | 587, 316, 559 | 1,154, 1,158, 1,117 | 800 |
+| `censors`, a quarter of the stake, two of whom sometimes lead in a row: maximum latency | **1,484, 1,454, 1,473** | 3,744, 2,709, 3,305 | 1,200 |
+| `laggards`: longest gap between receipts | **4,365**, 619, 748 | 6,215, 4,096, 6,346 | 1,500 |
+| The same: maximum latency | 9,817, 8,208, 8,539 | 8,324, 10,763, 9,766 | |
+
+The laggards run for a sixth of the time, and a quorum that needs them probably cannot carry the load ([journal 078](078-slow-validators.md)).
+With 20 validators of uneven stake in five regions, and a close, the worst window was 535, 534 and 528 at a93201a (`regions`).
+
+### Throughput on one machine
+
+A 32-core EPYC without IFMA runs all the validators and the clients. These are three alternating runs of b662b0e and ce2520c. **Where processors are scarce, the present code is no faster, and its p99 is worse.**
+
+```
+epochal-lab run --out DIR --validators N --rate R --seconds 8 --warm-up 4
+```
+
+| Validators, and rate offered | Now | ce2520c |
+|---|---|---|
+| 4 at 110,000: p99 | 1,142, 458, 629 | 313, 293, 301 |
+| 16 at 40,000: p99 | 264, 256, 245 | 176, 168, 208 |
+| 50 at 16,000: p99 | 506, 528, 540 | 423, 365, 441 |
+| 150 at 3,000: p99 | 508, 634, 588 | 430, 372, 371 |
+| 40 at 20,000, in sites 80 ms apart: p99 | 727, 688, 676 | 684, 651, 688 |
+| An idle validator, one of 150: percent of a core, against a target of 1 | **4.3 to 4.5** | 3.1 to 3.4 |
+
+#### Overload
+
+| Validators, and rate offered: thousands settled a second | Now | ce2520c | Target |
+|---|---|---|---|
+| 4 at 180,000 | **125, 124, 126** | 134, 142, 136 | Twice as high |
+| 16 at 80,000 | 70, 70, 69 | 67, 72, 72 | |
+| 50 at 25,000 | 25.8, 24.6, 24.9 | 24.2, 24.5, 24.7 | |
+| 150 at 9,000 | **8.0, 7.6, 8.2** | 8.3, 8.7, 8.8 | 1.5 times as high |
+
+All 32 cores are busy here, mostly with signatures, so moving work off the ordering thread gains nothing. The loss is the library's batch verifier, which replaced a hand-written one and is not used with IFMA, and the API's cost for
+each message ([journal 113](113-long-terms-under-load.md#what-was-left-of-the-gap)). With 16 validators the overload's p99 was 7.4 to 8.1 s, against 2.7 to 4.5.
+
+The first version, 4a109e9, settled 48,000, 52,000 and 49,000 with four validators that were offered 100,000, all of which 6ec9dc9 settled.
+
+### One very large client, and rude ones
+
+These are from `bench/clients NAME` at 5aeb340 and ce2520c, **one run each**, on one 32-core EPYC without IFMA, with under 4 MiB of state. Floods lasted 5 or 8 s.
+Figures marked † are older, and from other machines. At 5aeb340 every transfer got its receipt.
+
+| Scenario | Now | Before | Target |
+|---|---|---|---|
+| `one-pipe`, one client at 60,000 a second, 150 ms between sites: longest latency | 0.9 s | 4.3 s | 1.5 s |
+| `deep-backlog`, 45,000 a second and as many reads, with its validator paused | 1.1 s | 29 s, or never † | 5 s |
+| `frozen-home`, 45,000 a second | 0.9 s | 4.3 s † | 1.5 s |
+| `one-client --threads 4`, offered 150,000 a second, 80 ms between sites: settled after the first second | **143,000** | 47,000 | 150,000 |
+| The load generator's CPU for a transfer and a tenth of a read, with `--clients 1 --rate 60000` | **11.7 µs** | 13.5 µs | 10 µs for the SDK alone |
+| A polite client's p99 beside `rude:one-key`, `batches`, `resends` and `reads` | 405, 148, 424 and 65 ms | Seconds † | 500 ms |
+| … beside `rude:forgeries` and `impersonation` | 294 and 328 ms | 7.5 s † | 500 ms |
+| … beside `rude:many-keys` | **598 ms** | The flood's length † | 500 ms |
+| Throughput under `rude:one-key` and `many-keys`, against their controls | 101% and 107% | 25 to 49% † | 85% |
+| Mechanisms and constants for pacing, timeouts and overload ([journal 088](088-counting-the-mechanisms.md)) | **28 and 132** | 27 and 119 | 10 and 40 |
+
+The flood of batches ran out of signed requests before its end. In `one-client` the generator was up to half a second late, and 150,000 a second were more than it could offer evenly.
+
+**Three times capacity.** Four validators that settled C = 84,000 a second were offered 3C for 30 s, with C resends and C reads on top, as in
+[journal 046](046-what-an-overload-keeps.md#a-second-judge). They settled 93,000 a second meanwhile, which is 94% of the 99,000 at which the backlog then cleared. The p99 was under a second within 4 s of
+its end, and every call got its answer. That is one run, and C came from one overload and not from a ladder. ce2520c's ancestor 2dbfa29 kept 89%, but of a higher rate: it settled 131,000.
+
+An overload falls on the largest clients, which then wait about as long as it lasts ([journal 087](087-overload-in-the-sdk.md#why-the-largest-clients-wait-so-long)).
+
+### Two-phase payments
+
+Four validators on a 32-core machine that was busy with other work, at 5ca5467. Both loads run together, so each row compares like with like.
+A two-phase payment waits from when its hold was due until its acceptance is certified, between one payer and one payee who needs no feed.
+
+```
+epochal-lab run --out DIR --validators 4 --rate 2000 --two-phase 2000 --clients 50 --accounts 100000 --seconds 12 --warm-up 4 --threads 2 [--round-trip-ms 80]
+```
+
+| | Transfers a second | p50, ms | p99, ms | Two-phase payments a second | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| One site, three runs | 2,000 | 27, 29, 21 | 117, 114, 27 | 2,000 | 57, 62, 46 | 235, 214, 52 |
+| Three sites, 80 ms apart, one run | 2,000 | 177 | 267 | 2,000 | 359 | 458 |
+
+The rates are those offered, and every payment settled. Offered 8,000 a second, in one run, 4,600 settled and the rest queued for
+seconds, while the transfers' p50 was 55 ms. One thread of the lab signs and verifies them all, so that may be its limit and not the network's.
+
+### Beside CometBFT
+
+All validators share one 32-core EPYC without IFMA. These are three alternating runs of 10 s, with Epochal at 6ec9dc9 and CometBFT with the comparison's default tuning. `bench/compare 50:14000` runs one row.
+
+| Validators, and rate offered | Thousands settled a second: Epochal | CometBFT | p99, s: Epochal | CometBFT |
+|---|---|---|---|---|
+| 16 at 40,000 | 40.2, 40.0, 40.1 | 10.7, 32.4, 33.4 | 0.42, 0.33, 0.27 | 14.9, 3.7, 3.6 |
+| 16 at 80,000 | 60.7, 60.8, 66.9 | 19.8, 29.3, 40.6 | 10.3, 10.6, 9.1 | Unfinished |
+| 50 at 14,000 | 14.0, 14.2, 14.0 | 11.2, 12.3, 12.5 | 0.60, 0.55, 0.44 | 4.2, 3.9, 3.1 |
+| 50 at 25,000 | 23.1, 24.6, 24.7 | 10.0, 10.6, 13.5 | 3.8, 1.9, 2.1 | 12.3, 12.0, 10.2 |
+| 150 at 3,000 | 3.1, 3.1, 3.0 | 2.3, 2.3, 2.6 | 1.01, 0.89, 0.89 | 7.0, 6.6, 4.8 |
+| 150 at 9,000 | 8.0, 8.1, 8.7 | 3.3, 2.9, 3.6 | 6.4, 7.8, 4.6 | Unfinished |
+
+The better medians are in the ratios **1.9**, 2.0 and **2.4**, against targets of 2, 2 and 3. These are not true peaks, since only two rates were tried. CometBFT kept up with none of them, so its latencies include queueing,
+and other work on the host slowed it more than Epochal at the lower rates. On an earlier machine it reached 40,400, 14,400 and 3,100.
+Otherwise [the comparison](../bench/cometbft/README.md) is generous to CometBFT, which keeps no Merkle state and gives its clients no proof.
+
+### A large state
+
+[The sizing guide](../docs/sizing.md) has the conditions, every run, and what was missed.
+
+| | ce2520c | Now | Target |
+|---|---|---|---|
+| One ledger, 12 GB in 1 GB of memory, uniform: transfers a second | 14,800 to 20,440 | 46,120 to 51,200 | 45,000 |
+| Four validators, 16 GB in 1 GB each, uniform | about 15,000 a second | 30,000; p99 271 ms, but 808 in the worst 10 s | 30,000; 300 ms |
+| Four with 8 GB cached are all restarted: seconds until a quorum votes | 17, until a receipt | 3.4 on four cores each; 2.8 on one machine | 3 |
+| A newcomer on 1 Gbit/s, 80 ms from most peers: MB/s | 78 | 99.6 to 105 | 100 |
