@@ -54,5 +54,17 @@ The seeds were chosen beforehand, and no failure of the product was run again. A
 | 5bafe038, 4101 | The 42 older scripts but `many`, and the ten new ones, up to seven at a time | 102 to 261 | All passed but `hasty-disks`. The longest stall was 2.8 s, in `long-outage`, and the longest wait 15.3 s, in `turnover`. In the 18 returns of `bare-restores`, receipts stopped for 1.15 s at most |
 | 5bafe038, 4101 | `bench/audit` | 196 to 261 | **Failed** `no_transfer_is_passed_over`, with waits of up to 54 s. A backlog of 52,000 drained at under 3,300 a second, with three seconds of almost nothing. It looks like starvation, and stands all the same |
 | 5bafe038, 4101 | `bench/audit --settlement` | 133 to 196 | Passed, with a longest wait of 20.8 s |
+| 5bafe038, 4101 | `unreached-close` with the stricter check | 194 to 261 | The first form **failed**, by the checker's mistake above. The mended one passed |
+| 5bafe038 | `outsider flood`, which has no seed | 92 to 126 | All five held. The victim's p99 was 826, 748, 122, 205 and 191 ms, and the validators got 2.1 to 3.8 of their four cores |
+| 5bafe038, 1 | `bench/liars/run`, whose seed is fixed, in two batches on eight cores each | 59 to 126 | All 28 passed. The longest wait was 4.05 s, with `late-qc` |
+| 48aa1029, 4101 | `many`, on all 32 cores | 28 to 150 | Passed, with a longest stall of 0.5 s and a longest handover of 5.8 s |
+| 48aa1029, 4102 | The new scripts but `hasty-disks`, and `power-loss`, `turnover`, `chaos`, `rollback`, `old-disk`, `keys`, `keys-at-once`, `lost-keys` and the three older ones of bare quorums, three at a time on 15 cores | 15 to 119 | All 20 passed: 1.5 million calls, 1.0 million entries and 407 handovers. The longest stall was 1.4 s and the longest wait 6.5 s, both in `paused-original`. In `bare-restores`, receipts stopped for 0.71 s at most |
 
 With the six-second wait, the longest stall in a passing run was [7 to 10 s](promises-history.md#the-runs), and `overload` failed at a load like this one. Here its longest stall was 1.0 s.
+
+## What these scripts do not try
+
+- A link between a node and its cosigner is never cut or delayed by itself, since it does not pass the checker's proxy. Pauses and kills stand in for that.
+- No validator is Byzantine while another is copied, and all have equal stakes among four seats.
+- A paused process keeps its connections, so it is only near to a machine that is resumed from a snapshot of its memory.
+- The scripts were not run against a build with a planted bug in the cosigner. So it is shown that the rules catch a false record, but not that these faults would make a bad cosigner produce one.
