@@ -1,4 +1,5 @@
 //! Records the commit, since a figure means little without it and the hosts of a run may have no git.
+//! It also builds the library that slows syncs.
 
 use std::process::Command;
 
@@ -8,7 +9,15 @@ fn git(arguments: &[&str]) -> Option<String> {
     Some(String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
 
+fn build_slow_syncs() {
+    let library = format!("{}/slow_syncs.so", std::env::var("OUT_DIR").expect("Cargo sets it"));
+    let mut compiler = cc::Build::new().warnings_into_errors(true).get_compiler().to_command();
+    compiler.args(["-shared", "-fPIC", "preload/slow_syncs.c", "-o", &library]);
+    assert!(compiler.status().is_ok_and(|status| status.success()), "{compiler:?} failed");
+}
+
 fn main() {
+    build_slow_syncs();
     println!("cargo::rerun-if-changed=..");
     if let Some(moves) = git(&["rev-parse", "--git-path", "logs/HEAD"]) {
         println!("cargo::rerun-if-changed={moves}");

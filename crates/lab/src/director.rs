@@ -210,6 +210,7 @@ impl Director {
                 }
                 Ok(())
             }
+            Action::SlowSyncs { part, delay_ms } => fleet.homes.slow_syncs(validator, part, delay_ms),
             Action::Lie(lie) => fleet.homes.lie(validator, lie),
             Action::Backup(part) => {
                 // A copy of files that are changing is no state that the disk was ever in.

@@ -112,7 +112,8 @@ impl Fleet {
         let command = self.homes.command(validator, part, pair.is_upgraded);
         let slot = pair.slot(part);
         if slot.child.is_none() {
-            slot.child = Some(process::spawn_tied(&command, &self.log_of(validator, part))?);
+            let environment = self.homes.environment(validator, part);
+            slot.child = Some(process::spawn_tied(&command, environment, &self.log_of(validator, part))?);
             (slot.paused, slot.earlier_cpu) = (false, slot.gauge.cpu);
             slot.gauge.starts += 1;
             self.note_presence(validator, &pair);

@@ -20,7 +20,8 @@ use crate::founding_key::FoundingKey;
 use crate::options::Machine;
 use crate::plan::{Holder, Plan};
 use crate::proxy::Proxy;
-use crate::workload::{Files, Part};
+use crate::slow_syncs::SlowSyncs;
+use crate::workload::{Action, Files, Part};
 use crate::{lying, process};
 
 /// The folder in a home, or in a cosigner's folder, that holds the backup of its `data` and `keys`.
@@ -36,6 +37,8 @@ pub struct Homes {
     upgraded_binary: PathBuf,
     /// What every validator's configuration has in common.
     template: Config,
+    /// Set if some event slows syncs.
+    slow_syncs: Option<SlowSyncs>,
 }
 
 impl Homes {
@@ -77,7 +80,15 @@ impl Homes {
             }
             None => machine.out.join("homes"),
         };
-        Ok(Self { plan, proxy, root, binary, upgraded_binary, template })
+        let mut slow_syncs = None;
+        if local > 0
+            && plan.workload.events.iter().any(|event| matches!(event.action, Action::SlowSyncs { .. }))
+        {
+            let slow_syncs = slow_syncs.insert(SlowSyncs::new(root.join("slow-syncs"))?);
+            slow_syncs.check_loads_into(&binary)?;
+            slow_syncs.check_loads_into(&upgraded_binary)?;
+        }
+        Ok(Self { plan, proxy, root, binary, upgraded_binary, template, slow_syncs })
     }
 
     pub fn root(&self) -> &Path {
@@ -117,6 +128,27 @@ impl Homes {
             ],
             Part::Node => vec![binary.into(), "node".into(), "--home".into(), home],
         }
+    }
+
+    /// Only a process that some event may slow gets the library.
+    fn slow_syncs_of(&self, validator: u32, part: Part) -> Option<&SlowSyncs> {
+        let may_be_slowed = self.plan.workload.events.iter().any(|event| event.may_slow(validator, part));
+        if may_be_slowed { self.slow_syncs.as_ref() } else { None }
+    }
+
+    /// What the command's environment has beyond the lab's.
+    pub fn environment(&self, validator: u32, part: Part) -> Vec<(&'static str, OsString)> {
+        self.slow_syncs_of(validator, part).map(SlowSyncs::environment).unwrap_or_default()
+    }
+
+    /// Makes each later sync take so much longer than the disk needs.
+    pub fn slow_syncs(&self, validator: u32, part: Part, delay_ms: u32) -> Result<()> {
+        let Some(slow_syncs) = self.slow_syncs_of(validator, part) else { return Ok(()) };
+        let home = match part {
+            Part::Node => self.of(validator).path().to_owned(),
+            Part::Cosigner => self.cosigner_of(validator).path().to_owned(),
+        };
+        slow_syncs.set(home.file_name().unwrap_or_default(), delay_ms)
     }
 
     pub fn lie(&self, validator: u32, lie: Lie) -> Result<()> {

@@ -363,6 +363,7 @@ impl Host {
         }
         for validator in self.fleet.validators().filter(|&validator| self.fleet.homes.exists(validator)) {
             for part in Part::BOTH {
+                self.fleet.homes.slow_syncs(validator, part, 0)?;
                 self.fleet.start(validator, part)?;
                 self.fleet.set_paused(validator, part, false)?;
             }

@@ -28,6 +28,7 @@ mod results;
 mod round_trips;
 mod rude;
 mod settlement;
+mod slow_syncs;
 mod workload;
 
 use std::ffi::OsString;

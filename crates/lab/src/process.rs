@@ -15,11 +15,15 @@ pub const OWN_BINARY: &str = "/proc/self/exe";
 
 /// Starts `command` by way of [`become_tied`], with its output appended to `log`.
 /// Call it on the main thread: the child dies with the thread that started it.
-pub fn spawn_tied(command: &[OsString], log: &Path) -> Result<Child> {
+pub fn spawn_tied(command: &[OsString], environment: Vec<(&str, OsString)>, log: &Path) -> Result<Child> {
     let log =
         File::options().create(true).append(true).open(log).with_context(|| log.display().to_string())?;
     let mut child = Command::new(OWN_BINARY);
-    child.args(["tied", &std::process::id().to_string(), "--"]).args(command).env("NO_COLOR", "1");
+    child
+        .args(["tied", &std::process::id().to_string(), "--"])
+        .args(command)
+        .env("NO_COLOR", "1")
+        .envs(environment);
     // In a group of its own, Ctrl-C reaches only the lab, which then cleans up in order.
     Ok(child.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0).spawn()?)
 }

@@ -321,3 +321,13 @@ fn slow_syncs_delay_every_transfer_if_each_quorum_has_a_slow_validator() {
     let median: f64 = printed.trim().rsplit_once("median_p50_ms=").unwrap().1.parse().unwrap();
     assert!(median > 200.0, "{printed}");
 }
+
+#[test]
+fn an_event_slows_the_syncs_of_a_node_and_of_a_cosigner_until_another_ends_that() {
+    // Every quorum has validator 0 or 1. Nothing can commit while a sync takes this long.
+    let rows = "2000,slow-syncs,0,4000\n2000,slow-syncs-cosigner,1,4000\n\
+                4000,slow-syncs,0,0\n4000,slow-syncs-cosigner,1,0\n";
+    let summary = summary_among_equals(rows, 20, "");
+    assert!(summary["longest_gap_ms"].as_f64().unwrap() > 3000.0, "{summary}");
+    assert!(summary["p50_ms"].as_f64().unwrap() < 4000.0, "{summary}");
+}

@@ -27,6 +27,7 @@ pub enum Action {
     Start(Part),
     Pause(Part),
     Resume(Part),
+    SlowSyncs { part: Part, delay_ms: u32 },
     Upgrade { down_ms: u32 },
     Downgrade { down_ms: u32 },
     Wipe(Files),
@@ -96,6 +97,12 @@ impl Event {
     /// Whether it could have this validator lie.
     pub fn may_corrupt(&self, validator: u32) -> bool {
         matches!(self.action, Action::Lie(_)) && self.whom.may_name(validator)
+    }
+
+    /// Whether it could slow the syncs of this process.
+    pub fn may_slow(&self, validator: u32, process: Part) -> bool {
+        matches!(self.action, Action::SlowSyncs { part, .. } if part == process)
+            && self.whom.may_name(validator)
     }
 }
 
@@ -224,6 +231,7 @@ impl Action {
             "start" => Self::Start(part),
             "pause" => Self::Pause(part),
             "resume" => Self::Resume(part),
+            "slow-syncs" => Self::SlowSyncs { part, delay_ms: number("value", value)? },
             "wipe" => Self::Wipe(files()?),
             "backup" => files().map(|_| Self::Backup(part))?,
             "restore" => Self::Restore(files()?),
@@ -251,6 +259,7 @@ impl fmt::Display for Action {
             Self::Start(part) => return write!(f, "start{}", of(part)),
             Self::Pause(part) => return write!(f, "pause{}", of(part)),
             Self::Resume(part) => return write!(f, "resume{}", of(part)),
+            Self::SlowSyncs { part, delay_ms } => return write!(f, "slow-syncs{} ({delay_ms} ms)", of(part)),
             Self::Wipe(files) => return write!(f, "wipe{}", of(files.owner())),
             Self::Backup(part) => return write!(f, "backup{}", of(part)),
             Self::Restore(files) => return write!(f, "restore{}", of(files.owner())),
@@ -309,6 +318,8 @@ mod tests {
             ("6,wipe-cosigner,0,", "kill cosigner 0 before `wipe-cosigner`"),
             ("6,leave-cosigner,1,", "not an action"),
             ("6,join,4,", "`value`"),
+            ("6,slow-syncs,1,", "`value`"),
+            ("6,slow-syncs-cosigner,1,-5", "`value`"),
             ("6,lie,1,fib", "not a lie"),
             ("6,explode,1,", "not an action"),
         ] {
