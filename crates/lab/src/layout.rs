@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::str::FromStr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use epochal_protocol::ClientId;
 
 /// Below the range from which Linux picks the ports of outgoing connections.
@@ -66,9 +66,13 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Everything on this machine, on ports that no other run is using.
-    pub fn local(validators: u32, sites: u32) -> Result<Self> {
-        let (ports, claims) = claim(PORTS_PER_HOST + PORTS_PER_VALIDATOR * validators as usize)?;
+    /// Everything on this machine, on the ports from `first_port` upward, or else on some that no other run is using.
+    pub fn local(validators: u32, sites: u32, first_port: Option<u16>) -> Result<Self> {
+        let count = PORTS_PER_HOST + PORTS_PER_VALIDATOR * validators as usize;
+        let (ports, claims) = match first_port {
+            Some(first) => (consecutive(first, count)?, Vec::new()),
+            None => claim(count)?,
+        };
         let name = Ipv4Addr::LOCALHOST.to_string();
         let host = Host { name, site: None, coordinator_port: ports[0], proxy_port: ports[1] };
         let places = (ports[PORTS_PER_HOST..].chunks(PORTS_PER_VALIDATOR).zip(0..validators))
@@ -156,6 +160,21 @@ impl Place {
     }
 }
 
+/// The ports from `first` upward, all of which must be free.
+fn consecutive(first: u16, count: usize) -> Result<Vec<u16>> {
+    let ports: Vec<_> = (first..=u16::MAX).take(count).collect();
+    ensure!(
+        ports.len() == count,
+        "the run needs {count} ports, and there are fewer from {first}; lower --port"
+    );
+    for &port in &ports {
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| {
+            format!("the run needs {count} ports from {first}, and cannot have {port}; give another --port")
+        })?;
+    }
+    Ok(ports)
+}
+
 /// Free ports, and the listeners that keep other runs off them even while a validator is down.
 fn claim(count: usize) -> Result<(Vec<u16>, Vec<TcpListener>)> {
     let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
@@ -179,8 +198,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_run_that_is_given_a_port_takes_those_after_it_or_names_the_one_that_is_taken() {
+        let (free, _claims) = claim(1).unwrap();
+        let first = free.windows(6).find(|run| run[5] == run[0] + 5).unwrap()[0];
+        let layout = Layout::local(1, 1, Some(first)).unwrap();
+        assert_eq!((layout.hosts[0].coordinator_port, layout.place(0).cosigner_port), (first, first + 5));
+
+        let _taken = TcpListener::bind((Ipv4Addr::LOCALHOST, first + 3)).unwrap();
+        let error = Layout::local(1, 1, Some(first)).unwrap_err().to_string();
+        assert!(error.contains(&format!("cannot have {}", first + 3)), "{error}");
+        assert!(Layout::local(1, 1, Some(u16::MAX)).unwrap_err().to_string().contains("lower --port"));
+    }
+
+    #[test]
     fn two_runs_at_once_share_no_port() {
-        let layouts = [Layout::local(20, 3).unwrap(), Layout::local(20, 3).unwrap()];
+        let layouts = [Layout::local(20, 3, None).unwrap(), Layout::local(20, 3, None).unwrap()];
         let places = layouts.iter().flat_map(|layout| &layout.places);
         let ports: BTreeSet<_> =
             places.flat_map(|at| [at.peer_port, at.api_port, at.admin_port, at.cosigner_port]).collect();

@@ -55,6 +55,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Makes a whole run on this machine
     Run {
+        /// The first port used: two for the lab, then four for each validator [default: any that are free]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+        port: Option<u16>,
         #[command(flatten)]
         machine: Machine,
         #[command(flatten)]
@@ -136,12 +139,12 @@ impl Command {
     /// Whether the run passed.
     fn run(self) -> Result<bool> {
         match self {
-            Self::Run { machine, mut scenario } => {
+            Self::Run { port, machine, mut scenario } => {
                 scenario.count_sites();
                 let now = clock::wall_time();
                 let seed = *scenario.seed.get_or_insert(now.0 % 1_000_000_000);
                 let workload = Workload::new(&scenario, seed)?;
-                let layout = Layout::local(workload.everyone(), scenario.sites)?;
+                let layout = Layout::local(workload.everyone(), scenario.sites, port)?;
                 let plan = Plan::new(scenario, workload, layout, now, now);
                 let records = host::run(plan, 0, &machine, false)?.context("the only host gathers")?;
                 results::judge(records, &machine.out, false)

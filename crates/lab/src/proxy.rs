@@ -217,7 +217,7 @@ mod tests {
 
     #[tokio::test]
     async fn bytes_are_delayed_between_sites_and_held_until_a_cut_heals() {
-        let layout = Arc::new(Layout::local(2, 2).unwrap());
+        let layout = Arc::new(Layout::local(2, 2, None).unwrap());
         let round_trip = Duration::from_millis(60);
         let proxy = Arc::new(Proxy::new(layout.clone(), 0, RoundTrips::Even(60), &[]));
         proxy.serve(&Handle::current()).unwrap();
