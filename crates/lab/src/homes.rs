@@ -6,11 +6,12 @@ use std::fs;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use epochal_byzantine::Lie;
-use epochal_node::{Config, CosignerHome, Home};
+use epochal_ledger::Genesis;
+use epochal_node::{Config, CosignerHome, Home, Statements};
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, VotingKey};
 use epochal_storage::{CosignerFolder, FsDisk, Store};
 use rayon::prelude::*;
@@ -37,6 +38,7 @@ pub struct Homes {
     upgraded_binary: PathBuf,
     /// What every validator's configuration has in common.
     template: Config,
+    genesis: OnceLock<Genesis>,
     /// Set if some event slows syncs.
     slow_syncs: Option<SlowSyncs>,
 }
@@ -88,7 +90,16 @@ impl Homes {
             slow_syncs.check_loads_into(&binary)?;
             slow_syncs.check_loads_into(&upgraded_binary)?;
         }
-        Ok(Self { plan, proxy, root, binary, upgraded_binary, template, slow_syncs })
+        Ok(Self {
+            plan,
+            proxy,
+            root,
+            binary,
+            upgraded_binary,
+            template,
+            genesis: OnceLock::new(),
+            slow_syncs,
+        })
     }
 
     pub fn root(&self) -> &Path {
@@ -97,6 +108,10 @@ impl Homes {
 
     pub fn threads(&self) -> usize {
         self.template.threads.unwrap_or_default()
+    }
+
+    fn genesis(&self) -> &Genesis {
+        self.genesis.get_or_init(|| self.plan.genesis())
     }
 
     fn of(&self, validator: u32) -> Home {
@@ -162,14 +177,14 @@ impl Homes {
 
     /// Founds those of `founders` that have no home yet, and returns the checkpoint of genesis.
     pub fn found(&self, founders: &[u32]) -> Result<Checkpoint> {
-        let genesis = self.plan.genesis();
+        let genesis = self.genesis();
         let found = |&founder: &u32| -> Result<_> {
             let home = self.create(founder)?;
             let FoundingKey { secret, cosigners: (halves, register), .. } = self.plan.founding_key(founder);
             let keys = self.cosigner_of(founder).keys();
             fs::create_dir_all(&keys)?;
             CosignerFolder::open(&FsDisk::open(keys)?)?.0.save(Some(&halves), &register)?;
-            Ok(home.found(&genesis, None, secret)?)
+            Ok(home.found(genesis, None, secret)?)
         };
         let missing = founders.par_iter().filter(|&&founder| !self.exists(founder));
         match missing.map(found).collect::<Result<Vec<_>>>()?.pop() {
@@ -200,6 +215,11 @@ impl Homes {
         };
         remove(home.path())?;
         home.create(&config, &self.plan.key(Holder::Node(validator)))?;
+        if self.plan.scenario.statements {
+            let file = home.path().join(Statements::GENESIS);
+            fs::create_dir_all(file.with_file_name(""))?;
+            fs::write(file, serde_json::to_vec(self.genesis())?)?;
+        }
         let (cosigner, address) =
             (self.cosigner_of(validator), SocketAddr::from((Ipv4Addr::LOCALHOST, place.cosigner_port)));
         remove(cosigner.path())?;

@@ -211,7 +211,7 @@ impl Host {
             faults: self.fleet.faults(),
             joins: meter.joins(),
             exports,
-            failures: director.failures.lock().clone(),
+            failures: director.failures.lock().iter().cloned().chain(window.failed_indexes()).collect(),
         };
         timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record)))
             .await

@@ -35,7 +35,7 @@ pub struct Window {
 
 struct Snapshot {
     gauges: BTreeMap<u32, Gauges>,
-    traffic: BTreeMap<u32, Channels>,
+    details: BTreeMap<u32, Detail>,
     lab_cpu: Duration,
 }
 
@@ -50,6 +50,11 @@ struct Gauges {
 struct Detail {
     traffic: Channels,
     copy: Option<StateCopy>,
+    /// How far its index of statements reaches, if it keeps one.
+    statements: Option<u64>,
+    statements_trouble: Option<String>,
+    #[serde(skip)]
+    position: u64,
 }
 
 #[derive(Default, Deserialize)]
@@ -78,7 +83,7 @@ struct Flow {
 
 impl Detail {
     fn of(status: &StatusResponse) -> Option<Self> {
-        serde_json::from_str(&status.detail).ok()
+        Some(Self { position: status.position, ..serde_json::from_str(&status.detail).ok()? })
     }
 }
 
@@ -124,10 +129,10 @@ impl Meter {
         let (gauges, lab_cpu) = (self.gauges(), process::cpu_time(std::process::id()).unwrap_or_default());
         let running = gauges.iter().filter(|(_, gauges)| gauges.node.running);
         let ask = |(&validator, _)| async move {
-            Some((validator, Detail::of(&self.probes.of(validator).status().await?)?.traffic))
+            Some((validator, Detail::of(&self.probes.of(validator).status().await?)?))
         };
-        let traffic = join_all(running.map(ask)).await.into_iter().flatten().collect();
-        Snapshot { gauges, traffic, lab_cpu }
+        let details = join_all(running.map(ask)).await.into_iter().flatten().collect();
+        Snapshot { gauges, details, lab_cpu }
     }
 
     pub fn usage(&self, window: &Window) -> Vec<Usage> {
@@ -142,6 +147,7 @@ impl Meter {
                 peak_anonymous_kib: now.node.peak_anonymous_kib + now.cosigner.peak_anonymous_kib,
                 cosigner_cpu_us,
                 cosigner_peak_anonymous_kib: now.cosigner.peak_anonymous_kib,
+                statements_lag: window.statements_lag(validator),
                 traffic: window.traffic(validator).filter(|_| first.node.starts == last.node.starts),
             }
         };
@@ -182,8 +188,22 @@ impl Window {
         self.last.lab_cpu.saturating_sub(self.first.lab_cpu)
     }
 
+    /// A run whose indexes had stopped has not measured what they cost.
+    pub fn failed_indexes(&self) -> impl Iterator<Item = String> {
+        self.last.details.iter().filter_map(|(validator, detail)| {
+            let trouble = detail.statements_trouble.as_ref()?;
+            Some(format!("validator {validator}'s index of statements has failed: {trouble}"))
+        })
+    }
+
+    fn statements_lag(&self, validator: u32) -> Option<u64> {
+        let detail = self.last.details.get(&validator)?;
+        Some(detail.position.saturating_sub(detail.statements?))
+    }
+
     fn traffic(&self, validator: u32) -> Option<Traffic> {
-        let (first, last) = (self.first.traffic.get(&validator)?, self.last.traffic.get(&validator)?);
+        let (first, last) =
+            (&self.first.details.get(&validator)?.traffic, &self.last.details.get(&validator)?.traffic);
         let growth = |count: fn(&Flows) -> u64| last.sum(count).saturating_sub(first.sum(count));
         Some(Traffic {
             sent_bytes: growth(|flows| flows.sent.bytes),

@@ -69,6 +69,9 @@ pub struct Scenario {
     /// Switches off every node's SIMD verifier, as on a processor without AVX-512 IFMA
     #[arg(long)]
     pub portable_verifier: bool,
+    /// Every node keeps the index behind account statements, as one that `epochal` has founded does
+    #[arg(long)]
+    pub statements: bool,
     /// Each node's cache of state pages [default: its share of half the memory]
     #[arg(long)]
     pub cache_mib: Option<usize>,

@@ -106,6 +106,8 @@ pub struct Usage {
     /// The cosigner's share of those two.
     pub cosigner_cpu_us: u64,
     pub cosigner_peak_anonymous_kib: u64,
+    /// The entries that its index of statements had yet to reach when the window ended, if it keeps one.
+    pub statements_lag: Option<u64>,
     /// Its traffic with peers, or `None` unless one process ran from the window's start to its end.
     pub traffic: Option<Traffic>,
 }

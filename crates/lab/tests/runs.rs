@@ -331,3 +331,9 @@ fn an_event_slows_the_syncs_of_a_node_and_of_a_cosigner_until_another_ends_that(
     assert!(summary["longest_gap_ms"].as_f64().unwrap() > 3000.0, "{summary}");
     assert!(summary["p50_ms"].as_f64().unwrap() < 4000.0, "{summary}");
 }
+
+#[test]
+fn nodes_keep_an_index_of_statements_only_if_the_run_asks_for_it() {
+    assert!(summary_among_equals("", 2, "--statements")["statements_lag"].is_u64());
+    assert!(summary_among_equals("", 1, "")["statements_lag"].is_null());
+}

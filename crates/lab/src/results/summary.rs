@@ -38,6 +38,8 @@ pub struct Summary {
     pub max_rss_mib: f64,
     pub per_validator: PerValidator,
     pub cosigner: CosignerShare,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statements_lag: Option<u64>,
     pub generator: Generator,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub two_phase: Option<TwoPhase>,
@@ -182,6 +184,7 @@ impl Summary {
                 cpu_us_per_transfer: round(cosigner_cores * 1e6 / whole.settled_per_s, 2),
                 max_rss_mib: most_mib(&usage, |used| used.cosigner_peak_anonymous_kib),
             },
+            statements_lag: usage.iter().filter_map(|used| used.statements_lag).max(),
             generator: Generator {
                 fell_behind: lag.p99 > LATE_MS,
                 lag_p99_ms: lag.p99,
