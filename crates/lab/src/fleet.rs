@@ -181,7 +181,8 @@ impl Fleet {
         slot.gauge
     }
 
-    fn last_words(&self, validator: u32, part: Part) -> String {
+    /// The last lines that a process printed.
+    pub fn last_words(&self, validator: u32, part: Part) -> String {
         let log = std::fs::read(self.log_of(validator, part)).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();

@@ -2,7 +2,10 @@
 //! logs, hand in the records.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -29,12 +32,13 @@ use crate::probe::Probes;
 use crate::proxy::Proxy;
 use crate::records::{HostRecord, Mark, Records};
 use crate::rude::Flood;
+use crate::unfinished::Unfinished;
 use crate::workload::{Action, Call, Part};
-use crate::{export, lying, process, settlement};
+use crate::{export, lying, process, results, settlement};
 
 /// How long hosts wait for one another to be ready.
 pub const SETUP_LIMIT: Duration = Duration::from_secs(600);
-/// How long a validator may take to be ready when it has no other host to wait for.
+/// How long the lab waits while no more validators get ready, when they have no other host to wait for.
 const READY_LIMIT: Duration = Duration::from_secs(120);
 /// How long a close that was called late in the run is waited for.
 const CLOSE_LIMIT: Duration = Duration::from_secs(10);
@@ -49,9 +53,15 @@ const AUDITED_TRANSFERS: usize = 1000;
 const RUDE_THREADS: usize = 4;
 /// With `--two-phase`, so many of the accounts after those of genesis are read back too, and the three supplies.
 const AUDITED_NEW_ACCOUNTS: usize = 64;
+/// How many of the validators that never got ready are described.
+const DESCRIBED: usize = 3;
 const POLL: Duration = Duration::from_millis(50);
 
-struct Host {
+struct Host<'a> {
+    out: &'a Path,
+    unfinished: &'a Unfinished,
+    /// Set when the clock is, if this host has clients.
+    offering: OnceLock<(Arc<Load>, Clock)>,
     plan: Arc<Plan>,
     index: usize,
     fleet: Arc<Fleet>,
@@ -67,7 +77,13 @@ struct Host {
 }
 
 /// Returns the whole run's records on the host that gathers them, and nothing on the others.
-pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<Option<Records>> {
+pub fn run(
+    plan: Plan,
+    index: usize,
+    machine: &Machine,
+    resume: bool,
+    unfinished: &Unfinished,
+) -> Result<Option<Records>> {
     let plan = Arc::new(plan);
     let proxy =
         Arc::new(Proxy::new(plan.layout.clone(), index, plan.scenario.distances(), &plan.workload.events));
@@ -77,9 +93,11 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
     if !resume {
         fleet.homes.remove_all()?;
         let _ = std::fs::remove_dir_all(fleet.logs());
+        results::remove_earlier(&machine.out);
     }
     std::fs::create_dir_all(fleet.logs())
         .with_context(|| format!("cannot write to {}", machine.out.display()))?;
+    unfinished.enter("setting up");
 
     let threads = machine.load_threads.map_or_else(|| load::threads_for(&plan), usize::from);
     let clients = (0..threads)
@@ -89,6 +107,9 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
     let wires = pool("wires", process::cores().div_ceil(2))?;
     let main = Builder::new_current_thread().enable_all().build()?;
     let host = Host {
+        out: &machine.out,
+        unfinished,
+        offering: OnceLock::new(),
         probes: Arc::new(Probes::new(plan.clone(), wires.handle())?),
         line: Arc::new(Line::new(&plan, index)),
         clients: clients.iter().map(|thread| thread.handle().clone()).collect(),
@@ -109,6 +130,7 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
         }
     });
 
+    host.keep_figures();
     fleet.stop_all();
     // Dropping this runtime blocks until any work on the validators' homes has ended.
     drop(main);
@@ -139,7 +161,7 @@ fn check_file_limit(plan: &Plan, index: usize, proxy: &Proxy) -> Result<()> {
     Ok(())
 }
 
-impl Host {
+impl Host<'_> {
     async fn take_part(&self, resume: bool) -> Result<Option<Records>> {
         let plan = &self.plan;
         let coordinator =
@@ -148,8 +170,13 @@ impl Host {
         let resumed = resume && self.fleet.homes.root().exists();
         let (genesis, network, load) = self.set_up(resumed).await?;
         let flood = self.prepare_flood(&network, resumed).await?;
+        self.unfinished.enter("waiting for the other hosts");
         let zero = self.meet(coordinator.as_deref()).await?;
         let clock = Clock::with_zero_at(zero);
+        self.unfinished.enter("offering the load");
+        if let Some(load) = &load {
+            _ = self.offering.set((load.clone(), clock));
+        }
 
         let everyone = plan.layout.validators().map(|validator| plan.layout.endpoint(validator));
         let client = Client::new(network.clone(), everyone.collect(), Options::default());
@@ -176,13 +203,15 @@ impl Host {
         let missed = plan.workload.events.partition_point(|event| resumed && event.at_us < clock.now());
         let offering = OptionFuture::from(load.clone().map(|load| tokio::spawn(load.offer(clock))));
         let flooding = OptionFuture::from(flood.map(|flood| self.rude.spawn(flood.offer(clock))));
-        let progress = load.clone().map(|load| tokio::spawn(show_progress(load, client.clone(), clock)));
+        let table = File::create(self.out.join("progress.csv"))?;
+        let progress =
+            load.clone().map(|load| tokio::spawn(show_progress(load, client.clone(), clock, table)));
         let watching = tokio::spawn(meter.clone().watch());
         let settling = director.chair.as_ref().zip(plan.scenario.two_phase);
         let settling = OptionFuture::from(
             settling.map(|((_, governance), rate)| settlement::offer(plan, governance, clock, rate)),
         );
-        let (offered, two_phase, flooded, marks, window) = tokio::join!(
+        let (_, two_phase, flooded, marks, window) = tokio::join!(
             offering,
             settling,
             flooding,
@@ -195,8 +224,11 @@ impl Host {
             None
         });
 
-        let seen = load.map_or(Position(0), |load| load.highest_seen());
+        self.keep_figures();
+        self.unfinished.enter("waiting for the other hosts' load to end");
+        let seen = load.as_ref().map_or(Position(0), |load| load.highest_seen());
         let through = self.drain(coordinator.as_deref(), &client, seen, clock).await?;
+        self.unfinished.enter("exporting the logs");
         self.revive().await?;
         let exports = self.export(&client, through).await;
         watching.abort();
@@ -204,7 +236,7 @@ impl Host {
             cores: process::cores() as u32,
             processor: process::processor(),
             node_threads: self.fleet.homes.threads() as u32,
-            load: offered.transpose()?,
+            load: load.map(|load| load.take_record()),
             rude: flooded.transpose()?,
             usage: meter.usage(&window),
             lab_cpu_us: window.lab_cpu().as_micros() as u64,
@@ -213,6 +245,7 @@ impl Host {
             exports,
             failures: director.failures.lock().iter().cloned().chain(window.failed_indexes()).collect(),
         };
+        self.unfinished.enter("gathering the records");
         timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record)))
             .await
             .context("handing in the records")??;
@@ -225,6 +258,16 @@ impl Host {
                 let _ = timeout(EXPORT_LIMIT, self.line.ask_while_open(Fact::Finished)).await;
                 Ok(None)
             }
+        }
+    }
+
+    /// Writes what this host's clients have measured, once: when the load has ended, or when the run is cut short.
+    fn keep_figures(&self) {
+        if let Some((load, clock)) = self.offering.get()
+            && !self.unfinished.has_figures()
+        {
+            let (now_us, length_us) = (clock.now(), self.plan.workload.length_us);
+            self.unfinished.keep(results::unchecked(&load.times(now_us), length_us, now_us, self.out));
         }
     }
 
@@ -264,26 +307,50 @@ impl Host {
     }
 
     async fn await_ready(&self, mut waiting: Vec<u32>) -> Result<()> {
-        let give_up =
-            Instant::now() + if self.plan.layout.hosts.len() > 1 { SETUP_LIMIT } else { READY_LIMIT };
-        let logs = self.fleet.logs().display();
+        self.unfinished.enter("waiting for the validators to be ready");
+        let limit = if self.plan.layout.hosts.len() > 1 { SETUP_LIMIT } else { READY_LIMIT };
+        let mut give_up = Instant::now() + limit;
         while let Some(&validator) = waiting.last() {
             if self.probes.of(validator).status().await.is_some_and(|status| status.ready) {
                 waiting.pop();
+                give_up = Instant::now() + limit;
                 continue;
             }
-            ensure!(Instant::now() < give_up, "validator {validator} is not ready; see {logs}");
+            if Instant::now() >= give_up {
+                bail!("no validator has got ready for {limit:?}: {}", self.describe_unready(&waiting).await);
+            }
             for founder in self.fleet.validators().filter(|&validator| self.plan.is_founder(validator)) {
                 for part in Part::BOTH {
                     ensure!(
                         self.fleet.gauge(founder, part).running,
-                        "{part} {founder} did not start; see {logs}"
+                        "{part} {founder} did not start: {}",
+                        self.fleet.last_words(founder, part)
                     );
                 }
             }
             sleep(POLL).await;
         }
         Ok(())
+    }
+
+    /// How many of these are not ready, and what the first few say or last logged.
+    async fn describe_unready(&self, validators: &[u32]) -> String {
+        let describe = |&validator: &u32| async move {
+            let said = match self.probes.of(validator).status().await {
+                Some(status) if status.ready => return None,
+                Some(status) => format!("is in view {}, at position {}", status.view, status.position),
+                None => format!("does not answer at {}", self.plan.layout.endpoint(validator)),
+            };
+            Some(match self.fleet.holds(validator) {
+                true => format!(
+                    "validator {validator} {said}, and logged: {}",
+                    self.fleet.last_words(validator, Part::Node)
+                ),
+                false => format!("validator {validator} {said}"),
+            })
+        };
+        let unready: Vec<_> = join_all(validators.iter().map(describe)).await.into_iter().flatten().collect();
+        format!("{} are not; {}", unready.len(), unready[..unready.len().min(DESCRIBED)].join("; "))
     }
 
     /// Waits until every host is ready, and returns the time at which the clock starts.
@@ -488,7 +555,8 @@ async fn follow_committee(plan: Arc<Plan>, client: Client, learner: Option<Clien
     }
 }
 
-async fn show_progress(load: Arc<Load>, client: Client, clock: Clock) {
+async fn show_progress(load: Arc<Load>, client: Client, clock: Clock, mut table: File) {
+    _ = writeln!(table, "second,offered,settled,waiting,epoch");
     let mut before = (0, 0);
     loop {
         let second = clock.now().div_euclid(SECOND) + 1;
@@ -496,6 +564,7 @@ async fn show_progress(load: Arc<Load>, client: Client, clock: Clock) {
         let ((sent, saved), epoch) = (load.progress(), client.network().light_client().committee().epoch());
         let (offered, settled, waiting) = (sent - before.0, saved - before.1, sent.saturating_sub(saved));
         if sent > 0 {
+            _ = table.write_all(format!("{second},{offered},{settled},{waiting},{epoch}\n").as_bytes());
             eprintln!(
                 "{second:4}.0 s  offered {offered:7}  settled {settled:7}  waiting {waiting:7}  epoch {epoch}"
             );

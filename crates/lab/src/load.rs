@@ -160,12 +160,35 @@ impl Load {
     }
 
     /// Ends when every step has its answer, or at the plan's deadline.
-    pub async fn offer(self: Arc<Self>, clock: Clock) -> LoadRecord {
+    pub async fn offer(self: Arc<Self>, clock: Clock) {
         let following = tokio::spawn(self.clone().follow_committee());
         let pace = |(nth, shard): (usize, &Shard)| shard.thread.spawn(self.clone().pace(nth, clock));
         join_all(self.shards.iter().enumerate().map(pace)).await;
         following.abort();
-        let mut all = LoadRecord { end_us: clock.now(), ..LoadRecord::default() };
+        self.shards[0].record.lock().end_us = clock.now();
+    }
+
+    /// When each transfer so far was due, in order, and when it was done.
+    pub fn times(&self, now_us: i64) -> Vec<(i64, Option<i64>)> {
+        let of_shard = |shard: &Shard| {
+            let done = |offer: &Offer| Some(((offer.client, offer.sequence), offer.receipt()?.done_us));
+            let done: BTreeMap<_, _> = shard.record.lock().transfers.iter().filter_map(done).collect();
+            let times = |Prepared { step, request }: &Prepared| {
+                let is_due = matches!(step.call, Call::Transfer { .. }) && step.at_us <= now_us;
+                is_due.then_some((
+                    step.at_us,
+                    done.get(&(step.client, request.as_ref()?.id().sequence)).copied(),
+                ))
+            };
+            shard.steps.iter().filter_map(times).collect::<Vec<_>>()
+        };
+        let mut times: Vec<_> = self.shards.par_iter().flat_map_iter(of_shard).collect();
+        times.par_sort_unstable();
+        times
+    }
+
+    pub fn take_record(&self) -> LoadRecord {
+        let mut all = LoadRecord::default();
         for shard in &self.shards {
             all.absorb(std::mem::take(&mut shard.record.lock()));
         }

@@ -29,6 +29,7 @@ mod round_trips;
 mod rude;
 mod settlement;
 mod slow_syncs;
+mod unfinished;
 mod workload;
 
 use std::ffi::OsString;
@@ -44,6 +45,7 @@ use crate::layout::{HostName, Layout};
 use crate::options::{Machine, Scenario};
 use crate::plan::Plan;
 use crate::records::Records;
+use crate::unfinished::Unfinished;
 use crate::workload::Workload;
 
 #[global_allocator]
@@ -146,8 +148,11 @@ impl Command {
                 let workload = Workload::new(&scenario, seed)?;
                 let layout = Layout::local(workload.everyone(), scenario.sites, port)?;
                 let plan = Plan::new(scenario, workload, layout, now, now);
-                let records = host::run(plan, 0, &machine, false)?.context("the only host gathers")?;
-                results::judge(records, &machine.out, false)
+                let unfinished = Unfinished::new(&machine.out, plan.conditions());
+                unfinished.close(host::run(plan, 0, &machine, false, &unfinished).and_then(|records| {
+                    unfinished.enter("checking");
+                    results::judge(records.context("the only host gathers")?, &machine.out, false)
+                }))
             }
             Self::Host { split, machine, mut scenario } => {
                 scenario.count_sites();
@@ -163,11 +168,14 @@ impl Command {
                 let start = Time(u64::from(start_at) * 1_000_000);
                 let founded = Time(start.0.saturating_sub(host::SETUP_LIMIT.as_micros() as u64));
                 let plan = Plan::new(scenario, workload, layout, founded, start);
-                if let Some(records) = host::run(plan, index, &machine, resume)? {
-                    records.save(&machine.out)?;
-                    eprintln!("the records are here; next: epochal-lab merge {}", machine.out.display());
-                }
-                Ok(true)
+                let unfinished = Unfinished::new(&machine.out, plan.conditions());
+                unfinished.close(host::run(plan, index, &machine, resume, &unfinished).and_then(|records| {
+                    if let Some(records) = records {
+                        records.save(&machine.out)?;
+                        eprintln!("the records are here; next: epochal-lab merge {}", machine.out.display());
+                    }
+                    Ok(true)
+                }))
             }
             Self::Merge { records, out, brief } => {
                 results::judge(Records::load(&records)?, &out.unwrap_or(records), brief)

@@ -12,8 +12,8 @@ use serde::Serialize;
 
 use crate::workload::Population;
 
-const RECORDS: &str = "records.bin";
-const LOG: &str = "log.bin";
+pub const RECORDS: &str = "records.bin";
+pub const LOG: &str = "log.bin";
 
 /// Everything that a run is judged on.
 #[derive(BorshSerialize, BorshDeserialize)]

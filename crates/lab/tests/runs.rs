@@ -8,6 +8,7 @@ use std::process::{Command, Output, Stdio};
 use std::sync::Once;
 use std::time::{Duration, Instant, SystemTime};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 const LAB: &str = env!("CARGO_BIN_EXE_epochal-lab");
@@ -76,7 +77,7 @@ fn a_workload_is_replayed_through_faults_and_a_close_and_leaves_its_records() {
     assert_eq!(summary["handovers"][0]["epoch"], 2);
     assert_eq!((&summary["checked"]["whole_logs"], &summary["checked"]["resends"]), (&json!(4), &json!(1)));
     assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("epoch 2"));
-    assert!(!out.join("homes").exists());
+    assert!(!out.join("homes").exists() && !out.join("unfinished.json").exists());
 }
 
 #[test]
@@ -336,4 +337,48 @@ fn an_event_slows_the_syncs_of_a_node_and_of_a_cosigner_until_another_ends_that(
 fn nodes_keep_an_index_of_statements_only_if_the_run_asks_for_it() {
     assert!(summary_among_equals("", 2, "--statements")["statements_lag"].is_u64());
     assert!(summary_among_equals("", 1, "")["statements_lag"].is_null());
+}
+
+/// What a run that gave no verdict has left.
+fn unfinished(folder: &Path, output: &Output) -> Value {
+    assert_eq!(output.status.code(), Some(2), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(!folder.join("out/summary.json").exists());
+    serde_json::from_slice(&fs::read(folder.join("out/unfinished.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn a_run_whose_validators_cannot_start_repeats_their_words_and_leaves_no_earlier_summary() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    fs::create_dir(folder.join("out")).unwrap();
+    fs::write(folder.join("out/summary.json"), "{}").unwrap();
+    // The shell takes the subcommand for the name of a script.
+    for subcommand in ["node", "cosigner"] {
+        fs::write(folder.join(subcommand), "echo the disk is full; exit 1").unwrap();
+    }
+    let output = lab(folder, &format!("run --out out --epochal /bin/sh {SMALL}")).output().unwrap();
+    let left = unfinished(folder, &output);
+    assert_eq!(left["stage"], "waiting for the validators to be ready");
+    assert!(left["error"].as_str().unwrap().ends_with("did not start: the disk is full"), "{left}");
+}
+
+#[test]
+fn a_run_that_is_terminated_under_load_keeps_what_it_has_measured() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let mut run = lab(folder, &format!("run --out out --seconds 150 {SMALL}")).spawn().unwrap();
+    let has_settled = |row: &str| {
+        let cell = |nth| row.split(',').nth(nth).and_then(|cell| cell.parse::<i64>().ok());
+        cell(0) > Some(1) && cell(2) > Some(0)
+    };
+    while !fs::read_to_string(folder.join("out/progress.csv")).unwrap_or_default().lines().any(has_settled) {
+        assert_eq!(run.try_wait().unwrap(), None);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+
+    let left = unfinished(folder, &run.wait_with_output().unwrap());
+    assert_eq!((&left["stage"], &left["error"]), (&json!("offering the load"), &json!("terminated")));
+    assert!(left["unchecked"]["settled_per_s"].as_f64().unwrap() > 0.0, "{left}");
+    assert!(column(&folder.join("out/timeline.csv"), 0).contains(&"1".into()));
 }

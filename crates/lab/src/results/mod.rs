@@ -11,11 +11,40 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use epochal_checker::History;
+use serde_json::{Value, json};
 
 use self::summary::Summary;
 use self::waits::Waits;
 use crate::plan;
-use crate::records::{LoadRecord, Records};
+use crate::records::{self, LoadRecord, Records};
+
+/// Removes what an earlier run left, which would otherwise pass for the results of one that did not finish.
+pub fn remove_earlier(out: &Path) {
+    let results =
+        ["summary.json", "report.html", "transfers.csv", "reads.csv", "timeline.csv", "validators.csv"];
+    for name in results.into_iter().chain([records::RECORDS, records::LOG]) {
+        _ = fs::remove_file(out.join(name));
+    }
+}
+
+/// Returns the figures of one host's transfers, and writes their timeline. It takes when each was due, and when done.
+pub fn unchecked(times: &[(i64, Option<i64>)], length_us: i64, now_us: i64, out: &Path) -> Value {
+    let waits = Waits::of(times.iter().copied(), now_us.clamp(0, length_us), now_us);
+    if let Err(error) = tables::write_timeline(&waits, out) {
+        eprintln!("{error:#}");
+    }
+    let whole = waits.whole();
+    json!({
+        "seconds": waits.length_us as f64 / 1e6,
+        "offered_per_s": whole.offered_per_s,
+        "settled_per_s": whole.settled_per_s,
+        "p50_ms": whole.waits.p50,
+        "p99_ms": whole.waits.p99,
+        "worst_window_p99_ms": waits.worst_window_p99(),
+        "longest_gap_ms": waits.longest_gap(0..i64::MAX),
+        "unresolved": waits.unresolved(),
+    })
+}
 
 /// Writes the results, prints the summary as the last line, and returns whether the run passed.
 pub fn judge(mut records: Records, out: &Path, brief: bool) -> Result<bool> {
