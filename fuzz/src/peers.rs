@@ -49,6 +49,7 @@ fn node_key(seat: u8) -> PublicKey {
 fn start(signing: (Keyring, SigningRecord)) -> Replica {
     let genesis = &NETWORK.checkpoint;
     let setup = Setup {
+        site: None,
         node_key: key_of(Sender::Node(MemberId(0))),
         trust: epochal_replica::Trust::new(genesis.certified_by(QuorumSignature::NONE)).unwrap(),
         seeds: Vec::new(),
@@ -177,6 +178,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         view: View(1),
         can_lead: true,
         is_whole: true,
+        site: None,
         can_vote: true,
         delay_ms: 0,
         clock: Time(0),

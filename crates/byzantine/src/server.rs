@@ -74,6 +74,7 @@ impl ByzantineNode {
             delay_ms: 0,
             clock: Time(0),
             is_whole: true,
+            site: None,
         };
         self.announce(Message::Checkpoints(rival));
         self.announce(Message::Pong(None, theirs));

@@ -142,6 +142,7 @@ impl ByzantineNode {
                     view,
                     can_lead: true,
                     is_whole: true,
+                    site: None,
                     can_vote: true,
                     delay_ms: 0,
                     clock: Time(0),

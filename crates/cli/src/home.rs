@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use epochal_node::{ApiTls, Config, Credential, Home};
 use epochal_protocol::SecretKey;
+use epochal_replica::SiteName;
 use rustix::process::{Signal, getpid, kill_process};
 use zeroize::Zeroizing;
 
@@ -43,6 +44,9 @@ pub struct ConfigArgs {
     /// Where to serve metrics, health and the console. Keep it off public networks
     #[arg(long, value_name = "IP:PORT")]
     admin_listen: Option<SocketAddr>,
+    /// The data centre or city where the node runs, by the name that the other members there use
+    #[arg(long, value_name = "NAME")]
+    site: Option<SiteName>,
     /// The client API's PEM certificate chain [default: a new, self-signed one]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -77,7 +81,7 @@ impl ConfigArgs {
             self.api_listen
                 .unwrap_or((any_address_for(self.api_url.as_deref().map(host_of).or(host)), 7200).into()),
         );
-        (config.admin_listen, config.localnet) = (self.admin_listen, self.localnet);
+        (config.admin_listen, config.site, config.localnet) = (self.admin_listen, self.site, self.localnet);
         config.api_url = self.api_url.clone().or_else(|| self.usual_url(host, config.api_listen));
         config.cosigner_shares_machine = self.localnet;
         begin(home).with_context(|| format!("cannot create {}", home.path().display()))?;

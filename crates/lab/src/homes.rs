@@ -13,6 +13,7 @@ use epochal_byzantine::Lie;
 use epochal_ledger::Genesis;
 use epochal_node::{Config, CosignerHome, Home, Statements};
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, VotingKey};
+use epochal_replica::SiteName;
 use epochal_storage::{CosignerFolder, FsDisk, Store};
 use rayon::prelude::*;
 use serde_json::Value;
@@ -209,6 +210,7 @@ impl Homes {
             peer_listen: (ip, place.peer_port).into(),
             api_listen: (ip, place.api_port).into(),
             admin_listen: Some((ip, place.admin_port).into()),
+            site: self.plan.declares_sites().then(|| SiteName::numbered(place.site as usize)),
             dial_from: self.proxy.dial_from(validator),
             routes: self.proxy.routes(validator),
             ..self.template.clone()

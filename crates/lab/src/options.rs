@@ -45,6 +45,9 @@ pub struct Scenario {
     /// Sites, over which validators and clients are dealt in turn
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     pub sites: u32,
+    /// Leaves `site` out of every node's configuration
+    #[arg(long)]
+    pub undeclared_sites: bool,
     /// A matrix of round trips between sites, in ms, so that sites can be uneven
     #[arg(long, value_name = "FILE", value_parser = RoundTrips::read, conflicts_with_all = ["round_trip_ms", "sites"])]
     pub round_trips: Option<RoundTrips>,

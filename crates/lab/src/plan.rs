@@ -63,6 +63,11 @@ impl Plan {
         plan
     }
 
+    /// Whether nodes name their sites: if the lab keeps those apart, or they are on different hosts.
+    pub fn declares_sites(&self) -> bool {
+        !self.scenario.undeclared_sites && (self.has_distance() || self.layout.hosts.len() > 1)
+    }
+
     pub fn population(&self) -> &Population {
         &self.workload.population
     }

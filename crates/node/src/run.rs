@@ -139,6 +139,7 @@ fn run_once<M: Machine>(
         node_key,
         trust,
         seeds,
+        site: config.site,
         tuning: config.tuning.clone(),
         rng: crate::rng(),
         entropy: crate::entropy,

@@ -7,7 +7,7 @@ use epochal_protocol::{
     CertifiedCheckpoint, CommitProof, Committee, Epoch, LedgerHead, PublicKey, Qc, SecretKey, Time, View,
 };
 
-use crate::Tuning;
+use crate::{SiteName, Tuning};
 
 /// Who this node is, what time it is, and which committee sits.
 pub(crate) struct Context {
@@ -15,6 +15,8 @@ pub(crate) struct Context {
     pub node_key: SecretKey,
     /// The name by which its peers know it: the public half of `node_key`, or the key of the seat for which it stands in.
     pub me: PublicKey,
+    /// The site that it declares. `Peers::sites` says which it counts as.
+    pub site: Option<SiteName>,
     pub tuning: Tuning,
     /// The checkpoint that began this epoch, and the committee that it names.
     pub checkpoint: Arc<CertifiedCheckpoint>,

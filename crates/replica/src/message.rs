@@ -10,7 +10,7 @@ use epochal_protocol::{
 };
 
 use crate::limits;
-use crate::{Shard, StateSyncMessage};
+use crate::{Shard, SiteName, StateSyncMessage};
 
 /// A message from one node to another. The order of the variants is part of the wire format.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -160,6 +160,8 @@ pub struct PeerStatus {
     pub clock: Time,
     /// Whether it has made up for anything that it lost, and so counts towards the margin. Only operators act on it.
     pub is_whole: bool,
+    /// The site that its configuration names. The first ping on a link thus declares it.
+    pub site: Option<SiteName>,
 }
 
 impl Message {

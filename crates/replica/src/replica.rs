@@ -35,7 +35,8 @@ use crate::queries::{Balances, GateKeeper, Reads};
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
 use crate::trust::{self, TrustKeeper};
 use crate::{
-    Action, Committed, Event, Message, Milestone, Peer, Recovered, RecoveredState, Task, Trust, Tuning,
+    Action, Committed, Event, Message, Milestone, Peer, Recovered, RecoveredState, SiteName, Task, Trust,
+    Tuning,
 };
 
 /// A replica is woken more often than this, for its pings if for nothing else.
@@ -51,6 +52,8 @@ pub struct Setup {
     pub trust: Trust,
     /// Peers to keep in touch with, whatever the committee: for good, or until this node has entered some epoch.
     pub seeds: Vec<(Peer, Option<Epoch>)>,
+    /// Where the operator says that this node runs.
+    pub site: Option<SiteName>,
     /// The operator's settings.
     pub tuning: Tuning,
     /// The source of voting keys, nonces and every random choice.
@@ -99,7 +102,7 @@ impl Replica {
     /// Resumes from what the disks hold. Fails if the trusted checkpoint rules that out.
     pub fn new(setup: Setup, recovered: Recovered, now: Time) -> Result<Self, Invalid> {
         SmallShardEngine::prepare();
-        let Setup { node_key, trust, seeds, tuning, mut rng, entropy, pairing } = setup;
+        let Setup { node_key, trust, seeds, site, tuning, mut rng, entropy, pairing } = setup;
         let trust = trust::starting_trust(trust, &recovered)?;
         let latest = trust.latest().clone();
         let Recovered { mut signing, state, checkpoints, gaps } = recovered;
@@ -113,6 +116,7 @@ impl Replica {
             now,
             node_key,
             me,
+            site,
             tuning,
             checkpoint: latest.clone(),
             committee,

@@ -20,7 +20,7 @@ use rand::SeedableRng;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::{Action, Message, PeerStatus, Tuning};
+use crate::{Action, Message, PeerStatus, SiteName, Tuning};
 
 /// The time of genesis. It is far from zero, so that a timer's default value lies in the past.
 const START: Time = Time(1_000_000_000);
@@ -81,6 +81,7 @@ impl Fixture {
             now: START,
             node_key: node_key(0),
             me: node(0),
+            site: None,
             tuning: Tuning::default(),
             checkpoint: Arc::new(checkpoint),
             committee,
@@ -124,6 +125,16 @@ impl Fixture {
         }
     }
 
+    /// Each seat, from this node's on, declares the site with its number in this list.
+    pub fn declare_sites(&mut self, numbers: &[usize]) {
+        self.cx.site = Some(SiteName::numbered(numbers[0]));
+        self.peers.choose(&self.cx, self.ledger.committed().contacts(), &mut self.out);
+        for (seat, &number) in (0..).zip(numbers).skip(1) {
+            let status = PeerStatus { site: Some(SiteName::numbered(number)), ..self.peer_status() };
+            self.peers.on_status(&node(seat), status, self.cx.now);
+        }
+    }
+
     /// The messages sent since the last look, each with its recipients. Other actions are discarded.
     pub fn sent(&mut self) -> Vec<(BTreeSet<PublicKey>, Message)> {
         let send = |action| match action {
@@ -145,6 +156,7 @@ impl Fixture {
             can_vote: true,
             delay_ms: 0,
             clock: self.cx.now,
+            site: None,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use epochal_protocol::{Audience, BatchVerifier, Epoch, PublicKey, is_address};
-use epochal_replica::Tuning;
+use epochal_replica::{SiteName, Tuning};
 use serde::{Deserialize, Serialize};
 
 use crate::{Grant, limits};
@@ -25,6 +25,8 @@ pub struct Config {
     pub api_aliases: Vec<String>,
     /// Metrics, health and the console. It has no TLS, and only the console's look-ups ask for a credential.
     pub admin_listen: Option<SocketAddr>,
+    /// The data centre or city where this node runs, by the name that the other members there use.
+    pub site: Option<SiteName>,
     /// Everyone who can reach the client API is trusted, so it may go without TLS and credentials.
     #[serde(default)]
     pub localnet: bool,
@@ -189,6 +191,7 @@ impl Config {
             api_url: None,
             api_aliases: Vec::new(),
             admin_listen: None,
+            site: None,
             localnet: false,
             cosigner_shares_machine: false,
             api_tls: None,

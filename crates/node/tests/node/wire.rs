@@ -87,6 +87,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         view,
         can_lead: true,
         is_whole: true,
+        site: Some("frankfurt".parse().unwrap()),
         can_vote: true,
         delay_ms: 72,
         clock: time,

@@ -2,6 +2,7 @@
 
 mod participation;
 mod prober;
+pub(crate) mod sites;
 mod stand_ins;
 mod table;
 mod weights;

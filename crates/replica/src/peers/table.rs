@@ -10,6 +10,7 @@ use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, Seat, SeededRng, S
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::sites::Sites;
 use super::weights::{Flow, Weights};
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -54,6 +55,7 @@ pub(crate) struct Peers {
     retired: Option<(Arc<Committee>, Time)>,
     known: BTreeMap<PublicKey, PeerState>,
     weights: Weights,
+    sites: Sites,
 }
 
 #[derive(Debug, Default)]
@@ -144,6 +146,7 @@ impl Peers {
             retired: None,
             known: BTreeMap::new(),
             weights: Weights::default(),
+            sites: Sites::default(),
         }
     }
 
@@ -177,6 +180,8 @@ impl Peers {
                 .entry(*key)
                 .or_insert(PeerState { link: Link::Expected(cx.now), ..PeerState::default() });
         }
+        self.sites.seat(&cx.committee, |node| self.known.contains_key(node));
+        self.sites.declare(cx.me, cx.site);
         let wanted = if self.is_displaced { Vec::new() } else { wanted.into_values().collect() };
         if wanted != self.wanted {
             self.wanted = wanted.clone();
@@ -218,6 +223,9 @@ impl Peers {
         self.update(peer, |known| known.cannot_lead = (!status.can_lead).then_some((status.epoch, now)));
         self.update(peer, |known| known.delay = Duration::from_millis(status.delay_ms.into()));
         self.update(peer, |known| known.cannot_vote = !status.can_vote);
+        if self.known.contains_key(peer) {
+            self.sites.declare(*peer, status.site);
+        }
     }
 
     pub fn on_relayed(&mut self, peer: &PublicKey, now: Time) {
@@ -370,6 +378,12 @@ impl Peers {
     /// The connected peers that are in the committee.
     pub fn connected_seats(&self, cx: &Context) -> Vec<PublicKey> {
         cx.committee.seats().iter().map(|seat| seat.node_key).filter(|key| self.is_connected(key)).collect()
+    }
+
+    /// Which site each node counts as.
+    #[cfg_attr(not(test), allow(dead_code, reason = "relays and collectors do not go by sites yet"))]
+    pub fn sites(&self) -> &Sites {
+        &self.sites
     }
 
     /// The flow to which a peer's requests are charged in a fair queue.

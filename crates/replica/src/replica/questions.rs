@@ -130,6 +130,7 @@ impl Replica {
             delay_ms: self.pacemaker.timing().own_delay().as_millis().try_into().unwrap_or(u32::MAX),
             clock: self.cx.now,
             is_whole: self.is_whole(),
+            site: self.cx.site,
         }
     }
 

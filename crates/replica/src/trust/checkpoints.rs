@@ -178,6 +178,7 @@ mod tests {
             view: View(1),
             can_lead: true,
             is_whole: true,
+            site: None,
             can_vote: true,
             delay_ms: 0,
             clock: Time(0),

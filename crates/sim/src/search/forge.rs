@@ -171,6 +171,7 @@ impl Forge {
                     delay_ms: u32::MAX,
                     clock: Time(0),
                     is_whole: true,
+                    site: None,
                 };
                 Message::Ping(self.rng.seed(), peer_status)
             }

@@ -3,6 +3,8 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use epochal_replica::SiteName;
+
 use super::costs::Costs;
 
 /// All the capacity that a run has.
@@ -16,6 +18,8 @@ pub struct Hardware {
     pub threads: Option<usize>,
     /// Machine `m` is at site `m % sites`.
     pub round_trips: RoundTrips,
+    /// Whether each node's configuration names its site, if the sites are apart.
+    pub declares_sites: bool,
     /// The processor time that work takes.
     pub costs: Costs,
 }
@@ -59,6 +63,7 @@ impl Default for Hardware {
             hosts: None,
             threads: None,
             round_trips: RoundTrips::even(1, Duration::ZERO),
+            declares_sites: true,
             costs: Costs::SMALL_STATE,
         }
     }
@@ -70,6 +75,11 @@ impl Hardware {
 
     pub(crate) fn host_of(&self, machine: usize) -> usize {
         self.hosts.map_or(machine, |hosts| machine % hosts)
+    }
+
+    pub(crate) fn site_declared_by(&self, machine: usize) -> Option<SiteName> {
+        let are_apart = self.round_trips.0.iter().flatten().any(|round_trip| !round_trip.is_zero());
+        (self.declares_sites && are_apart).then(|| SiteName::numbered(self.round_trips.site_of(machine)))
     }
 
     pub(crate) fn spec_of(&self, machine: usize) -> HostSpec {

@@ -64,6 +64,9 @@ pub struct Load {
     /// Sites, over which validators and clients are dealt in turn
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     sites: u16,
+    /// Leaves `site` out of every node's configuration
+    #[arg(long)]
+    undeclared_sites: bool,
     /// A matrix of round trips between sites, in ms
     #[arg(long, value_name = "FILE", value_parser = from_file::<RoundTrips>, conflicts_with_all = ["round_trip_ms", "sites"])]
     round_trips: Option<RoundTrips>,
@@ -161,6 +164,7 @@ impl Load {
             hosts: self.hosts.map(usize::from),
             threads: self.threads.map(usize::from),
             round_trips: self.round_trips.clone().unwrap_or_else(even),
+            declares_sites: !self.undeclared_sites,
             costs: if self.large_state { Costs::LARGE_STATE } else { Costs::SMALL_STATE },
         }
     }
