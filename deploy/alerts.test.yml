@@ -5,8 +5,8 @@ tests:
     input_series:
       - {series: 'up{job="epochal", instance="well"}', values: 1x20}
       - {series: 'up{job="epochal", instance="ill"}', values: 0x20}
-      - {series: 'epochal_ready{instance="well"}', values: 1x20}
-      - {series: 'epochal_ready{instance="ill"}', values: 0x20}
+      - {series: 'epochal_serving{instance="well"}', values: 1x20}
+      - {series: 'epochal_serving{instance="ill"}', values: 0x20}
       - {series: 'epochal_trouble{instance="well"}', values: 0x20}
       - {series: 'epochal_trouble{instance="ill"}', values: 1x20}
       - {series: 'epochal_seated{instance="well"}', values: 1x20}
@@ -33,7 +33,7 @@ tests:
       - {series: 'epochal_member_voting{member="1", instance="well"}', values: 1x20}
       - {series: 'epochal_member_voting{member="1", instance="ill"}', values: 0x20}
       - {series: 'epochal_member_voting{member="1", instance="witness"}', values: 0x20}
-      - {series: 'epochal_ready{instance="witness"}', values: 1x20}
+      - {series: 'epochal_serving{instance="witness"}', values: 1x20}
       - {series: 'epochal_epoch{instance="well"}', values: 1+1x20}
       - {series: 'epochal_epoch{instance="ill"}', values: 7x20}
       - {series: 'epochal_roll_call_open{instance="well"}', values: 1x20}

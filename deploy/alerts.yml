@@ -15,7 +15,7 @@ groups:
         annotations: {summary: "The node keeps stopping and starting again."}
 
       - alert: EpochalNotReady
-        expr: epochal_ready == 0
+        expr: epochal_serving == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The node has no recent certificate, and is turning clients away."}
@@ -51,7 +51,7 @@ groups:
         annotations: {summary: "Losing another tenth of the stake would stop the network."}
 
       - alert: EpochalMemberNotVoting
-        expr: epochal_member_voting == 0 and on (instance) epochal_ready == 1
+        expr: epochal_member_voting == 0 and on (instance) epochal_serving == 1
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.name }} has a seat and is not voting."}

@@ -599,7 +599,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 996 | [Two planted bugs went uncaught](996-two-planted-bugs-went-uncaught.md) | |
 | 997 | [BUG: Z30, a flood of handshakes from a few addresses makes new callers fail](997-a-flood-of-handshakes.md) | A known issue |
 | 998 | [BUG: T72, a newcomer in doubt followed the forgers](998-a-newcomer-followed-the-forgers.md) | |
-| 1098 | [BUG: H49, a validator is ready before it is whole](1098-ready-before-whole.md) | A known issue |
+| 1098 | [BUG: H49, a validator is ready before it is whole](1098-ready-before-whole.md) | Fixed |
 
 ## Where the replaced designs are
 

@@ -72,7 +72,7 @@ impl Args {
         let balance = session.account(account).await?.balance;
         let status = session.node_status().await?;
         let bond = status.members.iter().find(|known| known.id == member).map_or(0, |known| known.bond);
-        Ok(balance.saturating_add(bond) >= self.stake.0 && status.member == Some(member) && status.ready)
+        Ok(balance.saturating_add(bond) >= self.stake.0 && status.member == Some(member) && status.serving)
     }
 
     /// Makes the new client the profile's, unless that has one.

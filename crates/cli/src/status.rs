@@ -162,7 +162,7 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
         let release = build["software"]
             .as_str()
             .map_or("-".into(), |software| format!("{software}, wire {}", build["wire"]));
-        let notes = notes(member, seat, status.ready).join("; ");
+        let notes = notes(member, seat, status.serving).join("; ");
         lines.push(
             format!(
                 "{id:>6}  {name:name_width$}  {stake:>12}  {ceiling:>12}  {address:22}  {voted:>10}  {release:26}  {notes}"
@@ -206,7 +206,7 @@ fn margin(status: &Status) -> String {
     let voting = status.voting_stake();
     if voting < status.quorum {
         "NO QUORUM is voting, as this node sees it".into()
-    } else if !status.ready {
+    } else if !status.serving {
         "unknown, while this node has no recent commit".into()
     } else if voting - own < status.quorum {
         "the quorum needs this node's votes; do NOT stop this node".into()
@@ -226,7 +226,7 @@ fn last_voted(seat: &SeatStatus) -> String {
     }
 }
 
-fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_ready: bool) -> Vec<String> {
+fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_serving: bool) -> Vec<String> {
     let mut notes = Vec::new();
     match seat.map(|seat| (seat.connected, seat.activity)) {
         Some((false, _)) => notes.push("not connected".into()),
@@ -276,7 +276,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_ready: bool) -> Ve
     }));
     notes.extend(member.left_at.map(|(epoch, _)| match member.safe_to_switch_off {
         true => format!("left after epoch {epoch}, and is safe to switch off"),
-        false if !is_ready => format!("left after epoch {epoch}; only a ready node can say if it may stop"),
+        false if !is_serving => format!("left after epoch {epoch}; only a ready node can say if it may stop"),
         false => format!("left after epoch {epoch}, and must run until its successors hold the history"),
     }));
     notes.extend(

@@ -205,7 +205,7 @@ impl Director {
                 sleep(Duration::from_millis(down_ms.into())).await;
                 fleet.set_upgraded(validator, matches!(action, Action::Upgrade { .. }));
                 fleet.start_both(validator)?;
-                while !self.probes.of(validator).status().await.is_some_and(|status| status.ready) {
+                while !self.probes.of(validator).status().await.is_some_and(|status| status.serving) {
                     sleep(READY_POLL).await;
                 }
                 Ok(())

@@ -167,7 +167,7 @@ impl Meter {
                 continue;
             }
             by_process.insert(process, detail.copy.unwrap_or_default());
-            if status.ready {
+            if status.serving {
                 return self.joins.lock().push(Join {
                     validator,
                     bytes: by_process.values().map(|copy| copy.received_bytes).sum(),

@@ -99,7 +99,7 @@ function nextEpoch({ governance, roll_call }, now) {
 // The age of the last commit is by the ledger's time, so that a restart in the middle of an outage does not hide it.
 function showHalt({ status, now, margin }, nameOf) {
   const age = now - status.time / 1e6, isCatchingUp = ["copying", "replaying"].includes(status.role);
-  $("halt").hidden = isCatchingUp || status.ready || age < HALTED_SECONDS;
+  $("halt").hidden = isCatchingUp || status.serving || age < HALTED_SECONDS;
   $("halt-title").textContent = status.time ? `No commit for ${duration(age)}` : "No commit since this node started";
   const silent = status.committee.filter((seat) => seat.activity === "silent");
   const names = silent.map((seat) => nameOf(seat.member) + (seat.connected ? "" : " (not connected)"));
@@ -119,7 +119,7 @@ function showMotions({ status, now }) {
 
 function showMargin({ status, margin }) {
   let spare = margin.voting - margin.quorum;
-  if (spare >= 0 && !status.ready) {
+  if (spare >= 0 && !status.serving) {
     Object.assign($("margin"), { textContent: "Unknown", className: "warn" });
     return ($("margin-note").textContent = "this node has no recent commit");
   }

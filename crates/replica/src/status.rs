@@ -39,6 +39,10 @@ pub struct Status {
     /// Whether it has caught up, can serve the whole history, and has seen a commit above its last vote before it started.
     pub whole: bool,
     /// Whether the node answers clients, and has a recent certificate.
+    #[serde(default)]
+    pub serving: bool,
+    /// Whether it is serving, and is not a validator that has yet to fetch history which the others hold. A rolling
+    /// replacement goes by this, and would otherwise erase the last copy.
     pub ready: bool,
     /// What an operator must do before the node can go on.
     pub trouble: Option<String>,
@@ -134,6 +138,16 @@ impl SeatStatus {
     }
 }
 
+/// Whether over a third of the other seats' stake may hold the whole history. A seat that is out of reach may.
+///
+/// Fewer could be lying. They must not keep every node from being ready after a loss that nobody can make good.
+pub(crate) fn may_others_be_whole(committee: &[SeatStatus], me: MemberId) -> bool {
+    let others = || committee.iter().filter(|seat| seat.member != me);
+    let stake = |seat: &SeatStatus| u128::from(seat.stake.0);
+    let holders: u128 = others().filter(|seat| seat.whole || !seat.connected).map(stake).sum();
+    3 * holders > others().map(stake).sum()
+}
+
 impl Status {
     /// The stake of the whole committee.
     pub fn total_stake(&self) -> u128 {
@@ -156,7 +170,7 @@ impl Status {
         let others =
             self.committee.iter().filter(|seat| seat.is_margin() && Some(seat.member) != self.member);
         let stake: u128 = others.map(|seat| u128::from(seat.stake.0)).sum();
-        stake.checked_sub(self.quorum).filter(|_| self.ready)
+        stake.checked_sub(self.quorum).filter(|_| self.serving)
     }
 
     /// A member's name, or its number while this node has no ledger to find the name in.

@@ -65,13 +65,13 @@ impl Connection {
         Ok((page, Epoch(answer.epoch), answer.caught_up))
     }
 
-    /// Reinstates an ejected validator if it says that it is ready, or if it is up and rejects the token. Calls would
+    /// Reinstates an ejected validator if it says that it is serving, or if it is up and rejects the token. Calls would
     /// otherwise never go there again, and so never learn that every endpoint rejects it.
     pub async fn check_health(self) {
         let Ok(api) = self.api else { return };
         let mut api = api.max_decoding_message_size(limits::MAX_STATUS_BYTES);
         let is_up = match timeout(limits::BACKGROUND_TIMEOUT, api.get_status(GetStatusRequest {})).await {
-            Ok(Ok(status)) => status.get_ref().ready,
+            Ok(Ok(status)) => status.get_ref().serving,
             Ok(Err(status)) => matches!(status.into(), AttemptError::Rejected(Rejection::Token, _)),
             Err(_) => false,
         };

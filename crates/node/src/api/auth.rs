@@ -222,7 +222,7 @@ impl Auth {
                 self.set_members(&members);
             }
             // A node that is catching up should know the members by the time that it answers.
-            let is_urgent = !ties.is_empty() && status.is_none_or(|status| !status.ready);
+            let is_urgent = !ties.is_empty() && status.is_none_or(|status| !status.serving);
             tokio::time::sleep(limits::RELOAD_PERIOD / if is_urgent { 10 } else { 1 }).await;
         }
     }

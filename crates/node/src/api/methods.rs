@@ -126,6 +126,7 @@ pub async fn get_status(caller: Caller) -> Option<StatusResponse> {
         leader: status.leader.0,
         role: status.role.to_string(),
         ready: caller.dispatcher.is_ready(&status),
+        serving: caller.dispatcher.is_serving(&status),
         detail: serde_json::to_string(&caller.dispatcher.detail(&status)).ok()?,
     })
 }

@@ -125,7 +125,12 @@ impl Dispatcher {
 
     /// Whether clients should use this node. One that is stopping says no, so that they move first.
     pub fn is_ready(&self, status: &Status) -> bool {
-        status.ready && !self.metrics.stopping.load(Relaxed)
+        status.ready && self.is_serving(status)
+    }
+
+    /// Whether clients get answers here, as they do from a validator that is still fetching its history.
+    pub fn is_serving(&self, status: &Status) -> bool {
+        status.serving && !self.metrics.stopping.load(Relaxed)
     }
 }
 

@@ -1,5 +1,5 @@
 //! Warns in the log when the quorum is lost, when it returns, when a peer follows a rival history, while the
-//! cosigner cannot be used, and while one of this member's offline keys is to be replaced.
+//! cosigner cannot be used, while history may be lost, and while one of this member's offline keys is to be replaced.
 //!
 //! It looks at the replica's [`Status`] once a second, as any caller could, so the replica knows nothing of it.
 
@@ -42,6 +42,7 @@ pub async fn watch(caller: Caller) {
 struct Monitor {
     outage: Option<Outage>,
     cosigner: Option<Outage>,
+    history: Option<Outage>,
     /// When each was last reported.
     rivals: BTreeMap<PublicKey, Instant>,
     /// The changes of key that were last reported, and when.
@@ -83,6 +84,7 @@ impl Monitor {
             }
         }
         warnings.extend(self.observe_quorum(status, now));
+        warnings.extend(self.observe_history(status, now));
         warnings.extend(self.observe_key_changes(status, now));
         warnings
     }
@@ -93,6 +95,18 @@ impl Monitor {
         };
         let outage = self.cosigner.get_or_insert(Outage { since: now, reported: None });
         outage.report(&advice, now).then_some(advice)
+    }
+
+    /// A validator with a gap is ready only while the others are not whole either.
+    fn observe_history(&mut self, status: &Status, now: Instant) -> Option<String> {
+        if !(status.ready && status.role == Role::Rebuilding && status.history_gap.is_some()) {
+            self.history = None;
+            return None;
+        }
+        let warning = "this validator lacks old entries, and most of the others are not whole either. Erase no disk, \
+                       and see \"A gap that nobody can fill\" in docs/history.md";
+        let outage = self.history.get_or_insert(Outage { since: now, reported: None });
+        outage.report(warning, now).then(|| warning.into())
     }
 
     /// The delay before a key is replaced protects only a member that notices.

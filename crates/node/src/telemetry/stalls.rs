@@ -29,7 +29,8 @@ impl Stalls {
     /// Makes the status say so, if a lane is stuck. The replica cannot tell, since it commits in memory.
     pub fn amend(&self, status: &mut Status) {
         if let Some(trouble) = self.trouble(Instant::now()) {
-            (status.ready, status.trouble) = (false, status.trouble.take().or(Some(trouble)));
+            (status.serving, status.ready) = (false, false);
+            status.trouble.get_or_insert(trouble);
         }
     }
 

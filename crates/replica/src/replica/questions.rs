@@ -12,7 +12,7 @@ use crate::ordering;
 use crate::queries::{Gate, GateInputs};
 use crate::sync::Readiness;
 use crate::trust::{self, OwnClose};
-use crate::{HistoryStatus, PeerStatus, Role, SeatStatus, Status};
+use crate::{HistoryStatus, PeerStatus, Role, SeatStatus, Status, status};
 
 impl Replica {
     pub(super) fn has_halted(&self) -> bool {
@@ -138,13 +138,16 @@ impl Replica {
     pub fn status(&self) -> Status {
         let (cx, view, is_whole) = (&self.cx, self.safety.view(), self.is_whole());
         let is_serving = self.gate().is_open() && !self.is_stalled();
-        let committee = cx.committee.seats().iter().map(|seat| {
+        let committee = Vec::from_iter(cx.committee.seats().iter().map(|seat| {
             let connected = seat.node_key == cx.me || self.peers.is_connected(&seat.node_key);
             let whole =
                 if seat.node_key == cx.me { is_whole } else { self.participation.is_whole(&seat.node_key) };
             let is_rival = self.trust.rivals().contains(&seat.node_key);
             SeatStatus::new(seat, connected, whole, is_rival, &self.participation, cx.now)
-        });
+        }));
+        let is_refilling = self.catch_up.lacks_history()
+            && (cx.committee.seats().iter())
+                .any(|seat| seat.node_key == cx.me && status::may_others_be_whole(&committee, seat.member));
         let ledger = self.catch_up.executor().map(ExecutorHandle::committed);
         let mut members = ledger.map(|ledger| ledger.members()).unwrap_or_default();
         // A release can be taken back, so an old ledger's is not repeated.
@@ -164,13 +167,14 @@ impl Replica {
             member: self.epoch.member(),
             role: self.role(),
             whole: is_whole,
-            ready: is_serving,
+            serving: is_serving,
+            ready: is_serving && !is_refilling,
             trouble: trust::check_version(cx)
                 .err()
                 .or(self.trust.trouble().map(String::from))
                 .or(self.doubt().as_ref().map(ToString::to_string)),
             cosigner: self.cosigner.state(cx.now, &self.safety),
-            committee: committee.collect(),
+            committee,
             quorum: cx.committee.quorum(),
             rivals: self.trust.rivals().iter().copied().collect(),
             round_trip_us: cx.round_trip.as_micros() as u64,

@@ -424,6 +424,11 @@ impl CatchUp {
         }
     }
 
+    /// Whether entries or checkpoints are missing that this node must hold.
+    pub fn lacks_history(&self) -> bool {
+        !self.backfill.is_complete()
+    }
+
     pub fn history_gap(&self) -> Option<Range<Position>> {
         self.backfill.gap()
     }

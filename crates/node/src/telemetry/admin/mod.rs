@@ -89,7 +89,10 @@ async fn ready(State(caller): State<Caller>) -> Result<String, Failure> {
             let advice = caller.dispatcher.cosigner.advice(&status);
             return Ok(advice.map_or("ready\n".into(), |advice| format!("ready, but {advice}\n")));
         }
-        _ if status.ready => "it is stopping",
+        _ if caller.dispatcher.is_serving(&status) => {
+            "it serves clients, but is still fetching its history; replace no other validator's disk"
+        }
+        _ if status.serving => "it is stopping",
         Some(trouble) => trouble,
         None => "it has no recent certificate",
     };

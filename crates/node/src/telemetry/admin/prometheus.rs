@@ -30,7 +30,12 @@ pub fn gather(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> Registry
         ("epoch", "The current epoch", status.epoch.0 as f64),
         ("view", "The current view of the epoch", status.view.0 as f64),
         ("position", "The position of the latest committed entry", status.position.0 as f64),
-        ("ready", "1 if the node has a recent certificate", dispatcher.is_ready(status).into()),
+        ("serving", "1 if the node has a recent certificate", dispatcher.is_serving(status).into()),
+        (
+            "ready",
+            "1 if it is serving, and is no validator with history to fetch",
+            dispatcher.is_ready(status).into(),
+        ),
         ("seated", "1 if the node has a seat in this epoch", seated.into()),
         ("voting", "1 if the node votes", status.role.votes().into()),
         (

@@ -142,9 +142,9 @@ impl World {
                 }
                 Action::CheckHealth(endpoint) => {
                     let process = self.machines[endpoint.machine].process.as_ref();
-                    if process
-                        .is_some_and(|process| process.paused_until <= now && process.replica.status().ready)
-                    {
+                    if process.is_some_and(|process| {
+                        process.paused_until <= now && process.replica.status().serving
+                    }) {
                         endpoint.health().reinstate();
                     }
                 }
