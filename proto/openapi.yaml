@@ -245,6 +245,30 @@ paths:
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/get_directory:
+    post:
+      operationId: getDirectory
+      summary: Read the members' endpoints, BICs and encryption keys
+      description: |
+        A page has the listings of up to 64 members, and the overseer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/GetDirectoryRequest"}
+            example: {from_member: 0, min_position: "1"}
+      responses:
+        "200":
+          description: The node's answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DirectoryResponse"}
+        "400": {$ref: "#/components/responses/Rejected"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/get_status:
     get:
       operationId: getStatus
@@ -449,6 +473,17 @@ components:
           $ref: "#/components/schemas/Uint64"
           description: The highest position that the caller has seen. The answer is never older.
 
+    GetDirectoryRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        from_member:
+          type: integer
+          description: The member whose listing comes first.
+        min_position:
+          $ref: "#/components/schemas/Uint64"
+          description: The highest position that the caller has seen. The answer is never older.
+
     ReceiptResponse:
       type: object
       required: [epoch, position, tag, receipt, outcome]
@@ -607,6 +642,19 @@ components:
           items:
             $ref: "#/components/schemas/Base64"
           description: Consecutive `CertifiedCheckpoint`s. There are none if that epoch has not closed.
+    DirectoryResponse:
+      type: object
+      required: [epoch, position, page]
+      properties:
+        epoch:
+          $ref: "#/components/schemas/Uint64"
+        position:
+          $ref: "#/components/schemas/Uint64"
+          description: The commit proof's.
+        page:
+          $ref: "#/components/schemas/Base64"
+          description: A `DirectoryPage`.
+
     SequenceResponse:
       type: object
       required: [epoch, position, floor, next, proof]

@@ -50,6 +50,8 @@ impl Network {
         let genesis = Genesis {
             name: "fuzz".into(),
             time: Time(1),
+            version: epochal_protocol::VERSION,
+            directory: Default::default(),
             rules,
             governors: vec![key_of(Sender::Governor(GovernorId(0))).public()],
             governor_threshold: 1,

@@ -24,6 +24,7 @@ pub fn feed(bytes: &[u8]) {
         call::<api::GetLogRequest>,
         call::<api::GetCheckpointsRequest>,
         call::<api::GetSequenceRequest>,
+        call::<api::GetDirectoryRequest>,
         call::<api::ReceiptResponse>,
         call::<api::BalanceResponse>,
         call::<api::LogResponse>,

@@ -157,6 +157,15 @@ fn operation(operation: &Operation) -> String {
         }
         CloseAccount { account } => format!("closes account {account}"),
         FreezeAccount { account, freeze } => format!("leaves account {account} {freeze}"),
+        SetEndpoints { endpoints } => {
+            format!("lists the endpoints {:?}", Vec::from_iter(endpoints.iter().map(|it| &it.url)))
+        }
+        SetSettlementAccounts { accounts } => {
+            format!("lists the settlement accounts {:?}", Vec::from_iter(accounts.iter().map(|it| it.0)))
+        }
+        SetEncryptionKey { key } => format!("lists the encryption key {key}"),
+        SetCredential { credential } => format!("lists the credential {}", credential.key),
+        RevokeCredential { key } => format!("revokes the credential {key}"),
     }
 }
 

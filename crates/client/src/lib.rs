@@ -37,6 +37,8 @@ mod books;
 #[cfg(feature = "transport")]
 mod client;
 #[cfg(feature = "transport")]
+mod directory;
+#[cfg(feature = "transport")]
 mod error;
 #[cfg(feature = "transport")]
 mod feed;

@@ -252,6 +252,8 @@ impl Plan {
         Genesis {
             name: "lab".into(),
             time: self.founded,
+            version: epochal_protocol::VERSION,
+            directory: Default::default(),
             rules,
             governors: (0..GOVERNORS).map(|governor| self.key(Holder::Governor(governor)).public()).collect(),
             governor_threshold: GOVERNOR_THRESHOLD,

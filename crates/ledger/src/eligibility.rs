@@ -33,6 +33,9 @@ pub enum Skip {
     EpochClosed,
     /// A node's request that would change nothing.
     Moot,
+    /// The network has yet to move to the protocol version that has the operation. An entry, even a refusal, would stop
+    /// the readers of the log that know only the present version.
+    LaterVersion,
 }
 
 /// What the check learned about an eligible request, which execution then uses.
@@ -79,6 +82,8 @@ pub fn judge(
     };
     Ok(if !is_right_key {
         Err(Skip::WrongKey)
+    } else if request.version() > registry.header.version {
+        Err(Skip::LaterVersion)
     } else if window.is_beyond(id.sequence) {
         Err(Skip::BeyondWindow)
     } else if window.needs_ring(id.sequence)

@@ -18,7 +18,7 @@ use crate::eligibility::{self, Pass, Skip};
 use crate::epoch::disaster::{self, FreshKeys};
 use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
-use crate::operations::{accounts, clients, holds, keys, motions, nodes, stake, supply};
+use crate::operations::{accounts, clients, holds, keys, listings, motions, nodes, stake, supply};
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
 use crate::{lists, parallel, simd_hash};
@@ -311,6 +311,11 @@ fn perform(
         (Operator(id), RotateOperatorKey { key, .. }) => keys::rotate_operator_key(context, id, key),
         (Operator(id), SetRecoveryKey { key, .. }) => keys::replace(context, id, KeyRole::Recovery, key),
         (Operator(id), CancelKeyChange) => keys::cancel(context, id, KeyRole::Recovery),
+        (Operator(id), SetEndpoints { endpoints }) => listings::set_endpoints(context, id, endpoints),
+        (Operator(id), SetSettlementAccounts { accounts }) => listings::set_accounts(context, id, &accounts),
+        (Operator(id), SetEncryptionKey { key }) => listings::set_encryption_key(context, id, key),
+        (Operator(id), SetCredential { credential }) => listings::set_credential(context, id, credential),
+        (Operator(id), RevokeCredential { key }) => listings::revoke_credential(context, id, key),
 
         (Recovery(id), RecoverOperatorKey { key, .. }) => keys::replace(context, id, KeyRole::Operator, key),
         (Recovery(id), CancelKeyChange) => keys::cancel(context, id, KeyRole::Operator),

@@ -8,8 +8,8 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
 use epochal_protocol::{
     Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
-    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, Time, VotingKey,
-    is_address, is_name,
+    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, Time, VERSION,
+    VotingKey, is_address, is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ use crate::member::{Member, Tenure};
 use crate::operations::clients;
 use crate::registry::Registry;
 use crate::state::{MemoryPages, PAGE_BYTES, Page, PageIndex, RECORDS_PER_PAGE, page_hash, state_root};
-use crate::{Ledger, Rules, Tip};
+use crate::{GenesisDirectory, Ledger, Rules, Tip};
 
 /// The cache of a ledger whose pages are all in memory anyway.
 const IN_MEMORY_CACHE_BYTES: usize = 64 << 20;
@@ -35,6 +35,9 @@ pub struct Genesis {
     pub name: String,
     /// When the network begins. The first epoch and the first trusting period run from here.
     pub time: Time,
+    /// The protocol version that it begins with. The first release's files name none, and mean 1.
+    #[serde(default = "first_version", skip_serializing_if = "is_first_version")]
+    pub version: u32,
     /// The rules that it begins with.
     #[serde(default)]
     pub rules: Rules,
@@ -54,6 +57,17 @@ pub struct Genesis {
     /// known in any case: if they are not listed, they have two decimals and no issuer.
     #[serde(default)]
     pub currencies: Vec<GenesisCurrency>,
+    /// The overseer, and what the founders list. It takes protocol version 2.
+    #[serde(default, skip_serializing_if = "GenesisDirectory::is_empty")]
+    pub directory: GenesisDirectory,
+}
+
+fn first_version() -> u32 {
+    1
+}
+
+fn is_first_version(version: &u32) -> bool {
+    *version == first_version()
 }
 
 /// A currency that is registered from the start. Its supply is what genesis puts in accounts and in stake.
@@ -262,6 +276,10 @@ impl Genesis {
         for (id, GenesisClient { member, .. }) in self.clients.iter().enumerate() {
             demand!((member.0 as usize) < founders.len(), "client {id} belongs to unknown member {member}");
         }
+        demand!((1..=VERSION).contains(&self.version), "this release runs protocol versions 1 to {VERSION}");
+        demand!(self.version > 1 || self.directory.is_empty(), "a directory takes `\"version\": 2`");
+        let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
+        self.directory.validate(founders.len(), member_of).map_err(BadGenesis)?;
         for (nth, run) in self.accounts.iter().enumerate() {
             let end = u64::from(run.first_owner.0) + u64::from(run.owners).min(run.count);
             demand!(run.owners > 0, "run {nth} of accounts has no owners");
@@ -296,6 +314,7 @@ impl Genesis {
     ) -> (Registry, BTreeMap<PageIndex, Box<Page>>) {
         let smallest_stake = self.founders.iter().map(|founder| founder.stake).min().unwrap_or_default();
         let mut registry = Registry::new(self.rules, self.governor_threshold, smallest_stake, self.time);
+        (registry.header.version, registry.header.allowed_version) = (self.version, self.version);
         currencies.into_iter().for_each(|status| registry.set_currency(status));
         self.governors.iter().for_each(|key| registry.add_governor(*key));
         for founder in &self.founders {
@@ -318,6 +337,7 @@ impl Genesis {
             let address = registry.address_of(Slot::List(ListId::Accounts(ClientId(id))));
             (address.expect("it has just been enrolled")..).zip(list.to_records()).for_each(&mut put);
         }
+        self.directory.enter(&mut registry);
         registry.changes(None).into_iter().for_each(&mut put);
         (registry, pages)
     }

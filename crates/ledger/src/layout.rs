@@ -1,16 +1,19 @@
 //! The layout of the ledger's own records, which fill the half of the address space below the accounts.
 //!
-//! The header is at address 0, and the table of currencies follows it. Everything else is allocated from a heap
-//! that grows upward after them, so the region stays dense however many clients, members and epochs there are.
+//! The header is at address 0, and the directory's digest and the table of currencies follow it. Everything else is
+//! allocated from a heap that grows upward after them, so the region stays dense however
+//! many clients, members and epochs there are.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
-use epochal_protocol::{FIRST_SEGMENT, Segments, codec};
+use epochal_protocol::{DIRECTORY_RECORD, FIRST_SEGMENT, Segments, codec};
 
 use crate::state::{Damage, State};
 
-pub const HEADER_RECORDS: u64 = FIRST_CURRENCY;
+pub const HEADER_RECORDS: u64 = DIRECTORY_RECORD;
 const FIRST_ON_HEAP: u64 = FIRST_CURRENCY + MAX_CURRENCIES as u64;
 
 /// Read access to one version of the state.
@@ -49,6 +52,37 @@ pub fn spread(value: &impl BorshSerialize, width: u64) -> Vec<Record> {
     assert!(bytes.len() <= room, "the limits keep every value within its slot");
     bytes.resize(room, 0);
     bytes.as_chunks().0.to_vec()
+}
+
+/// Adds the writes that turn `old`, or else zeros, into `new` in the `width` records from `at`.
+pub fn differences<T: BorshSerialize>(
+    at: u64,
+    width: u64,
+    new: &T,
+    old: Option<&T>,
+    into: &mut Vec<(u64, Record)>,
+) {
+    let pairs =
+        spread(new, width).into_iter().zip(old.map_or_else(|| spread(&(), width), |old| spread(old, width)));
+    into.extend(
+        (at..).zip(pairs).filter(|(_, (new, old))| new != old).map(|(address, (new, _))| (address, new)),
+    );
+}
+
+/// The same for each slot of a list. It skips the values that the two lists share.
+pub fn list_differences<T: BorshSerialize>(
+    addresses: impl Iterator<Item = u64>,
+    width: u64,
+    new: &[Arc<T>],
+    old: Option<&Vec<Arc<T>>>,
+    into: &mut Vec<(u64, Record)>,
+) {
+    for (index, (address, new)) in addresses.zip(new).enumerate() {
+        let old = old.and_then(|old| old.get(index));
+        if !old.is_some_and(|old| Arc::ptr_eq(old, new)) {
+            differences(address, width, new, old, into);
+        }
+    }
 }
 
 /// A bump allocator of records. It holds the first address that has not been allocated.

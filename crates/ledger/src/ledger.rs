@@ -10,8 +10,9 @@ use std::sync::Arc;
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
-    Account, AccountId, ClientId, CommitProof, CurrencyStatus, Entry, Epoch, Hash, Hold, LedgerHead, List,
-    ListId, MemberId, PublicKey, Request, RequestId, Sender, Slot, SlotProof, Time,
+    Account, AccountId, ClientId, CommitProof, CurrencyStatus, DIRECTORY_PAGE_LISTINGS, DIRECTORY_RECORD,
+    DirectoryPage, Entry, Epoch, Hash, Hold, LedgerHead, List, ListId, MemberId, PublicKey, Request,
+    RequestId, Sender, Slot, SlotProof, Time,
 };
 
 use crate::context::ExecutionContext;
@@ -261,6 +262,21 @@ impl Ledger {
         meter::note(Usage::Prove(addresses.len()));
         let mut proofs = self.state.prove(&addresses)?;
         Ok(SlotProof { header: proofs.remove(0), leaf: proofs.pop(), commit_proof })
+    }
+
+    /// Proves a page of the members' listings under the committed state root, which `commit_proof` must make final.
+    pub fn prove_directory(
+        &mut self,
+        first: MemberId,
+        commit_proof: CommitProof,
+    ) -> Result<DirectoryPage, Damage> {
+        meter::note(Usage::Prove(1));
+        let leaf = self.state.prove(&[DIRECTORY_RECORD])?.remove(0);
+        let profiles = &self.committed.registry.profiles;
+        let page = profiles.iter().skip(first.0 as usize).take(DIRECTORY_PAGE_LISTINGS);
+        let listings = page.map(|(_, profile)| profile.listing().clone()).collect();
+        let (overseer, digests) = (profiles.overseer().cloned(), profiles.digests());
+        Ok(DirectoryPage { overseer, digests, first, listings, leaf, commit_proof })
     }
 
     /// One of a client's lists. That of an unknown client is empty.

@@ -8,7 +8,7 @@
 //! - `operations/` has the rules of what clients, operators and governors can ask for.
 //! - `epoch/` has reconfiguration: the roll call, the choice of the next committee, evidence of
 //!   equivocation, and the close that follows a disaster.
-//! - `registry`, `member`, `replay_window`, `hold_table`, `lists` and `layout` define the ledger's own records.
+//! - `registry`, `member`, `profiles`, `replay_window`, `hold_table`, `lists` and `layout` define the ledger's own records.
 //! - `snapshot` and `directory` let another thread follow all of it but the accounts.
 //! - `state/` keeps all records in pages under one Merkle tree.
 
@@ -20,6 +20,7 @@ mod eligibility;
 mod epoch;
 mod execution;
 mod genesis;
+mod genesis_directory;
 mod history_policy;
 mod hold_table;
 mod layout;
@@ -29,6 +30,7 @@ mod lists;
 mod member;
 mod operations;
 mod parallel;
+mod profiles;
 mod registry;
 mod replay_window;
 mod rules;
@@ -44,6 +46,7 @@ pub use epoch::disaster::FreshKeys;
 pub use epochal_protocol::Sequences;
 pub use execution::{Execution, grow_log_tree};
 pub use genesis::*;
+pub use genesis_directory::{GenesisDirectory, GenesisListing};
 pub use history_policy::{HistoryPolicy, NamedArchive};
 pub use ledger::*;
 pub use parallel::share_hashing_within_pool;

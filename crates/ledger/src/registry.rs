@@ -16,8 +16,9 @@ use epochal_protocol::{
 };
 
 use crate::hold_table::HoldTable;
-use crate::layout::{HEADER_RECORDS, Heap, Records, Table, spread};
+use crate::layout::{HEADER_RECORDS, Heap, Records, Table, differences, list_differences};
 use crate::member::Member;
+use crate::profiles::{Oversight, Profile, ProfileTable, Profiles};
 use crate::replay_window::SpareRings;
 use crate::state::Damage;
 use crate::{HistoryPolicy, Rules};
@@ -80,6 +81,8 @@ pub struct Header {
     pub rules_revision: u64,
     /// What the governors' open approvals are for.
     pub motions: Table<MOTION_RECORDS>,
+    /// This and what follows are zeros under protocol version 1.
+    profiles: ProfileTable,
 }
 
 /// How far the epoch's one roll call has got.
@@ -128,6 +131,7 @@ pub struct Registry {
     members: Vec<Arc<Member>>,
     pub governors: Vec<Arc<Governor>>,
     pub motions: Vec<Arc<MotionText>>,
+    pub profiles: Arc<Profiles>,
     enacted: Vec<Arc<Hash>>,
     /// In the order of their records, which is the order in which they became known.
     currencies: Arc<Vec<CurrencyStatus>>,
@@ -154,6 +158,7 @@ impl Registry {
             next_rules: None,
             rules_revision: 0,
             motions: Table::default(),
+            profiles: ProfileTable::default(),
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),
@@ -173,6 +178,7 @@ impl Registry {
             members: Vec::new(),
             governors: Vec::new(),
             motions: Vec::new(),
+            profiles: Arc::default(),
             enacted: Vec::new(),
             currencies: Arc::default(),
             has_frozen_members: false,
@@ -195,7 +201,18 @@ impl Registry {
         }
         let (accounts, has_frozen_members) = (count_accounts(records)?, any_frozen(&members));
         let currencies = Arc::new(currencies);
-        Ok(Self { header, accounts, members, governors, motions, enacted, currencies, has_frozen_members })
+        let profiles = Arc::new(Profiles::load(&header.profiles, records)?);
+        Ok(Self {
+            header,
+            accounts,
+            members,
+            governors,
+            motions,
+            profiles,
+            enacted,
+            currencies,
+            has_frozen_members,
+        })
     }
 
     /// The writes that turn a state which holds `before` into one that holds this registry. `None` stands for
@@ -228,7 +245,21 @@ impl Registry {
                 changes.push((FIRST_CURRENCY + index as u64, status.to_record()));
             }
         }
+        if !before.is_some_and(|old| Arc::ptr_eq(&old.profiles, &self.profiles)) {
+            self.profiles.changes(&header.profiles, before.map(|old| &*old.profiles), &mut changes);
+        }
         changes
+    }
+
+    /// A member's profile, for writing.
+    pub fn profile_mut(&mut self, id: MemberId) -> &mut Profile {
+        let Header { profiles, heap, .. } = &mut self.header;
+        Arc::make_mut(&mut self.profiles).get_mut(id, profiles, heap)
+    }
+
+    pub fn oversight_mut(&mut self) -> &mut Oversight {
+        let Header { profiles, heap, .. } = &mut self.header;
+        Arc::make_mut(&mut self.profiles).oversight_mut(profiles, heap)
     }
 
     pub fn currencies(&self) -> &[CurrencyStatus] {
@@ -397,41 +428,13 @@ fn count_accounts(records: &mut impl Records) -> Result<u64, Damage> {
         .try_fold(0, |count, bit| Ok(if at_least(count | 1 << bit)? { count | 1 << bit } else { count }))
 }
 
-fn differences<T: BorshSerialize>(
-    at: u64,
-    width: u64,
-    new: &T,
-    old: Option<&T>,
-    into: &mut Vec<(u64, Record)>,
-) {
-    let pairs =
-        spread(new, width).into_iter().zip(old.map_or_else(|| spread(&(), width), |old| spread(old, width)));
-    into.extend(
-        (at..).zip(pairs).filter(|(_, (new, old))| new != old).map(|(address, (new, _))| (address, new)),
-    );
-}
-
-fn list_differences<T: BorshSerialize>(
-    addresses: impl Iterator<Item = u64>,
-    width: u64,
-    new: &[Arc<T>],
-    old: Option<&Vec<Arc<T>>>,
-    into: &mut Vec<(u64, Record)>,
-) {
-    for (index, (address, new)) in addresses.zip(new).enumerate() {
-        let old = old.and_then(|old| old.get(index));
-        if !old.is_some_and(|old| Arc::ptr_eq(old, new)) {
-            differences(address, width, new, old, into);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use epochal_protocol::limits::{MAX_ADDRESS_BYTES, MAX_NAME_BYTES};
     use epochal_protocol::{BlsKey, KeyRole, Position, VotingKey};
 
     use super::*;
+    use crate::layout::spread;
     use crate::limits::{MAX_OBSERVERS, MAX_OPEN_APPROVALS, MAX_UNBONDING};
     use crate::member::{Call, Departure, MembershipRequest, Offer, Removal, Sanction, Tenure};
     use crate::{KeyChange, Unbonding};
@@ -478,12 +481,19 @@ mod tests {
         let motion = Motion::AddArchive { location: "l".repeat(crate::limits::MAX_LOCATION_BYTES) };
         spread(&MotionText { digest: Hash::ZERO, number: Position(1), motion }, MOTION_RECORDS);
         spread(&MotionText { digest: Hash::ZERO, number: Position(1), motion: admit }, MOTION_RECORDS);
+        let overseer = Some(epochal_protocol::Overseer {
+            name: "n".repeat(MAX_NAME_BYTES),
+            credentials: vec![PublicKey::ZERO; epochal_protocol::limits::MAX_OVERSEER_CREDENTIALS],
+            encryption_key: epochal_protocol::EncryptionKey::ZERO,
+        });
+        let motion = Motion::SetOverseer { overseer };
+        spread(&MotionText { digest: Hash::ZERO, number: Position(1), motion }, MOTION_RECORDS);
 
         let approvals = vec![Approval { motion: Hash::ZERO, expires: Time(1) }; MAX_OPEN_APPROVALS];
         spread(&Governor { key: PublicKey::ZERO, approvals }, GOVERNOR_RECORDS);
 
-        // Nine tables, none of which could double more often than the address space allows.
-        let segments = vec![0u64; 9 * FIRST_ACCOUNT.ilog2() as usize];
+        // Nine tables, none of which could double more often than the address space allows, and that of the profiles.
+        let segments = vec![0u64; (9 * FIRST_ACCOUNT.ilog2() + crate::limits::MAX_MEMBERS.ilog2()) as usize];
         let header = Registry::new(Rules::default(), 1, Stake(1), Time(0)).header;
         let history = HistoryPolicy {
             archives: vec![crate::NamedArchive::at(""); crate::limits::MAX_ARCHIVES],

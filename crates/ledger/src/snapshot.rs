@@ -7,7 +7,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Checkpoint, Committee, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey,
+    AccessRole, Checkpoint, Committee, Epoch, Hash, LedgerHead, ListedCredential, MemberId, MemberListing,
+    NetworkId, Position, PublicKey,
 };
 
 use crate::epoch::{history, roll_call};
@@ -55,6 +56,24 @@ impl Snapshot {
             !member.is_expelled() || member.seat.is_some() || member.awaits_relief().is_some()
         });
         welcome.flat_map(|(id, member)| member.contacts(id)).collect()
+    }
+
+    /// Every listed credential with its member, which is `None` for the overseer. Those of removed and evicted members
+    /// are left out. A key may be listed by several members, and then has the roles of all.
+    pub fn credentials(&self) -> Vec<(Option<MemberId>, ListedCredential)> {
+        let profiles = &self.registry.profiles;
+        let overseers = profiles.overseer().into_iter().flat_map(|overseer| &overseer.credentials);
+        let overseers =
+            overseers.map(|&key| (None, ListedCredential { key, role: AccessRole::Overseer, expires: None }));
+        let welcome = profiles.iter().filter(|(id, _)| !self.registry[*id].is_expelled());
+        let members =
+            welcome.flat_map(|(id, profile)| profile.credentials.iter().map(move |&it| (Some(id), it)));
+        overseers.chain(members).collect()
+    }
+
+    /// A member's listing in the directory. A member that has listed nothing has an empty one, or none.
+    pub fn listing(&self, member: MemberId) -> Option<&MemberListing> {
+        self.registry.profiles.get(member).map(|profile| profile.listing())
     }
 
     /// The member for which the node with this key answers roll calls, if there is one.

@@ -265,4 +265,19 @@ pub enum Refusal {
         "the deposit is frozen by evidence against a retired voting key; ask the governors to acquit the member"
     )]
     BondFrozen,
+    /// Something for the directory is out of its bounds.
+    #[error(
+        "the directory takes up to 4 endpoints of 7,168 bytes in all, each an http(s) URL of up to 128 bytes; up to 64 \
+         settlement accounts in different currencies; a BIC of 11 characters; and an overseer with a name and up to 4 credentials"
+    )]
+    InvalidListing,
+    /// The member has listed no such credential.
+    #[error("the member has listed no such credential")]
+    UnknownCredential,
+    /// Only the governors name an overseer.
+    #[error("a member cannot give the overseer's role; only the governors name an overseer")]
+    RoleReserved,
+    /// Another member has that BIC.
+    #[error("another member has that BIC")]
+    BicInUse,
 }

@@ -43,6 +43,10 @@ impl Domain {
     pub const EFFECTS: Self = Self::named("epochal effects");
     /// A governors' motion.
     pub const MOTION: Self = Self::named("epochal motion");
+    /// A member's listing in the directory.
+    pub const LISTING: Self = Self::named("epochal listing");
+    /// The overseer and the digests of all listings.
+    pub const DIRECTORY: Self = Self::named("epochal directory");
     /// A validator's priority as a vote collector.
     pub const COLLECTOR: Self = Self::named("epochal collector");
     /// A voting key, for the ledger's record of past committees.

@@ -27,6 +27,7 @@ mod committee;
 pub mod compact;
 mod currency;
 mod curves;
+mod directory;
 mod ed25519;
 mod entry;
 mod evidence;
@@ -36,6 +37,7 @@ mod hold;
 mod light_client;
 pub mod limits;
 mod list;
+mod listing;
 pub mod log_tree;
 pub mod meter;
 mod motion;
@@ -66,6 +68,7 @@ pub use checkpoint::*;
 pub use committee::*;
 pub use currency::*;
 pub use curves::TOY_SIGNATURES;
+pub use directory::*;
 pub use ed25519::*;
 pub use entry::*;
 pub use evidence::*;
@@ -74,6 +77,7 @@ pub use header::*;
 pub use hold::*;
 pub use light_client::*;
 pub use list::*;
+pub use listing::*;
 pub use motion::*;
 pub use movement::*;
 pub use operation::*;
@@ -91,7 +95,7 @@ pub use verified::*;
 pub use voting_key::*;
 
 /// The newest protocol version that this code can run.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The source of every secret key and every weight in batch verification. The node seeds it from the
 /// operating system, and the simulator from its seed.

@@ -34,3 +34,15 @@ pub const MAX_CURRENCIES: usize = 256;
 pub const MAX_DECIMALS: u8 = 18;
 /// The longest that a hold may last: seven days.
 pub const MAX_HOLD_SECONDS: u32 = 7 * 24 * 60 * 60;
+/// The most API endpoints that one member may list.
+pub const MAX_ENDPOINTS: usize = 4;
+/// The largest encoding of one member's endpoints, with their certificates.
+pub const MAX_ENDPOINTS_BYTES: usize = 7 << 10;
+/// The longest URL of an endpoint.
+pub const MAX_URL_BYTES: usize = 128;
+/// The most settlement accounts that one member may list.
+pub const MAX_SETTLEMENT_ACCOUNTS: usize = 64;
+/// The most credentials that one member may list.
+pub const MAX_CREDENTIALS: usize = 256;
+/// The most credentials that the overseer may have.
+pub const MAX_OVERSEER_CREDENTIALS: usize = 4;

@@ -5,7 +5,9 @@ use std::fmt::{self, Display, Formatter};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, Currency, Freeze, GovernorId, MemberId, Position, PublicKey, Signature, Stake};
+use crate::{
+    ClientId, Currency, Freeze, GovernorId, MemberId, Overseer, Position, PublicKey, Signature, Stake,
+};
 
 /// What the governors can decide.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -136,6 +138,18 @@ pub enum Motion {
         /// The position of the oldest checkpoint that members must still hold.
         before: Position,
     },
+    /// Gives a member its BIC in the directory. A member that chose its own could take another bank's payments.
+    SetBic {
+        /// The member concerned.
+        member: MemberId,
+        /// Its BIC, in [the long form](crate::is_bic), or none.
+        bic: Option<String>,
+    },
+    /// Names the overseer, replaces its keys, or ends its oversight. What was sealed before stays as it was.
+    SetOverseer {
+        /// The overseer from now on.
+        overseer: Option<Overseer>,
+    },
 }
 
 /// One of the two offline keys of a member. Each can replace the other, after a delay.
@@ -249,6 +263,16 @@ impl Display for Motion {
             Self::CancelJoin { member } => write!(f, "cancelling the join or rise of member {member}"),
             Self::Evict { member } => write!(f, "evicting member {member}, which forfeits its deposit"),
             Self::Acquit { member } => write!(f, "acquitting member {member}"),
+            Self::SetBic { member, bic: Some(bic) } => write!(f, "giving member {member} the BIC {bic:?}"),
+            Self::SetBic { member, bic: None } => write!(f, "leaving member {member} with no BIC"),
+            Self::SetOverseer { overseer: Some(Overseer { name, credentials, encryption_key }) } => {
+                write!(
+                    f,
+                    "letting the overseer {name:?} READ all later details, with the key {encryption_key}"
+                )?;
+                credentials.iter().try_for_each(|key| write!(f, ", credential {key}"))
+            }
+            Self::SetOverseer { overseer: None } => f.write_str("having no overseer"),
         }
     }
 }

@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlsSignature, ClientId, CounterTransfer, Currency, Epoch, Evidence, Exchange, Freeze,
-    GovernorId, HoldId, MemberId, Motion, PaymentId, Position, PublicKey, Reference, Signature, Stake,
-    Transfer, VotingKey, limits,
+    AccountId, ApiEndpoint, BlsSignature, ClientId, CounterTransfer, Currency, EncryptionKey, Epoch,
+    Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion, PaymentId, Position,
+    PublicKey, Reference, Signature, Stake, Transfer, VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -263,9 +263,51 @@ pub enum Operation {
         /// The epoch to close.
         epoch: Epoch,
     },
+
+    // From an operator, since protocol version 2.
+    /// Replaces the member's API endpoints in the directory.
+    SetEndpoints {
+        /// All of them, which may be none.
+        endpoints: Vec<ApiEndpoint>,
+    },
+    /// Replaces the accounts at which the member takes payments that are addressed to its BIC.
+    SetSettlementAccounts {
+        /// Accounts of the member's clients, at most one for each currency.
+        accounts: Vec<AccountId>,
+    },
+    /// Names the key to which details for the member are sealed. Senders may still use the one before, until the
+    /// next such request. Naming the present key again ends that at once.
+    SetEncryptionKey {
+        /// The new key.
+        key: EncryptionKey,
+    },
+    /// Lists a credential of the member's, in place of any of its credentials with the same key.
+    SetCredential {
+        /// The credential.
+        credential: ListedCredential,
+    },
+    /// Takes one of the member's credentials off the ledger.
+    RevokeCredential {
+        /// The credential's public key.
+        key: PublicKey,
+    },
 }
 
 impl Operation {
+    /// The first protocol version that has this operation.
+    pub fn version(&self) -> u8 {
+        use Operation::*;
+        match self {
+            SetEndpoints { .. }
+            | SetSettlementAccounts { .. }
+            | SetEncryptionKey { .. }
+            | SetCredential { .. }
+            | RevokeCredential { .. }
+            | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. }) => 2,
+            _ => 1,
+        }
+    }
+
     /// Why this operation is malformed whatever the ledger's state, or `None` if it is well formed.
     pub(crate) fn flaw(&self, sender: Sender) -> Option<&'static str> {
         use Operation::*;

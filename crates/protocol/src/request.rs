@@ -38,6 +38,7 @@ pub struct RequestId {
 pub struct Request {
     id: RequestId,
     costly: bool,
+    version: u8,
     /// The bytes of the body that follow the operation.
     trailer_len: u8,
     transfer_count: u32,
@@ -132,7 +133,7 @@ impl Request {
             Operation::Transfers { transfers, .. } => transfers.len() as u32,
             _ => 0,
         };
-        Ok(Self { id, costly, trailer_len, transfer_count, bytes })
+        Ok(Self { id, costly, version: operation.version(), trailer_len, transfer_count, bytes })
     }
 
     /// The request's sender and sequence.
@@ -192,6 +193,11 @@ impl Request {
         body[body.len() - usize::from(self.trailer_len)..]
             .first_chunk()
             .map(|time| Time(u64::from_le_bytes(*time)))
+    }
+
+    /// The first protocol version under which it can get an entry.
+    pub fn version(&self) -> u32 {
+        self.version.into()
     }
 
     /// Whether [`Self::proves_its_claim`] takes pairings.

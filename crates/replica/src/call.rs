@@ -6,8 +6,8 @@ use std::time::Duration;
 use epochal_flow::FairLevel;
 use epochal_ledger::Skip;
 use epochal_protocol::{
-    AccountId, Balance, CertifiedCheckpoint, CommitProof, Epoch, LogPage, Position, Receipt, Request,
-    RequestId, Slot, SlotProof,
+    AccountId, Balance, CertifiedCheckpoint, CommitProof, DirectoryPage, Epoch, LogPage, MemberId, Position,
+    Receipt, Request, RequestId, Slot, SlotProof,
 };
 
 use crate::Status;
@@ -92,6 +92,13 @@ pub enum Call {
         /// The response is never older than this position.
         min_position: Position,
     },
+    /// A page of the members' listings, with a Merkle proof.
+    Directory {
+        /// The member whose listing comes first.
+        from: MemberId,
+        /// The response is never older than this position.
+        min_position: Position,
+    },
     /// The node's view of itself and the committee.
     Status,
     /// The oldest position as of which this node may answer, for the account index. It is refused whenever a balance would be.
@@ -127,6 +134,8 @@ pub enum Response {
     },
     /// For [`Call::Slot`].
     Slot(SlotProof),
+    /// For [`Call::Directory`].
+    Directory(Box<DirectoryPage>),
     /// For [`Call::Status`]. It has no proof.
     Status(Box<Status>),
     /// For [`Call::Floor`].
@@ -141,6 +150,7 @@ impl Response {
             | Self::Balance(Balance { commit_proof, .. })
             | Self::Slot(SlotProof { commit_proof, .. })
             | Self::Log(LogPage { commit_proof, .. }) => Some(commit_proof),
+            Self::Directory(page) => Some(&page.commit_proof),
             Self::Checkpoints { .. } | Self::Status(_) | Self::Floor(_) => None,
         }
     }
@@ -201,6 +211,9 @@ impl CallError {
             Skip::WrongKey => Some(Self::WrongKey),
             Skip::BeyondWindow | Skip::WindowQuota => Some(Self::BeyondWindow),
             Skip::EpochClosed | Skip::Moot => Some(Self::Busy),
+            Skip::LaterVersion => Some(Self::Malformed(
+                "this operation takes a later protocol version than the network runs; ask the governors to allow it",
+            )),
         }
     }
 

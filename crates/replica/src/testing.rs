@@ -309,6 +309,8 @@ pub(crate) fn genesis(stakes: &[u64]) -> Genesis {
     Genesis {
         name: "Test".into(),
         time: START,
+        version: epochal_protocol::VERSION,
+        directory: Default::default(),
         rules: Rules::default(),
         governors: vec![operator_key(127).public()],
         governor_threshold: 1,

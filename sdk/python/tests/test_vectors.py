@@ -28,6 +28,9 @@ RENAMED = {
     "Executed": "Request",
     "EpochClosed": "Close",
     "HoldExpired": "Expired",
+    "PayRole": "Pay",
+    "MemberRole": "Member",
+    "OverseerRole": "Overseer",
 }
 UNNAMED_FIELDS = (
     operations.Approve,
@@ -47,6 +50,10 @@ NOT_VARIANTS = (
     epochal.Account,
     operations.VotingKey,
     operations.Quota,
+    operations.Overseer,
+    operations.ApiCertificate,
+    operations.ApiEndpoint,
+    operations.ListedCredential,
     epochal.CounterTransfer,
     epochal.Exchange,
     epochal.CurrencyStatus,

@@ -32,6 +32,8 @@ pub fn genesis(accounts: u64) -> Genesis {
     Genesis {
         name: "bank".into(),
         time: Time(0),
+        version: epochal_protocol::VERSION,
+        directory: Default::default(),
         rules,
         governors: vec![key(CLIENTS + 2)],
         governor_threshold: 1,

@@ -144,6 +144,8 @@ impl AssembleArgs {
         let mut genesis = Genesis {
             name: self.name,
             time: epochal_client::now(),
+            version: epochal_protocol::VERSION,
+            directory: Default::default(),
             rules: Rules {
                 epoch_seconds: self.epoch_length.as_secs(),
                 trusting_seconds: self.trusting_period.as_secs(),

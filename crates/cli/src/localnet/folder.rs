@@ -131,6 +131,8 @@ impl Folder {
         let genesis = Genesis {
             name: "localnet".into(),
             time: epochal_client::now(),
+            version: epochal_protocol::VERSION,
+            directory: Default::default(),
             rules,
             governors: (0..governors).map(|nth| new_key(&self.governor_key(nth))).collect::<Result<_>>()?,
             governor_threshold: (governors / 2 + 1).into(),

@@ -276,8 +276,8 @@ impl Banks {
     fn raise_a_quota_and_allow_a_version(&self) {
         self.governors("governor set-quota", &[("MEMBER", "1")]);
         assert!(self.step("status --json", &[]).contains("200000"));
-        self.governors("governor allow-version", &[("VERSION", "2")]);
-        self.awaits(A, "the governors allow 2");
+        self.governors("governor allow-version", &[("VERSION", "3")]);
+        self.awaits(A, "the governors allow 3");
     }
 
     fn govern_the_history(&self) {

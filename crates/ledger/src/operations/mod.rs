@@ -7,6 +7,7 @@ pub mod accounts;
 pub mod clients;
 pub mod holds;
 pub mod keys;
+pub mod listings;
 pub mod motions;
 pub mod nodes;
 pub mod quota;

@@ -13,7 +13,7 @@ use crate::context::{ExecutionContext, Verdict, require};
 use crate::epoch::{evidence, history, roll_call};
 use crate::limits::{APPROVAL_LIFETIME, MAX_MEMBERS, MAX_OPEN_APPROVALS};
 use crate::member::{Member, Removal};
-use crate::operations::{keys, stake};
+use crate::operations::{keys, listings, stake};
 use crate::registry::{Approval, Governor, MotionText, Phase, Registry};
 use crate::{OpenMotion, Rules};
 
@@ -126,6 +126,8 @@ fn digest(registry: &Registry, motion: &Motion) -> Hash {
         }
         Motion::FreezeMember { member, .. } => registry.member(*member).map(|member| member.freeze_revision),
         Motion::SetRules(_) => Some(registry.header.rules_revision),
+        Motion::SetBic { member, .. } => Some(registry.profiles.get(*member).map_or(0, |it| it.bic_revision)),
+        Motion::SetOverseer { .. } => Some(registry.profiles.oversight().revision),
         Motion::UpholdKeyChange { member, replaces, .. } => registry
             .member(*member)
             .and_then(|member| member.key_change(*replaces))
@@ -208,6 +210,11 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         }
         Motion::Evict { member } | Motion::Acquit { member } => {
             require(registry.member(*member).ok_or(Refusal::UnknownMember)?.accused, Refusal::NotAccused)
+        }
+        Motion::SetBic { member, bic } => listings::may_set_bic(registry, *member, bic.as_deref()),
+        Motion::SetOverseer { overseer } => {
+            overseer.iter().try_for_each(listings::check_overseer)?;
+            require(overseer.as_ref() != registry.profiles.overseer(), Refusal::AlreadyApproved)
         }
     }
 }
@@ -298,6 +305,16 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
         Motion::CancelJoin { member } => stake::cancel_join(&mut registry[member], unbonded_at),
         Motion::Evict { member } => evidence::convict(registry, member),
         Motion::Acquit { member } => evidence::acquit(registry, member),
+        Motion::SetBic { member, bic } => {
+            let profile = registry.profile_mut(member);
+            profile.edit_listing(|listing| listing.bic = bic);
+            profile.bic_revision += 1;
+        }
+        Motion::SetOverseer { overseer } => {
+            let oversight = registry.oversight_mut();
+            oversight.overseer = overseer;
+            oversight.revision += 1;
+        }
     }
     Outcome::Done
 }

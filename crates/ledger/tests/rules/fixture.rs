@@ -60,6 +60,19 @@ pub fn pay(from: u64, to: u64, amount: u64) -> Operation {
     Operation::Transfers { all_or_nothing: false, transfers: vec![transfer(from, to, amount)] }
 }
 
+pub fn endpoint(url: &str, certificate_bytes: usize) -> ApiEndpoint {
+    ApiEndpoint { url: url.into(), certificates: vec![ApiCertificate { der: vec![0x30; certificate_bytes] }] }
+}
+
+pub fn credential(name: impl ToString, role: AccessRole) -> ListedCredential {
+    ListedCredential { key: key(name).public(), role, expires: None }
+}
+
+pub fn overseer() -> Overseer {
+    let credentials = vec![key("overseer").public()];
+    Overseer { name: "Central bank".into(), credentials, encryption_key: EncryptionKey([99; 32]) }
+}
+
 pub fn set_stake(stake: u64, account: u64) -> Operation {
     Operation::SetStake { stake: Stake(stake), account: AccountId(account) }
 }
@@ -97,6 +110,7 @@ pub fn signed(key: &SecretKey, sender: Sender, sequence: u64, operation: &Operat
 }
 
 /// Founders with these stakes and no ceiling to speak of, and three governors of whom two decide.
+/// It is of protocol version 1, whose rules and roots must never change.
 pub fn genesis(stakes: &[u64]) -> Genesis {
     let founder = |(id, &stake): (u32, &u64)| Founder {
         name: format!("bank {id}"),
@@ -120,6 +134,8 @@ pub fn genesis(stakes: &[u64]) -> Genesis {
     Genesis {
         name: "test".into(),
         time: Time(SECOND),
+        version: 1,
+        directory: Default::default(),
         rules: Rules {
             epoch_seconds,
             trusting_seconds,
@@ -156,6 +172,22 @@ pub struct Net {
 impl Net {
     pub fn new(stakes: &[u64]) -> Self {
         Self::founded(&genesis(stakes))
+    }
+
+    /// Four founders, under the newest protocol version.
+    pub fn newest() -> Self {
+        Self::founded(&Genesis { version: VERSION, ..genesis(&[10; 4]) })
+    }
+
+    /// Has the governors allow the newest protocol version, and closes the epoch with every seat ready for it.
+    pub fn upgrade(&mut self) {
+        assert_eq!(self.enact(Motion::AllowVersion { version: VERSION }), Outcome::Done);
+        self.open_roll_call();
+        let epoch = self.epoch;
+        for (member, _) in self.seats() {
+            self.does(node(member), offer(epoch, voting_secret(member, epoch.0).public(), VERSION));
+        }
+        assert_eq!(self.checkpoint().unwrap().next_version, VERSION);
     }
 
     pub fn founded(genesis: &Genesis) -> Self {

@@ -114,8 +114,26 @@ pub fn requests() -> Vec<Value> {
         let sender = request.id().sender;
         json!({ "network": NETWORK, "seed": hex::encode(key(sender).seed()), "bytes": hex::encode(request.bytes()), "reads": request })
     };
-    let plain = operations.map(|(sender, operation)| sign(sender, &operation));
-    plain.into_iter().chain(with_deadlines).map(vector).collect()
+    let plain =
+        operations.into_iter().chain(of_version_2()).map(|(sender, operation)| sign(sender, &operation));
+    plain.chain(with_deadlines).map(vector).collect()
+}
+
+fn of_version_2() -> Vec<(Sender, Operation)> {
+    let listed = |role| SetCredential { credential: credential("other", role) };
+    let expiring = ListedCredential { expires: Some(DEADLINE), ..credential("other", AccessRole::Member) };
+    vec![
+        (operator(2), SetEndpoints { endpoints: vec![endpoint("https://bank.example:7200", 5)] }),
+        (operator(2), SetSettlementAccounts { accounts: vec![AccountId(5), AccountId(6)] }),
+        (operator(2), SetEncryptionKey { key: EncryptionKey([4; 32]) }),
+        (operator(2), listed(AccessRole::Pay { client: ClientId(8) })),
+        (operator(2), listed(AccessRole::Overseer)),
+        (operator(2), SetCredential { credential: expiring }),
+        (operator(2), RevokeCredential { key: expiring.key }),
+        (governor(3), Approve(Motion::SetBic { member: MemberId(2), bic: Some("BANKDEFFXXX".into()) })),
+        (governor(3), Approve(Motion::SetOverseer { overseer: Some(overseer()) })),
+        (governor(3), Approve(Motion::SetOverseer { overseer: None })),
+    ]
 }
 
 fn hold(amount: u64, counter: Option<CounterTransfer>, seconds: u32) -> Operation {

@@ -210,6 +210,8 @@ mod tests {
         let genesis = Genesis {
             name: "Test".into(),
             time: Time(1),
+            version: epochal_protocol::VERSION,
+            directory: Default::default(),
             rules: Rules::default(),
             governors: vec![key(3)],
             governor_threshold: 1,

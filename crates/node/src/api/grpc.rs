@@ -119,6 +119,10 @@ impl Ledger for Grpc {
         call(request, methods::get_checkpoints).await
     }
 
+    async fn get_directory(&self, request: Request<GetDirectoryRequest>) -> Answer<DirectoryResponse> {
+        call(request, methods::get_directory).await
+    }
+
     async fn get_sequence(&self, request: Request<GetSequenceRequest>) -> Answer<SequenceResponse> {
         call(request, methods::get_sequence).await
     }

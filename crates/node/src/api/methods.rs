@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use epochal_api::problem::Code;
 use epochal_api::*;
-use epochal_protocol::{AccountId, Epoch, Position, Request, RequestId, Sequence, Slot, state_tree};
+use epochal_protocol::{
+    AccountId, Epoch, MemberId, Position, Request, RequestId, Sequence, Slot, state_tree,
+};
 use epochal_replica::Call;
 
 use super::responses::{self, ApiResponse};
@@ -112,6 +114,12 @@ pub async fn get_sequence(caller: Caller, call: GetSequenceRequest) -> SequenceR
         ),
         Err(flaw) => malformed(&caller, flaw),
     }
+}
+
+/// Reads a page of the directory, with its proof.
+pub async fn get_directory(caller: Caller, call: GetDirectoryRequest) -> DirectoryResponse {
+    let (from, min_position) = (MemberId(call.from_member), Position(call.min_position));
+    responses::directory(caller.ask(Call::Directory { from, min_position }).await)
 }
 
 /// Reads the node's status. Returns `None` if the replica is stuck or the connection has no credit.

@@ -1,8 +1,8 @@
 //! Builds the API's responses from the replica's replies.
 
 use epochal_api::{
-    self as api, AccountsResponse, BalanceResponse, CheckpointsResponse, FeedResponse, LogResponse,
-    ReceiptResponse, SequenceResponse, StatementResponse, statement_response,
+    self as api, AccountsResponse, BalanceResponse, CheckpointsResponse, DirectoryResponse, FeedResponse,
+    LogResponse, ReceiptResponse, SequenceResponse, StatementResponse, statement_response,
 };
 use epochal_protocol::state_tree::{LeafProof, RECORDS_PER_LEAF};
 use epochal_protocol::{
@@ -44,6 +44,7 @@ responses!(
     FeedResponse,
     AccountsResponse,
     CheckpointsResponse,
+    DirectoryResponse,
     SequenceResponse
 );
 
@@ -132,6 +133,13 @@ pub fn sequence(sender: Sender, reply: Reply) -> SequenceResponse {
     };
     let ((epoch, position), proof) = (proven_at(&proof.commit_proof), codec::encode(proof).into());
     SequenceResponse { epoch, position, problem: None, floor: floor.0, next: next.0, proof }
+}
+
+/// The response to a read of the directory.
+pub fn directory(reply: Reply) -> DirectoryResponse {
+    let Ok(Response::Directory(page)) = &reply.answer else { return unanswered(reply) };
+    let (epoch, position) = proven_at(&page.commit_proof);
+    DirectoryResponse { epoch, position, problem: None, page: codec::encode(page).into() }
 }
 
 /// Reads the account out of its leaf, without verifying the proof.

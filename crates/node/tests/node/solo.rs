@@ -83,6 +83,8 @@ impl Solo {
         let genesis = Genesis {
             name: "solo".into(),
             time: Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap(),
+            version: epochal_protocol::VERSION,
+            directory: Default::default(),
             rules,
             governors: vec![key(3).public()],
             governor_threshold: 1,

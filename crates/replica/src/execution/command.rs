@@ -168,4 +168,6 @@ pub enum Subject {
     Account(AccountId),
     /// A sender's window or a client's list.
     Slot(Slot),
+    /// The members' listings, from this one on.
+    Directory(epochal_protocol::MemberId),
 }

@@ -355,6 +355,7 @@ impl OpenLedger {
                 .filter_map(|&(_, subject)| match subject {
                     Subject::Account(account) => address_of(account),
                     Subject::Slot(slot) => self.ledger.address_of(slot),
+                    Subject::Directory(_) => Some(epochal_protocol::DIRECTORY_RECORD),
                 })
                 .collect(),
             Query::Pages(pages) => pages.iter().map(|page| page.0 * RECORDS_PER_PAGE).collect(),
@@ -369,6 +370,10 @@ impl OpenLedger {
                 Subject::Account(account) => {
                     readers.push(call);
                     accounts.push(account);
+                }
+                Subject::Directory(from) => {
+                    let page = self.ledger.prove_directory(from, commit_proof.clone())?;
+                    answers.push((call, Ok(Response::Directory(Box::new(page)))));
                 }
                 Subject::Slot(slot) => {
                     answers.push((

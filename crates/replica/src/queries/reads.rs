@@ -129,6 +129,7 @@ impl Reads {
             Call::Checkpoints { from } => return self.read_checkpoints(cx, call_id, connection, from, gate),
             Call::Balance { min_position, .. } => min_position,
             Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
+            Call::Directory { min_position, .. } => min_position,
             Call::Submit(..) | Call::Log { .. } | Call::Floor => Position(0),
         };
         let Some(executor) = executor else { return Routed::Reply(Err(gate.why_not())) };
@@ -173,6 +174,12 @@ impl Reads {
             Call::Slot { slot, .. } if is_fresh => {
                 Routed::Balance(BalanceQuery { subject: Subject::Slot(slot), position, call_id, connection })
             }
+            Call::Directory { from, .. } if is_fresh => Routed::Balance(BalanceQuery {
+                subject: Subject::Directory(from),
+                position,
+                call_id,
+                connection,
+            }),
             Call::Floor => match gate {
                 Gate::Open { floor } => Routed::Reply(Ok(Response::Floor(floor))),
                 Gate::Shut(_) => self.postpone(cx, open, gate),

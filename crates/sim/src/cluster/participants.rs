@@ -144,6 +144,8 @@ impl Participants {
         Genesis {
             name: "simulated".into(),
             time: START_TIME,
+            version: epochal_protocol::VERSION,
+            directory: Default::default(),
             rules,
             governors: vec![self.governor.public()],
             governor_threshold: 1,

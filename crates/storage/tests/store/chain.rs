@@ -37,6 +37,8 @@ pub fn genesis() -> Genesis {
     Genesis {
         name: "storage".into(),
         time: Time(1),
+        version: 1,
+        directory: Default::default(),
         rules: Rules {
             epoch_seconds: 3600,
             trusting_seconds: 7200,

@@ -57,6 +57,10 @@ class Refusal(enum.StrEnum):
     OUT_OF_BOUNDS = enum.auto()
     NOT_ACCUSED = enum.auto()
     BOND_FROZEN = enum.auto()
+    INVALID_LISTING = enum.auto()
+    UNKNOWN_CREDENTIAL = enum.auto()
+    ROLE_RESERVED = enum.auto()
+    BIC_IN_USE = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -337,6 +337,30 @@ class WaiveCheckpoints:
 
 
 @dataclass(frozen=True)
+class SetBic:
+    """Gives a member its BIC in the directory, or takes it away."""
+
+    member: U32
+    bic: str | None
+
+
+@dataclass(frozen=True)
+class Overseer:
+    """The authority to which all payments' details are sealed, besides the two banks."""
+
+    name: str
+    credentials: tuple[Key, ...]
+    encryption_key: Key
+
+
+@dataclass(frozen=True)
+class SetOverseer:
+    """Names the overseer, replaces its keys, or ends its oversight."""
+
+    overseer: Overseer | None
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -357,6 +381,8 @@ class Approve:
         | Evict
         | Acquit
         | WaiveCheckpoints
+        | SetBic
+        | SetOverseer
     )
 
 
@@ -498,6 +524,79 @@ class RequestRekey:
     epoch: U64
 
 
+@dataclass(frozen=True)
+class ApiCertificate:
+    der: bytes
+
+
+@dataclass(frozen=True)
+class ApiEndpoint:
+    """Where clients reach a member's node, and the only certificates to accept there."""
+
+    url: str
+    certificates: tuple[ApiCertificate, ...] = ()
+
+
+@dataclass(frozen=True)
+class SetEndpoints:
+    """Replaces the member's API endpoints in the directory."""
+
+    endpoints: tuple[ApiEndpoint, ...]
+
+
+@dataclass(frozen=True)
+class SetSettlementAccounts:
+    """Replaces the accounts at which the member takes payments that are addressed to its BIC."""
+
+    accounts: tuple[U64, ...]
+
+
+@dataclass(frozen=True)
+class SetEncryptionKey:
+    """Names the key to which details for the member are sealed."""
+
+    key: Key
+
+
+@dataclass(frozen=True)
+class PayRole:
+    """The role of a client service's credential."""
+
+    client: U32
+
+
+@dataclass(frozen=True)
+class MemberRole:
+    """The role of a bank's own credential."""
+
+
+@dataclass(frozen=True)
+class OverseerRole:
+    """The role of the overseer's credential, which no member can give."""
+
+
+@dataclass(frozen=True)
+class ListedCredential:
+    """The public half of a credential, as the ledger lists it."""
+
+    key: Key
+    role: PayRole | MemberRole | OverseerRole
+    expires: U64 | None = None
+
+
+@dataclass(frozen=True)
+class SetCredential:
+    """Lists a credential of the member's, in place of any of its credentials with the same key."""
+
+    credential: ListedCredential
+
+
+@dataclass(frozen=True)
+class RevokeCredential:
+    key: Key
+
+
+_Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Settlement = Issue | Redeem | Hold | Accept | Reject | Return | CloseAccount
 _Administration = (
     RegisterClient
@@ -513,7 +612,7 @@ _Administration = (
     | RemoveObserver
 )
 ClientOperation = Transfers | OpenAccount | _Settlement
-OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange
+OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange | _Listing
 RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
 NodeOperation = _Handover | VouchArchives | RequestRekey
@@ -531,4 +630,5 @@ Operation = (
     | SetRecoveryKey
     | RecoveryOperation
     | RequestRekey
+    | _Listing
 )

@@ -113,6 +113,14 @@ public sealed interface Motion {
     @Variant(17)
     record WaiveCheckpoints(long before) implements Motion {}
 
+    /** Gives a member its BIC in the directory, or takes it away. */
+    @Variant(18)
+    record SetBic(int member, Optional<String> bic) implements Motion {}
+
+    /** Names the overseer, replaces its keys, or ends its oversight. */
+    @Variant(19)
+    record SetOverseer(Optional<Overseer> overseer) implements Motion {}
+
     /** A member's two offline keys, in the order of their numbers. */
     enum KeyRole {
         /** The key that signs its administrative requests. */

@@ -213,4 +213,29 @@ public sealed interface Operation {
     @Variant(31)
     @SentBy(Role.NODE)
     record RequestRekey(long epoch) implements Operation {}
+
+    /** An operator replaces its member's API endpoints in the directory. */
+    @Variant(32)
+    @SentBy(Role.OPERATOR)
+    record SetEndpoints(List<ApiEndpoint> endpoints) implements Operation {}
+
+    /** An operator replaces the accounts at which its member takes payments that are addressed to its BIC. */
+    @Variant(33)
+    @SentBy(Role.OPERATOR)
+    record SetSettlementAccounts(List<Long> accounts) implements Operation {}
+
+    /** An operator names the key to which details for its member are sealed. */
+    @Variant(34)
+    @SentBy(Role.OPERATOR)
+    record SetEncryptionKey(@Fixed(32) Bytes key) implements Operation {}
+
+    /** An operator lists a credential, in place of any of its member's with the same key. */
+    @Variant(35)
+    @SentBy(Role.OPERATOR)
+    record SetCredential(ListedCredential credential) implements Operation {}
+
+    /** An operator takes one of its member's credentials off the ledger. */
+    @Variant(36)
+    @SentBy(Role.OPERATOR)
+    record RevokeCredential(@Fixed(32) Bytes key) implements Operation {}
 }

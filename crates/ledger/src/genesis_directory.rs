@@ -1,0 +1,104 @@
+//! What the directory lists from the start, by the rules that later requests follow.
+
+use std::collections::BTreeSet;
+
+use epochal_protocol::limits::MAX_CREDENTIALS;
+use epochal_protocol::{
+    AccessRole, ApiEndpoint, ClientId, EncryptionKey, ListedCredential, MemberId, Overseer, Refusal, is_bic,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::context::require;
+use crate::operations::listings;
+use crate::registry::Registry;
+
+/// The field `directory` of `genesis.json`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GenesisDirectory {
+    /// The overseer, if there is one.
+    pub overseer: Option<Overseer>,
+    /// What founders list, each at most once.
+    pub members: Vec<GenesisListing>,
+}
+
+/// What one founder lists.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisListing {
+    /// The founder.
+    pub member: MemberId,
+    /// Its BIC, of 11 characters.
+    #[serde(default)]
+    pub bic: Option<String>,
+    /// The key to which details for it are sealed.
+    #[serde(default)]
+    pub encryption_key: Option<EncryptionKey>,
+    /// Where clients reach its nodes.
+    #[serde(default)]
+    pub endpoints: Vec<ApiEndpoint>,
+    /// Its credentials.
+    #[serde(default)]
+    pub credentials: Vec<ListedCredential>,
+}
+
+impl GenesisDirectory {
+    /// Whether it lists nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Says what is wrong with it, given how many founders there are and the member of each client.
+    pub(crate) fn validate(
+        &self,
+        founders: usize,
+        member_of: impl Fn(ClientId) -> Option<MemberId>,
+    ) -> Result<(), String> {
+        self.overseer
+            .iter()
+            .try_for_each(listings::check_overseer)
+            .map_err(|why| format!("the overseer: {why}"))?;
+        let (mut members, mut bics) = (BTreeSet::new(), BTreeSet::new());
+        for listing in &self.members {
+            let member = listing.member;
+            let keys = BTreeSet::from_iter(listing.credentials.iter().map(|credential| credential.key));
+            if !members.insert(member) || keys.len() < listing.credentials.len() {
+                return Err(format!("the directory has member {member}, or one of its credentials, twice"));
+            }
+            require((member.0 as usize) < founders, Refusal::UnknownMember)
+                .and(listing.check(&member_of))
+                .and(require(listing.bic.as_ref().is_none_or(|bic| bics.insert(bic)), Refusal::BicInUse))
+                .map_err(|why| format!("the listing of member {member}: {why}"))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn enter(&self, registry: &mut Registry) {
+        if self.overseer.is_some() {
+            registry.oversight_mut().overseer = self.overseer.clone();
+        }
+        for GenesisListing { member, bic, encryption_key, endpoints, credentials } in self.members.clone() {
+            let profile = registry.profile_mut(member);
+            profile.credentials = credentials;
+            profile.edit_listing(|listing| {
+                (listing.bic, listing.endpoints) = (bic, endpoints);
+                listing.encryption_keys.extend(encryption_key);
+            });
+        }
+    }
+}
+
+impl GenesisListing {
+    fn check(&self, member_of: impl Fn(ClientId) -> Option<MemberId>) -> Result<(), Refusal> {
+        let is_sound = ApiEndpoint::are_sound(&self.endpoints) && self.bic.as_deref().is_none_or(is_bic);
+        require(is_sound, Refusal::InvalidListing)?;
+        require(!self.encryption_key.is_some_and(|key| key.has_small_order()), Refusal::WeakKey)?;
+        for credential in &self.credentials {
+            listings::check_credential(credential)?;
+            if let AccessRole::Pay { client } = credential.role {
+                require(member_of(client) == Some(self.member), Refusal::UnknownClient)?;
+            }
+        }
+        require(self.credentials.len() <= MAX_CREDENTIALS, Refusal::TooMany)
+    }
+}

@@ -1,0 +1,103 @@
+//! The rules of the directory, and of the credentials that members list.
+//!
+//! A credential's key need not be unique, and needs no proof of possession. A node gives a key all the roles under which
+//! it is listed, so a member that lists another's key takes nothing from its holder.
+
+use std::collections::BTreeSet;
+
+use epochal_protocol::limits::{MAX_CREDENTIALS, MAX_OVERSEER_CREDENTIALS, MAX_SETTLEMENT_ACCOUNTS};
+use epochal_protocol::{
+    AccessRole, AccountId, ApiEndpoint, EncryptionKey, ListedCredential, MemberId, Outcome, Overseer,
+    PublicKey, Refusal, SettlementAccount, is_bic, is_name,
+};
+
+use crate::context::{ExecutionContext, Verdict, require};
+use crate::operations::{accounts, clients};
+use crate::registry::Registry;
+
+pub fn set_endpoints(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    endpoints: Vec<ApiEndpoint>,
+) -> Verdict {
+    require(ApiEndpoint::are_sound(&endpoints), Refusal::InvalidListing)?;
+    context.edit().profile_mut(member).edit_listing(|listing| listing.endpoints = endpoints);
+    Ok(Outcome::Done)
+}
+
+pub fn set_accounts(context: &mut ExecutionContext, member: MemberId, ids: &[AccountId]) -> Verdict {
+    require(ids.len() <= MAX_SETTLEMENT_ACCOUNTS, Refusal::InvalidListing)?;
+    let (mut listed, mut currencies) = (Vec::new(), BTreeSet::new());
+    for &id in ids {
+        let account = accounts::read_members(context, member, id)?;
+        require(!account.closed, Refusal::AccountClosed)?;
+        require(currencies.insert(account.currency), Refusal::InvalidListing)?;
+        listed.push(SettlementAccount { currency: account.currency, account: id });
+    }
+    context.edit().profile_mut(member).edit_listing(|listing| listing.accounts = listed);
+    Ok(Outcome::Done)
+}
+
+/// Keeps the key before as well, so that a rotation refuses no payment that is on its way.
+pub fn set_encryption_key(context: &mut ExecutionContext, member: MemberId, key: EncryptionKey) -> Verdict {
+    require(!key.has_small_order(), Refusal::WeakKey)?;
+    context.edit().profile_mut(member).edit_listing(|listing| {
+        let keys = &mut listing.encryption_keys;
+        keys.insert(0, key);
+        keys.truncate(2);
+        keys.dedup();
+    });
+    Ok(Outcome::Done)
+}
+
+pub fn set_credential(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    credential: ListedCredential,
+) -> Verdict {
+    check_credential(&credential)?;
+    if let AccessRole::Pay { client } = credential.role {
+        require(clients::member(context, client)? == member, Refusal::UnknownClient)?;
+    }
+    match place_of(&context.registry, member, credential.key) {
+        Some(place) => context.edit().profile_mut(member).credentials[place] = credential,
+        None => {
+            let listed = context.registry.profiles.get(member).map_or(0, |profile| profile.credentials.len());
+            require(listed < MAX_CREDENTIALS, Refusal::TooMany)?;
+            context.edit().profile_mut(member).credentials.push(credential);
+        }
+    }
+    Ok(Outcome::Done)
+}
+
+pub fn revoke_credential(context: &mut ExecutionContext, member: MemberId, key: PublicKey) -> Verdict {
+    let place = place_of(&context.registry, member, key).ok_or(Refusal::UnknownCredential)?;
+    context.edit().profile_mut(member).credentials.remove(place);
+    Ok(Outcome::Done)
+}
+
+/// Checks all of a member's credential but its client.
+pub fn check_credential(credential: &ListedCredential) -> Result<(), Refusal> {
+    require(!credential.key.has_small_order(), Refusal::WeakKey)?;
+    require(credential.role != AccessRole::Overseer, Refusal::RoleReserved)
+}
+
+pub fn check_overseer(Overseer { name, credentials, encryption_key }: &Overseer) -> Result<(), Refusal> {
+    require(is_name(name) && credentials.len() <= MAX_OVERSEER_CREDENTIALS, Refusal::InvalidListing)?;
+    let is_weak = encryption_key.has_small_order() || credentials.iter().any(PublicKey::has_small_order);
+    require(!is_weak, Refusal::WeakKey)
+}
+
+/// Checks that the governors could give a member this BIC, or none, now.
+pub fn may_set_bic(registry: &Registry, member: MemberId, bic: Option<&str>) -> Result<(), Refusal> {
+    require(registry.member(member).is_some(), Refusal::UnknownMember)?;
+    require(bic.is_none_or(is_bic), Refusal::InvalidListing)?;
+    let present = registry.profiles.get(member).and_then(|profile| profile.listing().bic.as_deref());
+    require(present != bic, Refusal::AlreadyApproved)?;
+    let is_taken = registry.profiles.iter().any(|(_, profile)| profile.listing().bic.as_deref() == bic);
+    require(bic.is_none() || !is_taken, Refusal::BicInUse)
+}
+
+fn place_of(registry: &Registry, member: MemberId, key: PublicKey) -> Option<usize> {
+    registry.profiles.get(member)?.credentials.iter().position(|listed| listed.key == key)
+}

@@ -1,0 +1,164 @@
+//! The overseer, and each member's *profile*: what protocol version 2 adds to a member.
+//!
+//! A member's slot was laid out under version 1, and has no room for more. So profiles have a table of their own, which
+//! grows only as members use it. While it is empty, all of this is zeros in the state, as version 1 left it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::state_tree::Record;
+use epochal_protocol::{
+    DIRECTORY_RECORD, Domain, Hash, ListedCredential, MemberId, MemberListing, Overseer, directory_digest,
+};
+
+use crate::layout::{Heap, Records, Table, differences, list_differences};
+use crate::state::Damage;
+
+const PROFILE_RECORDS: u64 = 768;
+const OVERSEER_RECORDS: u64 = 16;
+
+/// Where the header finds all this.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ProfileTable {
+    /// The address of the [`Oversight`], or 0 if no overseer was ever named.
+    oversight: u64,
+    slots: Table<PROFILE_RECORDS>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Oversight {
+    /// How many motions have set the overseer.
+    pub revision: u64,
+    pub overseer: Option<Overseer>,
+}
+
+/// The lists come last, so that a change to another field shifts no bytes.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Profile {
+    /// How many motions have set its BIC.
+    pub bic_revision: u64,
+    /// That of `listing`. It is kept, so that one member's change hashes no other's listing.
+    digest: Hash,
+    listing: MemberListing,
+    pub credentials: Vec<ListedCredential>,
+}
+
+impl Default for Profile {
+    fn default() -> Self {
+        let listing = MemberListing::default();
+        Self { bic_revision: 0, digest: Domain::LISTING.digest(&listing), listing, credentials: Vec::new() }
+    }
+}
+
+impl Profile {
+    pub fn listing(&self) -> &MemberListing {
+        &self.listing
+    }
+
+    pub fn edit_listing(&mut self, edit: impl FnOnce(&mut MemberListing)) {
+        edit(&mut self.listing);
+        self.digest = Domain::LISTING.digest(&self.listing);
+    }
+}
+
+/// The decoded overseer and profiles. Like the registry that holds them, they are copied on write.
+#[derive(Clone, Debug, Default)]
+pub struct Profiles {
+    oversight: Oversight,
+    members: Vec<Arc<Profile>>,
+}
+
+impl Profiles {
+    pub fn load(table: &ProfileTable, records: &mut impl Records) -> Result<Self, Damage> {
+        let oversight = match table.oversight {
+            0 => Oversight::default(),
+            address => records.gather(address, OVERSEER_RECORDS)?,
+        };
+        let members = table.slots.slots().map(|slot| records.gather(slot, PROFILE_RECORDS));
+        Ok(Self { oversight, members: members.collect::<Result<_, _>>()? })
+    }
+
+    /// Adds the writes that turn a state which holds `before` into one that holds these.
+    pub fn changes(&self, table: &ProfileTable, before: Option<&Self>, into: &mut Vec<(u64, Record)>) {
+        if table.oversight != 0 {
+            let old = before.map(|old| &old.oversight);
+            differences(table.oversight, OVERSEER_RECORDS, &self.oversight, old, into);
+        }
+        let old = before.map(|old| &old.members);
+        list_differences(table.slots.slots(), PROFILE_RECORDS, &self.members, old, into);
+        differences(DIRECTORY_RECORD, 1, &self.digest(), before.map(Self::digest).as_ref(), into);
+    }
+
+    pub fn oversight(&self) -> &Oversight {
+        &self.oversight
+    }
+
+    pub fn overseer(&self) -> Option<&Overseer> {
+        self.oversight.overseer.as_ref()
+    }
+
+    pub fn get(&self, id: MemberId) -> Option<&Profile> {
+        self.members.get(id.0 as usize).map(Arc::as_ref)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (MemberId, &Profile)> {
+        (0..).map(MemberId).zip(self.members.iter().map(Arc::as_ref))
+    }
+
+    /// The digest of each listing.
+    pub fn digests(&self) -> Vec<Hash> {
+        self.members.iter().map(|profile| profile.digest).collect()
+    }
+
+    pub fn oversight_mut(&mut self, table: &mut ProfileTable, heap: &mut Heap) -> &mut Oversight {
+        if table.oversight == 0 {
+            table.oversight = heap.take(OVERSEER_RECORDS);
+        }
+        &mut self.oversight
+    }
+
+    /// A member's profile, for writing. It and all earlier members get their slots first, if they have none.
+    pub fn get_mut(&mut self, id: MemberId, table: &mut ProfileTable, heap: &mut Heap) -> &mut Profile {
+        let empty = Arc::<Profile>::default();
+        while self.members.len() <= id.0 as usize {
+            table.slots.push(heap);
+            self.members.push(empty.clone());
+        }
+        Arc::make_mut(&mut self.members[id.0 as usize])
+    }
+
+    fn digest(&self) -> Hash {
+        directory_digest(self.overseer(), &self.digests())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::limits::*;
+    use epochal_protocol::*;
+
+    use super::*;
+    use crate::layout::spread;
+
+    #[test]
+    fn the_largest_profile_and_overseer_fit_their_slots() {
+        let role = AccessRole::Pay { client: ClientId(0) };
+        let credential = ListedCredential { key: PublicKey::ZERO, role, expires: Some(Time(1)) };
+        let account = SettlementAccount { currency: "EUR".parse().unwrap(), account: AccountId(0) };
+        let listing = MemberListing {
+            bic: Some("BANKDEFFXXX".into()),
+            encryption_keys: vec![EncryptionKey::ZERO; 2],
+            accounts: vec![account; MAX_SETTLEMENT_ACCOUNTS],
+            endpoints: vec![ApiEndpoint { url: "u".repeat(MAX_ENDPOINTS_BYTES), certificates: Vec::new() }],
+        };
+        let credentials = vec![credential; MAX_CREDENTIALS];
+        spread(&Profile { listing, credentials, ..Profile::default() }, PROFILE_RECORDS);
+
+        let overseer = Overseer {
+            name: "n".repeat(MAX_NAME_BYTES),
+            credentials: vec![PublicKey::ZERO; MAX_OVERSEER_CREDENTIALS],
+            encryption_key: EncryptionKey::ZERO,
+        };
+        spread(&Oversight { overseer: Some(overseer), ..Oversight::default() }, OVERSEER_RECORDS);
+    }
+}
