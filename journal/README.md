@@ -187,6 +187,7 @@ a transfer's. The files and types that they name may have moved.
 | 1105 | [The main job without the throttle, and with cosigners](1105-the-main-job-with-cosigners.md) | |
 | 1106 | [What the cosigner costs, and a lighter scale model](1106-the-cosigners-cost-and-a-lighter-model.md) | |
 | 1080 | [Cosigners in the lab and in the outside checker](1080-cosigners-in-the-lab.md) | |
+| 1240 | [The lab slows syncs from outside, and an unfinished run leaves a file](1240-slow-disks-and-unfinished-runs.md) | |
 | 1100 | [The upgrade, parity and the export, tried by someone who did not write them](1100-a-second-reader-on-the-upgrade.md) | |
 | 1101 | [The tests that went with accepted loss, the throttle and U24, checked by a second reader](1101-the-tests-that-went-with-three-mechanisms.md) | |
 | 1120 | [A third reading of changed tests](1120-a-third-reading-of-changed-tests.md) | By reading only |
