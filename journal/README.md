@@ -101,7 +101,8 @@ a transfer's. The files and types that they name may have moved.
 | 1051 | [The header shows the delimiter](1051-the-header-shows-the-delimiter.md) | |
 | 1052 | [A payment is returned once, with no rule in the ledger](1052-a-payment-is-returned-once.md) | |
 | 1053 | [A payroll goes through the outbox](1053-a-payroll-through-the-outbox.md) | |
-| 1054 | [Proving the governors' freeze from slots that nodes already serve](1054-proving-a-governors-freeze.md) | |
+| 1054 | [Proving the governors' freeze from slots that nodes already serve](1054-proving-a-governors-freeze.md) | Superseded by 1200 |
+| 1200 | [The governors' freeze comes with the balance, under the same root](1200-a-freeze-under-the-balances-root.md) | |
 
 ## The log, the archive and catching up
 

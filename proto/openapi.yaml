@@ -504,7 +504,7 @@ components:
           description: "`done`, `insufficient_funds` or another of the outcomes in `docs/api.md`."
     BalanceResponse:
       type: object
-      required: [epoch, position, proof, exists, balance, currency, owner, tag]
+      required: [epoch, position, proof, exists, balance, currency, owner, tag, debits_frozen, credits_frozen, freeze_proof, freeze_leaves]
       properties:
         epoch:
           $ref: "#/components/schemas/Uint64"
@@ -527,6 +527,22 @@ components:
         tag:
           $ref: "#/components/schemas/Uint64"
           description: The call's.
+        debits_frozen:
+          type: boolean
+          description: Whether its bank or the governors have stopped money from leaving.
+        credits_frozen:
+          type: boolean
+          description: Whether they have stopped money from arriving.
+        freeze_proof:
+          type: array
+          items:
+            $ref: "#/components/schemas/Base64"
+          description: For an account that exists, the three `LeafProof`s that show the governors' freeze.
+        freeze_leaves:
+          type: array
+          items:
+            $ref: "#/components/schemas/Uint32"
+          description: Empty, except in gRPC's batches.
     LogResponse:
       type: object
       required: [epoch, position, page, next]

@@ -44,7 +44,7 @@ impl ByzantineNode {
     pub(crate) fn forge_answer(&mut self, answer: &mut Response) {
         let (forges, stale) = (self.tells(Lie::ForgeReads), self.tells(Lie::StaleKeys));
         match answer {
-            Response::Balance(balance) if forges => {
+            Response::Balance(balance, _) if forges => {
                 balance.proof.leaf.chunks_mut(32).for_each(|record| record[3] ^= 1);
             }
             Response::Receipt(receipt) if forges => overturn(&mut receipt.entry),

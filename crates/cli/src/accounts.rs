@@ -62,15 +62,15 @@ async fn list(session: &Session, owner: ClientId, output: Output) -> Result<()> 
     let (mut currencies, mut from) = (Vec::<CurrencyStatus>::new(), AccountId(0));
     loop {
         let Listing { items: page, epoch, position } =
-            session.client.accounts(owner, from, session.timeout).await?;
+            session.client.balances(owner, from, session.timeout).await?;
         let Some((last, _)) = page.last() else {
             output.remark(format_args!("That is all, as of epoch {epoch}, position {position}."));
             return Ok(());
         };
         from = last.next();
-        let governors = session.client.governors_freeze(owner, session.timeout).await?;
         session.save_progress()?;
-        for (id, account) in page {
+        for (id, read) in page {
+            let Some(account) = read.account else { continue };
             let currency = match currencies.iter().find(|known| known.currency == account.currency) {
                 Some(&known) => known,
                 None => *currencies.push_mut(session.currency(account.currency).await?),
@@ -80,9 +80,9 @@ async fn list(session: &Session, owner: ClientId, output: Output) -> Result<()> 
                 "{:<16}  {balance:>20} {}{}",
                 id.printed(),
                 account.currency,
-                notes(&account, governors, &currency)
+                notes(&account, &read, &currency)
             );
-            output.show(output::AsOf { value: fields(id, &account, governors), epoch, position }, text)?;
+            output.show(output::AsOf { value: fields(id, &account, &read), epoch, position }, text)?;
         }
     }
 }
@@ -102,21 +102,18 @@ impl BalanceArgs {
 
     async fn print(&self, session: &Session, output: Output) -> Result<()> {
         let id = self.account;
-        let VerifiedBalance { epoch, position, account, .. } =
+        let read @ VerifiedBalance { epoch, position, account, .. } =
             session.client.balance(id, session.timeout).await?;
         session.save_progress()?;
         let proved = format!("proved at position {position}, epoch {epoch}");
         let account = account.with_context(|| format!("there is no account {id} ({proved})"))?;
-        let governors = session.client.governors_freeze(account.owner, session.timeout).await?;
-        session.save_progress()?;
-        let mut value = fields(id, &account, governors);
+        let mut value = fields(id, &account, &read);
         (value["epoch"], value["position"]) = (json!(epoch), json!(position));
         if output.json {
             return output.show(value, "");
         }
         let currency = session.currency(account.currency).await?;
-        let (balance, notes) =
-            (currency.format(account.balance.into()), notes(&account, governors, &currency));
+        let (balance, notes) = (currency.format(account.balance.into()), notes(&account, &read, &currency));
         output::print(format_args!(
             "Account {} of client {} holds {balance} {}{notes} ({proved})",
             id.printed(),
@@ -126,17 +123,18 @@ impl BalanceArgs {
     }
 }
 
-fn fields(id: AccountId, account: &Account, governors: Freeze) -> Value {
-    let mut value = epochal_node::account_json(account, governors);
+fn fields(id: AccountId, account: &Account, read: &VerifiedBalance) -> Value {
+    let mut value = epochal_node::account_json(account, read.frozen_by_bank, read.frozen_by_governors);
     (value["account"], value["printed"]) = (json!(id), json!(id.printed()));
     value
 }
 
 /// Whatever is unusual about the account, as the end of a sentence.
-fn notes(account: &Account, governors: Freeze, currency: &CurrencyStatus) -> String {
+fn notes(account: &Account, read: &VerifiedBalance, currency: &CurrencyStatus) -> String {
+    let (bank, governors) = (read.frozen_by_bank, read.frozen_by_governors);
     let notes = [
         (account.held > 0).then(|| format!(", with {} more on hold", currency.format(account.held.into()))),
-        (account.frozen != Freeze::default()).then(|| format!(", {}", account.frozen)),
+        (bank != Freeze::default()).then(|| format!(", {bank}")),
         (governors != Freeze::default()).then(|| format!(", {governors} by the governors")),
         account.closed.then(|| ", closed".into()),
     ];

@@ -89,6 +89,18 @@ impl Client {
         from: AccountId,
         deadline: Duration,
     ) -> Result<Listing<(AccountId, Account)>, Error> {
+        let Listing { items, epoch, position } = self.balances(owner, from, deadline).await?;
+        let items = items.into_iter().filter_map(|(id, read)| Some((id, read.account?))).collect();
+        Ok(Listing { items, epoch, position })
+    }
+
+    /// The same, with all that [`Self::balance`] gives for each.
+    pub async fn balances(
+        &self,
+        owner: ClientId,
+        from: AccountId,
+        deadline: Duration,
+    ) -> Result<Listing<(AccountId, VerifiedBalance)>, Error> {
         let (admitted_at, seen) = (self.admit(deadline).await?, self.min_position()?);
         let call = GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
         let subject = Subject::List(ListId::Accounts(owner));
@@ -110,10 +122,8 @@ impl Client {
             Ok(Page { content: (numbers, head), items, next, has_more, is_scant, head: 0 })
         });
         let (numbers, head) = listed.await?;
-        let read =
-            |id| async move { Ok::<_, Error>(self.balance(id, deadline).await?.account.map(|it| (id, it))) };
-        let read: Vec<_> = stream::iter(numbers).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-        let items = read.into_iter().flatten().collect();
+        let read = |id| async move { Ok::<_, Error>((id, self.balance(id, deadline).await?)) };
+        let items = stream::iter(numbers).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
     }
 

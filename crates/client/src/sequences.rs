@@ -1,10 +1,10 @@
-//! What the state keeps in a sender's slot: the sequences that it has used, and whether its bank is frozen.
+//! The sequences that a sender has used.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::GetSequenceRequest;
-use epochal_protocol::{ClientId, Freeze, Hash, Invalid, Position, Sender, Sequences, SlotProof, codec};
+use epochal_protocol::{Position, Sender, Sequences, SlotProof, codec};
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
@@ -35,48 +35,22 @@ impl Client {
         self.release(admitted_at, Ok(newest.used))
     }
 
-    /// What the governors have frozen of all the accounts at a client's bank, with proof, and no older than anything that
-    /// this client has verified. It is in force together with each account's own [`frozen`](epochal_protocol::Account::frozen).
-    pub async fn governors_freeze(&self, owner: ClientId, deadline: Duration) -> Result<Freeze, Error> {
-        let seen = self.min_position()?;
-        let attempt = |connection: Arc<Connection>| async move {
-            let member_of = |proof: &SlotProof, root: &Hash| proof.member_of(owner, root);
-            let (member, _) = self.slot(Sender::Client(owner), seen, &connection, member_of).await?;
-            let freeze_of = |proof: &SlotProof, root: &Hash| proof.freeze_of(member, root);
-            Ok(self.slot(Sender::Operator(member), seen, &connection, freeze_of).await?.0)
-        };
-        Ok(self.ask(deadline, attempt).await?.0)
-    }
-
     async fn window(
         &self,
         sender: Sender,
         seen: Position,
         connection: &Connection,
     ) -> Result<Window, AttemptError> {
-        let (used, position) =
-            self.slot(sender, seen, connection, |proof, root| proof.sequences(sender, root)).await?;
-        Ok(Window { used, position, source: connection.endpoint.clone() })
-    }
-
-    /// What `read` verifies in the proof of a sender's window, and the position of the ledger that proved it.
-    async fn slot<T>(
-        &self,
-        sender: Sender,
-        seen: Position,
-        connection: &Connection,
-        read: impl FnOnce(&SlotProof, &Hash) -> Result<Option<T>, Invalid>,
-    ) -> Result<(T, Position), AttemptError> {
         let call = GetSequenceRequest { sender: sender.to_string(), min_position: seen.0 };
         let answer = connection.api()?.get_sequence(call).await?.into_inner();
         AttemptError::if_any(answer.problem).map_err(|error| error.excused_if(answer.position < seen.0))?;
         let proof: SlotProof = codec::decode(&answer.proof)?;
         let head = self.verify_fresh(&proof.commit_proof, seen, connection).await?;
-        let found = read(&proof, &head.state_root)?;
-        let found =
-            found.ok_or_else(|| AttemptError::Invalid("it proves that there is no such sender".into()))?;
+        let used = proof.sequences(sender, &head.state_root)?;
+        let used =
+            used.ok_or_else(|| AttemptError::Invalid("it proves that there is no such sender".into()))?;
         self.has_verified(head.position);
-        Ok((found, head.position))
+        Ok(Window { used, position: head.position, source: connection.endpoint.clone() })
     }
 }
 

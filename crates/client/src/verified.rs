@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use epochal_protocol::log_tree::{RangeProof, Subtree, cover};
 use epochal_protocol::{
-    Account, CommitProof, Domain, Entry, Epoch, Hash, Invalid, LedgerHead, Outcome, Position, ProvedEntries,
-    Receipt, RequestId, Time,
+    Account, CommitProof, Domain, Entry, Epoch, Freeze, Hash, Invalid, LedgerHead, Outcome, Position,
+    ProvedEntries, Receipt, RequestId, Time,
 };
 
 /// An account as it stood after the entry at `position`.
@@ -21,6 +21,10 @@ pub struct VerifiedBalance {
     pub time: Time,
     /// `None` if it is proved that there is no such account.
     pub account: Option<Account>,
+    /// The part of the account's `frozen` that its bank has set.
+    pub frozen_by_bank: Freeze,
+    /// The part that the governors have set, for all the accounts at that bank.
+    pub frozen_by_governors: Freeze,
 }
 
 /// A request's entry, which is final. The ledger may still have refused it: see [`VerifiedReceipt::outcome`].

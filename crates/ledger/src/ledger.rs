@@ -11,8 +11,8 @@ use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
     Account, AccountId, ClientId, CommitProof, CurrencyStatus, DIRECTORY_PAGE_LISTINGS, DIRECTORY_RECORD,
-    DirectoryPage, Entry, Epoch, Hash, Hold, LedgerHead, List, ListId, MemberId, PublicKey, Request,
-    RequestId, Sender, Slot, SlotProof, Time,
+    DirectoryPage, Entry, Epoch, FreezeProof, Hash, Hold, LedgerHead, List, ListId, MemberId, PublicKey,
+    Request, RequestId, Sender, Slot, SlotProof, Time,
 };
 
 use crate::context::ExecutionContext;
@@ -249,6 +249,24 @@ impl Ledger {
         let addresses = accounts.iter().map(|&account| state_tree::address_of(account));
         let mut proofs = self.state.prove(&addresses.clone().flatten().collect::<Vec<_>>())?.into_iter();
         Ok(addresses.map(|address| address.and_then(|_| proofs.next())).collect())
+    }
+
+    /// Proves what the governors have frozen of these clients' banks, under the committed state root. Each leaf is proved once.
+    pub fn prove_freezes(&mut self, owners: &[ClientId]) -> Result<Vec<FreezeProof>, Damage> {
+        let mut wanted = Vec::with_capacity(owners.len());
+        for &owner in owners {
+            let (member, _) = self.client(owner)?.expect("an account's owner is a client");
+            let [client, member] = [Sender::Client(owner), Sender::Operator(member)]
+                .map(|sender| self.address_of(Slot::Window(sender)).expect("no sender is ever deleted"));
+            wanted.push([0, client, member].map(|address| address - address % state_tree::RECORDS_PER_LEAF));
+        }
+        let mut leaves = wanted.concat();
+        leaves.sort_unstable();
+        leaves.dedup();
+        meter::note(Usage::Prove(leaves.len()));
+        let proofs = Vec::from_iter(self.state.prove(&leaves)?.into_iter().map(std::sync::Arc::new));
+        let proof_of = |leaf| proofs[leaves.partition_point(|&other| other < leaf)].clone();
+        Ok(wanted.into_iter().map(|leaves| FreezeProof(leaves.map(proof_of))).collect())
     }
 
     /// Where a slot is, if there is such a slot.

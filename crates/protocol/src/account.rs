@@ -49,8 +49,8 @@ pub struct Account {
     /// How many [movements](crate::Movement) have named the account, which is the number of lines in its
     /// whole statement. The record keeps 56 bits.
     pub postings: u64,
-    /// What its bank has frozen. The governors' freeze of the whole bank is in force too, and has
-    /// [a proof of its own](crate::SlotProof::freeze_of).
+    /// Which payments are stopped. The record holds what its bank has frozen, and the SDK adds
+    /// [what the governors have](crate::FreezeProof).
     pub frozen: Freeze,
     /// Whether its owner has closed it, for good.
     pub closed: bool,

@@ -2,9 +2,11 @@
 //!
 //! These have no fixed address. The first leaf of the state says where they are, so a proof has two leaves.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::state_tree::{LeafProof, RECORDS_PER_LEAF, Record};
+use crate::state_tree::{LeafProof, Record};
 use crate::{
     ClientId, CommitProof, Freeze, Hash, Invalid, Item, LIST_RECORDS, List, MemberId, Previous, Sender,
     Sequence, Sibling,
@@ -89,6 +91,12 @@ impl Slot {
             Self::List(ListId::Accounts(id)) => lists(id)?.checked_add(LIST_RECORDS),
         }
     }
+
+    /// Its address, given the first leaf of the state.
+    fn address_in(self, header: &LeafProof) -> Result<Option<u64>, Invalid> {
+        let tables = <[(u64, Vec<u64>); 3]>::deserialize(&mut &header.leaf[..]).or(Err(Invalid::Proof))?;
+        Ok(self.address(tables.each_ref().map(|(len, segments)| Segments(*len, segments))))
+    }
 }
 
 /// A member's record as far as its freeze. It takes at most 178 bytes, and follows the member's two windows. A slot
@@ -128,20 +136,6 @@ impl SlotProof {
         Ok(self.records(Slot::Window(sender), root)?.first().map(Sequences::from_record))
     }
 
-    /// Verifies, from the proof of a client's window, which member it belongs to. It is `None` if there is no such client.
-    pub fn member_of(&self, client: ClientId, root: &Hash) -> Result<Option<MemberId>, Invalid> {
-        let window = self.records(Slot::Window(Sender::Client(client)), root)?.first();
-        Ok(window.map(|record| MemberId(u32::from_le_bytes(record.as_chunks().0[6]))))
-    }
-
-    /// Verifies, from the proof of its operator's window, what the governors have frozen of a member. It is `None` if
-    /// there is no such member.
-    pub fn freeze_of(&self, member: MemberId, root: &Hash) -> Result<Option<Freeze>, Invalid> {
-        let slot = self.records(Slot::Window(Sender::Operator(member)), root)?;
-        let read = |records: &[Record]| MemberPrefix::deserialize(&mut records.as_flattened());
-        slot.get(2..).map(|records| Ok(read(records).or(Err(Invalid::Proof))?.freeze)).transpose()
-    }
-
     /// Verifies a client's list against a state root. That of a client which does not exist is empty.
     pub fn list(&self, id: ListId, root: &Hash) -> Result<List, Invalid> {
         Ok(self.records(Slot::List(id), root)?.first_chunk().map(List::from_records).unwrap_or_default())
@@ -150,16 +144,41 @@ impl SlotProof {
     /// The records from the slot's first to the end of its leaf, or none if there is no such slot.
     fn records(&self, slot: Slot, root: &Hash) -> Result<&[Record], Invalid> {
         self.header.record(0, root)?;
-        let tables =
-            <[(u64, Vec<u64>); 3]>::deserialize(&mut &self.header.leaf[..]).or(Err(Invalid::Proof))?;
-        match (slot.address(tables.each_ref().map(|(len, segments)| Segments(*len, segments))), &self.leaf) {
-            (Some(address), Some(proof)) => {
-                proof.record(address, root)?;
-                Ok(&proof.leaf.as_chunks().0[(address % RECORDS_PER_LEAF) as usize..])
-            }
+        match (slot.address_in(&self.header)?, &self.leaf) {
+            (Some(address), Some(proof)) => proof.record(address, root).map(|_| proof.records_from(address)),
             (None, None) => Ok(&[]),
             _ => Err(Invalid::Proof),
         }
+    }
+}
+
+/// Shows what the governors have frozen of a client's bank. It goes with a balance, under the same state root.
+///
+/// Its leaves are the first of the state, that of the client's window, and that of its member's operator's window.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct FreezeProof(pub [Arc<LeafProof>; 3]);
+
+impl FreezeProof {
+    /// Verifies the freeze of `owner`'s bank against a state root.
+    pub fn verify(&self, owner: ClientId, root: &Hash) -> Result<Freeze, Invalid> {
+        self.read(owner, |leaf, address| leaf.record(address, root).map(drop))
+    }
+
+    /// Reads the freeze, and leaves it to `verify` to check that each leaf holds the given address.
+    pub fn read(
+        &self,
+        owner: ClientId,
+        mut verify: impl FnMut(&Arc<LeafProof>, u64) -> Result<(), Invalid>,
+    ) -> Result<Freeze, Invalid> {
+        let [header, client, member] = &self.0;
+        verify(header, 0)?;
+        let mut window = |sender, leaf| {
+            let address = Slot::Window(sender).address_in(header)?.ok_or(Invalid::Proof)?;
+            verify(leaf, address).map(|()| LeafProof::records_from(leaf, address))
+        };
+        let bank = MemberId(u32::from_le_bytes(window(Sender::Client(owner), client)?[0].as_chunks().0[6]));
+        let record = window(Sender::Operator(bank), member)?.get(2..).ok_or(Invalid::Proof)?;
+        Ok(MemberPrefix::deserialize(&mut record.as_flattened()).or(Err(Invalid::Proof))?.freeze)
     }
 }
 

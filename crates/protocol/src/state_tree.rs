@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::MAX_CURRENCIES;
-use crate::{Account, AccountId, Domain, Hash, Invalid};
+use crate::{Account, AccountId, ClientId, Domain, Hash, Invalid};
 
 /// The unit of the state. A record that has never been written is all zeros.
 pub type Record = [u8; 32];
@@ -56,8 +56,18 @@ impl LeafProof {
             return Err(Invalid::Proof);
         }
         let top = climb(Domain::STATE_LEAF.hash(&*self.leaf), address / RECORDS_PER_LEAF, &self.path);
-        let record = self.leaf.as_chunks().0[(address % RECORDS_PER_LEAF) as usize];
-        if top == *root { Ok(record) } else { Err(Invalid::Proof) }
+        if top == *root { Ok(self.records_from(address)[0]) } else { Err(Invalid::Proof) }
+    }
+
+    /// The records from `address` to the end of the leaf. It verifies nothing.
+    pub fn records_from(&self, address: u64) -> &[Record] {
+        &self.leaf.as_chunks().0[(address % RECORDS_PER_LEAF) as usize..]
+    }
+
+    /// The owner of an account in this leaf. A supply account has none. It verifies nothing.
+    pub fn owner_of(&self, account: AccountId) -> Option<ClientId> {
+        let record = (account.0 < FIRST_ACCOUNT).then(|| &self.records_from(account.0)[0])?;
+        Some(Account::from_record(record)?.owner)
     }
 
     /// Verifies the proof against a state root, and returns the account, or `None` if it is proved not to

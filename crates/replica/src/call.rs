@@ -6,8 +6,8 @@ use std::time::Duration;
 use epochal_flow::FairLevel;
 use epochal_ledger::Skip;
 use epochal_protocol::{
-    AccountId, Balance, CertifiedCheckpoint, CommitProof, DirectoryPage, Epoch, LogPage, MemberId, Position,
-    Receipt, Request, RequestId, Slot, SlotProof,
+    AccountId, Balance, CertifiedCheckpoint, CommitProof, DirectoryPage, Epoch, FreezeProof, LogPage,
+    MemberId, Position, Receipt, Request, RequestId, Slot, SlotProof,
 };
 
 use crate::Status;
@@ -121,8 +121,8 @@ pub struct Reply {
 pub enum Response {
     /// For [`Call::Submit`] and [`Call::Receipt`].
     Receipt(Receipt),
-    /// For [`Call::Balance`].
-    Balance(Balance),
+    /// For [`Call::Balance`]. An account that exists comes with the proof of the governors' freeze.
+    Balance(Balance, Option<FreezeProof>),
     /// For [`Call::Log`].
     Log(LogPage),
     /// For [`Call::Checkpoints`].
@@ -147,7 +147,7 @@ impl Response {
     pub fn commit_proof(&self) -> Option<&CommitProof> {
         match self {
             Self::Receipt(Receipt { commit_proof, .. })
-            | Self::Balance(Balance { commit_proof, .. })
+            | Self::Balance(Balance { commit_proof, .. }, _)
             | Self::Slot(SlotProof { commit_proof, .. })
             | Self::Log(LogPage { commit_proof, .. }) => Some(commit_proof),
             Self::Directory(page) => Some(&page.commit_proof),

@@ -45,9 +45,10 @@ def validator(*answers: Any, history: tuple[str, ...] = ("checkpoint 0",)) -> Be
                 "checkpoints": [text(name) for name in page],
             }
         answer = queue.pop(0) if len(queue) > 1 else queue[0]
-        return (
-            dict.fromkeys(["receipt", "proof", "page"], text(answer)) if isinstance(answer, str) else answer
-        )
+        if not isinstance(answer, str):
+            return answer
+        leaves = [text(name) for name in sorted(VECTORS["blobs"]) if name.endswith(f" with {answer}")]
+        return {**dict.fromkeys(["receipt", "proof", "page"], text(answer)), "freeze_proof": leaves}
 
     return behave
 

@@ -91,17 +91,24 @@ def credits_frozen_by_the_governors(localnet: Localnet, client: Client) -> Itera
         govern("unfreeze")
 
 
-def test_a_freeze_by_the_governors_is_proved(localnet: Localnet, client: Client) -> None:
-    with credits_frozen_by_the_governors(localnet, client):
-        assert client.governors_freeze(0) == epochal.Freeze(credits=True)
-    assert client.governors_freeze(0) == epochal.Freeze()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.RaisesExc(AssertionError, match="looks free"), reason="known bug S56"
-)
 def test_an_account_shows_a_freeze_by_the_governors(localnet: Localnet, client: Client) -> None:
     with credits_frozen_by_the_governors(localnet, client):
-        account = client.balance(0).account
-    assert account is not None
-    assert account.frozen.credits, "it looks free"
+        read, listed = client.balance(0), client.accounts(0)[0]
+    assert read.account is not None
+    assert read.account.frozen == listed.frozen == read.frozen_by_governors == epochal.Freeze(credits=True)
+    assert read.frozen_by_bank == client.accounts(0)[0].frozen == epochal.Freeze()
+
+
+@pytest.mark.parametrize("old_leaves", [0, 3])
+def test_a_node_cannot_hide_a_freeze_by_the_governors(
+    localnet: Localnet, client: Client, serve: Serve, old_leaves: int
+) -> None:
+    before = localnet.forward("get_balance", {"account": "0"})["freeze_proof"][:old_leaves]
+    liar = serve(lambda method, fields: {**localnet.forward(method, fields), "freeze_proof": before})
+    with (
+        credits_frozen_by_the_governors(localnet, client),
+        Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive,
+    ):
+        captive.seen = client.seen
+        with pytest.raises(epochal.OutcomeUnknown):
+            captive.balance(0, deadline=2)

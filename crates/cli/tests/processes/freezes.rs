@@ -2,11 +2,18 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::OnceLock;
+use std::time::Duration;
 
+use bytes::Bytes;
+use epochal_api::BalanceBatch;
 use epochal_node::Home;
+use epochal_protocol::{AccountId, Freeze};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::cluster::Cluster;
+use crate::proxy::{self, rewrite};
 use crate::{command, localnet};
 
 fn admin_page(folder: &TempDir, path: &str) -> String {
@@ -40,6 +47,38 @@ fn a_freeze_by_the_governors_shows_wherever_an_account_does() {
 
     command::succeeds(here, "unfreeze --member 0 --key localnet/governor.key");
     assert!(!command::succeeds(here, "balance 0").contains("frozen"));
+}
+
+#[test]
+fn a_node_cannot_hide_a_freeze_by_the_governors_from_the_sdk() {
+    static FIRST: OnceLock<Vec<Bytes>> = OnceLock::new();
+    let cluster = Cluster::running(&[1000], "");
+    let replays = proxy::start(&cluster, 0, |method, message| match method {
+        "BalanceBatches" => rewrite(message, |batch: &mut BalanceBatch| {
+            if !batch.leaves.is_empty() {
+                batch.leaves = FIRST.get_or_init(|| batch.leaves.clone()).clone();
+            }
+        }),
+        _ => message,
+    });
+    let omits = proxy::start(&cluster, 0, |method, message| match method {
+        "BalanceBatches" => rewrite(message, |batch: &mut BalanceBatch| {
+            batch.answers.iter_mut().for_each(|answer| answer.freeze_leaves.clear());
+        }),
+        _ => message,
+    });
+    let frozen = |endpoint: &String| {
+        let client = cluster.client([0]);
+        client.set_endpoints(vec![endpoint.clone()]);
+        let read = cluster.runtime.block_on(client.balance(AccountId(0), Duration::from_secs(5)));
+        read.ok().map(|read| read.account.unwrap().frozen)
+    };
+    assert_eq!(frozen(&replays), Some(Freeze::default()));
+    for n in 0..2 {
+        cluster.succeeds(&format!("freeze --member 0 --debits --as {n} --key governor-{n}.key"));
+    }
+    assert_eq!(frozen(&cluster.endpoint(0)), Some(Freeze { debits: true, credits: false }));
+    assert_eq!((frozen(&replays), frozen(&omits)), (None, None));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use epochal_api::BalanceBatch;
 use http_body_util::BodyExt;
 use hyper::service::service_fn;
 use hyper_util::client::legacy::Client;
@@ -62,4 +63,21 @@ pub fn rewrite<M: Message + Default>(framed: Bytes, change: impl FnOnce(&mut M))
     framed.put_u32(message.encoded_len() as u32);
     message.encode(&mut framed).unwrap();
     framed.into()
+}
+
+/// Answers every read in a framed batch with the proofs of an earlier batch, which are true, and old. `remember` gets this
+/// batch, and returns that one.
+pub fn replay_balances(framed: Bytes, remember: impl FnOnce(Bytes) -> Bytes) -> Bytes {
+    rewrite(framed, |batch: &mut BalanceBatch| {
+        let proved =
+            |batch: &BalanceBatch| batch.answers.iter().find(|answer| answer.problem.is_none()).cloned();
+        if proved(batch).is_some() {
+            let old = BalanceBatch::decode(remember(batch.encode_to_vec().into())).unwrap();
+            let first = proved(&old).unwrap();
+            for answer in batch.answers.iter_mut().filter(|answer| answer.problem.is_none()) {
+                (answer.proof, answer.freeze_leaves) = (first.proof.clone(), first.freeze_leaves.clone());
+            }
+            batch.leaves = old.leaves;
+        }
+    })
 }

@@ -6,11 +6,10 @@ use std::process::{Command, Output};
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use epochal_api::BalanceBatch;
 use serde_json::Value;
 
 use crate::cluster::Cluster;
-use crate::proxy::{self, rewrite};
+use crate::proxy;
 
 const CALLS: &str = "%file,fsync,flock,fcntl,read,write,writev,getdents64,connect";
 
@@ -77,11 +76,9 @@ static STALE: Mutex<Option<Bytes>> = Mutex::new(None);
 
 fn stale(method: &str, message: Bytes) -> Bytes {
     match method {
-        "BalanceBatches" => rewrite(message, |batch: &mut BalanceBatch| {
-            for answer in batch.answers.iter_mut().filter(|answer| answer.problem.is_none()) {
-                answer.proof = STALE.lock().unwrap().get_or_insert(answer.proof.clone()).clone();
-            }
-        }),
+        "BalanceBatches" => {
+            proxy::replay_balances(message, |batch| STALE.lock().unwrap().get_or_insert(batch).clone())
+        }
         _ => message,
     }
 }

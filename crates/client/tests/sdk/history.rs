@@ -28,13 +28,14 @@ pub fn now() -> Time {
 }
 
 /// Account 0 holds as much as the log has entries. There are eight clients, whose windows are empty, in the second leaf.
-/// Returns the proofs of those three leaves, and the root.
+/// Its zeros serve as their member's slot too. Returns the proofs of those three leaves, and the root.
 fn state(position: Position) -> ([LeafProof; 3], Hash) {
     let [mut header, mut windows, mut accounts] =
         [(); 3].map(|()| LeafProof { leaf: Box::new([0; LEAF_BYTES]), path: vec![Hash::ZERO; DEPTH] });
     let account = Account::new(position.0, ClientId(0), "EUR".parse().unwrap());
     accounts.leaf[..32].copy_from_slice(&account.to_record());
-    header.leaf[..20].copy_from_slice(&codec::encode(&(8u64, vec![RECORDS_PER_LEAF])));
+    header.leaf[..40]
+        .copy_from_slice(&codec::encode(&[8u64, 1].map(|slots| (slots, vec![RECORDS_PER_LEAF]))));
     let top =
         |proof: &LeafProof, levels| climb(Domain::STATE_LEAF.hash(&*proof.leaf), 0, &proof.path[..levels]);
     (header.path[0], windows.path[0]) = (top(&windows, 0), top(&header, 0));
@@ -136,6 +137,12 @@ impl History {
     pub fn balance(&self) -> Balance {
         let [.., proof] = state(self.position()).0;
         Balance { proof, commit_proof: self.commit_proof.clone() }
+    }
+
+    /// The first leaf of the state, and that of the windows.
+    pub fn freeze_leaves(&self) -> [LeafProof; 2] {
+        let [header, windows, _] = state(self.position()).0;
+        [header, windows]
     }
 
     pub fn window(&self) -> SlotProof {

@@ -102,6 +102,15 @@ impl History {
         assert!(self.blobs.insert(name.into(), hex_of(value)).is_none());
     }
 
+    /// Keeps a balance of account 1, and the leaves that a node would send with it.
+    fn keep_balance(&mut self, name: &str, balance: &Balance) {
+        self.keep(name, balance);
+        let owner = balance.proof.owner_of(AccountId(1)).unwrap();
+        for (nth, leaf) in self.net.ledger.prove_freezes(&[owner]).unwrap()[0].0.iter().enumerate() {
+            self.keep(&format!("leaf {nth} with {name}"), leaf);
+        }
+    }
+
     /// Keeps a forgery, and returns the step that expects its rejection.
     fn forge<T: borsh::BorshSerialize + Clone>(
         &mut self,
@@ -281,7 +290,7 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
     let answer = |h: &mut History, when: &str, commit_proof: CommitProof| {
         let (receipt, balance) = (h.receipt(commit_proof.clone()), h.balance(1, commit_proof.clone()));
         h.keep(&format!("receipt {when}"), &receipt);
-        h.keep(&format!("balance {when}"), &balance);
+        h.keep_balance(&format!("balance {when}"), &balance);
         h.keep(&format!("page {when}"), &LogPage { proved: h.proved_entries(1..6), commit_proof });
     };
     h.pay(0..11);
@@ -295,7 +304,7 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
     let mut beyond = h.vote_data();
     beyond.commits.as_mut().unwrap().ledger_head.position = Position(1_000);
     let beyond = h.balance(1, commit(certify(beyond, &genesis)));
-    h.keep("balance from beyond the end of epoch 1", &beyond);
+    h.keep_balance("balance from beyond the end of epoch 1", &beyond);
     let supply = h.balance(state_tree::supply_account(0).0, commit_proof.clone());
     h.keep("currency 0", &supply);
     let dollars = json!({ "currency": h.net.ledger.currencies()[0] });

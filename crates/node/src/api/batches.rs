@@ -1,10 +1,14 @@
 //! The messages of the four streams: submissions and balance reads, each singly or in batches.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use epochal_api::receipt_batch::Group;
 use epochal_api::{
     BalanceBatch, BalanceResponse, Credit, GetBalanceBatch, GetBalanceRequest, ReceiptBatch, ReceiptResponse,
     SubmitBatch, SubmitRequest,
 };
+use epochal_protocol::state_tree::LeafProof;
 use epochal_protocol::{AccountId, CommitProof, ProvedEntries, Receipt, codec};
 use epochal_replica::{Call, Reply};
 
@@ -115,7 +119,20 @@ impl<Q: Streamed> Message for Q {
 #[derive(Default)]
 pub struct Balances {
     answers: Vec<BalanceResponse>,
+    leaves: Vec<Arc<LeafProof>>,
+    /// The index of each of those, by its place in memory. The ledger proves a leaf once for the reads that it answers together.
+    indexes: HashMap<usize, u32>,
     bytes: usize,
+}
+
+impl Balances {
+    fn share(&mut self, leaf: Arc<LeafProof>) -> u32 {
+        *self.indexes.entry(Arc::as_ptr(&leaf).addr()).or_insert_with(|| {
+            self.bytes += leaf.leaf.len() + size_of_val(&*leaf.path);
+            self.leaves.push(leaf);
+            self.leaves.len() as u32 - 1
+        })
+    }
 }
 
 impl Message for GetBalanceBatch {
@@ -129,7 +146,15 @@ impl Message for GetBalanceBatch {
     }
 
     fn add(response: &mut Balances, label: Label, outcome: Outcome<GetBalanceRequest>) {
-        let answer = GetBalanceRequest::respond(label, outcome);
+        let answer = match outcome {
+            Ok(Reply { answer: Ok(epochal_replica::Response::Balance(balance, freeze)), .. }) => {
+                let answer = responses::balance_in_batch(label.account, &balance, freeze.as_ref());
+                let leaves = freeze.into_iter().flat_map(|freeze| freeze.0);
+                let freeze_leaves = leaves.map(|leaf| response.share(leaf)).collect();
+                BalanceResponse { tag: label.tag, freeze_leaves, ..answer }
+            }
+            refused => GetBalanceRequest::respond(label, refused),
+        };
         response.bytes += ITEM_BYTES + answer.proof.len();
         response.answers.push(answer);
     }
@@ -143,7 +168,8 @@ impl Message for GetBalanceBatch {
     }
 
     fn finish(response: Balances, credit: impl FnOnce() -> Credit) -> BalanceBatch {
-        BalanceBatch { credit: Some(credit()), answers: response.answers }
+        let leaves = response.leaves.iter().map(|leaf| codec::encode(leaf).into()).collect();
+        BalanceBatch { credit: Some(credit()), answers: response.answers, leaves }
     }
 }
 

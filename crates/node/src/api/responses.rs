@@ -4,9 +4,10 @@ use epochal_api::{
     self as api, AccountsResponse, BalanceResponse, CheckpointsResponse, DirectoryResponse, FeedResponse,
     LogResponse, ReceiptResponse, SequenceResponse, StatementResponse, statement_response,
 };
-use epochal_protocol::state_tree::{LeafProof, RECORDS_PER_LEAF};
+use epochal_protocol::state_tree::LeafProof;
 use epochal_protocol::{
-    Account, AccountId, CommitProof, Epoch, Hash, Line, Position, Sender, Sequences, codec,
+    Account, AccountId, Balance, CommitProof, Epoch, Freeze, FreezeProof, Hash, Line, Position, Sender,
+    Sequences, codec,
 };
 use epochal_replica::{CallError, Reply, Response};
 
@@ -62,8 +63,18 @@ pub fn receipt(reply: Reply) -> ReceiptResponse {
 
 /// The response to a read of the account `id`.
 pub fn balance(id: AccountId, reply: Reply) -> BalanceResponse {
-    let Ok(Response::Balance(balance)) = &reply.answer else { return unanswered(reply) };
-    let ((epoch, position), account) = (proven_at(&balance.commit_proof), account_in(&balance.proof, id));
+    let Ok(Response::Balance(balance, freeze)) = &reply.answer else { return unanswered(reply) };
+    let leaves = freeze.iter().flat_map(|freeze| &freeze.0);
+    let freeze_proof = leaves.map(|leaf| codec::encode(leaf).into()).collect();
+    BalanceResponse { freeze_proof, ..balance_in_batch(id, balance, freeze.as_ref()) }
+}
+
+/// The same without the leaves that prove the governors' freeze, which the answers of a batch share.
+pub fn balance_in_batch(id: AccountId, balance: &Balance, freeze: Option<&FreezeProof>) -> BalanceResponse {
+    let ((epoch, position), found) =
+        (proven_at(&balance.commit_proof), account_in(&balance.proof, freeze, id));
+    let account = found.map(|(account, _)| account);
+    let frozen = found.map(|(account, governors)| account.frozen.with(governors)).unwrap_or_default();
     BalanceResponse {
         epoch,
         position,
@@ -73,7 +84,9 @@ pub fn balance(id: AccountId, reply: Reply) -> BalanceResponse {
         balance: account.map_or(0, |account| account.balance),
         currency: account.map(|account| account.currency.to_string()).unwrap_or_default(),
         owner: account.map_or(0, |account| account.owner.0),
-        tag: 0,
+        debits_frozen: frozen.debits,
+        credits_frozen: frozen.credits,
+        ..Default::default()
     }
 }
 
@@ -142,9 +155,15 @@ pub fn directory(reply: Reply) -> DirectoryResponse {
     DirectoryResponse { epoch, position, problem: None, page: codec::encode(page).into() }
 }
 
-/// Reads the account out of its leaf, without verifying the proof.
-pub fn account_in(proof: &LeafProof, id: AccountId) -> Option<Account> {
-    Account::from_record(&proof.leaf.as_chunks().0[(id.0 % RECORDS_PER_LEAF) as usize])
+/// Reads an account and what the governors have frozen of its bank, without verifying the proofs.
+pub fn account_in(
+    proof: &LeafProof,
+    freeze: Option<&FreezeProof>,
+    id: AccountId,
+) -> Option<(Account, Freeze)> {
+    let account = Account::from_record(&proof.records_from(id.0)[0])?;
+    let read = |freeze: &FreezeProof| freeze.read(account.owner, |_, _| Ok(())).expect("the ledger made it");
+    Some((account, freeze.map(read).unwrap_or_default()))
 }
 
 /// The response for a reply that is a problem.

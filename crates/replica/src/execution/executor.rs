@@ -383,9 +383,16 @@ impl OpenLedger {
                 }
             }
         }
-        answers.extend(readers.into_iter().zip(self.ledger.prove(&accounts)?).map(|(call, proof)| {
-            let balance =
-                proof.map(|proof| Response::Balance(Balance { proof, commit_proof: commit_proof.clone() }));
+        let proofs = self.ledger.prove(&accounts)?;
+        let owners = accounts.iter().zip(&proofs).map(|(&id, proof)| proof.as_ref()?.owner_of(id));
+        let owners = Vec::from_iter(owners);
+        let mut freezes =
+            self.ledger.prove_freezes(&Vec::from_iter(owners.iter().flatten().copied()))?.into_iter();
+        answers.extend(readers.into_iter().zip(proofs).zip(owners).map(|((call, proof), owner)| {
+            let freeze = owner.and_then(|_| freezes.next());
+            let balance = proof.map(|proof| {
+                Response::Balance(Balance { proof, commit_proof: commit_proof.clone() }, freeze)
+            });
             (call, balance.ok_or(CallError::Malformed("account numbers are below 2^40")))
         }));
         Ok(Report::Balances(answers))

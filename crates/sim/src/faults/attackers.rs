@@ -152,7 +152,7 @@ pub(crate) fn is_exposed(call: &Call, answer: &Response, light_client: &LightCli
     use epochal_protocol::TrustError::{Behind, Retired};
     let commit_proof = match answer {
         Response::Receipt(receipt) => &receipt.commit_proof,
-        Response::Balance(balance) => &balance.commit_proof,
+        Response::Balance(balance, _) => &balance.commit_proof,
         Response::Log(page) => &page.commit_proof,
         Response::Checkpoints { page, .. } => {
             let mut light_client = light_client.clone();
@@ -164,7 +164,7 @@ pub(crate) fn is_exposed(call: &Call, answer: &Response, light_client: &LightCli
         (Err(trust_error), ..) => !matches!(trust_error, Behind { .. } | Retired { .. }),
         (Ok(ledger_head), _, Response::Receipt(receipt)) => receipt.verify(&ledger_head).is_err(),
         (Ok(ledger_head), _, Response::Log(page)) => page.proved.verify(&ledger_head).is_err(),
-        (Ok(ledger_head), Call::Balance { account, .. }, Response::Balance(balance)) => {
+        (Ok(ledger_head), Call::Balance { account, .. }, Response::Balance(balance, _)) => {
             balance.proof.account(*account, &ledger_head.state_root).is_err()
         }
         _ => false,

@@ -526,7 +526,7 @@ impl World {
                     self.pursue_changes()?;
                 }
             }
-            (&Call::Balance { account, min_position, .. }, Ok(Response::Balance(balance))) => {
+            (&Call::Balance { account, min_position, .. }, Ok(Response::Balance(balance, _))) => {
                 ensure!(at >= min_position, Reads, "a client that had seen {min_position} read at {at}");
                 let read = balance
                     .proof

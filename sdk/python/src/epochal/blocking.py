@@ -12,7 +12,7 @@ from .codec import require
 from .entry import Entry
 from .errors import OutcomeUnknown
 from .limits import DEADLINE
-from .operations import Freeze, Operation
+from .operations import Operation
 from .outbox import Outbox
 from .profile import Profile
 from .proofs import Receipt
@@ -162,9 +162,6 @@ class Client:
 
     def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
         return self._wait(self._connected(deadline).sequences(sender, deadline))
-
-    def governors_freeze(self, owner: int, deadline: float = DEADLINE) -> Freeze:
-        return self._wait(self._connected(deadline).governors_freeze(owner, deadline))
 
     def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         return self._wait(self._connected(deadline).status(deadline))

@@ -38,10 +38,10 @@ from .paging import Attempt, Page, Readers
 from .profile import Profile
 from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LeafProof, LogPage, Receipt
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
-from .request import Request, Role, Sender
+from .request import Request, Sender
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
 from .seen import Seen, SeenFile
-from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof
+from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof, governors_freeze
 from .statement import (
     AccountStatement,
     FeedPage,
@@ -71,6 +71,10 @@ class VerifiedBalance:
     """None if it is proved that there is no such account."""
     time: int = 0
     """The ledger's time there. Every later entry has a later one."""
+    frozen_by_bank: Freeze = Freeze()
+    """The part of the account's `frozen` that its bank has set."""
+    frozen_by_governors: Freeze = Freeze()
+    """The part that the governors have set, for all the accounts at that bank."""
 
 
 @dataclass(frozen=True)
@@ -248,8 +252,20 @@ class AsyncClient:
 
     async def _balance(self, account: int, at_least: int, deadline: float) -> VerifiedBalance:
         require(0 <= account < MAX_ACCOUNTS, "an account's number is below 2^40")
-        found, head = await self._read(account, LeafProof.account, deadline, at_least)
-        return VerifiedBalance(head.epoch, head.position, found, head.time)
+
+        def verify(proof: LeafProof, answer: Answer, head: LedgerHead) -> VerifiedBalance:
+            found, leaves = proof.account(account, head), answer.get("freeze_proof")
+            if found is None:
+                return VerifiedBalance(head.epoch, head.position, None, head.time)
+            if not isinstance(leaves, list) or len(leaves) != 3:
+                raise Invalid("the governors' freeze is not proved; upgrade the node")
+            proofs = [decode(LeafProof, unbase64(leaf)) for leaf in leaves]
+            bank, governors = found.frozen, governors_freeze(proofs, found.owner, head)
+            both = Freeze(bank.debits or governors.debits, bank.credits or governors.credits)
+            found = replace(found, frozen=both)
+            return VerifiedBalance(head.epoch, head.position, found, head.time, bank, governors)
+
+        return await self._read(account, verify, deadline, at_least)
 
     @_fenced
     async def currencies(self, deadline: float = DEADLINE) -> Listing[str, CurrencyStatus]:
@@ -257,28 +273,31 @@ class AsyncClient:
         first = await self.balance(0, deadline=deadline)
         known: Listing[str, CurrencyStatus] = Listing({}, first.epoch, first.position)
         for index in range(MAX_CURRENCIES):
-            status, _ = await self._read(FIRST_SUPPLY_ACCOUNT + index, LeafProof.currency, deadline)
+            status = await self._currency(FIRST_SUPPLY_ACCOUNT + index, deadline)
             if status is None:
                 break
             known[status.currency] = status
         return known
 
+    async def _currency(self, account: int, deadline: float) -> CurrencyStatus | None:
+        return await self._read(account, lambda proof, _, head: proof.currency(account, head), deadline)
+
     async def _read(
         self,
         account: int,
-        verify: Callable[[LeafProof, int, LedgerHead], T],
+        verify: Callable[[LeafProof, Answer, LedgerHead], T],
         deadline: float,
         at_least: int = 0,
-    ) -> tuple[T, LedgerHead]:
+    ) -> T:
         seen = max(self.seen, at_least)
 
-        async def attempt(endpoint: Endpoint) -> tuple[T, LedgerHead]:
+        async def attempt(endpoint: Endpoint) -> T:
             answer = await endpoint.call("get_balance", {"account": str(account), "min_position": str(seen)})
             balance = decode(Balance, unbase64(answer.get("proof")))
             head = await self._verify_fresh(balance.commit_proof, seen, endpoint)
-            found = verify(balance.proof, account, head)
+            found = verify(balance.proof, answer, head)
             self._verified = max(self._verified, head.position)
-            return found, head
+            return found
 
         return await self._ask(attempt, deadline)
 
@@ -511,7 +530,14 @@ class AsyncClient:
         seen, windows = self.seen, dict[Endpoint, tuple[int, Sequences]]()
 
         async def attempt(endpoint: Endpoint) -> None:
-            windows[endpoint] = await self._slot(sender, seen, endpoint, SlotProof.sequences, sender)
+            answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
+            proof = decode(SlotProof, unbase64(answer.get("proof")))
+            head = await self._verify_fresh(proof.commit_proof, seen, endpoint)
+            used = proof.sequences(sender, head)
+            if used is None:
+                raise Invalid("it proves that there is no such sender")
+            self._verified = max(self._verified, head.position)
+            windows[endpoint] = head.position, used
 
         async def second_opinion(endpoint: Endpoint) -> None:
             with contextlib.suppress(*ATTEMPT_ERRORS):
@@ -521,40 +547,6 @@ class AsyncClient:
         others = sorted((each for each in self._endpoints if each not in windows), key=lambda e: e.is_ejected)
         await asyncio.gather(*map(second_opinion, others[:SECOND_OPINIONS]))
         return max(windows.values(), key=lambda window: window[0])[1]
-
-    @_fenced
-    async def governors_freeze(self, owner: int, deadline: float = DEADLINE) -> Freeze:
-        """What the governors have frozen of all the accounts at a client's bank, with proof.
-
-        It is in force together with each account's own `frozen`.
-        """
-        seen = self.seen
-
-        async def attempt(endpoint: Endpoint) -> Freeze:
-            _, member = await self._slot(Sender.client(owner), seen, endpoint, SlotProof.member_of, owner)
-            operator = Sender(Role.OPERATOR, member)
-            _, freeze = await self._slot(operator, seen, endpoint, SlotProof.freeze_of, member)
-            return freeze
-
-        return await self._ask(attempt, deadline)
-
-    async def _slot(
-        self,
-        sender: Sender,
-        seen: int,
-        endpoint: Endpoint,
-        read: Callable[[SlotProof, Any, LedgerHead], T | None],
-        subject: Sender | int,
-    ) -> tuple[int, T]:
-        """The position of the proof of a sender's window, and what `read` verifies in it."""
-        answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
-        proof = decode(SlotProof, unbase64(answer.get("proof")))
-        head = await self._verify_fresh(proof.commit_proof, seen, endpoint)
-        found = read(proof, subject, head)
-        if found is None:
-            raise Invalid("it proves that there is no such sender")
-        self._verified = max(self._verified, head.position)
-        return head.position, found
 
     async def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         """What one validator says of itself, with no proof."""

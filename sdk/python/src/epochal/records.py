@@ -28,7 +28,7 @@ class Account:
     postings: int = 0
     """How many lines its whole statement has."""
     frozen: Freeze = Freeze()
-    """What its bank has frozen. What `Client.governors_freeze(owner)` gives is in force too."""
+    """Which payments are stopped, whether by its bank or by the governors."""
     closed: bool = False
 
     @classmethod

@@ -46,6 +46,30 @@ class _Tables:
     governors: _Table
 
 
+def _tables(header: LeafProof, head: LedgerHead) -> _Tables:
+    header.records(0, head)
+    return decode_prefix(_Tables, header.leaf)
+
+
+def governors_freeze(leaves: Sequence[LeafProof], owner: int, head: LedgerHead) -> Freeze:
+    """What the governors have frozen of a client's bank, from the three leaves that come with a balance."""
+    header, client, member = leaves
+    tables = _tables(header, head)
+
+    def records(leaf: LeafProof, address: int | None) -> bytes:
+        if address is None:
+            raise Invalid("the proof is not of that sender")
+        return b"".join(leaf.records(address, head))
+
+    bank = decode(U32, records(client, tables.clients.address(owner, 2))[24:28])
+    data = records(member, tables.members.address(bank, 56, offset=2))
+    at = 4 + decode(U32, data[:4]) + 16
+    # Each of three fields has a payload of this size, unless its tag is 0.
+    for size in (8, 8, 1):
+        at += 1 + (size if data[at] else 0)
+    return decode(Freeze, data[at + 72 : at + 74])
+
+
 @dataclass(frozen=True)
 class SlotProof:
     header: LeafProof
@@ -54,7 +78,7 @@ class SlotProof:
 
     def sequences(self, sender: Sender, head: LedgerHead) -> Sequences | None:
         """The sender's window in that state; None if it is proved that there is no such sender."""
-        tables, number = self._tables(head), sender.number
+        tables, number = _tables(self.header, head), sender.number
         addresses = {
             Role.CLIENT: tables.clients.address(number, 2),
             Role.OPERATOR: tables.members.address(number, 56),
@@ -67,31 +91,10 @@ class SlotProof:
         floor, ahead, ring = (decode(U64, records[0][at : at + 8]) for at in (0, 8, 16))
         return Sequences(floor, floor + (ahead if ring else ahead.bit_length()))
 
-    def member_of(self, client: int, head: LedgerHead) -> int | None:
-        """The client's member, from the proof of its window; None if there is no such client."""
-        records = self._records(self._tables(head).clients.address(client, 2), head)
-        return decode(U32, records[0][24:28]) if records else None
-
-    def freeze_of(self, member: int, head: LedgerHead) -> Freeze | None:
-        """What the governors have frozen of a member, from the proof of its operator's window."""
-        records = self._records(self._tables(head).members.address(member, 56), head)
-        if not records:
-            return None
-        data = b"".join(records[2:])
-        at = 4 + decode(U32, data[:4]) + 16
-        # Each of three fields has a payload of this size, unless its tag is 0.
-        for size in (8, 8, 1):
-            at += 1 + (size if data[at] else 0)
-        return decode(Freeze, data[at + 72 : at + 74])
-
     def chains(self, client: int, which: int, head: LedgerHead) -> list[bytes]:
         """The latest values of a list's chains. The lists of a client that does not exist are empty."""
-        records = self._records(self._tables(head).clients.address(client, 16, which, skip=2), head)
+        records = self._records(_tables(self.header, head).clients.address(client, 16, which, skip=2), head)
         return records[1 : 1 + _CHAINS] or [_ZERO]
-
-    def _tables(self, head: LedgerHead) -> _Tables:
-        self.header.records(0, head)
-        return decode_prefix(_Tables, self.header.leaf)
 
     def _records(self, address: int | None, head: LedgerHead) -> list[bytes]:
         if address is None and self.leaf is None:

@@ -8,10 +8,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
 use axum::{Json, Router};
-use epochal_protocol::{
-    Account, AccountId, Checkpoint, Epoch, Freeze, Hash, Invalid, Position, RequestId, Sender, Sequence,
-    Slot, SlotProof,
-};
+use epochal_protocol::{Account, AccountId, Checkpoint, Epoch, Freeze, Position, RequestId, Sequence};
 use epochal_replica::{Call, CallError, Response};
 use serde_json::{Value, json};
 
@@ -78,33 +75,18 @@ impl MayRead {
 async fn account(_: MayRead, State(caller): State<Caller>, Path(account): Path<String>) -> Found {
     let account = AccountId::parse(&account).map_err(|flaw| (StatusCode::BAD_REQUEST, flaw))?;
     let reply = caller.ask(Call::Balance { account, min_position: Position(0) }).await;
-    let Ok(Response::Balance(balance)) = &reply.answer else { return Err(missing(reply.answer)) };
-    let found = account_in(&balance.proof, account);
-    let found = found.ok_or((StatusCode::NOT_FOUND, "there is no such account".into()))?;
+    let Ok(Response::Balance(balance, freeze)) = &reply.answer else { return Err(missing(reply.answer)) };
+    let found = account_in(&balance.proof, freeze.as_ref(), account);
+    let (found, governors) = found.ok_or((StatusCode::NOT_FOUND, "there is no such account".into()))?;
     let position = balance.commit_proof.ledger_head().map(|ledger_head| ledger_head.position);
-    let owner = Sender::Client(found.owner);
-    let member = in_slot(&caller, owner, |proof, root| proof.member_of(found.owner, root)).await?;
-    let governors =
-        in_slot(&caller, Sender::Operator(member), |proof, root| proof.freeze_of(member, root)).await?;
-    Ok(Json(json!({ "account": account_json(&found, governors), "as_of_position": position })))
+    Ok(Json(json!({ "account": account_json(&found, found.frozen, governors), "as_of_position": position })))
 }
 
 /// An account as the console and the command show it. `frozen` is all that is in force, whoever set it.
-pub fn account_json(account: &Account, governors: Freeze) -> Value {
-    let mut value = json!(Account { frozen: account.frozen.with(governors), ..*account });
-    (value["frozen_by_bank"], value["frozen_by_governors"]) = (json!(account.frozen), json!(governors));
+pub fn account_json(account: &Account, bank: Freeze, governors: Freeze) -> Value {
+    let mut value = json!(Account { frozen: bank.with(governors), ..*account });
+    (value["frozen_by_bank"], value["frozen_by_governors"]) = (json!(bank), json!(governors));
     value
-}
-
-async fn in_slot<T>(
-    caller: &Caller,
-    sender: Sender,
-    read: impl FnOnce(&SlotProof, &Hash) -> Result<Option<T>, Invalid>,
-) -> Result<T, Failure> {
-    let reply = caller.ask(Call::Slot { slot: Slot::Window(sender), min_position: Position(0) }).await;
-    let Ok(Response::Slot(proof)) = &reply.answer else { return Err(missing(reply.answer)) };
-    let found = proof.commit_proof.ledger_head().and_then(|head| read(proof, &head.state_root).ok()?);
-    found.ok_or((StatusCode::NOT_FOUND, format!("there is no {sender}")))
 }
 
 async fn entry(_: MayRead, State(caller): State<Caller>, Path(from): Path<Position>) -> Found {

@@ -19,7 +19,7 @@ fn request_bytes(call: &Call) -> usize {
 fn answer_bytes(reply: &Reply) -> usize {
     let length = match &reply.answer {
         Ok(Response::Receipt(receipt)) => borsh::object_length(receipt),
-        Ok(Response::Balance(balance)) => borsh::object_length(balance),
+        Ok(Response::Balance(balance, _)) => borsh::object_length(balance),
         _ => Ok(0),
     };
     length.expect("counting cannot fail")

@@ -71,7 +71,7 @@ impl Encoder {
         match &reply.answer {
             Err(problem) => self.put((0u8, problem)),
             Ok(Response::Receipt(receipt)) => self.put((1u8, receipt)),
-            Ok(Response::Balance(balance)) => self.put((2u8, balance)),
+            Ok(Response::Balance(balance, _)) => self.put((2u8, balance)),
             Ok(Response::Log(page)) => self.put((3u8, page)),
             Ok(Response::Checkpoints { page, is_caught_up }) => self.put((4u8, page, is_caught_up)),
             Ok(Response::Floor(floor)) => self.put((7u8, floor)),

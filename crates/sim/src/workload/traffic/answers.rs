@@ -77,7 +77,7 @@ impl World {
                 receipt.entry.request().is_some_and(|(request, _)| request == sent)
                     && receipt.verify(&ledger_head).is_ok()
             }
-            (&Purpose::Read(account, min_position), Response::Balance(balance)) => {
+            (&Purpose::Read(account, min_position), Response::Balance(balance, _)) => {
                 ledger_head.position >= min_position
                     && balance.proof.account(account, &ledger_head.state_root).is_ok()
             }
@@ -85,7 +85,7 @@ impl World {
                 receipt.entry.request().is_some_and(|(request, _)| request.id() == sent.id())
                     && receipt.verify(&ledger_head).is_ok()
             }
-            (Purpose::Rude(None), Response::Balance(_)) => true,
+            (Purpose::Rude(None), Response::Balance(..)) => true,
             _ => false,
         };
         Ok((is_proved && self.is_final(commit_proof, &ledger_head)?).then_some(ledger_head))

@@ -8,7 +8,6 @@ import epochal.codec.Bytes;
 import epochal.ledger.Account;
 import epochal.ledger.CurrencyStatus;
 import epochal.ledger.Entry;
-import epochal.ledger.Freeze;
 import epochal.ledger.Movement;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
@@ -53,7 +52,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -190,8 +188,7 @@ public final class Client implements AutoCloseable {
         return read(
                 account,
                 atLeast,
-                (proof, head) ->
-                        new VerifiedBalance(head.epoch(), head.position(), head.time(), proof.account(account, head)));
+                (proof, freeze, head) -> VerifiedBalance.of(proof.account(account, head), freeze, head));
     }
 
     /** Returns every currency by its code, each with its proved supply. Decimals never change, and may be kept. */
@@ -203,7 +200,7 @@ public final class Client implements AutoCloseable {
         var currencies = new Listing<String, CurrencyStatus>(balance(0));
         LongStream.range(0, LeafProof.MAX_CURRENCIES)
                 .map(index -> LeafProof.FIRST_SUPPLY_ACCOUNT + index)
-                .mapToObj(account -> read(account, 0, (proof, head) -> proof.currency(account, head)))
+                .mapToObj(account -> read(account, 0, (proof, freeze, head) -> proof.currency(account, head)))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::get)
                 .forEach(status -> currencies.put(status.currency(), status));
@@ -444,32 +441,12 @@ public final class Client implements AutoCloseable {
 
     private Sequences readSequences(Sender sender) {
         long seen = verifier.begin();
-        var windows = reads.survey(
-                seen, endpoint -> slot(sender, seen, endpoint, (proof, head) -> proof.sequences(sender, head)));
+        var windows = reads.survey(seen, endpoint -> window(sender, seen, endpoint));
         return Collections.max(windows, Map.Entry.comparingByKey()).getValue();
     }
 
-    /**
-     * Returns what the governors have frozen of all the accounts at a client's bank, with proof. It is in force together
-     * with each account's own freeze.
-     */
-    public Freeze governorsFreeze(int owner) {
-        return verifier.fenced(() -> readFreeze(owner));
-    }
-
-    private Freeze readFreeze(int owner) {
-        long seen = verifier.begin();
-        return reads.ask(seen, endpoint -> {
-            int member = slot(Sender.client(owner), seen, endpoint, (proof, head) -> proof.memberOf(owner, head))
-                    .getValue();
-            return slot(Sender.operator(member), seen, endpoint, (proof, head) -> proof.freezeOf(member, head))
-                    .getValue();
-        });
-    }
-
-    /** Returns the position of the proof of a sender's window, and what {@code read} verifies in it. */
-    private <T> Map.Entry<Long, T> slot(
-            Sender sender, long seen, Endpoint endpoint, BiFunction<SlotProof, LedgerHead, Optional<T>> read) {
+    /** Returns a sender's window, and the position of its proof. */
+    private Map.Entry<Long, Sequences> window(Sender sender, long seen, Endpoint endpoint) {
         var call = GetSequenceRequest.newBuilder()
                 .setSender(sender.toString())
                 .setMinPosition(seen)
@@ -478,7 +455,7 @@ public final class Client implements AutoCloseable {
         Endpoint.checkProblem(response.getProblem(), response.getPosition());
         var proof = Borsh.decode(SlotProof.class, response.getProof().toByteArray());
         LedgerHead head = verifyFresh(proof.commitProof(), seen, endpoint);
-        Optional<T> found = read.apply(proof, head);
+        Optional<Sequences> found = proof.sequences(sender, head);
         verifyThat(found.isPresent(), "it proves that there is no such sender");
         return Map.entry(head.position(), found.orElseThrow());
     }
@@ -490,7 +467,13 @@ public final class Client implements AutoCloseable {
         endpoints.forEach(Endpoint::close);
     }
 
-    private <T> T read(long account, long atLeast, BiFunction<LeafProof, LedgerHead, T> verify) {
+    /** Verifies a record's leaf, and those of the governors' freeze, under a trusted head. */
+    @FunctionalInterface
+    private interface Reading<T> {
+        T verify(LeafProof proof, List<LeafProof> freeze, LedgerHead head);
+    }
+
+    private <T> T read(long account, long atLeast, Reading<T> reading) {
         long seen = Math.max(verifier.begin(), atLeast);
         var call = GetBalanceRequest.newBuilder()
                 .setAccount(account)
@@ -501,7 +484,10 @@ public final class Client implements AutoCloseable {
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var balance =
                     Borsh.decode(Responses.Balance.class, response.getProof().toByteArray());
-            return verify.apply(balance.proof(), verifyFresh(balance.commitProof(), seen, endpoint));
+            List<LeafProof> freeze = response.getFreezeProofList().stream()
+                    .map(leaf -> Borsh.decode(LeafProof.class, leaf.toByteArray()))
+                    .toList();
+            return reading.verify(balance.proof(), freeze, verifyFresh(balance.commitProof(), seen, endpoint));
         });
     }
 

@@ -1,8 +1,13 @@
 package epochal;
 
 import epochal.ledger.Account;
+import epochal.ledger.Freeze;
+import epochal.trust.LeafProof;
+import epochal.trust.LedgerHead;
+import epochal.trust.SlotProof;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 
@@ -11,8 +16,26 @@ import java.util.Optional;
  *
  * @param time the ledger's time there; every later entry has a later one
  * @param account empty if it is proved that there is no such account
+ * @param frozenByBank the part of the account's {@code frozen} that its bank has set
+ * @param frozenByGovernors the part that the governors have set, for all the accounts at that bank
  */
-public record VerifiedBalance(long epoch, long position, Instant time, Optional<Account> account) {
+public record VerifiedBalance(
+        long epoch,
+        long position,
+        Instant time,
+        Optional<Account> account,
+        Freeze frozenByBank,
+        Freeze frozenByGovernors) {
+    /** Adds the governors' freeze, which the leaves must prove, to a record that was verified under the same head. */
+    static VerifiedBalance of(Optional<Account> record, List<LeafProof> leaves, LedgerHead head) {
+        var none = new Freeze(false, false);
+        Freeze bank = record.map(Account::frozen).orElse(none);
+        Freeze governors = record.map(found -> SlotProof.governorsFreeze(leaves, found.owner(), head))
+                .orElse(none);
+        Optional<Account> account = record.map(found -> found.with(governors));
+        return new VerifiedBalance(head.epoch(), head.position(), head.time(), account, bank, governors);
+    }
+
     /** Returns what can be spent, in minor units, or throws {@link NoSuchElementException}. */
     public BigInteger balance() {
         return existing().balance();

@@ -140,7 +140,11 @@ class LocalnetTest {
             client.submit(governor.sign(new Operation.Approve(new Motion.FreezeMember(1, freeze))));
             assertEquals(
                     List.of(freeze, new Freeze(false, false)),
-                    List.of(client.governorsFreeze(owner), client.governorsFreeze(0)));
+                    List.of(
+                            client.balance(account).frozenByGovernors(),
+                            client.balance(0).frozenByGovernors()));
+            assertEquals(freeze, client.balance(account).existing().frozen());
+            assertEquals(freeze, client.accounts(owner, 0).get(account).frozen());
         }
     }
 

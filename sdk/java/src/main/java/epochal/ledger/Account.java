@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  * @param owner the client that may spend it
  * @param held the sum of its open holds
  * @param postings how many lines its whole statement has
- * @param frozen what its bank has frozen; what {@code Client.governorsFreeze} gives is in force too
+ * @param frozen which payments are stopped, whether by its bank or by the governors
  */
 public record Account(
         BigInteger balance, int owner, String currency, BigInteger held, long postings, Freeze frozen, boolean closed) {
@@ -32,6 +32,12 @@ public record Account(
         long flags = raw.rest >>> 56;
         var frozen = new Freeze((flags & 1) != 0, (flags & 2) != 0);
         return new Account(raw.balance, raw.owner, raw.currency, raw.held, postings, frozen, (flags & 4) != 0);
+    }
+
+    /** Returns this account with another freeze in force too. */
+    public Account with(Freeze other) {
+        var both = new Freeze(frozen.debits() || other.debits(), frozen.credits() || other.credits());
+        return new Account(balance, owner, currency, held, postings, both, closed);
     }
 
     /** Returns an account's number as people should pass it on, with check digits, such as {@code EP69-42}. */

@@ -24,13 +24,14 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
         int number = sender.number();
         Optional<Long> address =
                 switch (sender.role()) {
-                    case CLIENT -> address(CLIENTS, number, 0, 2, head);
-                    case OPERATOR -> address(MEMBERS, number, 0, 56, head);
-                    case RECOVERY -> address(MEMBERS, number, 0, 56, head).map(operator -> operator + 1);
-                    case GOVERNOR -> address(GOVERNORS, number, 0, 128, head);
+                    case CLIENT -> address(header, CLIENTS, number, 0, 2, head);
+                    case OPERATOR -> address(header, MEMBERS, number, 0, 56, head);
+                    case RECOVERY ->
+                        address(header, MEMBERS, number, 0, 56, head).map(operator -> operator + 1);
+                    case GOVERNOR -> address(header, GOVERNORS, number, 0, 128, head);
                     case NODE -> Optional.empty();
                 };
-        return records(address, head).map(records -> {
+        return records(leaf, address, head).map(records -> {
             ByteBuffer window = littleEndian(records.get(0));
             long floor = window.getLong();
             long ahead = window.getLong();
@@ -39,35 +40,37 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
         });
     }
 
-    /** Verifies, from the proof of a client's window, which member it belongs to. */
-    public Optional<Integer> memberOf(int client, LedgerHead head) {
-        return records(address(CLIENTS, client, 0, 2, head), head)
-                .map(records -> littleEndian(records.get(0)).getInt(24));
-    }
-
-    /** Verifies, from the proof of its operator's window, what the governors have frozen of a member. */
-    public Optional<Freeze> freezeOf(int member, LedgerHead head) {
-        return records(address(MEMBERS, member, 0, 56, head), head).map(records -> {
-            ByteBuffer data = ByteBuffer.allocate(32 * records.size()).order(ByteOrder.LITTLE_ENDIAN);
-            records.stream().skip(2).forEach(record -> data.put(record.toArray()));
-            int at = 4 + data.getInt(0) + 16;
-            // Each of three fields has a payload of this size, unless its tag is 0.
-            for (int size : new int[] {8, 8, 1}) {
-                at += 1 + (data.get(at) == 0 ? 0 : size);
-            }
-            return new Freeze(data.get(at + 72) != 0, data.get(at + 73) != 0);
-        });
+    /** Verifies what the governors have frozen of a client's bank, from the three leaves that come with a balance. */
+    public static Freeze governorsFreeze(List<LeafProof> leaves, int owner, LedgerHead head) {
+        verifyThat(leaves.size() == 3, "the governors' freeze is not proved; upgrade the node");
+        LeafProof header = leaves.get(0);
+        var window = records(Optional.of(leaves.get(1)), address(header, CLIENTS, owner, 0, 2, head), head);
+        int bank = littleEndian(window.orElseThrow().get(0)).getInt(24);
+        List<Bytes> records = records(Optional.of(leaves.get(2)), address(header, MEMBERS, bank, 0, 56, head), head)
+                .orElseThrow();
+        ByteBuffer data = ByteBuffer.allocate(32 * records.size()).order(ByteOrder.LITTLE_ENDIAN);
+        records.stream().skip(2).forEach(record -> data.put(record.toArray()));
+        int at = 4 + data.getInt(0) + 16;
+        // Each of three fields has a payload of this size, unless its tag is 0.
+        for (int size : new int[] {8, 8, 1}) {
+            at += 1 + (data.get(at) == 0 ? 0 : size);
+        }
+        return new Freeze(data.get(at + 72) != 0, data.get(at + 73) != 0);
     }
 
     /** Returns the latest values of a list's chains. The lists of a client that does not exist are empty. */
     List<Bytes> chains(int client, ListProof.Kind kind, LedgerHead head) {
-        return records(address(CLIENTS, client, 2, 16, head).map(lists -> lists + 8L * kind.ordinal()), head)
+        return records(
+                        leaf,
+                        address(header, CLIENTS, client, 2, 16, head).map(lists -> lists + 8L * kind.ordinal()),
+                        head)
                 .map(records -> records.stream().skip(1).limit(CHAINS).toList())
                 .orElse(List.of(ListProof.ZERO));
     }
 
     /** Locates an element of an array that follows {@code skip} records for each slot of its segment. */
-    private Optional<Long> address(int table, int number, int skip, int width, LedgerHead head) {
+    private static Optional<Long> address(
+            LeafProof header, int table, int number, int skip, int width, LedgerHead head) {
         header.records(0, head);
         ByteBuffer in = littleEndian(header.leaf());
         long length = 0;
@@ -88,7 +91,7 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
                 : Optional.empty();
     }
 
-    private Optional<List<Bytes>> records(Optional<Long> address, LedgerHead head) {
+    private static Optional<List<Bytes>> records(Optional<LeafProof> leaf, Optional<Long> address, LedgerHead head) {
         verifyThat(address.isPresent() == leaf.isPresent(), "the proof is not of that sender");
         return leaf.map(proof -> proof.records(address.orElseThrow(), head));
     }
