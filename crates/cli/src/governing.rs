@@ -12,6 +12,7 @@ use epochal_protocol::{
 use humantime::parse_duration;
 
 use crate::applying::Application;
+use crate::directory::{OverseerArgs, parse_bic};
 use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
@@ -88,6 +89,27 @@ pub enum Command {
         replaces: KeyRole,
         /// The new key. Check it with the bank, over a channel that a thief does not have
         public_key: PublicKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Give a member its BIC in the directory
+    SetBic {
+        member: MemberId,
+        #[arg(value_parser = parse_bic, required_unless_present = "none")]
+        bic: Option<String>,
+        /// Take its BIC away
+        #[arg(long, conflicts_with = "bic")]
+        none: bool,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Name the overseer, or replace its keys
+    SetOverseer {
+        #[command(flatten)]
+        overseer: OverseerArgs,
+        /// Have no overseer
+        #[arg(long, conflicts_with = "overseer", required_unless_present = "overseer")]
+        none: bool,
         #[command(flatten)]
         signing: SigningArgs,
     },
@@ -211,6 +233,10 @@ impl Command {
             }
             Self::AllowVersion { protocol_version: version, signing } => {
                 (Motion::AllowVersion { version }, signing)
+            }
+            Self::SetBic { member, bic, signing, .. } => (Motion::SetBic { member, bic }, signing),
+            Self::SetOverseer { overseer, signing, .. } => {
+                (Motion::SetOverseer { overseer: overseer.read() }, signing)
             }
             Self::AddArchive { location, signing } => (Motion::AddArchive { location }, signing),
             Self::DropArchive { location, signing } => (Motion::DropArchive { location }, signing),

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use epochal_input::Amount;
-use epochal_protocol::{AccountId, CounterTransfer, Exchange, HoldId, Operation, Reference, Transfer};
+use epochal_protocol::{
+    AccountId, CounterTransfer, Exchange, HoldId, Operation, Position, Reference, Transfer,
+};
 
+use crate::details::DetailsArgs;
 use crate::output::Output;
 use crate::sending::SigningArgs;
-use crate::values::parse_reference;
+use crate::session::Session;
+use crate::values::{parse_payment, parse_reference};
 
 #[derive(clap::Args)]
 pub struct HoldArgs {
@@ -29,6 +33,8 @@ pub struct HoldArgs {
     expires_in: Duration,
     #[command(flatten)]
     counter: CounterArgs,
+    #[command(flatten)]
+    details: DetailsArgs,
     #[command(flatten)]
     signing: SigningArgs,
 }
@@ -65,7 +71,7 @@ impl HoldArgs {
         let transfer = Transfer { from, to, amount, reference: signing.reference(self.reference, 0) };
         let counter = self.counter.read(&signing).await?;
         let seconds = self.expires_in.as_secs().try_into().unwrap_or(u32::MAX);
-        signing.send_as_client(Operation::Hold { transfer, counter, seconds }, output).await
+        self.details.send(Operation::Hold { transfer, counter, seconds }, [from, to], signing, output).await
     }
 }
 
@@ -86,6 +92,8 @@ pub struct AcceptArgs {
     #[command(flatten)]
     counter: CounterArgs,
     #[command(flatten)]
+    answer: AnswerArgs,
+    #[command(flatten)]
     signing: SigningArgs,
 }
 
@@ -99,7 +107,7 @@ impl AcceptArgs {
             }
             _ => bail!("nothing was signed; say what you must be paid in return, with --to and --amount"),
         };
-        signing.send_as_client(Operation::Accept { hold, exchange }, output).await
+        self.answer.send(hold, Operation::Accept { hold, exchange }, signing, output).await
     }
 }
 
@@ -108,11 +116,39 @@ pub struct RejectArgs {
     /// The hold's number, which `epochal feed` shows
     hold: HoldId,
     #[command(flatten)]
+    answer: AnswerArgs,
+    #[command(flatten)]
     signing: SigningArgs,
 }
 
 impl RejectArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        self.signing.send_as_client(Operation::Reject { hold: self.hold }, output).await
+        self.answer.send(self.hold, Operation::Reject { hold: self.hold }, self.signing, output).await
+    }
+}
+
+/// What a hold's payee can say with its answer.
+#[derive(clap::Args)]
+struct AnswerArgs {
+    #[command(flatten)]
+    details: DetailsArgs,
+    /// With --details: the id, like P12-0, of the feed's line that placed the hold. It proves whose bank to seal them to
+    #[arg(long, value_name = "ID", value_parser = parse_payment, requires = "details")]
+    placed_at: Option<(Position, Option<u32>)>,
+}
+
+impl AnswerArgs {
+    async fn send(self, hold: HoldId, answer: Operation, signing: SigningArgs, output: Output) -> Result<()> {
+        let accounts = async |session: &Session| {
+            let (position, _) =
+                self.placed_at.context("say where the hold was placed, with --placed-at ID")?;
+            let placed = session.entry(position).await?.hold_placed().filter(|placed| placed.id == hold);
+            let placed =
+                placed.with_context(|| format!("hold {hold} was not placed at position {position}"))?;
+            Ok([placed.transfer.from, placed.transfer.to])
+        };
+        let signing = signing.of_client()?;
+        let answer = self.details.attach(answer, &signing, accounts).await?;
+        signing.send_as_client(answer, output).await
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use epochal_client::SigningKey;
+use epochal_client::{DecryptionKey, SigningKey};
 use epochal_keys::{Location, Secret};
 use epochal_node::write_key;
 use epochal_protocol::{
@@ -14,6 +14,7 @@ use rand::SeedableRng;
 use serde_json::json;
 use zeroize::Zeroizing;
 
+use crate::directory::ENCRYPTION_KEY_PREFIX;
 use crate::output::Output;
 use crate::owner;
 
@@ -36,6 +37,9 @@ pub struct Args {
     /// governor or client key. A node key takes node:MEMBER, observer:MEMBER or applicant:OPERATOR_KEY
     #[arg(long = "for", value_name = "USE", default_value_t = KeyUse::Signing)]
     key_use: KeyUse,
+    /// Print the key to which payments' details are sealed, in place of the one that signs. It must be in a file
+    #[arg(long, conflicts_with = "key_use")]
+    encryption: bool,
     /// Encrypt the file with a passphrase, as PKCS#8
     #[arg(long, conflicts_with = "show")]
     encrypt: bool,
@@ -47,7 +51,16 @@ pub struct Args {
 impl Args {
     pub fn run(self, output: Output) -> Result<()> {
         for location in &self.locations {
+            ensure!(
+                !self.encryption || matches!(location, Location::File(_)),
+                "an encryption key must be in a file"
+            );
             let secret = if self.show { open(location)? } else { self.make(location)? };
+            if let (true, SigningKey::Local(secret)) = (self.encryption, &secret) {
+                let key = format!("{ENCRYPTION_KEY_PREFIX}{}", DecryptionKey::new(secret).public());
+                output.show(json!({ "encryption_key": key }), &key)?;
+                continue;
+            }
             let key = secret.public();
             let proof =
                 secret.sign(NetworkId::ZERO, SigningDomain::Possession, &self.key_use.message(key))?;

@@ -9,6 +9,8 @@ mod cosigner;
 mod credentials;
 mod currencies;
 mod data;
+mod details;
+mod directory;
 mod disaster;
 mod enrolling;
 mod evidence;
@@ -95,6 +97,12 @@ enum Command {
     Reject(holding::RejectArgs),
     /// Pay back a payment that you received, naming it
     Return(returning::Args),
+    /// Send another bank a sealed message that moves no money, such as a recall
+    Message(details::MessageArgs),
+    /// Open the sealed details of a payment or a message
+    Details(details::OpenArgs),
+    /// Show the overseer, and each member's BIC, encryption keys, settlement accounts and endpoints
+    Directory(directory::Args),
     /// Create money, as the issuer of its currency
     Issue(currencies::IssueArgs),
     /// Destroy money of your own, which its issuer then owes you outside the ledger
@@ -222,6 +230,9 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Accept(args) => block_on(args.run(output)),
         Command::Reject(args) => block_on(args.run(output)),
         Command::Return(args) => block_on(args.run(output)),
+        Command::Message(args) => block_on(args.run(output)),
+        Command::Details(args) => block_on(args.run(output)),
+        Command::Directory(args) => block_on(args.run(output)),
         Command::Issue(args) => block_on(args.run(output)),
         Command::Redeem(args) => block_on(args.run(output)),
         Command::Currency(command) => block_on(command.run(output)),

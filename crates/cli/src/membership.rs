@@ -1,7 +1,9 @@
 //! `epochal member` and `epochal validator`. Each is one signed request on the log.
 
 use anyhow::Result;
-use epochal_protocol::{AccountId, ClientId, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake};
+use epochal_protocol::{
+    AccountId, ClientId, EncryptionKey, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake,
+};
 
 use crate::output::Output;
 use crate::sending::SigningArgs;
@@ -28,6 +30,23 @@ pub enum MemberCommand {
     /// Stop a client at once. Its accounts keep their money
     RevokeClient {
         client: ClientId,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// List the key to which payments' details for this bank are sealed. Senders may use the one before until you run
+    /// this again, with the same key or another
+    SetEncryptionKey {
+        /// The whole line that `epochal keygen --encryption` printed
+        #[arg(value_parser = crate::directory::parse_encryption_key)]
+        public_key: EncryptionKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// List the accounts that take payments to this bank's BIC, in place of those listed so far
+    SetSettlementAccounts {
+        /// At most one for each currency
+        #[arg(value_name = "ACCOUNT", value_parser = AccountId::parse)]
+        accounts: Vec<AccountId>,
         #[command(flatten)]
         signing: SigningArgs,
     },
@@ -71,6 +90,12 @@ impl MemberCommand {
                 (Operation::RotateClient { client, key }, signing)
             }
             Self::RevokeClient { client, signing } => (Operation::RevokeClient { client }, signing),
+            Self::SetEncryptionKey { public_key: key, signing } => {
+                (Operation::SetEncryptionKey { key }, signing)
+            }
+            Self::SetSettlementAccounts { accounts, signing } => {
+                (Operation::SetSettlementAccounts { accounts }, signing)
+            }
             Self::RotateOperatorKey { public_key: OfferedKey { key, proof }, signing } => {
                 (Operation::RotateOperatorKey { key, proof }, signing)
             }

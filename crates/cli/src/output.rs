@@ -7,8 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use epochal_ledger::Rules;
 use epochal_protocol::{
-    AccountId, Content, CounterTransfer, CurrencyStatus, Entry, Exchange, Operation, Outcome, Reference,
-    Request, Time, Transfer,
+    AccountId, Content, CounterTransfer, CurrencyStatus, Details, Entry, Exchange, Operation, Outcome,
+    Reference, Request, Time, Transfer,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -97,14 +97,21 @@ pub fn entry_line(entry: &Entry) -> String {
 }
 
 pub fn summary(request: &Request) -> String {
+    let details = request.details().as_deref().map(details).unwrap_or_default();
     let deadline =
         request.deadline().map(|deadline| format!(", before {}", date(deadline))).unwrap_or_default();
     format!(
-        "{} #{} {}{deadline}",
+        "{} #{} {}{details}{deadline}",
         request.id().sender,
         request.id().sequence,
         operation(&request.operation())
     )
+}
+
+/// A reason and sealed details, as the end of a sentence.
+fn details(Details { reason, sealed }: &Details) -> String {
+    let reason = reason.as_ref().map(|code| format!(", for the reason {code}")).unwrap_or_default();
+    reason + if sealed.is_some() { ", with sealed details" } else { "" }
 }
 
 fn operation(operation: &Operation) -> String {
@@ -166,6 +173,8 @@ fn operation(operation: &Operation) -> String {
         SetEncryptionKey { key } => format!("lists the encryption key {key}"),
         SetCredential { credential } => format!("lists the credential {}", credential.key),
         RevokeCredential { key } => format!("revokes the credential {key}"),
+        Detailed { details, operation } => self::operation(operation) + &self::details(details),
+        Message { from, to, .. } => format!("sends a message from account {from} to account {to}"),
     }
 }
 

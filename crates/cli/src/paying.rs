@@ -8,6 +8,7 @@ use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_protocol::{AccountId, Operation, Reference, Transfer};
 
 use crate::batch::Batch;
+use crate::details::DetailsArgs;
 use crate::output::Output;
 use crate::payroll::{self, Payroll};
 use crate::sending::SigningArgs;
@@ -30,7 +31,7 @@ pub struct TransferArgs {
     /// A CSV file with the columns from, to, amount and, if you like, currency and reference. Head the amounts
     /// amount_major or amount_minor if some are whole numbers. One of over 1,024 rows is paid in parts, and the same
     /// command resumes it
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "reference"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "reference", "reason", "details"])]
     batch: Option<PathBuf>,
     /// If one transfer of the batch is refused, make none. It is for up to 1,024 rows
     #[arg(long, requires = "batch")]
@@ -44,6 +45,8 @@ pub struct TransferArgs {
     /// Check the batch, show its count and its total, and sign nothing
     #[arg(long, requires = "batch")]
     dry_run: bool,
+    #[command(flatten)]
+    details: DetailsArgs,
     #[command(flatten)]
     signing: SigningArgs,
 }
@@ -71,7 +74,10 @@ impl TransferArgs {
             }
             (None, Some(from), Some(to), Some(amount)) => {
                 let amount = signing.network.minor_units(from, amount).await?;
-                vec![Transfer { from, to, amount, reference: signing.reference(self.reference, 0) }]
+                let transfers =
+                    vec![Transfer { from, to, amount, reference: signing.reference(self.reference, 0) }];
+                let operation = Operation::Transfers { all_or_nothing, transfers };
+                return self.details.send(operation, [from, to], signing, output).await;
             }
             _ => bail!("give --from, --to and --amount, or --batch"),
         };

@@ -2,12 +2,14 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochal_input::Amount;
-use epochal_protocol::{AccountId, Entry, Operation, PaymentId, Position, Transfer};
+use epochal_protocol::{Entry, Operation, PaymentId, Position, Transfer};
 
+use crate::details::DetailsArgs;
 use crate::output::{Output, money};
 use crate::returnable::Returnable;
 use crate::sending::SigningArgs;
 use crate::session::Session;
+use crate::values::parse_payment;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,14 +26,9 @@ pub struct Args {
     #[arg(long, value_name = "AMOUNT")]
     already_returned: Option<Amount>,
     #[command(flatten)]
+    details: DetailsArgs,
+    #[command(flatten)]
     signing: SigningArgs,
-}
-
-fn parse_payment(text: &str) -> Result<(Position, Option<u32>), String> {
-    match text.parse() {
-        Ok(position) => Ok((position, None)),
-        Err(_) => text.parse().map(|PaymentId { position, index }| (position, Some(index))),
-    }
 }
 
 impl Args {
@@ -39,10 +36,8 @@ impl Args {
     pub async fn run(self, output: Output) -> Result<()> {
         let Self { payment: (position, index), mut signing, .. } = self;
         ensure!(index.is_none() || self.index.is_none(), "an id has its index, so leave out --index");
-        let find = async |session @ Session { client, timeout, .. }: &Session| {
-            let head = client.balance(AccountId(0), *timeout).await?.position;
-            ensure!((Position(1)..=head).contains(&position), "the log has no position {position}");
-            let entry = client.log(position, 1, *timeout).await?.remove(0);
+        let find = async |session: &Session| {
+            let entry = session.entry(position).await?;
             let id =
                 PaymentId { position, index: index.or(self.index).map_or_else(|| lone_index(&entry), Ok)? };
             let paid =
@@ -67,7 +62,9 @@ impl Args {
         );
         signing.returnable = Some(Returnable::new(id, paid, payee, currency, returned).into());
         let transfer = Transfer { from: paid.to, to: paid.from, amount, ..paid };
-        signing.send_as_client(Operation::Return { transfer, original: id }, output).await
+        self.details
+            .send(Operation::Return { transfer, original: id }, [paid.to, paid.from], signing, output)
+            .await
     }
 }
 

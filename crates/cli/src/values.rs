@@ -3,7 +3,9 @@
 use anyhow::{Context, Result};
 use chrono::DateTime;
 use epochal_input::Amount;
-use epochal_protocol::{Account, AccountId, Currency, CurrencyStatus, Reference, Time};
+use epochal_protocol::{
+    Account, AccountId, Currency, CurrencyStatus, Entry, PaymentId, Position, Reference, Time,
+};
 
 use crate::profile::NetworkArgs;
 use crate::session::Session;
@@ -24,6 +26,13 @@ impl NetworkArgs {
 }
 
 impl Session {
+    /// The entry at a position. It fails at once for one that the log has yet to reach.
+    pub async fn entry(&self, position: Position) -> Result<Entry> {
+        let head = self.client.balance(AccountId(0), self.timeout).await?.position;
+        anyhow::ensure!((Position(1)..=head).contains(&position), "the log has no position {position}");
+        Ok(self.client.log(position, 1, self.timeout).await?.remove(0))
+    }
+
     /// An account that must exist.
     pub async fn account(&self, id: AccountId) -> Result<Account> {
         self.client
@@ -76,5 +85,13 @@ fn an_offset_is_applied_and_any_other_ending_is_refused() {
     assert_eq!(parse_time("2027-02-01T01:00:00+01:00"), parse_time("2027-02-01"));
     for ending in ["+0200", "+02", "+ab:cd", "+02:00Z", "Z+02:00", " CET", "+02:60", "+29:00", "-24:00"] {
         assert!(parse_time(&format!("2027-01-31T17:00:00.5{ending}")).is_err(), "{ending}");
+    }
+}
+
+/// Reads a payment's id, or a position alone.
+pub fn parse_payment(text: &str) -> Result<(Position, Option<u32>), String> {
+    match text.parse() {
+        Ok(position) => Ok((position, None)),
+        Err(_) => text.parse().map(|PaymentId { position, index }| (position, Some(index))),
     }
 }

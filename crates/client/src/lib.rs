@@ -22,6 +22,7 @@
 //! |---|---|
 //! | `client`, `signer`, `follower` | the calls that a program makes |
 //! | `books`, `feed`, `outbox` | currencies and proved statements, a client's feed, and idempotency keys |
+//! | `directory`, `sealing` | the members' listings, and payments' sealed details |
 //! | `trust` | the light client, and all verification of certificates |
 //! | `transport` | connections, streams and timers, which carry out what the policy decides |
 //! | [`policy`] | flow control, failover and retries, as a pure state machine |
@@ -53,6 +54,8 @@ mod paging;
 #[cfg(feature = "transport")]
 mod record_lock;
 #[cfg(feature = "transport")]
+mod sealing;
+#[cfg(feature = "transport")]
 mod sequences;
 #[cfg(feature = "transport")]
 mod signer;
@@ -76,6 +79,7 @@ pub use {
     feed::{Feed, FeedItem},
     follower::Follower,
     outbox::{Outbox, OutboxError, Pick, reference_of},
+    sealing::{DecryptionKey, SealError, seal},
     signer::Signer,
     signing_key::{ExternalKey, SignError, SigningKey},
     transport::access::Options,

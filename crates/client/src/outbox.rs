@@ -92,7 +92,8 @@ impl Outbox {
     /// Has the operation executed once, however often this is called with the same key, and returns its receipt.
     ///
     /// A refusal by the ledger is as final as a payment, and so is [`Error::CalledOff`]: to try again, use a new key.
-    /// `until` is the request's [deadline](Signer::sign_until), of which the first call's counts. `timeout` applies to each call that this makes.
+    /// `until` is the request's [deadline](Signer::sign_until), of which the first call's counts. So do the first call's
+    /// details, since no two seals are alike. `timeout` applies to each call that this makes.
     pub async fn submit(
         &self,
         client: &Client,
@@ -169,7 +170,7 @@ impl Outbox {
     fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
         let Some(bytes) = read(path)? else { return Ok(None) };
         let request = Request::parse(bytes.into())?;
-        if request.operation() != *operation {
+        if request.operation() != *operation.bare() {
             return Err(OutboxError::KeyReused(request));
         }
         // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.

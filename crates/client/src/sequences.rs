@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::GetSequenceRequest;
-use epochal_protocol::{Position, Sender, Sequences, SlotProof, codec};
+use epochal_protocol::{ClientId, LedgerHead, MemberId, Position, Sender, Sequences, SlotProof, codec};
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
@@ -35,17 +35,39 @@ impl Client {
         self.release(admitted_at, Ok(newest.used))
     }
 
+    /// The member that a client belongs to, with proof. That never changes.
+    pub async fn member_of(&self, client: ClientId, deadline: Duration) -> Result<MemberId, Error> {
+        let seen = self.min_position()?;
+        let attempt = |connection: Arc<Connection>| async move {
+            let (proof, head) = self.slot(Sender::Client(client), seen, &connection).await?;
+            let member = proof.member_of(client, &head.state_root)?;
+            member.ok_or_else(|| AttemptError::Invalid("it proves that there is no such client".into()))
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// The proof of a sender's window, and the verified ledger head to hold it against.
+    async fn slot(
+        &self,
+        sender: Sender,
+        seen: Position,
+        connection: &Connection,
+    ) -> Result<(SlotProof, LedgerHead), AttemptError> {
+        let call = GetSequenceRequest { sender: sender.to_string(), min_position: seen.0 };
+        let answer = connection.api()?.get_sequence(call).await?.into_inner();
+        AttemptError::if_any(answer.problem).map_err(|error| error.excused_if(answer.position < seen.0))?;
+        let proof: SlotProof = codec::decode(&answer.proof)?;
+        let head = self.verify_fresh(&proof.commit_proof, seen, connection).await?;
+        Ok((proof, head))
+    }
+
     async fn window(
         &self,
         sender: Sender,
         seen: Position,
         connection: &Connection,
     ) -> Result<Window, AttemptError> {
-        let call = GetSequenceRequest { sender: sender.to_string(), min_position: seen.0 };
-        let answer = connection.api()?.get_sequence(call).await?.into_inner();
-        AttemptError::if_any(answer.problem).map_err(|error| error.excused_if(answer.position < seen.0))?;
-        let proof: SlotProof = codec::decode(&answer.proof)?;
-        let head = self.verify_fresh(&proof.commit_proof, seen, connection).await?;
+        let (proof, head) = self.slot(sender, seen, connection).await?;
         let used = proof.sequences(sender, &head.state_root)?;
         let used =
             used.ok_or_else(|| AttemptError::Invalid("it proves that there is no such sender".into()))?;

@@ -18,7 +18,7 @@ use crate::eligibility::{self, Pass, Skip};
 use crate::epoch::disaster::{self, FreshKeys};
 use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
-use crate::operations::{accounts, clients, holds, keys, listings, motions, nodes, stake, supply};
+use crate::operations::{accounts, clients, details, holds, keys, listings, motions, nodes, stake, supply};
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
 use crate::{lists, parallel, simd_hash};
@@ -186,12 +186,12 @@ impl<'a> Run<'a> {
     }
 
     fn enter(&mut self, Admitted { request, operation, pass }: Admitted) -> Result<(), Damage> {
-        let (id, position) = (request.id(), self.next_position());
+        let id = request.id();
         let is_late = request.deadline().is_some_and(|deadline| self.context.time >= deadline);
         let verdict = match pass {
             Pass::Accusation(charge) => evidence::press(self.context.edit(), charge),
             _ if is_late => Err(Refusal::Late.into()),
-            _ => perform(&mut self.context, position, id.sender, operation),
+            _ => self.perform(request, operation),
         };
         let outcome = match verdict {
             Ok(outcome) => outcome,
@@ -204,6 +204,15 @@ impl<'a> Run<'a> {
             self.move_roll_call()?;
         }
         Ok(())
+    }
+
+    #[inline]
+    fn perform(&mut self, request: &Request, operation: Operation) -> Verdict {
+        if let Some(sealed) = request.details().and_then(|details| details.sealed) {
+            details::check_recipients(&mut self.context, &operation, &sealed)?;
+        }
+        let (position, sender) = (self.next_position(), request.id().sender);
+        perform(&mut self.context, position, sender, operation)
     }
 
     /// Appends the end of the business day, if this is the first block at or after its cut-off. A day in which
@@ -296,6 +305,7 @@ fn perform(
         }
         (Client(id), Accept { hold, exchange }) => holds::accept(context, id, hold, exchange),
         (Client(id), Reject { hold }) => holds::reject(context, id, hold),
+        (Client(id), Message { from, to, .. }) => details::send_message(context, id, from, to),
 
         (Operator(id), FreezeAccount { account, freeze }) => accounts::freeze(context, id, account, freeze),
         (Operator(id), RegisterClient { key }) => clients::register(context, id, key),

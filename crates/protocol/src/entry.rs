@@ -280,4 +280,9 @@ pub enum Refusal {
     /// Another member has that BIC.
     #[error("another member has that BIC")]
     BicInUse,
+    /// The recipients of the sealed details are not the two banks and the overseer.
+    #[error(
+        "the details are not sealed to the listed keys of just the two banks and the overseer; seal them again"
+    )]
+    WrongRecipients,
 }

@@ -47,6 +47,8 @@ impl Domain {
     pub const LISTING: Self = Self::named("epochal listing");
     /// The overseer and the digests of all listings.
     pub const DIRECTORY: Self = Self::named("epochal directory");
+    /// The key with which a payment's details are encrypted.
+    pub const CONTENT_KEY: Self = Self::named("epochal content key");
     /// A validator's priority as a vote collector.
     pub const COLLECTOR: Self = Self::named("epochal collector");
     /// A voting key, for the ledger's record of past committees.

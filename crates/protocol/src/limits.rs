@@ -46,3 +46,5 @@ pub const MAX_SETTLEMENT_ACCOUNTS: usize = 64;
 pub const MAX_CREDENTIALS: usize = 256;
 /// The most credentials that the overseer may have.
 pub const MAX_OVERSEER_CREDENTIALS: usize = 4;
+/// The most bytes of sealed details that one request may carry.
+pub const MAX_DETAILS_BYTES: usize = 4 << 10;

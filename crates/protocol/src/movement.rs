@@ -28,6 +28,8 @@ pub enum MovementKind {
     Bond,
     /// Stake was paid back.
     Withdraw,
+    /// A message. No money moves.
+    Message,
 }
 
 impl MovementKind {
@@ -44,6 +46,7 @@ impl MovementKind {
             Self::Expire => "expire",
             Self::Bond => "bond",
             Self::Withdraw => "withdraw",
+            Self::Message => "message",
         }
     }
 }
@@ -175,6 +178,9 @@ fn movements_of(operation: Operation, outcome: &Outcome) -> Vec<Movement> {
         }
         (Operation::Reject { .. }, Outcome::Resolved(hold)) => {
             vec![step(Kind::Reject, hold.id, hold.transfer)]
+        }
+        (Operation::Message { from, to, reference }, Outcome::Done) => {
+            vec![Movement::of(Kind::Message, Transfer { from, to, amount: 0, reference })]
         }
         (Operation::SetStake { account, .. }, Outcome::Moved(amount)) => {
             vec![Movement::new(Kind::Bond, Some(account), None, *amount)]

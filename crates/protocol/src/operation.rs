@@ -1,10 +1,12 @@
 //! What a request can ask for, and who may ask.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ApiEndpoint, BlsSignature, ClientId, CounterTransfer, Currency, EncryptionKey, Epoch,
+    AccountId, ApiEndpoint, BlsSignature, ClientId, CounterTransfer, Currency, Details, EncryptionKey, Epoch,
     Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion, PaymentId, Position,
     PublicKey, Reference, Signature, Stake, Transfer, VotingKey, limits,
 };
@@ -291,9 +293,63 @@ pub enum Operation {
         /// The credential's public key.
         key: PublicKey,
     },
+
+    // From a client, since protocol version 2.
+    /// Another operation, with a reason code or sealed details. A [`Request`](crate::Request) gives the two apart.
+    Detailed {
+        /// What it adds.
+        details: Box<Details>,
+        /// A lone transfer, a step of a hold, a return or a message.
+        #[borsh(deserialize_with = "read_bare")]
+        operation: Box<Operation>,
+    },
+    /// Moves no money, and appears in the feeds of both accounts' owners. It is there to carry details, as for a
+    /// recall, so neither a freeze nor a closed account stops it.
+    Message {
+        /// An account of the sender's.
+        from: AccountId,
+        /// An account of the addressee's, in any currency.
+        to: AccountId,
+        /// The sender's own identifier, such as the reference of the payment that it concerns.
+        reference: Reference,
+    },
+}
+
+/// The number of [`Operation::Detailed`].
+const DETAILED: u8 = 37;
+
+/// Refuses details within details before it reads them, since a deep nest would overflow the stack.
+fn read_bare<R: Read>(reader: &mut R) -> io::Result<Box<Operation>> {
+    match u8::deserialize_reader(reader)? {
+        DETAILED => Err(io::Error::other("details cannot have details")),
+        variant => borsh::de::EnumExt::deserialize_variant(reader, variant).map(Box::new),
+    }
 }
 
 impl Operation {
+    /// The same with these details.
+    pub fn with(self, details: Details) -> Self {
+        Self::Detailed { details: Box::new(details), operation: Box::new(self) }
+    }
+
+    /// The same without any details.
+    pub fn bare(&self) -> &Self {
+        match self {
+            Self::Detailed { operation, .. } => operation,
+            bare => bare,
+        }
+    }
+
+    /// Whether it is between two accounts, to whose banks details can be sealed.
+    fn takes_details(&self) -> bool {
+        use Operation::*;
+        match self {
+            Transfers { transfers, .. } => transfers.len() == 1,
+            Hold { .. } | Accept { .. } | Reject { .. } | Return { .. } | Message { .. } => true,
+            _ => false,
+        }
+    }
+
     /// The first protocol version that has this operation.
     pub fn version(&self) -> u8 {
         use Operation::*;
@@ -303,6 +359,8 @@ impl Operation {
             | SetEncryptionKey { .. }
             | SetCredential { .. }
             | RevokeCredential { .. }
+            | Detailed { .. }
+            | Message { .. }
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. }) => 2,
             _ => 1,
         }
@@ -321,6 +379,8 @@ impl Operation {
             | Accept { .. }
             | Reject { .. }
             | Return { .. }
+            | Detailed { .. }
+            | Message { .. }
             | CloseAccount { .. } => matches!(sender, Sender::Client(_)),
             Approve(_) => matches!(sender, Sender::Governor(_)),
             Answer { .. }
@@ -337,6 +397,10 @@ impl Operation {
         };
         match self {
             _ if !allowed => Some("this kind of sender may not ask for this operation"),
+            Detailed { operation, .. } if !operation.takes_details() => {
+                Some("details go with one payment or message, and not with a batch or any other operation")
+            }
+            Detailed { details, operation } => details.flaw().or(operation.flaw(sender)),
             Transfers { transfers, .. } if !(1..=limits::MAX_TRANSFERS).contains(&transfers.len()) => {
                 Some("a request holds from 1 to 1024 transfers")
             }

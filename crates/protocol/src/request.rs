@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
 use crate::{
-    BatchVerifier, NetworkId, Operation, PublicKey, SecretKey, SeededRng, Sender, Sequence, Signature,
-    SignedMessage, SigningDomain, Time, Verified, compact, limits,
+    BatchVerifier, Details, NetworkId, Operation, PublicKey, SecretKey, SeededRng, Sender, Sequence,
+    Signature, SignedMessage, SigningDomain, Time, Verified, compact, limits,
 };
 
 /// Names a request. The log holds at most one entry for each, except where the sender is a node.
@@ -39,6 +39,7 @@ pub struct Request {
     id: RequestId,
     costly: bool,
     version: u8,
+    has_details: bool,
     /// The bytes of the body that follow the operation.
     trailer_len: u8,
     transfer_count: u32,
@@ -129,11 +130,12 @@ impl Request {
             return Err(Malformed("a node's requests have sequence 0, and no deadline".into()));
         }
         let costly = matches!(operation, Operation::Answer { .. } | Operation::Accuse(_));
-        let transfer_count = match &operation {
+        let transfer_count = match operation.bare() {
             Operation::Transfers { transfers, .. } => transfers.len() as u32,
             _ => 0,
         };
-        Ok(Self { id, costly, version: operation.version(), trailer_len, transfer_count, bytes })
+        let has_details = matches!(operation, Operation::Detailed { .. });
+        Ok(Self { id, costly, has_details, version: operation.version(), trailer_len, transfer_count, bytes })
     }
 
     /// The request's sender and sequence.
@@ -177,8 +179,21 @@ impl Request {
         PublicKey(*self.bytes.first_chunk().expect("parsed"))
     }
 
-    /// Decodes the operation.
+    /// Decodes the operation, without any [details](Self::details). So it is never [`Operation::Detailed`].
     pub fn operation(&self) -> Operation {
+        if self.has_details { self.signed_operation().bare().clone() } else { self.signed_operation() }
+    }
+
+    /// Decodes the reason code and the sealed details, if it has any.
+    #[inline]
+    pub fn details(&self) -> Option<Box<Details>> {
+        match self.has_details.then(|| self.signed_operation())? {
+            Operation::Detailed { details, .. } => Some(details),
+            _ => None,
+        }
+    }
+
+    fn signed_operation(&self) -> Operation {
         <(RequestId, Operation) as BorshDeserialize>::deserialize(&mut self.body()).expect("parsed").1
     }
 
@@ -286,11 +301,17 @@ impl BorshDeserialize for Request {
 impl Serialize for Request {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         use serde::ser::SerializeStruct;
-        let mut fields = serializer.serialize_struct("Request", 4 + usize::from(self.trailer_len > 0))?;
+        let mut fields = serializer.serialize_struct(
+            "Request",
+            4 + usize::from(self.trailer_len > 0) + usize::from(self.has_details),
+        )?;
         fields.serialize_field("sender", &self.id.sender)?;
         fields.serialize_field("sequence", &self.id.sequence)?;
         fields.serialize_field("key", &self.key())?;
         fields.serialize_field("operation", &self.operation())?;
+        if let Some(details) = self.details() {
+            fields.serialize_field("details", &details)?;
+        }
         if let Some(deadline) = self.deadline() {
             fields.serialize_field("deadline", &deadline)?;
         }

@@ -99,6 +99,11 @@ impl Slot {
     }
 }
 
+/// The member that the record of a client's window names.
+fn member_in(window: &Record) -> MemberId {
+    MemberId(u32::from_le_bytes(window.as_chunks().0[6]))
+}
+
 /// A member's record as far as its freeze. It takes at most 178 bytes, and follows the member's two windows. A slot
 /// begins at a multiple of eight records, so all of it is in their leaf.
 #[derive(BorshDeserialize)]
@@ -134,6 +139,11 @@ impl SlotProof {
     /// Verifies a sender's window against a state root. It is `None` if the sender is proved not to exist.
     pub fn sequences(&self, sender: Sender, root: &Hash) -> Result<Option<Sequences>, Invalid> {
         Ok(self.records(Slot::Window(sender), root)?.first().map(Sequences::from_record))
+    }
+
+    /// Verifies, from the proof of a client's window, which member it belongs to. It is `None` if there is no such client.
+    pub fn member_of(&self, client: ClientId, root: &Hash) -> Result<Option<MemberId>, Invalid> {
+        Ok(self.records(Slot::Window(Sender::Client(client)), root)?.first().map(member_in))
     }
 
     /// Verifies a client's list against a state root. That of a client which does not exist is empty.
@@ -176,7 +186,7 @@ impl FreezeProof {
             let address = Slot::Window(sender).address_in(header)?.ok_or(Invalid::Proof)?;
             verify(leaf, address).map(|()| LeafProof::records_from(leaf, address))
         };
-        let bank = MemberId(u32::from_le_bytes(window(Sender::Client(owner), client)?[0].as_chunks().0[6]));
+        let bank = member_in(&window(Sender::Client(owner), client)?[0]);
         let record = window(Sender::Operator(bank), member)?.get(2..).ok_or(Invalid::Proof)?;
         Ok(MemberPrefix::deserialize(&mut record.as_flattened()).or(Err(Invalid::Proof))?.freeze)
     }

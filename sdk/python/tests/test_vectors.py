@@ -50,6 +50,9 @@ NOT_VARIANTS = (
     epochal.Account,
     operations.VotingKey,
     operations.Quota,
+    operations.Details,
+    operations.Sealed,
+    operations.Recipient,
     operations.Overseer,
     operations.ApiCertificate,
     operations.ApiEndpoint,
@@ -76,6 +79,7 @@ def reads(value: Any) -> Any:
             return {role: number}
         case Request():
             names = ["sender", "sequence", "key", "operation"] + ["deadline"] * (value.deadline is not None)
+            names += ["details"] * (value.details is not None)
             return {name: reads(getattr(value, name)) for name in names}
         case _ if not dataclasses.is_dataclass(value):
             return value
@@ -145,7 +149,7 @@ def test_a_request_reads_and_signs_as_published(vector: dict[str, Any]) -> None:
             bytes.fromhex(vector["network"]),
             request.sender,
             request.sequence,
-            request.operation,
+            operations.Detailed(request.details, request.operation) if request.details else request.operation,
             request.deadline,
         )
         == request

@@ -8,6 +8,7 @@ mod epochs;
 mod holds;
 mod keys;
 mod payments;
+mod readers;
 mod state;
 mod timetable;
 
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, HashMap};
 use epochal_protocol::state_tree::{Record, supply_account};
 use epochal_protocol::{
     Account, AccountId, Checkpoint, Content, CurrencyStatus, Entry, Hold, Motion, Operation, Outcome,
-    Refusal, Sender,
+    Refusal, Request, Sender,
 };
 
 use crate::members::Members;
@@ -25,6 +26,7 @@ use epochs::Epochs;
 use holds::Holds;
 use keys::Keys;
 use payments::Payments;
+use readers::Readers;
 use state::State;
 use timetable::Timetable;
 
@@ -36,6 +38,7 @@ pub struct Books {
     members: Members,
     keys: Keys,
     epochs: Epochs,
+    readers: Readers,
     /// All the stake that has been deposited and not withdrawn.
     staked: u128,
     changed: Vec<AccountId>,
@@ -66,6 +69,7 @@ impl Books {
                 frozen: BTreeMap::new(),
             },
             holds: Holds::default(),
+            readers: Readers::default(),
             members: Members::new(&genesis.next),
             staked,
             changed: Vec::new(),
@@ -108,6 +112,7 @@ impl Books {
                 let due = match is_late {
                     true => Err(Refusal::Late),
                     false => self.keys.execute(request, entry.time, logged).unwrap_or_else(|| {
+                        self.check_recipients(request, logged)?;
                         self.execute(entry, request.id().sender, request.operation(), logged)
                     }),
                 };
@@ -124,10 +129,31 @@ impl Books {
             | Content::DisasterRecovery => Ok(()),
         };
         self.members.follow(entry);
+        self.readers.follow(entry);
         is_timely
             .and(is_in_turn)
             .and(is_right)
             .map_err(|flaw| format!("at position {}, {flaw}", entry.position))
+    }
+
+    fn check_recipients(&self, request: &Request, logged: &Outcome) -> Result<(), Refusal> {
+        let Some(sealed) = request.details().and_then(|details| details.sealed) else { return Ok(()) };
+        let (from, to) = match request.operation() {
+            Operation::Message { from, to, .. } => (from, to),
+            Operation::Transfers { transfers, .. } => (transfers[0].from, transfers[0].to),
+            Operation::Hold { transfer, .. } | Operation::Return { transfer, .. } => {
+                (transfer.from, transfer.to)
+            }
+            Operation::Accept { hold, .. } | Operation::Reject { hold } => {
+                self.holds.find(hold, logged).map(|hold| (hold.transfer.from, hold.transfer.to))?
+            }
+            _ => return Err(Refusal::WrongRecipients),
+        };
+        let bank = |id| self.state.bank_of(id).ok_or(Refusal::UnknownAccount);
+        payments::unless(
+            !self.readers.are_named_by(&sealed, [bank(from)?, bank(to)?]),
+            Refusal::WrongRecipients,
+        )
     }
 
     /// The outcome that a request should have. Where that depends on what the model does not know, such as a quota or
@@ -177,6 +203,7 @@ impl Books {
                     payments.reject(client, &hold, entry.time)?;
                     self.holds.resolve(hold)
                 }
+                Operation::Message { from, to, .. } => payments.message(client, from, to)?,
                 _ => Outcome::Done,
             },
             (Sender::Operator(member), Operation::FreezeAccount { account, freeze }) => {

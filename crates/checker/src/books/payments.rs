@@ -146,6 +146,11 @@ impl<'a> Payments<'a> {
         self.may_resolve(client, hold, now).map(|()| self.give_back(hold))
     }
 
+    pub fn message(&mut self, client: ClientId, from: AccountId, to: AccountId) -> Result<Outcome, Refusal> {
+        self.own(client, from)?;
+        self.post(&[(from, 0, 0), (to, 0, 0)]).map(|()| Outcome::Done)
+    }
+
     pub fn give_back(&mut self, hold: &Hold) {
         let (Transfer { from, to, .. }, amount) = (hold.transfer, i128::from(hold.transfer.amount));
         self.post(&[(from, amount, -amount), (to, 0, 0)]).expect("the model holds that much for the payer");

@@ -37,6 +37,10 @@ impl State {
         self.terms.client_members.get(client.0 as usize).copied()
     }
 
+    pub fn bank_of(&self, id: AccountId) -> Option<MemberId> {
+        self.member_of(self.account(id)?.owner)
+    }
+
     pub fn member_freeze(&self, client: ClientId) -> Freeze {
         self.member_of(client).and_then(|member| self.frozen.get(&member)).copied().unwrap_or_default()
     }

@@ -50,6 +50,8 @@ pub struct AssembleArgs {
     /// How many governors must approve a motion [default: a majority]
     #[arg(long)]
     threshold: Option<u32>,
+    #[command(flatten)]
+    overseer: crate::directory::OverseerArgs,
     /// A client and the member that it belongs to. They are numbered in order, after those in the founders' files
     #[arg(long = "client", value_name = "MEMBER:PUBLIC_KEY", value_parser = parse_client)]
     clients: Vec<GenesisClient>,
@@ -145,7 +147,10 @@ impl AssembleArgs {
             name: self.name,
             time: epochal_client::now(),
             version: epochal_protocol::VERSION,
-            directory: Default::default(),
+            directory: epochal_ledger::GenesisDirectory {
+                overseer: self.overseer.read(),
+                members: Vec::new(),
+            },
             rules: Rules {
                 epoch_seconds: self.epoch_length.as_secs(),
                 trusting_seconds: self.trusting_period.as_secs(),

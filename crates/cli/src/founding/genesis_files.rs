@@ -123,6 +123,8 @@ impl Summary {
                 .enumerate()
                 .map(|(id, key)| format!("           governor {id} has the key {key}")),
         );
+        let overseer = self.genesis.directory.overseer.iter();
+        lines.extend(overseer.map(|overseer| crate::directory::describe_overseer(Some(overseer))));
         let mut holdings = self.holdings.iter().peekable();
         for (id, GenesisClient { member, key }) in (0..).map(ClientId).zip(clients) {
             lines.push(format!("client {:<3} of member {member}, with the key {key}", id.0));

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_ledger::{AccountRun, Genesis, GenesisClient, GenesisCurrency, Rules};
+use epochal_ledger::{
+    AccountRun, Genesis, GenesisClient, GenesisCurrency, GenesisDirectory, GenesisListing, Rules,
+};
 use epochal_node::{Config, CosignerHome, Home, Statements, write_key};
 use epochal_protocol::{ClientId, MemberId, PublicKey, Stake};
 
@@ -101,7 +103,7 @@ impl Folder {
         let addresses = free_addresses(first, 4 * validators)?;
         fs::create_dir_all(&self.0).with_context(|| format!("cannot create {}", self.0.display()))?;
 
-        let (mut founders, mut voting_keys) = (Vec::new(), Vec::new());
+        let (mut founders, mut voting_keys, mut listings) = (Vec::new(), Vec::new(), Vec::new());
         for nth in 0..validators {
             let [api, peer, admin, cosigner] = [0, 1, 2, 3].map(|kind| addresses[kind * validators + nth]);
             let node_key = keygen::generate();
@@ -126,13 +128,21 @@ impl Folder {
                 &voting,
             ));
             voting_keys.push(voting.0);
+            let secret = keygen::generate();
+            write_key(self.0.join(format!("encryption-{nth}.key")), &secret)?;
+            let encryption_key = Some(epochal_client::DecryptionKey::new(&secret).public());
+            listings.push(GenesisListing {
+                member: MemberId(nth as u32),
+                encryption_key,
+                ..Default::default()
+            });
         }
         let (currency, first_owner) = (rules.stake_currency, ClientId(0));
         let genesis = Genesis {
             name: "localnet".into(),
             time: epochal_client::now(),
             version: epochal_protocol::VERSION,
-            directory: Default::default(),
+            directory: GenesisDirectory { overseer: None, members: listings },
             rules,
             governors: (0..governors).map(|nth| new_key(&self.governor_key(nth))).collect::<Result<_>>()?,
             governor_threshold: (governors / 2 + 1).into(),

@@ -25,6 +25,14 @@ fn the_guide_to_paying_works() {
 }
 
 #[test]
+fn the_guide_for_banks_works() {
+    let (_folder, _localnet, printed) = follow("docs/banking.md");
+    for expected in ["BIC             BANKDEFFXXX", "<Nm>A. Payee</Nm>", "for the reason AC04"] {
+        assert!(printed.contains(expected), "no `{expected}` in:\n{printed}");
+    }
+}
+
+#[test]
 fn the_recipes_work() {
     let (folder, _localnet, printed) = follow("docs/recipes.md");
     // It got 500, redeemed 100, got 19.99, refunded 5, sold 100 for francs, paid 1, and got 2.50 the next day.

@@ -117,6 +117,26 @@ fn a_network_of_the_first_release_is_migrated_and_loses_nothing() {
 }
 
 #[test]
+fn a_network_of_the_first_release_gains_protocol_2_when_its_governors_allow_it() {
+    let mut cluster = unpack();
+    (0..NODES).for_each(|node| cluster.migrate(node));
+    start_all(&mut cluster);
+    (0..NODES).for_each(|node| until("no key is whole", || keys(&cluster, node) == (0, 1)));
+    pay_again(&cluster);
+    let message = "message --from 0 --to 1 --reason DUPL";
+    cluster.fails(message, 4, "a later protocol version");
+    let pay = |cluster: &Cluster| cluster.json("transfer --from 0 --to 1 --amount 0.05")["position"].take();
+    cluster.succeeds(&format!("return {}", pay(&cluster)));
+
+    cluster.resolve("allow-version 2");
+    cluster.close_epoch();
+    cluster.succeeds(message);
+    cluster.succeeds(&format!("return {} --reason DUPL", pay(&cluster)));
+    assert_eq!(cluster.json("receipt verify receipts/1.json")["epoch"], 1);
+    assert_eq!(cluster.json("audit genesis.json")["digest"], cluster.json("trust show")["digest"]);
+}
+
+#[test]
 fn the_first_releases_public_archive_is_sound_and_is_carried_on() {
     let mut cluster = unpack();
     let volumes = |cluster: &Cluster| fs::read_dir(cluster.path().join("public")).unwrap().count();

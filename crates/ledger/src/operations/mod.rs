@@ -5,6 +5,7 @@
 
 pub mod accounts;
 pub mod clients;
+pub mod details;
 pub mod holds;
 pub mod keys;
 pub mod listings;

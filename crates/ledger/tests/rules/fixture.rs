@@ -73,6 +73,22 @@ pub fn overseer() -> Overseer {
     Overseer { name: "Central bank".into(), credentials, encryption_key: EncryptionKey([99; 32]) }
 }
 
+/// Details that name these keys. The ledger cannot tell that they hold nothing.
+pub fn sealed_to(keys: &[u8], text_bytes: usize) -> Details {
+    let recipient = |&key| Recipient {
+        key: EncryptionKey([key; 32]),
+        encapsulated: EncryptionKey([5; 32]),
+        wrapped: WrappedKey([6; 48]),
+    };
+    let (recipients, ciphertext) =
+        (keys.iter().map(recipient).collect(), vec![8; text_bytes + SEAL_TAG_BYTES]);
+    Details { reason: None, sealed: Some(Sealed { recipients, commitment: Hash([7; 32]), ciphertext }) }
+}
+
+pub fn message(from: u64, to: u64) -> Operation {
+    Operation::Message { from: AccountId(from), to: AccountId(to), reference: Reference::ZERO }
+}
+
 pub fn set_stake(stake: u64, account: u64) -> Operation {
     Operation::SetStake { stake: Stake(stake), account: AccountId(account) }
 }
@@ -246,7 +262,7 @@ impl Net {
     /// Sends an operation that must succeed, with the outcome that belongs to its kind.
     #[track_caller]
     pub fn does(&mut self, sender: Sender, operation: Operation) {
-        match operation {
+        match *operation.bare() {
             Operation::SetStake { account, .. } | Operation::Withdraw { account } => {
                 let balance =
                     |net: &mut Self| net.ledger.account(account).unwrap().map_or(0, |it| it.balance);

@@ -1,6 +1,8 @@
 //! `sdk/vectors.json`: what every SDK must accept and refuse. It also pins the formats, the state's layout
 //! among them. After a change that is meant, write it again with `EPOCHAL_BLESS=1`.
 
+#![recursion_limit = "256"]
+
 #[expect(dead_code, reason = "the tests of the rules use the rest")]
 #[path = "../rules/fixture.rs"]
 mod fixture;

@@ -133,11 +133,18 @@ fn of_version_2() -> Vec<(Sender, Operation)> {
         (governor(3), Approve(Motion::SetBic { member: MemberId(2), bic: Some("BANKDEFFXXX".into()) })),
         (governor(3), Approve(Motion::SetOverseer { overseer: Some(overseer()) })),
         (governor(3), Approve(Motion::SetOverseer { overseer: None })),
+        (client(1), pay(1, 2, 3).with(sealed_to(&[1, 2, 3], 4))),
+        (client(1), Reject { hold: HOLD }.with(reason("AC04"))),
+        (client(1), message(1, 2)),
     ]
 }
 
 fn hold(amount: u64, counter: Option<CounterTransfer>, seconds: u32) -> Operation {
     Operation::Hold { transfer: transfer(1, 2, amount), counter, seconds }
+}
+
+fn reason(code: &str) -> Details {
+    Details { reason: Some(code.into()), sealed: None }
 }
 
 fn pay_back() -> Operation {
@@ -188,6 +195,16 @@ pub fn malformed_requests() -> Value {
         "a port with a sign": address("bank:+80"),
         "a port of 65536": address("bank:65536"),
         "a string that is not UTF-8": raw(operator(0), 0, b"\x09\x03\0\0\0\xff:1"),
+        "details on a void": of(client(0), Void.with(reason("AC04"))),
+        "details on a batch": of(client(0), Transfers { all_or_nothing: true, transfers: vec![transfer(1, 2, 3); 2] }.with(reason("A"))),
+        "details on a hold of nothing": of(client(0), hold(0, None, 1).with(reason("AC04"))),
+        "details from an operator": of(operator(0), pay(1, 2, 3).with(reason("AC04"))),
+        "details within details, 5,000 deep": raw(client(0), 0, &[[37, 0, 0].repeat(5_000), codec::encode(&message(1, 2))].concat()),
+        "details for no one": of(client(0), message(1, 2).with(sealed_to(&[], 1))),
+        "details for four": of(client(0), message(1, 2).with(sealed_to(&[1, 2, 3, 4], 1))),
+        "details of 4,097 bytes": of(client(0), message(1, 2).with(sealed_to(&[1], 4_097))),
+        "a reason in lower case": of(client(0), pay_back().with(reason("ac04"))),
+        "a reason of five letters": of(client(0), pay_back().with(reason("FRAUD"))),
         "an empty name": name(""),
         "a name with a control character": name("a\u{85}"),
         "a name of 66 bytes": name(&"ä".repeat(33)),
@@ -216,6 +233,8 @@ pub fn entries() -> Vec<Value> {
         (client(1), Issue { to: account, amount: 250, reference }, Outcome::Done),
         (client(1), Redeem { from: account, amount: 250, reference }, Outcome::Done),
         (client(1), pay_back(), Outcome::Done),
+        (client(1), pay(1, 2, 3).with(sealed_to(&[1, 2], 4)), Outcome::Done),
+        (client(1), message(1, 2).with(reason("FRAD")), Outcome::Done),
         (client(1), hold(3, Some(COUNTER), 10), Outcome::Held { hold: HOLD, expires: DEADLINE }),
         (client(2), Accept { hold: HOLD, exchange: Some(EXCHANGE) }, Outcome::Resolved(held())),
         (client(2), Reject { hold: HOLD }, Outcome::Resolved(held())),

@@ -25,6 +25,9 @@ class Reader:
     def left(self) -> int:
         return len(self._data) - self._at
 
+    def peek(self, count: int) -> bytes:
+        return self._data[self._at : self._at + count]
+
     def take(self, count: int) -> bytes:
         if count > self.left:
             raise Malformed("the bytes are cut short")
@@ -89,6 +92,11 @@ def decode(kind: Any, data: bytes) -> Any:
     value = _codec(kind).read(reader)
     require(reader.left == 0, "there are bytes left over")
     return value
+
+
+def read(kind: Any, reader: Reader) -> Any:
+    """Decodes the next value."""
+    return _codec(kind).read(reader)
 
 
 def decode_prefix(kind: type[T], data: bytes) -> T:

@@ -61,6 +61,7 @@ class Refusal(enum.StrEnum):
     UNKNOWN_CREDENTIAL = enum.auto()
     ROLE_RESERVED = enum.auto()
     BIC_IN_USE = enum.auto()
+    WRONG_RECIPIENTS = enum.auto()
 
 
 @dataclass(frozen=True)

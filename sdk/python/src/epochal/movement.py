@@ -4,7 +4,19 @@ import enum
 from dataclasses import dataclass
 
 from .entry import Done, Entry, Held, HoldExpired, Moved, PartlyRefused, Resolved
-from .operations import Accept, Hold, Issue, PaymentId, Redeem, Reject, Return, SetStake, Transfer, Withdraw
+from .operations import (
+    Accept,
+    Hold,
+    Issue,
+    Message,
+    PaymentId,
+    Redeem,
+    Reject,
+    Return,
+    SetStake,
+    Transfer,
+    Withdraw,
+)
 
 
 class Kind(enum.StrEnum):
@@ -20,6 +32,7 @@ class Kind(enum.StrEnum):
     EXPIRE = enum.auto()
     BOND = enum.auto()
     WITHDRAW = enum.auto()
+    MESSAGE = enum.auto()
 
 
 # By what multiple of the amount the payer's balance changes, and the payee's. Other kinds have -1 and 1.
@@ -77,6 +90,8 @@ def movements(entry: Entry) -> list[Movement]:
             return legs
         case Reject(), Resolved(hold):
             return [_of(Kind.REJECT, hold.transfer, hold.id)]
+        case Message(payer, payee, reference), Done():
+            return [Movement(Kind.MESSAGE, payer, payee, 0, reference)]
         case SetStake(account=account), Moved(amount):
             return [Movement(Kind.BOND, account, None, amount)]
         case Withdraw(account), Moved(amount):

@@ -5,9 +5,9 @@ import re
 import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Annotated
+from typing import Annotated, get_args
 
-from .codec import REST, U8, U32, U64, Key, fixed, require
+from .codec import REST, U8, U32, U64, Codec, Hash, Key, Reader, encode, fixed, read, require
 
 MAX_TRANSFERS = 1024
 MAX_HOLD_SECONDS = 7 * 24 * 60 * 60
@@ -596,6 +596,75 @@ class RevokeCredential:
     key: Key
 
 
+@dataclass(frozen=True)
+class Recipient:
+    """One party's way to the key of sealed details."""
+
+    key: Key
+    encapsulated: Key
+    wrapped: Annotated[bytes, fixed(48)]
+
+
+@dataclass(frozen=True)
+class Sealed:
+    """Details that only the two banks and the overseer can read. `docs/formats.md` has the scheme."""
+
+    recipients: tuple[Recipient, ...]
+    commitment: Hash
+    ciphertext: bytes
+
+    def __post_init__(self) -> None:
+        require(1 <= len(self.recipients) <= 3, "details have 1 to 3 recipients")
+        require(16 <= len(self.ciphertext) <= 4096 + 16, "details take up to 4,096 bytes")
+
+
+@dataclass(frozen=True)
+class Details:
+    reason: str | None = None
+    """A code that all can read, such as ISO 20022's AC04."""
+    sealed: Sealed | None = None
+
+    def __post_init__(self) -> None:
+        is_code = self.reason is None or re.fullmatch("[A-Z0-9]{1,4}", self.reason)
+        require(is_code, "a reason code is 1 to 4 capitals or digits")
+
+
+@dataclass(frozen=True)
+class Message:
+    """Moves no money, and appears in the feeds of both accounts' owners. It is there to carry details."""
+
+    payer: U64
+    payee: U64
+    reference: Reference = field(default_factory=_random_reference)
+
+
+def _read_bare(reader: Reader) -> object:
+    """Refuses details within details before it reads them, since a deep nest would overflow the stack."""
+    require(reader.peek(1) != bytes([get_args(Operation).index(Detailed)]), "details cannot have details")
+    return read(Operation, reader)
+
+
+_BARE = Codec(lambda operation: encode(operation, Operation), _read_bare)
+
+
+@dataclass(frozen=True)
+class Detailed:
+    """Another operation, with a reason code or sealed details. A `Request` gives the two apart."""
+
+    details: Details
+    operation: Annotated["Operation", _BARE]
+
+    def __post_init__(self) -> None:
+        is_lone = isinstance(self.operation, Transfers) and len(self.operation.transfers) == 1
+        is_between_two = isinstance(self.operation, Hold | Accept | Reject | Return | Message)
+        require(is_lone or is_between_two, "details go with one payment or message")
+
+
+def bare(operation: "Operation") -> "Operation":
+    """The operation without any details."""
+    return operation.operation if isinstance(operation, Detailed) else operation
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Settlement = Issue | Redeem | Hold | Accept | Reject | Return | CloseAccount
 _Administration = (
@@ -611,7 +680,7 @@ _Administration = (
     | AddObserver
     | RemoveObserver
 )
-ClientOperation = Transfers | OpenAccount | _Settlement
+ClientOperation = Transfers | OpenAccount | _Settlement | Detailed | Message
 OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange | _Listing
 RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
@@ -631,4 +700,6 @@ Operation = (
     | RecoveryOperation
     | RequestRekey
     | _Listing
+    | Detailed
+    | Message
 )

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from .codec import require
 from .errors import KeyReused
-from .operations import Operation
+from .operations import Operation, bare
 from .record_lock import Turn, lock_exclusively
 from .request import Request, SecretKey, Sender, Signer
 
@@ -81,7 +81,7 @@ class Outbox:
             request = Request(self._path_of(idempotency_key).read_bytes())
         except FileNotFoundError:  # `exists` takes other errors for this one too.
             return None
-        if request.operation != operation:
+        if request.operation != bare(operation):
             raise KeyReused(f"the idempotency key was already used, for {request}; nothing was sent")
         # Its writer may have been killed before it synced the folder, and a power loss would forget the key.
         sync_folder(self._folder)

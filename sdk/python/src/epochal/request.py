@@ -14,6 +14,7 @@ from .errors import Malformed
 from .operations import (
     Approve,
     ClientOperation,
+    Detailed,
     NodeOperation,
     Operation,
     OperatorOperation,
@@ -21,6 +22,7 @@ from .operations import (
     Transfer,
     Transfers,
     Void,
+    bare,
 )
 from .text import read_text
 
@@ -87,7 +89,9 @@ class Request:
         self.deadline = body.deadline
         """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
         self.key = self._data[:_KEY_BYTES]
-        self.sender, self.sequence, self.operation = body.sender, body.sequence, body.operation
+        self.sender, self.sequence, self.operation = body.sender, body.sequence, bare(body.operation)
+        self.details = body.operation.details if isinstance(body.operation, Detailed) else None
+        """The reason code and the sealed details, which `operation` leaves out."""
 
     def __bytes__(self) -> bytes:
         return self._data

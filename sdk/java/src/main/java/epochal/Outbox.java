@@ -141,7 +141,7 @@ public final class Outbox {
             return Optional.empty();
         }
         var request = new Request(Files.readAllBytes(file));
-        if (!request.operation().equals(operation)) {
+        if (!request.operation().equals(operation.bare())) {
             throw new KeyReusedException(request);
         }
         // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.

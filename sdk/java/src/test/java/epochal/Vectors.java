@@ -82,6 +82,7 @@ final class Vectors {
                     request.sequence(),
                     "operation",
                     plain(request.operation())));
+            request.details().ifPresent(details -> fields.put("details", plain(details)));
             request.deadline().ifPresent(deadline -> fields.put("deadline", plain(deadline)));
             return fields;
         }

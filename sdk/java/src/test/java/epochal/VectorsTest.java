@@ -17,6 +17,7 @@ import epochal.codec.Bytes;
 import epochal.ledger.Account;
 import epochal.ledger.CurrencyStatus;
 import epochal.ledger.Entry;
+import epochal.ledger.Operation;
 import epochal.ledger.Refusal;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
@@ -56,7 +57,13 @@ class VectorsTest {
         for (JsonNode vector : Vectors.ALL.get("requests")) {
             var request = new Request(bytes(vector.get("bytes")));
             assertEquals(vector.get("reads"), reads(request));
-            var body = new Request.Body(request.sender(), request.sequence(), request.operation(), request.deadline());
+            var body = new Request.Body(
+                    request.sender(),
+                    request.sequence(),
+                    request.details()
+                            .<Operation>map(details -> new Operation.Detailed(details, request.operation()))
+                            .orElse(request.operation()),
+                    request.deadline());
             var key = SecretKey.fromSeed(bytes(vector.get("seed")));
             assertEquals(request, key.sign(Bytes.of(bytes(vector.get("network"))), body));
         }

@@ -151,6 +151,10 @@ public final class Borsh {
             Codec item = itemType == Bytes.class ? asBytes(fixed(32)) : CODECS.get(itemType);
             return component.getType() == List.class ? list(item) : option(item, !isTrailing);
         }
+        Except refused = component.getAnnotation(Except.class);
+        if (refused != null) {
+            return except(refused.value(), CODECS.get(component.getType()));
+        }
         Fixed size = component.getAnnotation(Fixed.class);
         if (size == null) {
             return isTrailing ? asBytes(REST) : CODECS.get(component.getType());
@@ -177,6 +181,13 @@ public final class Borsh {
                     CODECS.get(value.getClass()).writer.accept(value, out);
                 },
                 in -> CODECS.get((Class<?>) tag.reader.apply(in)).reader.apply(in));
+    }
+
+    private static Codec except(int variant, Codec choice) {
+        return new Codec(choice.writer, in -> {
+            require(in.duplicate().get() != variant, "that variant cannot stand here");
+            return choice.reader.apply(in);
+        });
     }
 
     private static Codec oneOf(List<?> values) {

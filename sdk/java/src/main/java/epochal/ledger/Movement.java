@@ -38,7 +38,8 @@ public record Movement(
         REJECT(1, 0),
         EXPIRE(1, 0),
         BOND(-1, 0),
-        WITHDRAW(0, 1);
+        WITHDRAW(0, 1),
+        MESSAGE(0, 0);
 
         private final int payerSign;
         private final int payeeSign;
@@ -91,6 +92,9 @@ public record Movement(
         } else if (operation instanceof Operation.Reject && outcome instanceof Outcome.Resolved resolved) {
             return List.of(step(
                     Kind.REJECT, resolved.hold().transfer(), resolved.hold().id()));
+        } else if (operation instanceof Operation.Message message && isDone) {
+            var nothing = new Transfer(message.from(), message.to(), BigInteger.ZERO, message.reference());
+            return List.of(between(Kind.MESSAGE, nothing, Optional.empty(), Optional.empty()));
         } else if (operation instanceof Operation.SetStake bond && outcome instanceof Outcome.Moved moved) {
             return List.of(oneSided(Kind.BOND, bond.account(), moved.amount(), Optional.empty()));
         } else if (operation instanceof Operation.Withdraw back && outcome instanceof Outcome.Moved moved) {

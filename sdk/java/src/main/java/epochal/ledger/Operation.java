@@ -3,6 +3,7 @@ package epochal.ledger;
 import static epochal.MalformedException.require;
 
 import epochal.codec.Bytes;
+import epochal.codec.Except;
 import epochal.codec.Fixed;
 import epochal.codec.Trailing;
 import epochal.codec.Variant;
@@ -23,6 +24,11 @@ public sealed interface Operation {
     /** Returns the operation that sets a transfer's money aside for so long, in whole seconds. */
     static Hold hold(Transfer transfer, Duration duration) {
         return new Hold(transfer, Optional.empty(), Math.toIntExact(duration.toSeconds()));
+    }
+
+    /** Returns the same without any details. */
+    default Operation bare() {
+        return this instanceof Detailed detailed ? detailed.operation() : this;
     }
 
     /** Returns whether a sender of that role may ask for it. */
@@ -238,4 +244,22 @@ public sealed interface Operation {
     @Variant(36)
     @SentBy(Role.OPERATOR)
     record RevokeCredential(@Fixed(32) Bytes key) implements Operation {}
+
+    /** Another operation, with a reason code or sealed details. A {@link Request} gives the two apart. */
+    @Variant(37)
+    @SentBy(Role.CLIENT)
+    record Detailed(Details details, @Except(37) Operation operation) implements Operation {
+        /** Checks that the operation is between two accounts. */
+        public Detailed {
+            boolean isLone =
+                    operation instanceof Transfers batch && batch.transfers().size() == 1;
+            List<Class<?>> others = List.of(Hold.class, Accept.class, Reject.class, Return.class, Message.class);
+            require(isLone || others.contains(operation.getClass()), "details go with one payment or message");
+        }
+    }
+
+    /** Moves no money, and appears in the feeds of both accounts' owners. It is there to carry details. */
+    @Variant(38)
+    @SentBy(Role.CLIENT)
+    record Message(long from, long to, UUID reference) implements Operation {}
 }

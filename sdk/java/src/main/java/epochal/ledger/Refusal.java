@@ -50,5 +50,6 @@ public enum Refusal {
     INVALID_LISTING,
     UNKNOWN_CREDENTIAL,
     ROLE_RESERVED,
-    BIC_IN_USE
+    BIC_IN_USE,
+    WRONG_RECIPIENTS
 }

@@ -64,9 +64,16 @@ public final class Request implements Embedded {
         return body.sequence();
     }
 
-    /** Returns what it asks for. */
+    /** Returns what it asks for, without any {@link #details}. */
     public Operation operation() {
-        return body.operation();
+        return body.operation().bare();
+    }
+
+    /** Returns its reason code and sealed details. */
+    public Optional<Details> details() {
+        return body.operation() instanceof Operation.Detailed detailed
+                ? Optional.of(detailed.details())
+                : Optional.empty();
     }
 
     /** Returns the time from which the ledger can only refuse it, as {@link Refusal#LATE}. */

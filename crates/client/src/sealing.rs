@@ -1,0 +1,213 @@
+//! Seals a payment's details to the two banks and the overseer, and opens them. `docs/formats.md` has the scheme.
+
+use std::collections::BTreeSet;
+
+use chacha20poly1305::aead::{Aead, Payload};
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
+use epochal_protocol::limits::MAX_DETAILS_BYTES;
+use epochal_protocol::{
+    Details, Domain, EncryptionKey, MemberDirectory, MemberId, NetworkId, Operation, Recipient, Request,
+    Sealed, SecretKey, Sender, WrappedKey, codec,
+};
+use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use zeroize::Zeroizing;
+
+type Kem = hpke::kem::X25519HkdfSha256;
+type Kdf = hpke::kdf::HkdfSha256;
+type Wrapper = hpke::aead::ChaCha20Poly1305;
+
+/// HPKE's `info`.
+const PURPOSE: &[u8] = b"epochal/details";
+
+/// Why details cannot be sealed or opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SealError {
+    /// The text has this many bytes, which is too many.
+    #[error("details take up to {MAX_DETAILS_BYTES} bytes, not {0}")]
+    TooLong(usize),
+    /// One of the banks cannot be sealed to.
+    #[error(
+        "member {0} has listed no encryption key; its operator lists one with `epochal member set-encryption-key`"
+    )]
+    NoKey(MemberId),
+    /// The key has small order. No ledger lists such a key.
+    #[error("nothing can be sealed to the key {0}")]
+    WeakKey(EncryptionKey),
+    /// The request has no sealed details.
+    #[error("the request has no sealed details")]
+    NotSealed,
+    /// The key is not among the recipients.
+    #[error("the details are not sealed to this key; try the one that was listed when they were sent")]
+    NotARecipient,
+    /// They were made for another payment, or wrongly.
+    #[error(
+        "the details do not open, so their sender sealed them wrongly or copied them from another payment"
+    )]
+    Forged,
+}
+
+/// Adds the reason and the sealed `text` to an operation that `sender` is to sign. `banks` are the members of its two
+/// accounts, and `directory` comes from [`Client::directory`](crate::Client::directory).
+///
+/// A directory may be kept. If it has gone out of date, the ledger refuses the request as
+/// [`WrongRecipients`](epochal_protocol::Refusal::WrongRecipients), though the old keys can still read it in the log.
+pub fn seal(
+    network: NetworkId,
+    sender: Sender,
+    operation: Operation,
+    reason: Option<String>,
+    text: &[u8],
+    directory: &MemberDirectory,
+    banks: [MemberId; 2],
+) -> Result<Operation, SealError> {
+    if text.len() > MAX_DETAILS_BYTES {
+        return Err(SealError::TooLong(text.len()));
+    }
+    let mut keys = BTreeSet::from_iter(directory.overseer.as_ref().map(|overseer| overseer.encryption_key));
+    for bank in banks {
+        let newest = directory.member(bank).and_then(|listing| listing.encryption_keys.first());
+        keys.insert(*newest.ok_or(SealError::NoKey(bank))?);
+    }
+    let mut content_key = Zeroizing::new([0; 32]);
+    getrandom::fill(&mut *content_key).expect("the operating system has randomness");
+    let aad = binding(network, sender, reason.as_deref(), &operation);
+    let ciphertext = cipher(&*content_key).encrypt(&Nonce::default(), Payload { msg: text, aad: &aad });
+    let sealed = Sealed {
+        recipients: keys.into_iter().map(|key| wrap(&content_key, key, &aad)).collect::<Result<_, _>>()?,
+        commitment: Domain::CONTENT_KEY.hash(&*content_key),
+        ciphertext: ciphertext.expect("the cipher takes far longer texts"),
+    };
+    Ok(operation.with(Details { reason, sealed: Some(sealed) }))
+}
+
+/// The secret half of an [`EncryptionKey`]. Keep each one for as long as what was sealed to it must be read.
+pub struct DecryptionKey {
+    secret: <Kem as hpke::Kem>::PrivateKey,
+    public: EncryptionKey,
+}
+
+impl DecryptionKey {
+    /// Derives it from the secret in an ordinary key file, which should serve no other purpose.
+    pub fn new(key: &SecretKey) -> Self {
+        let (secret, public) = Kem::derive_keypair(key.seed());
+        Self { secret, public: EncryptionKey(public.to_bytes().into()) }
+    }
+
+    /// The half that the directory lists.
+    pub fn public(&self) -> EncryptionKey {
+        self.public
+    }
+
+    /// The text that is sealed in a request. Take the request from a verified entry, since this checks no signature.
+    pub fn open(&self, network: NetworkId, request: &Request) -> Result<Vec<u8>, SealError> {
+        let Details { reason, sealed } = *request.details().unwrap_or_default();
+        let sealed = sealed.ok_or(SealError::NotSealed)?;
+        let own =
+            sealed.recipients.iter().find(|it| it.key == self.public).ok_or(SealError::NotARecipient)?;
+        let aad = binding(network, request.id().sender, reason.as_deref(), &request.operation());
+        let content_key = self.unwrap(own, &aad).or(Err(SealError::Forged))?;
+        if Domain::CONTENT_KEY.hash(&content_key) != sealed.commitment {
+            return Err(SealError::Forged);
+        }
+        let payload = Payload { msg: &sealed.ciphertext, aad: &aad };
+        cipher(&content_key).decrypt(&Nonce::default(), payload).or(Err(SealError::Forged))
+    }
+
+    fn unwrap(&self, own: &Recipient, aad: &[u8]) -> Result<Zeroizing<Vec<u8>>, hpke::HpkeError> {
+        let encapsulated = Deserializable::from_bytes(&own.encapsulated.0)?;
+        let open = hpke::single_shot_open::<Wrapper, Kdf, Kem>;
+        open(&OpModeR::Base, &self.secret, &encapsulated, PURPOSE, &own.wrapped.0, aad).map(Zeroizing::new)
+    }
+}
+
+impl std::fmt::Debug for DecryptionKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "DecryptionKey(of {:?})", self.public)
+    }
+}
+
+/// The associated data. It leaves out the sequence, so that a request which lost its own can be signed again.
+fn binding(network: NetworkId, sender: Sender, reason: Option<&str>, operation: &Operation) -> Vec<u8> {
+    codec::encode(&(network, sender, reason, operation))
+}
+
+/// Each content key encrypts one text, so the nonce can be zeros.
+fn cipher(content_key: &[u8]) -> ChaCha20Poly1305 {
+    ChaCha20Poly1305::new_from_slice(content_key).expect("a content key has 32 bytes")
+}
+
+fn wrap(content_key: &[u8; 32], key: EncryptionKey, aad: &[u8]) -> Result<Recipient, SealError> {
+    let seal =
+        |to| hpke::single_shot_seal::<Wrapper, Kdf, Kem>(&OpModeS::Base, &to, PURPOSE, content_key, aad);
+    let (encapsulated, wrapped) =
+        Deserializable::from_bytes(&key.0).and_then(seal).or(Err(SealError::WeakKey(key)))?;
+    let wrapped = WrappedKey(wrapped.try_into().expect("it is a key and a tag"));
+    Ok(Recipient { key, encapsulated: EncryptionKey(encapsulated.to_bytes().into()), wrapped })
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::*;
+
+    use super::*;
+
+    const NETWORK: NetworkId = NetworkId([7; 32]);
+    const SENDER: Sender = Sender::Client(ClientId(5));
+    const OVERSEER: u8 = 9;
+
+    fn key(number: u8) -> DecryptionKey {
+        DecryptionKey::new(&SecretKey::from_seed(&[number; 32]))
+    }
+
+    fn reject(hold: u64) -> Operation {
+        Operation::Reject { hold: HoldId(hold) }
+    }
+
+    fn sealed(text: &[u8], banks: [u32; 2]) -> Result<Operation, SealError> {
+        let listing =
+            |bank| MemberListing { encryption_keys: vec![key(bank).public()], ..Default::default() };
+        let overseer =
+            Overseer { name: "O".into(), credentials: Vec::new(), encryption_key: key(OVERSEER).public() };
+        let directory = MemberDirectory { overseer: Some(overseer), members: [0, 1, 2].map(listing).into() };
+        seal(NETWORK, SENDER, reject(1), Some("AC04".into()), text, &directory, banks.map(MemberId))
+    }
+
+    fn signed(sender: Sender, operation: &Operation) -> Request {
+        let id = RequestId { sender, sequence: Sequence(0) };
+        Request::sign(NETWORK, &SecretKey::from_seed(&[77; 32]), id, operation).unwrap()
+    }
+
+    #[test]
+    fn only_the_two_banks_and_the_overseer_read_the_details() {
+        for text in [&[][..], &[b'x'; MAX_DETAILS_BYTES]] {
+            let request = signed(SENDER, &sealed(text, [0, 2]).unwrap());
+            assert!(
+                [0, 2, OVERSEER].iter().all(|&reader| key(reader).open(NETWORK, &request).unwrap() == text)
+            );
+            assert_eq!(key(1).open(NETWORK, &request), Err(SealError::NotARecipient));
+            assert!(!request.bytes().windows(8).any(|bytes| bytes == b"xxxxxxxx"));
+        }
+    }
+
+    #[test]
+    fn details_open_with_no_other_payment_sender_reason_commitment_or_network() {
+        let honest = signed(SENDER, &sealed(b"closed", [0, 1]).unwrap());
+        let details = *honest.details().unwrap();
+        let uncommitted = details.sealed.clone().map(|sealed| Sealed { commitment: Hash::ZERO, ..sealed });
+        for moved in [
+            signed(SENDER, &reject(2).with(details.clone())),
+            signed(Sender::Client(ClientId(6)), &reject(1).with(details.clone())),
+            signed(SENDER, &reject(1).with(Details { reason: None, ..details.clone() })),
+            signed(SENDER, &reject(1).with(Details { sealed: uncommitted, ..details })),
+        ] {
+            assert_eq!(key(1).open(NETWORK, &moved), Err(SealError::Forged));
+        }
+        assert_eq!(key(1).open(NetworkId::ZERO, &honest), Err(SealError::Forged));
+    }
+
+    #[test]
+    fn a_long_text_or_a_bank_without_a_key_is_an_error() {
+        assert_eq!(sealed(&[0; 4097], [0, 1]), Err(SealError::TooLong(4097)));
+        assert_eq!(sealed(b"", [0, 3]), Err(SealError::NoKey(MemberId(3))));
+    }
+}
