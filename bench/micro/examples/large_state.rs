@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use bank::CLIENTS;
+use bank::{CLIENTS, Traffic};
 use epochal_ledger::Ledger;
 use epochal_protocol::*;
 use epochal_replica::{Command, Executor, ExecutorInput, ExecutorOutput, Fetch, Report};
@@ -168,7 +168,7 @@ impl Node {
         while began.elapsed() < span {
             while self.running.len() < WINDOW && !self.is_congested {
                 let (payload, time) =
-                    (Payload::new(&traffic.block()?), self.opened.0 + self.opened.1.elapsed());
+                    (Payload::new(&traffic.block(PER_BLOCK)?), self.opened.0 + self.opened.1.elapsed());
                 self.running.push_back(Instant::now());
                 self.command(Command::Execute { serial: 0, epoch: Epoch(1), time, payload });
             }
@@ -198,42 +198,4 @@ fn disk_use(home: &Path) -> Result<[u64; 4]> {
     let counts = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat"))?;
     let counts: Vec<u64> = counts.split_whitespace().map_while(|count| count.parse().ok()).collect();
     Ok([counts[0], counts[2] * 512, counts[4], counts[6] * 512])
-}
-
-struct Traffic {
-    rng: SeededRng,
-    accounts: u64,
-    zipf: bool,
-    /// For each client.
-    next: Vec<Sequence>,
-}
-
-impl Traffic {
-    fn new(ledger: &mut Ledger, accounts: u64, zipf: bool) -> Result<Self> {
-        let rng = SeededRng::seed_from_u64(ledger.tip().ledger_head.position.0);
-        let next =
-            (0..CLIENTS).map(|client| Ok(ledger.sequences(sender(client))?.ok_or("no such client")?.next));
-        Ok(Self { rng, accounts, zipf, next: next.collect::<Result<_>>()? })
-    }
-
-    fn block(&mut self) -> Result<Vec<Request>> {
-        let request = |_| {
-            let (from, to) = (self.account(), self.account());
-            let next = &mut self.next[(from.0 % CLIENTS) as usize];
-            let sequence = std::mem::replace(next, Sequence(next.0 + 1));
-            Ok(bank::pay(RequestId { sender: sender(from.0 % CLIENTS), sequence }, from, to)?)
-        };
-        (0..PER_BLOCK).map(request).collect()
-    }
-
-    /// Uniform, or Zipf(0.99) with the busy accounts far apart.
-    fn account(&mut self) -> AccountId {
-        let (draw, all): (f64, _) = (self.rng.random(), self.accounts as f64);
-        let rank = if self.zipf { (1.0 + draw * (all.powf(0.01) - 1.0)).powi(100) } else { all * draw };
-        AccountId((rank as u128 * 2_654_435_761 % u128::from(self.accounts)) as u64)
-    }
-}
-
-fn sender(client: u64) -> Sender {
-    Sender::Client(ClientId(client as u32))
 }

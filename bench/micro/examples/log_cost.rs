@@ -7,6 +7,7 @@ use bank::CLIENTS;
 use epochal_protocol::*;
 use epochal_storage::{Committed, FsDisk, Lane, Options, Store, Task, TaskResult};
 
+#[expect(dead_code, reason = "the other measurements use the rest")]
 mod bank;
 
 const ACCOUNTS: u64 = 1_000_000;

@@ -1,92 +1,77 @@
-//! Times execution: `cargo run --release --example transfer_cost -- [HASHING_THREADS] [REQUESTS_IN_A_BLOCK]`.
+//! Times the execution and commit of single transfers from 2,000 clients, with the whole state in memory:
+//! `cargo run --release --example transfer_cost -- ACCOUNTS zipf|uniform [HASHING_THREADS] [REQUESTS_IN_A_BLOCK]`.
+//!
+//! The input is the same in every run, so two builds must print the same digest of the last ledger head.
 
 use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bank::Traffic;
 use epochal_ledger::{BadGenesis, Genesis, Ledger, MemoryPages, PageIndex, Tip, share_hashing_within_pool};
 use epochal_protocol::*;
-use rand::{RngExt, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 
-#[expect(dead_code, reason = "the tests use the rest")]
-#[path = "../../../crates/ledger/tests/rules/fixture.rs"]
-mod fixture;
+mod bank;
 
-const REQUESTS: u64 = 200_000;
+/// The same as a node has.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+const REQUESTS: usize = 600_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let argument = |at| std::env::args().nth(at);
-    let threads = argument(1).map_or(Ok(1), |text| text.parse())?;
-    let block = argument(2).map_or(Ok(2_000), |text| text.parse())?;
-    let pool =
-        rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| share_hashing_within_pool());
-    pool.build()?.install(|| print_table(block));
+    let skew = argument(2);
+    let (Some(accounts), Some(skew @ ("zipf" | "uniform"))) = (argument(1), skew.as_deref()) else {
+        return Err("give ACCOUNTS zipf|uniform [HASHING_THREADS] [REQUESTS_IN_A_BLOCK]".into());
+    };
+    let (accounts, zipf) = (accounts.parse()?, skew == "zipf");
+    let threads = argument(3).map_or(Ok(1), |text| text.parse())?;
+    let block_len = argument(4).map_or(Ok(2_000), |text| text.parse())?;
+
+    let mut ledger = all_in_cache(&bank::genesis(accounts))?;
+    let mut traffic = Traffic::new(&mut ledger, accounts, zipf)?;
+    let blocks = (0..REQUESTS.div_ceil(block_len)).map(|_| traffic.block(block_len));
+    let blocks = blocks.collect::<Result<Vec<_>, _>>()?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "executor".into());
+    pool.start_handler(|_| share_hashing_within_pool()).build()?.install(|| measure(&mut ledger, &blocks));
     Ok(())
 }
 
-fn print_table(block: u64) {
-    println!("accounts  clients  order      µs/request  effect bytes/request");
-    for (accounts, clients, reversed) in [
-        (16, 4, false),
-        (16, 4, true),
-        (1_000_000, 2_000, false),
-        (1_000_000, 1_000_000, false),
-        (64_000_000, 2_000, false),
-    ] {
-        let (spent, bytes) = measure(accounts, clients, reversed, block);
-        let (requests, order) =
-            ((REQUESTS / block * block) as f64, if reversed { "reversed" } else { "in order" });
-        let (micros, bytes) = (1e6 * spent.as_secs_f64() / requests, bytes as f64 / requests);
-        println!("{accounts:>8} {clients:>8}  {order} {micros:>12.2} {bytes:>21.1}");
-    }
-}
-
-/// One transfer to a request, between uniformly random accounts. Sixteen accounts are one leaf of the state
-/// tree, which leaves the cost of the rules and the log tree alone.
-fn measure(accounts: u64, clients: u64, reversed: bool, block_len: u64) -> (Duration, usize) {
-    let (mut genesis, key) = (fixture::genesis(&[10; 4]), fixture::key(fixture::client(0)));
-    genesis.clients = vec![genesis.clients[0]; clients as usize];
-    genesis.accounts.truncate(1);
-    (genesis.accounts[0].count, genesis.accounts[0].owners) = (accounts, clients as u32);
-    let mut ledger = all_in_cache(&genesis);
-
-    let (rng, mut sequences) = (&mut SeededRng::seed_from_u64(1), vec![0; clients as usize]);
-    let mut request = || {
-        let (from, to) = (rng.random_range(0..accounts), rng.random_range(0..accounts));
-        let (client, sequence) =
-            (fixture::client((from % clients) as u32), &mut sequences[(from % clients) as usize]);
-        *sequence += 1;
-        fixture::signed(&key, client, *sequence - 1, &fixture::pay(from, to, 1))
-    };
-    let (mut spent, mut bytes) = (Duration::ZERO, 0);
-    for block in 1..=REQUESTS / block_len {
-        let mut requests: Vec<_> = (0..block_len).map(|_| request()).collect();
-        if reversed {
-            requests.reverse();
-        }
-        let start = Instant::now();
-        let execution = ledger.execute(Epoch(1), Time(genesis.time.0 + block), &requests).expect("no damage");
+fn measure(ledger: &mut Ledger, blocks: &[Vec<Request>]) {
+    let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("not negative");
+    let (began, used_before, mut bytes) = (Instant::now(), processor_time(), 0);
+    for (time, requests) in (1..).zip(blocks) {
+        let execution = ledger.execute(Epoch(1), Time(time), requests).expect("no damage");
         ledger.commit().expect("no damage");
-        spent += start.elapsed();
         bytes += execution.effects.bytes();
-        assert!(execution.skipped.is_empty());
+        let done =
+            execution.entries.iter().filter_map(Entry::request).filter(|(_, outcome)| outcome.is_done());
+        assert_eq!(done.count(), requests.len());
     }
-    (spent, bytes)
+    let count = blocks.iter().map(Vec::len).sum::<usize>() as f64;
+    let [clock, own] =
+        [began.elapsed(), processor_time() - used_before].map(|spent| 1e6 * spent.as_secs_f64() / count);
+    println!(
+        "{clock:.2} µs by the clock, {own:.2} µs of the executor's thread, {:.1} bytes of effects; head {}",
+        bytes as f64 / count,
+        Domain::ENTRY.digest(&ledger.tip().ledger_head),
+    );
 }
 
-fn all_in_cache(genesis: &Genesis) -> Ledger {
+fn all_in_cache(genesis: &Genesis) -> Result<Ledger, Box<dyn Error>> {
     let pages = Arc::new(MemoryPages::new());
     let checkpoint = genesis.build(std::iter::empty(), |index, page, _| {
         pages.insert(index, page);
         Ok::<_, BadGenesis>(())
-    });
-    let tip =
-        Tip { ledger_head: checkpoint.expect("a valid genesis").ledger_head, frontier: Default::default() };
-    let mut ledger = Ledger::open(pages.clone(), pages.hashes(), tip, 4 << 30).expect("no damage");
+    })?;
+    let tip = Tip { ledger_head: checkpoint.ledger_head, frontier: Default::default() };
+    let mut ledger = Ledger::open(pages.clone(), pages.hashes(), tip, 4 << 30)?;
     let mut cold = PageIndex(0);
     while let Some((fetch, next)) = ledger.state().plan_warming(cold) {
-        ledger.state().warm(fetch.run()).expect("no damage");
+        ledger.state().warm(fetch.run())?;
         cold = next;
     }
-    ledger
+    Ok(ledger)
 }

@@ -1,7 +1,10 @@
 //! A network of one, for the measurements to run on. Account `a` belongs to client `a % CLIENTS`.
 
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
+use std::error::Error;
+
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Ledger, Rules};
 use epochal_protocol::*;
+use rand::{RngExt, SeedableRng};
 
 pub const CLIENTS: u64 = 2000;
 
@@ -48,4 +51,43 @@ pub fn genesis(accounts: u64) -> Genesis {
             owners,
         }],
     }
+}
+
+/// Single transfers, each from the client that owns the payer's account.
+pub struct Traffic {
+    rng: SeededRng,
+    accounts: u64,
+    zipf: bool,
+    /// For each client.
+    next: Vec<Sequence>,
+}
+
+impl Traffic {
+    pub fn new(ledger: &mut Ledger, accounts: u64, zipf: bool) -> Result<Self, Box<dyn Error>> {
+        let rng = SeededRng::seed_from_u64(ledger.tip().ledger_head.position.0);
+        let next =
+            (0..CLIENTS).map(|client| Ok(ledger.sequences(sender(client))?.ok_or("no such client")?.next));
+        Ok(Self { rng, accounts, zipf, next: next.collect::<Result<_, Box<dyn Error>>>()? })
+    }
+
+    pub fn block(&mut self, len: usize) -> Result<Vec<Request>, codec::Malformed> {
+        let request = |_| {
+            let (from, to) = (self.account(), self.account());
+            let next = &mut self.next[(from.0 % CLIENTS) as usize];
+            let sequence = std::mem::replace(next, Sequence(next.0 + 1));
+            pay(RequestId { sender: sender(from.0 % CLIENTS), sequence }, from, to)
+        };
+        (0..len).map(request).collect()
+    }
+
+    /// Uniform, or Zipf(0.99) with the busy accounts far apart.
+    fn account(&mut self) -> AccountId {
+        let (draw, all): (f64, _) = (self.rng.random(), self.accounts as f64);
+        let rank = if self.zipf { (1.0 + draw * (all.powf(0.01) - 1.0)).powi(100) } else { all * draw };
+        AccountId((rank as u128 * 2_654_435_761 % u128::from(self.accounts)) as u64)
+    }
+}
+
+fn sender(client: u64) -> Sender {
+    Sender::Client(ClientId(client as u32))
 }
