@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use epochal_protocol::{Outcome, Refusal, Time};
 
+use crate::postings::Postings;
 use crate::registry::Registry;
 use crate::state::{Damage, State};
 
@@ -13,9 +14,15 @@ pub struct ExecutionContext<'a> {
     pub registry: Arc<Registry>,
     /// The block's timestamp.
     pub time: Time,
+    pub postings: Postings,
 }
 
-impl ExecutionContext<'_> {
+impl<'a> ExecutionContext<'a> {
+    /// The ledger at the start of a block with this timestamp.
+    pub fn new(state: &'a mut State, registry: Arc<Registry>, time: Time) -> Self {
+        Self { state, registry, time, postings: Postings::default() }
+    }
+
     /// The registry, for writing. The first call in a block copies it, so that a roll-back can drop the copy.
     pub fn edit(&mut self) -> &mut Registry {
         Arc::make_mut(&mut self.registry)

@@ -81,7 +81,7 @@ impl<'a> Run<'a> {
             .step_by(STRIDE)
             .zip(requests.chunks(STRIDE))
             .try_for_each(|(first, stride)| self.stride(first, stride))?;
-        lists::extend_feeds(&mut self.context, &self.entries)
+        lists::extend_feeds(&mut self.context)
     }
 
     /// Executes the block that closes the epoch after a disaster. It has no requests.
@@ -94,13 +94,14 @@ impl<'a> Run<'a> {
             self.append(close);
             self.governs = true;
         }
-        lists::extend_feeds(&mut self.context, &self.entries)
+        lists::extend_feeds(&mut self.context)
     }
 
     /// Appends the entries that are due at the block's time, with which every block begins.
     fn pass_time(&mut self) -> Result<(), Damage> {
         self.end_day();
-        for hold in holds::expire(&mut self.context)? {
+        for hold in holds::take_due(&mut self.context)? {
+            holds::expire(&mut self.context, &hold)?;
             self.append(Content::Expired(Box::new(hold)));
         }
         Ok(())
@@ -244,6 +245,7 @@ impl<'a> Run<'a> {
     fn append(&mut self, content: Content) {
         let entry =
             Entry { position: self.next_position(), epoch: self.epoch, time: self.context.time, content };
+        self.context.postings.close(&entry);
         self.entries.push(entry);
     }
 

@@ -103,7 +103,7 @@ impl Ledger {
         let Snapshot { tip, registry: before } = self.speculative.back().unwrap_or(&self.committed);
         assert!(epoch <= before.header.epoch, "a block of epoch {epoch} came before the close of the last");
 
-        let context = ExecutionContext { state: &mut self.state, registry: before.clone(), time };
+        let context = ExecutionContext::new(&mut self.state, before.clone(), time);
         let mut run = Run::new(context, epoch, tip.frontier.clone());
         let start =
             if run.is_open() { LedgerHead { epoch, time, ..tip.ledger_head } } else { tip.ledger_head };

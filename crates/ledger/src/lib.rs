@@ -30,6 +30,7 @@ mod lists;
 mod member;
 mod operations;
 mod parallel;
+mod postings;
 mod profiles;
 mod registry;
 mod replay_window;

@@ -3,12 +3,13 @@
 //! No rule reads a feed, so a block's entries are added at its end. They are added one by one, so the state is the same
 //! however a replay divides them.
 
-use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
-use epochal_protocol::{Account, AccountId, ClientId, Entry, Item, List, ListId, Movement, Position, Slot};
+use epochal_protocol::state_tree::Record;
+use epochal_protocol::{AccountId, ClientId, Item, List, ListId, Slot};
 
 use crate::context::ExecutionContext;
 use crate::layout::Records;
 use crate::parallel;
+use crate::postings::Posting;
 use crate::registry::Registry;
 use crate::state::{Damage, State};
 
@@ -21,19 +22,13 @@ pub fn add_account(context: &mut ExecutionContext, owner: ClientId, id: AccountI
     write(context.state, address, &before, &list)
 }
 
-/// Adds each entry to the feeds of the clients whose accounts it names.
-pub fn extend_feeds(context: &mut ExecutionContext, entries: &[Entry]) -> Result<(), Damage> {
-    let mut named = Vec::new();
-    for (position, id) in parallel::map(entries.chunks(parallel::MIN_PART).collect(), accounts_named).concat()
-    {
-        let account = Account::from_record(&context.state.get(FIRST_ACCOUNT + id.0)?);
-        let owner = account.ok_or_else(|| Damage::new(format!("account {id} has vanished")))?.owner;
-        named.push((owner, position, id));
-    }
-    parallel::sort_by_key(&mut named, |(owner, ..)| owner.0.into());
+/// Adds each of the block's entries to the feeds of the clients whose accounts it names.
+pub fn extend_feeds(context: &mut ExecutionContext) -> Result<(), Damage> {
+    let mut named = context.postings.take();
+    parallel::sort_by_key(&mut named, |posting| posting.owner.0.into());
 
-    let by_owner = || named.chunk_by(|a, b| a.0 == b.0);
-    let addresses = by_owner().map(|named| address_of(&context.registry, ListId::Feed(named[0].0)));
+    let by_owner = || named.chunk_by(|a, b| a.owner == b.owner);
+    let addresses = by_owner().map(|named| address_of(&context.registry, ListId::Feed(named[0].owner)));
     let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
     context.state.prefetch(addresses.iter().copied())?;
     let before = addresses.iter().map(|&at| read(context.state, at)).collect::<Result<Vec<_>, _>>()?;
@@ -46,22 +41,13 @@ pub fn extend_feeds(context: &mut ExecutionContext, entries: &[Entry]) -> Result
     Ok(())
 }
 
-/// In ascending order, each once.
-fn accounts_named(entries: &[Entry]) -> Vec<(Position, AccountId)> {
-    let mut named = Vec::with_capacity(2 * entries.len());
-    for entry in entries {
-        named.extend(entry.movements().iter().flat_map(Movement::accounts).map(|id| (entry.position, id)));
-    }
-    named.sort_unstable();
-    named.dedup();
-    named
-}
-
-fn extend(feed: &List, named: &[(ClientId, Position, AccountId)]) -> List {
+fn extend(feed: &List, named: &[Posting]) -> List {
     let (mut feed, mut item) = (*feed, Item { key: 0, accounts: Vec::new() });
-    for entry in named.chunk_by(|a, b| a.1 == b.1) {
-        item.key = entry[0].1.0;
-        item.accounts.splice(.., entry.iter().map(|(.., id)| *id));
+    for entry in named.chunk_by(|a, b| a.position == b.position) {
+        item.key = entry[0].position.0;
+        item.accounts.splice(.., entry.iter().map(|posting| posting.account));
+        item.accounts.sort_unstable();
+        item.accounts.dedup();
         feed.push(&item, |_, _, _| ());
     }
     feed

@@ -181,11 +181,13 @@ pub fn read_members(
 /// Writes an account that a movement has named, and counts the posting.
 #[inline]
 pub fn post(context: &mut ExecutionContext, id: AccountId, account: Account) -> Result<(), Failure> {
+    context.postings.note(account.owner, id);
     write(context, id, Account { postings: account.postings + 1, ..account })
 }
 
-/// Undoes postings, given the accounts as they were before each, in the order in which they were made.
+/// Undoes every posting of the request, given the accounts as they were before each, in the order in which they were made.
 pub fn restore(context: &mut ExecutionContext, before: &[(AccountId, Account)]) -> Result<(), Failure> {
+    context.postings.undo_open();
     before.iter().rev().try_for_each(|&(id, account)| write(context, id, account))
 }
 

@@ -78,11 +78,11 @@ pub fn reject(context: &mut ExecutionContext, client: ClientId, id: HoldId) -> V
     Ok(Outcome::Resolved(Box::new(hold)))
 }
 
-/// Gives back the holds whose time is up, oldest first, and returns them. Each must get an entry.
+/// Removes the holds whose time is up, oldest first, and returns them. Each must then [`expire`], and get an entry.
 ///
 /// One block takes a bounded number, and leaves the rest to the next. The bound applies to a block's time and
 /// not to a call, so a block that is replayed in pieces gives the same entries.
-pub fn expire(context: &mut ExecutionContext) -> Result<Vec<Hold>, Damage> {
+pub fn take_due(context: &mut ExecutionContext) -> Result<Vec<Hold>, Damage> {
     let mut expired = Vec::new();
     if context.registry.header.holds.last_expiry == context.time {
         return Ok(expired);
@@ -96,15 +96,15 @@ pub fn expire(context: &mut ExecutionContext) -> Result<Vec<Hold>, Damage> {
     }
     let accounts = expired.iter().flat_map(|hold| [hold.transfer.from, hold.transfer.to]);
     context.state.prefetch(accounts.filter_map(address_of))?;
-    for hold in &expired {
-        give_back(context, &hold.transfer).map_err(|failure| match failure {
-            Failure::Damaged(damage) => damage,
-            Failure::Refused(refusal) => {
-                Damage::new(format!("hold {} cannot be given back: {refusal}", hold.id))
-            }
-        })?;
-    }
     Ok(expired)
+}
+
+/// Gives a hold that [`take_due`] returned back to its payer.
+pub fn expire(context: &mut ExecutionContext, hold: &Hold) -> Result<(), Damage> {
+    give_back(context, &hold.transfer).map_err(|failure| match failure {
+        Failure::Damaged(damage) => damage,
+        Failure::Refused(refusal) => Damage::new(format!("hold {} cannot be given back: {refusal}", hold.id)),
+    })
 }
 
 /// A hold that the client may still resolve, and the account that it pays.

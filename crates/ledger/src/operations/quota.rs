@@ -81,7 +81,7 @@ mod tests {
             sign(Sender::Client(ClientId(0)), 256 + 60, Operation::Void),
             sign(Sender::Operator(member), 0, Operation::RegisterClient { key: key.public() }),
         ];
-        let context = ExecutionContext { state: &mut state, registry: Arc::new(registry), time: Time(1) };
+        let context = ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
         let mut run = Run::new(context, Epoch(1), Frontier::default());
         run.execute(&requests).unwrap();
         let execution = run.finish(LedgerHead {
