@@ -22,8 +22,8 @@ const CACHE_LINE: usize = 64;
 const MIN_SPARE: usize = 512;
 /// The overhead of a delta-only page: its entry in a hash table that is half full.
 const DELTA_ONLY_BYTES: usize = 2 * size_of::<(PageIndex, DeltaOnly)>();
-/// What the allocator spends on keeping track of a frame.
-const BOOKKEEPING_BYTES: usize = 144;
+/// What the allocator spends on keeping track of a frame, and the page's share of the hints.
+const BOOKKEEPING_BYTES: usize = 160;
 
 type Leaves = [Node; LEAVES_PER_PAGE];
 
@@ -65,22 +65,27 @@ impl Frame {
     }
 }
 
-/// Why a page cannot simply be dropped.
+/// Why a page cannot simply be dropped, or had better not be.
 #[derive(Default)]
 struct PinState {
     pins: u32,
     /// If the file lacks committed changes to the page, the position just before the first of them.
     dirty_after: Option<Position>,
+    /// Whether the page has been used since the clock hand last passed it.
+    used: bool,
 }
 
+/// It fills one of the processor's cache lines, so that one prefetch brings all that a read or a write needs.
+#[repr(align(64))]
 pub(super) struct Cached {
     pub frame: Frame,
     pin_state: PinState,
     /// All that has been written since the page last had no pin.
     written: Which,
     page: PageIndex,
-    used: bool,
 }
+
+const _: () = assert!(size_of::<Cached>() == CACHE_LINE);
 
 /// What remains of a pinned page that was evicted.
 struct DeltaOnly {
@@ -91,6 +96,9 @@ struct DeltaOnly {
 pub(super) struct Cache {
     slots: Vec<Cached>,
     by_page: FxHashMap<PageIndex, Slot>,
+    /// Where each page probably is, by the low bits of its index. The table is several times smaller than `by_page` and
+    /// can be prefetched. A hint is checked against its slot, so a stale one costs only time.
+    hints: Vec<Slot>,
     /// Exceeded only while nearly everything is pinned, and until the next [`Self::shrink`].
     capacity: usize,
     /// How many of the pages in slots are pinned.
@@ -106,7 +114,8 @@ impl Cache {
     pub fn new(bytes: usize) -> Self {
         let capacity = (bytes / Self::BYTES_PER_PAGE).max(1);
         let (slots, by_page, delta_only) = Default::default();
-        Self { slots, by_page, capacity, pinned: 0, hand: 0, delta_only, delta_only_bytes: 0 }
+        let hints = vec![Slot::default()];
+        Self { slots, by_page, hints, capacity, pinned: 0, hand: 0, delta_only, delta_only_bytes: 0 }
     }
 
     pub fn capacity(&self) -> usize {
@@ -128,23 +137,36 @@ impl Cache {
     }
 
     /// Looks for a page without making it less likely to be evicted.
+    #[inline]
     pub fn peek(&self, page: PageIndex) -> Option<Slot> {
-        self.by_page.get(&page).copied()
+        self.follow(page, self.hints[self.hint_of(page)])
     }
 
+    #[inline]
     pub fn find(&mut self, page: PageIndex) -> Option<Slot> {
-        let slot = self.peek(page)?;
-        self[slot].used = true;
+        let (slot, hint) = (self.peek(page)?, self.hint_of(page));
+        self.hints[hint] = slot;
+        self[slot].pin_state.used = true;
         Some(slot)
     }
 
     /// [`Self::peek`], which is quicker if the page is still where it `was`.
+    #[inline]
     pub fn follow(&self, page: PageIndex, was: Slot) -> Option<Slot> {
-        self.slots
-            .get(was.0 as usize)
-            .is_some_and(|cached| cached.page == page)
-            .then_some(was)
-            .or_else(|| self.peek(page))
+        let is_there = self.slots.get(was.0 as usize).is_some_and(|cached| cached.page == page);
+        if is_there { Some(was) } else { self.by_page.get(&page).copied() }
+    }
+
+    /// Starts to bring in what [`Self::peek`] will read for these pages.
+    pub fn prefetch_pages(&self, pages: impl Iterator<Item = PageIndex> + Clone) {
+        let hints = pages.map(|page| self.hint_of(page));
+        hints.clone().for_each(|hint| prefetch_index(&self.hints, hint));
+        hints.for_each(|hint| self.prefetch_slot(self.hints[hint]));
+    }
+
+    /// Starts to bring in a slot, which need not exist.
+    pub fn prefetch_slot(&self, slot: Slot) {
+        prefetch_index(&self.slots, slot.0 as usize);
     }
 
     /// The frames in these slots, which must all differ.
@@ -163,7 +185,7 @@ impl Cache {
         let delta_only =
             self.take_delta_only(page).map(|DeltaOnly { pin_state, changes }| (pin_state, changes.which()));
         let ((pin_state, written), len) = (delta_only.unwrap_or_default(), self.slots.len());
-        let cached = Cached { frame, pin_state, written, page, used: true };
+        let cached = Cached { frame, pin_state: PinState { used: true, ..pin_state }, written, page };
         let is_pinned = cached.pin_state.pins > 0;
         let slot = if len >= self.capacity && len - self.pinned >= self.spare() {
             let slot = self.victim(false);
@@ -175,11 +197,29 @@ impl Cache {
             Slot(len.try_into().expect("a cache is smaller than 16 TiB"))
         };
         self.pinned += usize::from(is_pinned);
-        self.by_page.insert(page, slot);
+        self.note_place(page, slot);
         slot
     }
 
+    fn note_place(&mut self, page: PageIndex, slot: Slot) {
+        self.by_page.insert(page, slot);
+        if self.hints.len() < self.slots.len() {
+            // Each hint is repeated at the index that has one more bit.
+            self.hints.extend_from_within(..);
+        }
+        let hint = self.hint_of(page);
+        self.hints[hint] = slot;
+    }
+
+    /// The accounts' pages count up from the table's start and the others down from its end, since both are dense.
+    #[inline]
+    fn hint_of(&self, page: PageIndex) -> usize {
+        let index = if page < PageIndex::FIRST_ACCOUNT { !page.0 } else { page.0 };
+        index as usize & (self.hints.len() - 1)
+    }
+
     /// Writes a record and returns its old value. The write holds a pin on the page.
+    #[inline]
     pub fn write(&mut self, slot: Slot, address: u64, record: Record) -> Record {
         self.pinned += usize::from(self[slot].pin_state.pins == 0);
         let cached = &mut self[slot];
@@ -257,7 +297,9 @@ impl Cache {
         let slot = self.victim(is_pinned);
         let evicted = self.slots.swap_remove(slot.0 as usize);
         self.by_page.remove(&evicted.page);
-        self.by_page.extend(self.slots.get(slot.0 as usize).map(|moved| (moved.page, slot)));
+        if let Some(moved) = self.slots.get(slot.0 as usize) {
+            self.note_place(moved.page, slot);
+        }
         evicted
     }
 
@@ -267,7 +309,7 @@ impl Cache {
         loop {
             self.hand = (self.hand + 1) % self.slots.len();
             let cached = &mut self.slots[self.hand];
-            if (cached.pin_state.pins > 0) == is_pinned && !std::mem::take(&mut cached.used) {
+            if (cached.pin_state.pins > 0) == is_pinned && !std::mem::take(&mut cached.pin_state.used) {
                 return Slot(self.hand as u32);
             }
         }

@@ -54,6 +54,8 @@ use crate::parallel;
 const READ_BATCH: usize = 256;
 /// How many pages are hashed together: few enough to stay in the processor's caches between passes.
 const STRIDE: usize = 64;
+/// How far ahead a loop prefetches: about as many misses as a core can have under way.
+const AHEAD: usize = 24;
 /// How many written records one thread takes at a time.
 const PART: usize = 256;
 /// A block may change this many pages however small the cache is. With fewer, verifying the block's
@@ -116,12 +118,14 @@ impl State {
     }
 
     /// Reads a record, including the effect of speculative writes.
+    #[inline]
     pub fn get(&mut self, address: u64) -> Result<Record, Damage> {
         let slot = self.slot_of(address)?;
         Ok(*self.cache[slot].frame.record(address))
     }
 
     /// Writes a record, as part of the block that [`Self::end_block`] will end.
+    #[inline]
     pub fn put(&mut self, address: u64, record: Record) -> Result<(), Damage> {
         let slot = self.slot_of(address)?;
         let old = self.cache.write(slot, address, record);
@@ -132,14 +136,15 @@ impl State {
     /// Loads records that are about to be used. Their disk reads and cache misses overlap here, whereas
     /// successive calls of [`Self::get`] would wait for each in turn.
     pub fn prefetch(&mut self, addresses: impl IntoIterator<Item = u64>) -> Result<(), Damage> {
-        let addresses = addresses.into_iter().filter(|&address| address < 2 * FIRST_ACCOUNT);
-        let found: Vec<_> = addresses.map(|at| (at, self.cache.peek(PageIndex::of(at)))).collect();
-        for &(at, slot) in &found {
-            slot.inspect(|&slot| prefetch_index(self.cache[slot].frame.record(at), 0));
+        let addresses = Vec::from_iter(addresses.into_iter().filter(|&address| address < 2 * FIRST_ACCOUNT));
+        self.cache.prefetch_pages(addresses.iter().map(|&address| PageIndex::of(address)));
+        let mut missing = Vec::new();
+        for address in addresses {
+            match self.cache.peek(PageIndex::of(address)) {
+                Some(slot) => prefetch_index(self.cache[slot].frame.record(address), 0),
+                None => missing.push(PageIndex::of(address)),
+            }
         }
-
-        let missing = found.iter().filter(|(_, slot)| slot.is_none());
-        let mut missing: Vec<_> = missing.map(|&(address, _)| PageIndex::of(address)).collect();
         missing.truncate(self.cache.capacity() / 2);
         missing.sort_unstable();
         missing.dedup();
@@ -200,7 +205,8 @@ impl State {
     pub fn commit(&mut self, at: Position) {
         let layer = self.layers.pop_front().expect("a block is speculative");
         self.write_back.count(layer.len());
-        for Replaced { address, slot, .. } in layer {
+        for (nth, &Replaced { address, slot, .. }) in layer.iter().enumerate() {
+            layer.get(nth + AHEAD).inspect(|later| self.cache.prefetch_slot(later.slot));
             let page = PageIndex::of(address);
             match self.cache.dirty_after(page, slot) {
                 Some(_) => self.cache.unpin(page, slot),
@@ -340,11 +346,14 @@ impl State {
         (self.cache.len(), self.write_back.dirty())
     }
 
+    #[inline]
     fn slot_of(&mut self, address: u64) -> Result<Slot, Damage> {
+        self.cache.find(PageIndex::of(address)).map_or_else(|| self.load_page_of(address), Ok)
+    }
+
+    #[cold]
+    fn load_page_of(&mut self, address: u64) -> Result<Slot, Damage> {
         let page = PageIndex::of(address);
-        if let Some(slot) = self.cache.find(page) {
-            return Ok(slot);
-        }
         assert!(page < PageIndex::END, "address {address} is outside the state");
         self.load(&[page])?;
         Ok(self.cache.peek(page).expect("the page has just been loaded"))
