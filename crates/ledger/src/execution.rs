@@ -168,7 +168,7 @@ impl<'a> Run<'a> {
             effects_hash: effects.extend_hash(before.position, &before.effects_hash),
             ..before
         };
-        let page_hashes = context.state.written_page_hashes();
+        let page_hashes = context.state.take_page_hashes();
         Execution { ledger_head, entries, new_nodes, effects, page_hashes, skipped, governs }
     }
 

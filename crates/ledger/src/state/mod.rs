@@ -82,6 +82,8 @@ pub struct State {
     open: Vec<Replaced>,
     /// What each speculative block replaced, by ascending address. The oldest block is first.
     layers: VecDeque<Vec<Replaced>>,
+    /// The hashes of the pages that the last call of [`Self::end_block`] wrote, until they are taken.
+    written_hashes: PageHashes,
     position: Position,
     write_back: WriteBack,
     /// The pages of the flush in flight, pinned until they can be read back.
@@ -111,6 +113,7 @@ impl State {
             offered: FxHashMap::default(),
             open: Vec::new(),
             layers: VecDeque::new(),
+            written_hashes: PageHashes::default(),
             position: at,
             write_back: WriteBack::new(at),
             flushing: None,
@@ -163,7 +166,7 @@ impl State {
         });
 
         let by_page = Vec::from_iter(layer.chunk_by(|a, b| a.slot == b.slot));
-        let pages = by_page.iter().map(|writes| page_of(&writes[0]).0).collect();
+        let pages = Vec::from_iter(by_page.iter().map(|writes| page_of(&writes[0]).0));
         let frames = self.cache.frames_mut(by_page.iter().map(|writes| writes[0].slot));
         let parts = parallel::parts(frames.zip(by_page.iter().copied()), PART, |(_, writes)| writes.len());
         let (mut effects, mut hashes) =
@@ -172,6 +175,8 @@ impl State {
             effects.append(&part_effects);
             hashes.extend(part_hashes);
         }
+        self.written_hashes =
+            pages.iter().zip(&hashes).map(|(&page, &hash)| (PageIndex(page), Hash(hash))).collect();
         self.tree.update(pages, hashes);
         let effects = effects.finish();
         self.layers.push_back(layer);
@@ -179,9 +184,9 @@ impl State {
         (effects, Hash(self.tree.latest(PAGE_DEPTH, 0)))
     }
 
-    /// The hashes of the pages that the newest speculative block wrote.
-    pub(crate) fn written_page_hashes(&self) -> PageHashes {
-        self.tree.updated_pages().map(|page| (PageIndex(page), Hash(self.tree.latest(0, page)))).collect()
+    /// Takes the hashes of the pages that the block which has just ended wrote.
+    pub(crate) fn take_page_hashes(&mut self) -> PageHashes {
+        std::mem::take(&mut self.written_hashes)
     }
 
     /// Undoes the writes of a block that will not be ended.

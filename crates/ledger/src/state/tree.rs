@@ -127,11 +127,6 @@ impl Tree {
         self.undo.push_back(Undo(undo));
     }
 
-    /// The pages of the newest speculative update, ascending.
-    pub fn updated_pages(&self) -> impl Iterator<Item = u64> {
-        self.undo.back().expect("an update is speculative").0[0].iter().map(|&(page, _)| page)
-    }
-
     /// Undoes the newest speculative update.
     pub fn roll_back(&mut self) {
         let Undo(undo) = self.undo.pop_back().expect("an update is speculative");
