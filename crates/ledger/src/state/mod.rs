@@ -12,6 +12,7 @@ mod fetch;
 mod hashing;
 mod memory;
 mod page;
+mod page_set;
 mod prover;
 #[cfg(test)]
 mod tests;

@@ -5,12 +5,13 @@
 //! restart redoes about one cycle of effects. The cursor speeds up only when the cache is short of room, or
 //! when a full cycle would leave too much to redo.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::{Hash, Position, Time};
 
+use super::page_set::PageSet;
 use super::{Changes, Page, PageIndex};
 
 const CYCLE: Duration = Duration::from_secs(300);
@@ -91,8 +92,8 @@ impl std::fmt::Debug for Flush {
 pub(super) struct WriteBack {
     cursor: PageIndex,
     /// The dirty pages that this cycle will write, and those left for the next.
-    ahead: BTreeSet<PageIndex>,
-    behind: BTreeSet<PageIndex>,
+    ahead: PageSet,
+    behind: PageSet,
     /// How many pages became dirty just after each position.
     ages: BTreeMap<Position, usize>,
     cycle: Option<Cycle>,
@@ -117,8 +118,8 @@ impl WriteBack {
     pub fn new(at: Position) -> Self {
         Self {
             cursor: PageIndex(0),
-            ahead: BTreeSet::new(),
-            behind: BTreeSet::new(),
+            ahead: PageSet::default(),
+            behind: PageSet::default(),
             ages: BTreeMap::new(),
             cycle: None,
             redo_from: at,
