@@ -128,6 +128,19 @@ impl State {
         Ok(*self.cache[slot].frame.record(address))
     }
 
+    /// Reads consecutive records as [`Self::get`] does, but looks each page up only once.
+    pub(crate) fn get_run(&mut self, mut address: u64, mut into: &mut [Record]) -> Result<(), Damage> {
+        while !into.is_empty() {
+            let slot = self.slot_of(address)?;
+            let rest_of_page =
+                &self.cache[slot].frame.bytes.as_chunks().0[(address % RECORDS_PER_PAGE) as usize..];
+            let len = into.len().min(rest_of_page.len());
+            into[..len].copy_from_slice(&rest_of_page[..len]);
+            (address, into) = (address + len as u64, &mut into[len..]);
+        }
+        Ok(())
+    }
+
     /// Writes a record, as part of the block that [`Self::end_block`] will end.
     #[inline]
     pub fn put(&mut self, address: u64, record: Record) -> Result<(), Damage> {

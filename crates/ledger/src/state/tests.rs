@@ -335,3 +335,15 @@ fn a_block_that_is_hashed_by_several_threads_has_the_same_effects_and_root() {
         rayon::ThreadPoolBuilder::new().num_threads(3).start_handler(|_| crate::share_hashing_within_pool());
     assert_eq!(pool.build().unwrap().install(large_blocks), large_blocks());
 }
+
+#[test]
+fn a_run_of_records_is_read_whole_across_pages_that_were_evicted() {
+    let mut state = State::open(Arc::new(MemoryPages::new()), [], 0, Position(0));
+    (0..400).for_each(|address| state.put(address, record(address)).unwrap());
+    state.end_block();
+    for (first, len) in [(0, 0), (120, 8), (125, 8), (100, 300)] {
+        let mut run = vec![Record::default(); len];
+        state.get_run(first, &mut run).unwrap();
+        assert_eq!(run, Vec::from_iter((first..).take(len).map(record)));
+    }
+}
