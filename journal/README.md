@@ -18,7 +18,7 @@ a transfer's. The files and types that they name may have moved.
 | 074 | [Parts that own their state](074-parts-that-own-their-state.md) | Continued in [1000](1000-subsystems.md) |
 | 1000 | [Subsystems between the replica and its parts](1000-subsystems.md) | |
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
-| 1110 | [The executor's serial time](1110-the-executors-serial-time.md) | Not in effect |
+| 1110 | [The executor's serial time](1110-the-executors-serial-time.md) | |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
 ## Consensus, and spreading blocks

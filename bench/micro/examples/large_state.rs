@@ -168,7 +168,7 @@ impl Node {
         while began.elapsed() < span {
             while self.running.len() < WINDOW && !self.is_congested {
                 let (payload, time) =
-                    (Payload::new(&traffic.block(PER_BLOCK)?), self.opened.0 + self.opened.1.elapsed());
+                    (Payload::new(&traffic.block(PER_BLOCK, 1)?), self.opened.0 + self.opened.1.elapsed());
                 self.running.push_back(Instant::now());
                 self.command(Command::Execute { serial: 0, epoch: Epoch(1), time, payload });
             }

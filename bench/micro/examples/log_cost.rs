@@ -119,7 +119,7 @@ fn block(height: u64, justify: &Qc) -> Result<Block> {
     let request = |n: u64| {
         let scatter = n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
         let from = AccountId(scatter % (ACCOUNTS / CLIENTS) * CLIENTS + n % CLIENTS);
-        bank::pay(id(n), from, AccountId(scatter / 7 % ACCOUNTS))
+        bank::pay(id(n), &[(from, AccountId(scatter / 7 % ACCOUNTS))])
     };
     let requests = ((height - 1) * PER_BLOCK..height * PER_BLOCK).map(request);
     let payload = Payload::new(&requests.collect::<std::result::Result<Vec<_>, _>>()?);

@@ -1,6 +1,7 @@
-//! Times the execution and commit of single transfers from 2,000 clients, with the whole state in memory:
-//! `cargo run --release --example transfer_cost -- ACCOUNTS zipf|uniform [HASHING_THREADS] [REQUESTS_IN_A_BLOCK]`.
+//! Times the execution and commit of transfers from 2,000 clients, with the whole state in memory:
+//! `cargo run --release --example transfer_cost -- ACCOUNTS zipf|uniform [HASHING_THREADS] [BLOCK] [BUNDLE]`.
 //!
+//! `BLOCK` is the transfers in a block, and `BUNDLE` those in a request.
 //! The input is the same in every run, so two builds must print the same digest of the last ledger head.
 
 use std::error::Error;
@@ -18,21 +19,24 @@ mod bank;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const REQUESTS: usize = 600_000;
+const TRANSFERS: usize = 2_000_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let argument = |at| std::env::args().nth(at);
     let skew = argument(2);
     let (Some(accounts), Some(skew @ ("zipf" | "uniform"))) = (argument(1), skew.as_deref()) else {
-        return Err("give ACCOUNTS zipf|uniform [HASHING_THREADS] [REQUESTS_IN_A_BLOCK]".into());
+        return Err("give ACCOUNTS zipf|uniform [HASHING_THREADS] [BLOCK] [BUNDLE]".into());
     };
     let (accounts, zipf) = (accounts.parse()?, skew == "zipf");
     let threads = argument(3).map_or(Ok(1), |text| text.parse())?;
     let block_len = argument(4).map_or(Ok(2_000), |text| text.parse())?;
+    let bundle = argument(5).map_or(Ok(1), |text| text.parse())?;
 
     let mut ledger = all_in_cache(&bank::genesis(accounts))?;
     let mut traffic = Traffic::new(&mut ledger, accounts, zipf)?;
-    let blocks = (0..REQUESTS.div_ceil(block_len)).map(|_| traffic.block(block_len));
+    let blocks = (0..TRANSFERS.div_ceil(block_len)).map(|_| traffic.block(block_len / bundle, bundle));
+    // In a node, the requests of a block share one buffer.
+    let blocks = blocks.map(|block| block.map(|requests| Request::copy_all(&requests)));
     let blocks = blocks.collect::<Result<Vec<_>, _>>()?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "executor".into());
     pool.start_handler(|_| share_hashing_within_pool()).build()?.install(|| measure(&mut ledger, &blocks));
@@ -40,10 +44,11 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn measure(ledger: &mut Ledger, blocks: &[Vec<Request>]) {
-    let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("not negative");
+    let processor_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).expect("not negative");
     let (began, used_before, mut bytes) = (Instant::now(), processor_time(), 0);
     for (time, requests) in (1..).zip(blocks) {
         let execution = ledger.execute(Epoch(1), Time(time), requests).expect("no damage");
+        ledger.directory_update().expect("no damage");
         ledger.commit().expect("no damage");
         bytes += execution.effects.bytes();
         let done =
@@ -51,10 +56,10 @@ fn measure(ledger: &mut Ledger, blocks: &[Vec<Request>]) {
         assert_eq!(done.count(), requests.len());
     }
     let count = blocks.iter().map(Vec::len).sum::<usize>() as f64;
-    let [clock, own] =
+    let [clock, used] =
         [began.elapsed(), processor_time() - used_before].map(|spent| 1e6 * spent.as_secs_f64() / count);
     println!(
-        "{clock:.2} µs by the clock, {own:.2} µs of the executor's thread, {:.1} bytes of effects; head {}",
+        "{clock:.2} µs by the clock, {used:.2} µs of processor time, {:.1} bytes of effects; head {}",
         bytes as f64 / count,
         Domain::ENTRY.digest(&ledger.tip().ledger_head),
     );

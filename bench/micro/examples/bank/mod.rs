@@ -13,10 +13,11 @@ fn key(n: u64) -> PublicKey {
 }
 
 /// Nothing here checks a signature, so none is made.
-pub fn pay(id: RequestId, from: AccountId, to: AccountId) -> Result<Request, codec::Malformed> {
-    let transfer = Transfer { from, to, amount: 1, reference: Reference::ZERO };
-    let operation = Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] };
-    Request::parse(codec::encode(&(key(from.0 % CLIENTS), id, operation, Signature::ZERO)).into())
+pub fn pay(id: RequestId, parties: &[(AccountId, AccountId)]) -> Result<Request, codec::Malformed> {
+    let transfer = |&(from, to)| Transfer { from, to, amount: 1, reference: Reference::ZERO };
+    let operation =
+        Operation::Transfers { all_or_nothing: false, transfers: parties.iter().map(transfer).collect() };
+    Request::parse(codec::encode(&(key(parties[0].0.0 % CLIENTS), id, operation, Signature::ZERO)).into())
 }
 
 pub fn genesis(accounts: u64) -> Genesis {
@@ -53,7 +54,7 @@ pub fn genesis(accounts: u64) -> Genesis {
     }
 }
 
-/// Single transfers, each from the client that owns the payer's account.
+/// Transfers, each from the client that owns the payer's account.
 pub struct Traffic {
     rng: SeededRng,
     accounts: u64,
@@ -70,12 +71,18 @@ impl Traffic {
         Ok(Self { rng, accounts, zipf, next: next.collect::<Result<_, Box<dyn Error>>>()? })
     }
 
-    pub fn block(&mut self, len: usize) -> Result<Vec<Request>, codec::Malformed> {
+    /// So many requests, of `bundle` transfers each.
+    pub fn block(&mut self, len: usize, bundle: usize) -> Result<Vec<Request>, codec::Malformed> {
         let request = |_| {
-            let (from, to) = (self.account(), self.account());
+            let mut parties = Vec::from_iter((0..bundle).map(|_| (self.account(), self.account())));
+            let from = parties[0].0;
+            // Each later payer becomes the sender's nearest account below it.
+            for (payer, _) in &mut parties[1..] {
+                payer.0 = payer.0.saturating_sub(from.0 % CLIENTS) / CLIENTS * CLIENTS + from.0 % CLIENTS;
+            }
             let next = &mut self.next[(from.0 % CLIENTS) as usize];
             let sequence = std::mem::replace(next, Sequence(next.0 + 1));
-            pay(RequestId { sender: sender(from.0 % CLIENTS), sequence }, from, to)
+            pay(RequestId { sender: sender(from.0 % CLIENTS), sequence }, &parties)
         };
         (0..len).map(request).collect()
     }
