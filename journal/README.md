@@ -145,6 +145,7 @@ a transfer's. The files and types that they name may have moved.
 | 076 | [The Java SDK, and a description of the JSON API](076-the-java-sdk.md) | |
 | 1040 | [A renewal fences off every program that uses the trust file](1040-a-renewal-fences-off-every-program.md) | |
 | 1041 | [A line that may be a label is read as one, or the file is refused](1041-a-label-is-read-or-refused.md) | |
+| 1260 | [A stream and a budget for each class of traffic](1260-streams-and-budgets.md) | Supersedes 615, 860 and 864 |
 
 ## Signatures, memory and operations
 

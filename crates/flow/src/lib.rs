@@ -7,15 +7,18 @@
 //! | [`FairLevel`] | whose turn it is, among flows that have flows within them | the scheduler, at each level |
 //! | [`CreditPool`] | how much each sender may have in flight | dynamic thresholds |
 //! | [`RateLimiter`] | when more may be sent | the generic cell rate algorithm |
+//! | [`Budget`] | how much may be spent on each peer | token buckets, which useful work also refills |
 
 #![warn(missing_docs)]
 
+mod budget;
 mod credit;
 mod fair_queue;
 mod hierarchy;
 mod rate_limiter;
 mod scheduler;
 
+pub use budget::Budget;
 pub use credit::{CreditAccount, CreditCharge, CreditGroup, CreditLimits, CreditPool};
 pub use fair_queue::FairQueue;
 pub use hierarchy::{FairLevel, Queue};

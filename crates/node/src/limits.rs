@@ -25,12 +25,8 @@ pub const ACCEPTS_PER_TURN: usize = 16;
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 // Peers.
-/// Bytes that may wait to be written to one link. Messages beyond that are dropped.
-pub const LINK_OUTBOX_BYTES: usize = 8 << 20;
-/// Bytes from one link that may wait for the replica. Beyond that the link is not read.
-pub const LINK_INBOX_BYTES: usize = 1 << 20;
-/// What a message counts for beside its length, so that a flood of tiny ones is bounded too.
-pub const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
+/// What a link's socket may hold that it has yet to send. A vote cannot pass those bytes.
+pub const LINK_UNSENT_BYTES: u32 = 64 << 10;
 /// The most that is read from a link, or batched for writing to it, in one system call.
 pub const LINK_BUFFER_BYTES: usize = 32 << 10;
 /// The timeout of a TCP connection attempt. Longer ones are made beside those that time out.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use epochal_protocol::codec::Malformed;
 use epochal_protocol::{Invalid, Time};
-use epochal_replica::{Event, Peer, Recovered, Replica, Setup, Trust};
+use epochal_replica::{Event, Message, Peer, Recovered, Replica, Setup, Trust};
 use epochal_storage::Store;
 use signal_hook::flag;
 use tokio::runtime::{Builder, Runtime};
@@ -16,7 +17,7 @@ use crate::api::Auth;
 use crate::api::reload::Reloader;
 use crate::cosigner::link::Link;
 use crate::home::chain;
-use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
+use crate::p2p::{Arrival, Build, Credit, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::contention::Contention;
 use crate::runtime::descriptors::Descriptors;
@@ -223,14 +224,24 @@ fn deliver_to(inbox: Inbox) -> Deliver {
             Arrival::Connected => Input::Event(Event::Connected(from)),
             Arrival::Disconnected => Input::Event(Event::Disconnected(from)),
             Arrival::Stranger(wire, bytes, credit) => {
-                Input::Stranger { from, message: (WireVersion::numbered(wire).decode)(bytes)?, credit }
+                Input::Stranger { from, message: decode(wire, bytes, &credit)?, credit }
             }
             Arrival::Message(wire, bytes, credit) => {
-                Input::Message { from, message: (WireVersion::numbered(wire).decode)(bytes)?, credit }
+                Input::Message { from, message: decode(wire, bytes, &credit)?, credit }
             }
         });
         Ok(())
     })
+}
+
+/// A message on another class's stream would escape its own budget.
+fn decode(wire: u16, bytes: &[u8], credit: &Credit) -> Result<Message, Malformed> {
+    let message = (WireVersion::numbered(wire).decode)(bytes)?;
+    if message.class() == credit.class {
+        Ok(message)
+    } else {
+        Err(Malformed("it came on the wrong stream".into()))
+    }
 }
 
 /// After the signal, gives a leader time to hand over, and then stops the driver.

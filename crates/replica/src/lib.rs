@@ -30,6 +30,7 @@ pub mod limits;
 mod message;
 mod site;
 mod status;
+pub mod streams;
 mod task;
 mod tuning;
 

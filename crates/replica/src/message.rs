@@ -10,6 +10,7 @@ use epochal_protocol::{
 };
 
 use crate::limits;
+use crate::streams::TrafficClass;
 use crate::{Shard, SiteName, StateSyncMessage};
 
 /// A message from one node to another. The order of the variants is part of the wire format.
@@ -186,9 +187,26 @@ impl Message {
         }
     }
 
-    /// Whether it should use the bulk link, so that it cannot delay consensus traffic.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::FetchEntries { .. } | Self::Entries { .. } | Self::StateSync(_))
+    /// The stream that it takes, and the budget that pays for it.
+    pub fn class(&self) -> TrafficClass {
+        match self {
+            Self::Block(_) | Self::Shard(_) | Self::Overdue(_) => TrafficClass::Payloads,
+            Self::Forward { .. } => TrafficClass::Requests,
+            Self::FetchEntries { .. } | Self::Entries { .. } | Self::StateSync(_) => TrafficClass::CatchUp,
+            _ => TrafficClass::Votes,
+        }
+    }
+
+    /// The class of the large answer that it asks for, if it does.
+    pub(crate) fn class_of_answer(&self) -> Option<TrafficClass> {
+        match self {
+            Self::FetchBlocks { .. } => Some(TrafficClass::Payloads),
+            Self::FetchEntries { .. } | Self::StateSync(StateSyncMessage::Ask { .. }) => {
+                Some(TrafficClass::CatchUp)
+            }
+            Self::FetchCheckpoints { .. } => Some(TrafficClass::Votes),
+            _ => None,
+        }
     }
 
     /// Whether it only keeps a link alive, or asks for checkpoints, entries or the state.

@@ -27,11 +27,12 @@ use crate::context::Context;
 use crate::cosigner_link::CosignerLink;
 use crate::epoch::{Laggards, Lagging, Reconfiguration, Standing};
 use crate::execution::{ExecutorHandle, Fatal};
-use crate::mempool::{Payer, Requests};
+use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
-use crate::peers::{Participation, Peers, Prober, StandIns};
+use crate::peers::{Budgets, Participation, Peers, Prober, StandIns};
 use crate::queries::{Balances, GateKeeper, Reads};
+use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
 use crate::trust::{self, TrustKeeper};
 use crate::{
@@ -91,6 +92,7 @@ pub struct Replica {
 
     // Links.
     cosigner: CosignerLink,
+    budgets: Budgets,
     stand_ins: StandIns,
     prober: Prober,
     participation: Participation,
@@ -144,6 +146,7 @@ impl Replica {
             reads: Reads::default(),
             balances: Balances::default(),
             cosigner: CosignerLink::default(),
+            budgets: Budgets::default(),
             stand_ins: StandIns::default(),
             prober: Prober::default(),
             participation: Participation::default(),
@@ -193,7 +196,14 @@ impl Replica {
             self.cosigner.poll(now, &mut self.safety, &mut self.out);
         }
         let mut actions = self.out.take_actions();
-        actions.iter_mut().for_each(|action| self.stand_ins.address(action));
+        for action in &mut actions {
+            self.stand_ins.address(action);
+            if let Action::Send { to, message } = action
+                && let Some(class) = message.class_of_answer()
+            {
+                to.iter().for_each(|peer| self.budgets.on_asked(now, &self.peers, peer, class));
+            }
+        }
         actions
     }
 
@@ -208,28 +218,16 @@ impl Replica {
         epochal_flow::Flow { key: flow.key.number(), weight: flow.weight }
     }
 
-    /// A shell tells of each message that it has read from a link, before that is handled. It keeps the link's credit for
-    /// one that has [forwarded](Message::forwarded) requests while the peer is [overdrawn](Self::overdrawn_until).
-    pub fn charge(&mut self, now: Time, peer: &PublicKey, message: &Message) {
-        if let Some(requests) = message.forwarded() {
-            // One observer's pong says nothing of the others' links.
-            let payer = self.payer(peer);
-            let name = self.stand_ins.name_of(*peer).filter(|_| matches!(payer, Payer::Node(_)));
-            let since = name.and_then(|name| self.peers.last_answered(&name)).unwrap_or_default();
-            self.requests.charge(now, since, payer, requests);
-        }
-    }
-
-    /// Until when a peer has forwarded more than it may. That time can come nearer with any turn.
-    pub fn overdrawn_until(&self, peer: &PublicKey) -> Time {
-        self.requests.overdrawn_until(self.payer(peer))
-    }
-
-    fn payer(&self, peer: &PublicKey) -> Payer {
-        match self.serving.is_observer(peer) {
-            true => Payer::Observers(self.peers.flow(peer).key),
-            false => Payer::Node(*peer),
-        }
+    /// Charges a peer's budget for a message of this length, or else says when to try again. That time can come nearer with any
+    /// turn. A shell keeps the credit of each message that it has had handled until this succeeds.
+    pub fn pay(
+        &mut self,
+        now: Time,
+        peer: &PublicKey,
+        class: TrafficClass,
+        length: usize,
+    ) -> Result<(), Time> {
+        self.budgets.pay(now, &self.peers, peer, class, length)
     }
 
     /// The settings, which may be changed while the replica runs.
@@ -240,9 +238,6 @@ impl Replica {
     /// Some waits give the others time to contradict what this node believes. A pause, or a leap of its clock, gives them none.
     fn set_time(&mut self, now: Time) {
         let lost = (now - self.cx.now).saturating_sub(LONGEST_SLEEP);
-        if !lost.is_zero() {
-            self.requests.on_paused(now, lost);
-        }
         self.trust.on_time(self.cx.now, now, lost);
         if lost >= LONG_ABSENCE && self.safety.has_key() {
             self.startup.ask_again(now, &mut self.out.rng);
@@ -391,8 +386,8 @@ impl Replica {
             match outcome {
                 Outcome::TermBegan => self.requests.begin_term(self.epoch.answers(), self.cx.now),
                 Outcome::TermEnded => self.requests.end_term(),
-                Outcome::Published { bytes } => self.requests.on_published(self.cx.now, bytes),
-                Outcome::Proposed { leader, bytes } => self.requests.on_proposed(&leader, bytes),
+                Outcome::Published { bytes } => self.budgets.on_published(self.cx.now, bytes),
+                Outcome::Proposed { bytes } => self.budgets.on_proposed(self.cx.now, bytes),
                 // The QCs that a node meets while it starts up may be of any age.
                 Outcome::HighQc { .. } if !self.is_ready() => {}
                 Outcome::HighQc { qc, is_own } => self.participation.on_qc(&self.cx, &qc, is_own),

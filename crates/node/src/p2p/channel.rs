@@ -1,6 +1,7 @@
 //! The two links that a pair of nodes may have.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_replica::streams::TrafficClass;
 
 /// Which of the two links a message takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -9,4 +10,11 @@ pub enum Channel {
     Consensus,
     /// State sync and old history.
     Bulk,
+}
+
+impl Channel {
+    /// The link for a class of traffic, if the peer can be dialled.
+    pub fn of(class: TrafficClass) -> Self {
+        if class == TrafficClass::CatchUp { Self::Bulk } else { Self::Consensus }
+    }
 }

@@ -1,4 +1,4 @@
-//! A message as it crosses a link: a 32-bit length, and then its bytes.
+//! An encoded message: a 32-bit length, and then its bytes.
 
 use borsh::BorshSerialize;
 use bytes::Bytes;

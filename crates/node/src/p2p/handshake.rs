@@ -153,5 +153,8 @@ impl Handshaker {
 }
 
 fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
+    // Without this limit a vote only waits longer on a narrow link.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(limits::LINK_UNSENT_BYTES);
     BufReader::with_capacity(limits::LINK_BUFFER_BYTES, socket)
 }

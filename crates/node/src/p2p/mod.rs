@@ -1,8 +1,9 @@
 //! Connections to other nodes. It owns the set of admitted peers, their diallers and their links.
 //!
 //! A link is a TLS connection on which both ends have proved their node keys. Each pair of nodes keeps one consensus
-//! link open, dialled by whichever can reach the other. A second, bulk link is opened by the first to need it, so that
-//! a vote never queues behind a chunk of state. Sending never blocks: a message that cannot be queued is dropped.
+//! link open, dialled by whichever can reach the other. Votes, payloads and requests each have a stream of their own on it.
+//! A second, bulk link is opened by the first to need it, so that catching up has its own threads and its own congestion window.
+//! Sending never blocks: a message that cannot be queued is dropped.
 //! Each link speaks the newest wire version that its two ends have in common.
 
 mod channel;
@@ -10,7 +11,9 @@ mod frame;
 mod handshake;
 mod hello;
 mod link;
+mod outbox;
 mod patience;
+mod piece;
 pub mod raw_keys;
 mod resolver;
 mod strangers;
@@ -29,21 +32,23 @@ use std::time::Duration;
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{NetworkId, PublicKey, SecretKey};
 use epochal_replica::Peer;
+use epochal_replica::streams::TrafficClass;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::channel::Channel;
+use self::channel::Channel;
 pub use self::frame::Frame;
 use self::handshake::{Connection, Handshaker, OVERTAKEN};
 use self::hello::ConnectionId;
 pub use self::hello::{Build, Hello, SOFTWARE};
 pub use self::link::Credit;
-use self::link::{Outbox, Unsent};
+use self::link::Windows;
+use self::outbox::Outbox;
 use self::patience::{Patience, RoundTrip, Slowest};
 pub use self::raw_keys::key_in;
 use self::resolver::Owner;
@@ -106,8 +111,8 @@ struct Known {
     build: Option<Build>,
     /// Tells the dialler that the consensus link has ended.
     lost: Arc<Notify>,
-    /// Credit for incoming messages, by channel. It outlasts a link, so reconnecting gains a flooding peer nothing.
-    inbound: [Arc<Semaphore>; 2],
+    /// Credit for incoming messages, by channel.
+    inbound: [Windows; 2],
     links: [Option<Link>; 2],
 }
 
@@ -129,7 +134,7 @@ impl Drop for Task {
 
 impl Known {
     fn new() -> Self {
-        let inbound = [(); 2].map(|()| Arc::new(Semaphore::new(limits::LINK_INBOX_BYTES)));
+        let inbound = [Windows::new(&TrafficClass::ALL), Windows::new(&[TrafficClass::CatchUp])];
         Self { address: None, dialler: None, build: None, lost: Arc::default(), inbound, links: [None, None] }
     }
 
@@ -208,15 +213,20 @@ impl Peers {
     /// Never waits. The message is lost to a peer that is not connected, or is far behind in reading.
     ///
     /// `encode` gives its frame in a wire version, if it has one there. It is called at most once for each version.
-    pub fn send(self: &Arc<Self>, to: &[PublicKey], channel: Channel, encode: impl Fn(u16) -> Option<Frame>) {
+    pub fn send(
+        self: &Arc<Self>,
+        to: &[PublicKey],
+        class: TrafficClass,
+        encode: impl Fn(u16) -> Option<Frame>,
+    ) {
         // Outside an upgrade every link speaks our newest version, so nothing is encoded under the lock.
-        let newest = self.handshaker.build.wire;
+        let (newest, channel) = (self.handshaker.build.wire, Channel::of(class));
         let (frame, mut older_frames) = (encode(newest), BTreeMap::new());
         let mut known = self.known.lock();
         for key in to {
             let Some(peer) = known.get_mut(key) else {
                 if let Some(Link { outbox, .. }) = self.strangers.lock().link(key) {
-                    _ = encode(outbox.wire).map(|frame| outbox.offer(&frame));
+                    _ = encode(outbox.wire).map(|frame| outbox.offer(class, &frame));
                 }
                 continue;
             };
@@ -226,8 +236,8 @@ impl Peers {
             if peer.link(channel).is_none()
                 && let Some(address) = peer.address.clone()
             {
-                let (outbox, unsent) = link::outbox(wire);
-                let task = self.spawn(channel, self.clone().open_bulk(*key, address, unsent));
+                let outbox = Outbox::new(wire);
+                let task = self.spawn(channel, self.clone().open_bulk(*key, address, outbox.clone()));
                 *peer.link(channel) = Some(Link { outbox, id: None, task });
             }
             // A peer that cannot be dialled gets its bulk messages over the one link that there is.
@@ -238,7 +248,7 @@ impl Peers {
                 wire if wire == newest => &frame,
                 wire => older_frames.entry(wire).or_insert_with(|| encode(wire)),
             };
-            if frame.as_ref().is_some_and(|frame| !outbox.offer(frame)) {
+            if frame.as_ref().is_some_and(|frame| !outbox.offer(class, frame)) {
                 self.traffic.on(channel).dropped.fetch_add(1, Relaxed);
             }
         }
@@ -327,7 +337,7 @@ impl Peers {
     }
 
     /// Dials a bulk link. If that fails, what was queued for it goes over the consensus link.
-    async fn open_bulk(self: Arc<Self>, key: PublicKey, address: Address, unsent: Unsent) {
+    async fn open_bulk(self: Arc<Self>, key: PublicKey, address: Address, unsent: Outbox) {
         match self.dial(key, &address, Channel::Bulk).await {
             Ok(connection) => self.install(connection, Some(unsent)),
             Err(error) => {
@@ -390,7 +400,7 @@ impl Peers {
     }
 
     /// Makes the connection its pair's link, unless a later one is. `waiting` was queued during the dial.
-    fn install(self: &Arc<Self>, connection: Connection, waiting: Option<Unsent>) {
+    fn install(self: &Arc<Self>, connection: Connection, waiting: Option<Outbox>) {
         let Connection { peer: key, channel, id, build, wire, stream } = connection;
         let mut known = self.known.lock();
         let Some(peer) = known.get_mut(&key) else { return };
@@ -406,11 +416,11 @@ impl Peers {
             self.announce(key, Arrival::Connected);
             peer.build = Some(build);
         }
-        let (outbox, unsent) = link::outbox(wire);
+        let outbox = Outbox::new(wire);
         if let Some(waiting) = waiting {
             waiting.pass_to(&outbox);
         }
-        let (peers, inbound) = (self.clone(), peer.inbound[channel as usize].clone());
+        let (peers, unsent, inbound) = (self.clone(), outbox.clone(), peer.inbound[channel as usize].clone());
         let task = self.spawn(channel, async move {
             let deliver =
                 |message: &[u8], credit| (peers.deliver)(key, Arrival::Message(wire, message, credit));
@@ -429,7 +439,8 @@ impl Peers {
             return;
         }
         self.strangers.lock().seat(key, from, |inbound| {
-            let (peers, (outbox, unsent)) = (self.clone(), link::outbox(wire));
+            let outbox = Outbox::new(wire);
+            let (peers, unsent) = (self.clone(), outbox.clone());
             let task = self.spawn(Channel::Bulk, async move {
                 let deliver =
                     |message: &[u8], credit| (peers.deliver)(key, Arrival::Stranger(wire, message, credit));

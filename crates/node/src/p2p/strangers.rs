@@ -3,12 +3,11 @@
 //! Anyone can open one, so there are few, each is short-lived, and together they hold a bounded amount of memory.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use epochal_protocol::PublicKey;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::link::Windows;
 use crate::limits;
 use crate::runtime::crowding::most_crowded;
 
@@ -20,7 +19,7 @@ pub struct Strangers<L> {
 
 struct Place<L> {
     /// Credit for incoming messages. It outlasts a link, so reconnecting gains a flooding stranger nothing.
-    inbound: Arc<Semaphore>,
+    inbound: Windows,
     visitor: Option<Visitor<L>>,
 }
 
@@ -33,7 +32,7 @@ struct Visitor<L> {
 
 impl<L> Strangers<L> {
     pub fn new() -> Self {
-        let place = |_| Place { inbound: Arc::new(Semaphore::new(limits::LINK_INBOX_BYTES)), visitor: None };
+        let place = |_| Place { inbound: Windows::new(&[]), visitor: None };
         Self { is_open: false, places: std::array::from_fn(place) }
     }
 
@@ -60,7 +59,7 @@ impl<L> Strangers<L> {
     ///
     /// A visitor keeps its own for [`limits::STRANGER_STAY`], or a committee that all dials at once would leave none of its
     /// members time to answer. The exception is a source that holds more than its share, so one cannot keep the others out.
-    pub fn seat(&mut self, key: PublicKey, from: IpAddr, open: impl FnOnce(Arc<Semaphore>) -> L) {
+    pub fn seat(&mut self, key: PublicKey, from: IpAddr, open: impl FnOnce(Windows) -> L) {
         if !self.is_open {
             return;
         }

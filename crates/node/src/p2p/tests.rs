@@ -116,8 +116,8 @@ impl Node {
         Peer { key: key(self.number), member: None, address: None }
     }
 
-    fn send(&self, to: &Self, channel: Channel, message: &[u8]) {
-        self.peers.send(&[key(to.number)], channel, |wire| Some(frame(wire, message)));
+    fn send(&self, to: &Self, class: TrafficClass, message: &[u8]) {
+        self.peers.send(&[key(to.number)], class, |wire| Some(frame(wire, message)));
     }
 
     async fn next_held(&mut self) -> (Heard, Option<Credit>) {
@@ -157,7 +157,7 @@ async fn messages_of_every_size_arrive_in_order_whichever_key_dials() {
     for (first, second) in [(1, 2), (2, 1)] {
         let (mut caller, host) = pair(first, second).await;
         let messages = [0, 1, 20_000, 20_000, 3, 2 << 20, 5].map(|length| vec![length as u8; length]);
-        messages.iter().for_each(|message| host.send(&caller, Channel::Consensus, message));
+        messages.iter().for_each(|message| host.send(&caller, TrafficClass::Votes, message));
         for message in messages {
             assert!(caller.next().await == Heard::Message(second, message));
         }
@@ -177,7 +177,7 @@ async fn two_that_dial_each_other_at_once_make_one_link_and_keep_it() {
         let (first, second) = tokio::join!(dial(&one, &two), dial(&two, &one));
         assert_ne!(first, second);
         // Neither has a dialler, so a link that both gave up would stay down.
-        one.send(&two, Channel::Consensus, b"hello");
+        one.send(&two, TrafficClass::Votes, b"hello");
         assert_eq!(
             [two.next().await, two.next().await],
             [Heard::Connected(1), Heard::Message(1, b"hello".into())]
@@ -196,7 +196,7 @@ async fn a_restarted_peer_replaces_its_stale_link_at_once() {
             [host.next().await, host.next().await],
             [Heard::Disconnected(first), Heard::Connected(first)]
         );
-        host.send(&restarted, Channel::Consensus, b"welcome back");
+        host.send(&restarted, TrafficClass::Votes, b"welcome back");
         assert_eq!(restarted.next().await, Heard::Connected(second));
         assert_eq!(restarted.next().await, Heard::Message(second, b"welcome back".into()));
     }
@@ -208,9 +208,9 @@ async fn a_stranger_is_heard_only_on_request_and_is_no_peer_until_it_is_admitted
     host.peers.hear_strangers(true);
     stranger.peers.admit(vec![host.dialled()]);
     assert_eq!(stranger.next().await, Heard::Connected(1));
-    stranger.send(&host, Channel::Consensus, b"ping");
+    stranger.send(&host, TrafficClass::Votes, b"ping");
     assert_eq!(host.next().await, Heard::Stranger(2));
-    host.send(&stranger, Channel::Consensus, b"fetch");
+    host.send(&stranger, TrafficClass::Votes, b"fetch");
     assert_eq!(stranger.next().await, Heard::Message(1, b"fetch".into()));
     assert_eq!(host.peers.connected(), []);
 
@@ -248,7 +248,7 @@ async fn a_member_with_no_wire_version_in_common_gets_no_link_and_is_told_ours()
 
 #[tokio::test]
 async fn each_link_speaks_the_newest_version_of_both_and_a_message_is_encoded_once_for_each() {
-    for channel in [Channel::Consensus, Channel::Bulk] {
+    for class in TrafficClass::ALL {
         let mut sender = Node::of_wire(1, 6).await;
         let mut others = Vec::new();
         for (number, wire) in [(2, 5), (3, 5), (4, 6), (5, 7)] {
@@ -261,8 +261,8 @@ async fn each_link_speaks_the_newest_version_of_both_and_a_message_is_encoded_on
             assert!(matches!(sender.next().await, Heard::Connected(_)));
         }
         let (keys, encoded) = ([2, 3, 4, 5].map(key), Mutex::new(Vec::new()));
-        sender.peers.send(&keys, channel, |wire| (wire == 6).then(|| frame(wire, b"a new kind")));
-        sender.peers.send(&keys, channel, |wire| {
+        sender.peers.send(&keys, class, |wire| (wire == 6).then(|| frame(wire, b"a new kind")));
+        sender.peers.send(&keys, class, |wire| {
             encoded.lock().push(wire);
             Some(frame(wire, &[wire as u8]))
         });
@@ -272,7 +272,7 @@ async fn each_link_speaks_the_newest_version_of_both_and_a_message_is_encoded_on
                 assert_eq!(other.next().await, Heard::Message(1, b"a new kind".into()));
             }
             assert_eq!(other.next().await, Heard::Message(1, vec![wire]));
-            other.send(&sender, channel, b"reply");
+            other.send(&sender, class, b"reply");
             assert_eq!(sender.next().await, Heard::Message(other.number, b"reply".into()));
         }
         assert_eq!(keys.map(|key| sender.peers.builds()[&key].wire), [5, 5, 6, 7]);
@@ -289,11 +289,11 @@ async fn frames_that_waited_for_a_bulk_link_are_not_sent_to_a_peer_that_has_chan
     assert_eq!(sender.next().await, Heard::Connected(2));
     sender.peers.admit(vec![upgraded.dialled()]);
     upgraded.peers.admit(vec![sender.let_in()]);
-    sender.send(&upgraded, Channel::Bulk, b"in the old version");
+    sender.send(&upgraded, TrafficClass::CatchUp, b"in the old version");
     let is_open = |link: &Link| link.id.is_some();
     until(|| sender.peers.known.lock()[&key(2)].links[Channel::Bulk as usize].as_ref().is_some_and(is_open))
         .await;
-    sender.send(&upgraded, Channel::Bulk, b"in the new version");
+    sender.send(&upgraded, TrafficClass::CatchUp, b"in the new version");
     assert_eq!(upgraded.next().await, Heard::Message(1, b"in the new version".into()));
 }
 
@@ -314,7 +314,7 @@ async fn a_malformed_or_oversized_message_costs_the_link() {
     assert_eq!(oversized.body().len(), epochal_replica::limits::MAX_MESSAGE_BYTES + 1);
     for frame in [Frame::of(&1u8), oversized] {
         let (caller, mut host) = pair(1, 2).await;
-        caller.peers.send(&[key(2)], Channel::Consensus, |_| Some(frame.clone()));
+        caller.peers.send(&[key(2)], TrafficClass::Votes, |_| Some(frame.clone()));
         assert_eq!(host.next().await, Heard::Disconnected(1));
     }
 }
@@ -322,18 +322,18 @@ async fn a_malformed_or_oversized_message_costs_the_link() {
 #[tokio::test]
 async fn a_flood_of_bulk_fills_only_its_own_queues() {
     let (mut caller, mut host) = pair(1, 2).await;
-    let chunk = vec![0; limits::LINK_INBOX_BYTES];
-    caller.send(&host, Channel::Bulk, &chunk);
+    let chunk = vec![0; 3 * TrafficClass::CatchUp.window() / 4];
+    caller.send(&host, TrafficClass::CatchUp, &chunk);
     let _unhandled = host.next_held().await;
     until(|| {
-        caller.send(&host, Channel::Bulk, &chunk);
+        caller.send(&host, TrafficClass::CatchUp, &chunk);
         caller.peers.traffic.bulk.dropped.load(Relaxed) > 0
     })
     .await;
-    caller.send(&host, Channel::Consensus, b"vote");
+    caller.send(&host, TrafficClass::Votes, b"vote");
     assert!(host.next().await == Heard::Message(1, b"vote".into()));
 
-    host.send(&caller, Channel::Bulk, b"answer");
+    host.send(&caller, TrafficClass::CatchUp, b"answer");
     assert_eq!(caller.next().await, Heard::Message(2, b"answer".into()));
     assert_eq!(caller.peers.traffic.bulk.received.messages.load(Relaxed), 1);
 }
@@ -343,7 +343,7 @@ async fn bulk_reaches_a_peer_that_cannot_be_dialled() {
     let (mut caller, host) = pair(1, 2).await;
     for address in [None, Some("127.0.0.1:1".into())] {
         host.peers.admit(vec![Peer { key: key(1), member: None, address }]);
-        host.send(&caller, Channel::Bulk, b"question");
+        host.send(&caller, TrafficClass::CatchUp, b"question");
         assert_eq!(caller.next().await, Heard::Message(2, b"question".into()));
     }
 }

@@ -1,18 +1,18 @@
 //! The replica's thread. Each turn takes all the node's own events and a [fair part](super::shares) of its peers', advances
 //! the replica, carries out its actions, and sleeps until its deadline or the next event.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use epochal_flow::Flow;
 use epochal_protocol::{PublicKey, Time};
-use epochal_replica::{Action, Event, Message, Milestone, Replica, Task};
+use epochal_replica::streams::{TrafficClass, Unpaid};
+use epochal_replica::{Action, Event, Milestone, Replica, Task};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::cosigner::link::Link;
-use crate::p2p::{Channel, Peers, WireVersion};
+use crate::p2p::{Credit, Peers, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::credit::Class;
 use crate::runtime::dispatcher::Dispatcher;
@@ -36,11 +36,15 @@ pub trait Machine {
     fn flow_of(&self, _peer: &PublicKey) -> Flow<u64> {
         Flow { key: 0, weight: 1 }
     }
-    /// Counts a message that has been read against what its sender may forward. By default nothing is counted.
-    fn charge(&mut self, _now: Time, _peer: &PublicKey, _message: &Message) {}
-    /// Until when a peer's forwarded requests keep their credit. By default they give it back once they are handled.
-    fn overdrawn_until(&self, _peer: &PublicKey) -> Time {
-        Time(0)
+    /// Charges a peer for a message of this length, or else says when to try again. By default everything is free.
+    fn pay(
+        &mut self,
+        _now: Time,
+        _peer: &PublicKey,
+        _class: TrafficClass,
+        _length: usize,
+    ) -> Result<(), Time> {
+        Ok(())
     }
 }
 
@@ -61,12 +65,8 @@ impl Machine for Replica {
         self.flow_of(peer)
     }
 
-    fn charge(&mut self, now: Time, peer: &PublicKey, message: &Message) {
-        self.charge(now, peer, message);
-    }
-
-    fn overdrawn_until(&self, peer: &PublicKey) -> Time {
-        self.overdrawn_until(peer)
+    fn pay(&mut self, now: Time, peer: &PublicKey, class: TrafficClass, length: usize) -> Result<(), Time> {
+        self.pay(now, peer, class, length)
     }
 }
 
@@ -95,8 +95,7 @@ pub struct Driver {
 impl Driver {
     /// Drives the machine until it halts, or the node is told to stop.
     pub fn run(mut self, mut machine: impl Machine) -> Result<()> {
-        let (mut inputs, mut shares, mut credits) = (Vec::new(), Shares::default(), Vec::new());
-        let mut forwarded = BTreeMap::<PublicKey, Vec<_>>::new();
+        let (mut inputs, mut shares, mut unpaid) = (Vec::new(), Shares::default(), Unpaid::default());
         loop {
             let (began, now) = (Instant::now(), self.clock.now());
             // A node that has been told to stop must not start again.
@@ -107,22 +106,15 @@ impl Driver {
             for input in inputs {
                 match input {
                     Input::Message { from, message, credit } => {
-                        machine.charge(now, &from, &message);
-                        shares.push(
-                            from,
-                            machine.flow_of(&from),
-                            (Event::Message { from, message }, Some(credit)),
-                        );
+                        let (class, event) = (credit.class, Event::Message { from, message });
+                        shares.push(from, machine.flow_of(&from), class, (event, Some(credit)));
                     }
                     Input::Stranger { from, message, credit } => {
-                        shares.push(
-                            from,
-                            machine.flow_of(&from),
-                            (Event::Stranger { from, message }, Some(credit)),
-                        );
+                        let (class, event) = (credit.class, Event::Stranger { from, message });
+                        shares.push(from, machine.flow_of(&from), class, (event, Some(credit)));
                     }
                     Input::Event(event @ (Event::Connected(peer) | Event::Disconnected(peer))) => {
-                        shares.push(peer, machine.flow_of(&peer), (event, None));
+                        shares.push_in_order(peer, machine.flow_of(&peer), (event, None));
                     }
                     Input::Event(event) => machine.handle(now, event),
                     Input::Stop(outcome) => {
@@ -131,12 +123,9 @@ impl Driver {
                 }
             }
             let mut since = Instant::now();
-            shares.serve(|(event, credit)| {
-                match &event {
-                    Event::Message { from, message } if message.forwarded().is_some() => {
-                        forwarded.entry(*from).or_default().extend(credit)
-                    }
-                    _ => credits.extend(credit),
+            shares.serve(|(event, credit): (Event, Option<Credit>)| {
+                if let (Event::Message { from, .. }, Some(credit)) = (&event, credit) {
+                    unpaid.push((*from, credit.class), credit);
                 }
                 machine.handle(now, event);
                 let before = std::mem::replace(&mut since, Instant::now());
@@ -144,13 +133,10 @@ impl Driver {
             });
             let actions = machine.advance(now);
             self.dispatch(now, actions)?;
-            // Backpressure: the links that these messages came from are read further only once the work is done.
-            credits.clear();
-            forwarded.retain(|peer, _| machine.overdrawn_until(peer) > now);
-            let due = forwarded
-                .keys()
-                .map(|peer| machine.overdrawn_until(peer))
-                .fold(machine.deadline(), Time::min);
+            // Backpressure: a stream gets its credit back only once the work is done, and the sender's budget has paid for it.
+            let (_, retry) =
+                unpaid.settle(|(peer, class), credit| machine.pay(now, peer, *class, credit.length));
+            let due = machine.deadline().min(retry);
             self.metrics.record_turn(began.elapsed());
             let deadline = if shares.is_empty() { self.clock.instant_of(due) } else { Some(began) };
             inputs = self.inbox.take_all(deadline);
@@ -164,8 +150,8 @@ impl Driver {
         for action in actions {
             match action {
                 Action::Send { to, message } => {
-                    let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Consensus };
-                    self.peers.send(&to, channel, |wire| (WireVersion::numbered(wire).encode)(&message));
+                    self.peers
+                        .send(&to, message.class(), |wire| (WireVersion::numbered(wire).encode)(&message));
                 }
                 Action::Peers(peers) => self.peers.admit(peers),
                 Action::HearStrangers(hears) => self.peers.hear_strangers(hears),

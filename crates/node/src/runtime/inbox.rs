@@ -14,7 +14,7 @@ pub type Inbox = Arc<Queue<Input>>;
 
 /// One item for the driver.
 pub enum Input {
-    /// A peer's message, with the credit that its link gets back once it is handled.
+    /// A peer's message, with the credit that its link gets back once it is handled and paid for.
     Message { from: PublicKey, message: Message, credit: Credit },
     /// Likewise, from a stranger.
     Stranger { from: PublicKey, message: Message, credit: Credit },

@@ -8,17 +8,25 @@ use std::time::Duration;
 
 use epochal_flow::{FairQueue, Flow};
 use epochal_protocol::PublicKey;
+use epochal_replica::streams::TrafficClass;
 
 /// A turn takes no more messages once they have taken this long.
 const TURN: Duration = Duration::from_millis(20);
 /// For each unit of weight. A seat of mean weight has about a millisecond in each round.
 const QUANTUM_NANOS: u32 = 1000;
 
-/// What has come from peers and has yet to be handled. Each peer's items keep their order.
+/// What has come from peers and has yet to be handled. Each peer's items keep their order, except that its votes pass its other messages.
 pub struct Shares<T> {
     queue: FairQueue<u64, (PublicKey, T)>,
-    /// The flow under which each peer's items wait, and how many do. It changes only once none does.
-    waiting: BTreeMap<PublicKey, (Flow<u64>, usize)>,
+    waiting: BTreeMap<PublicKey, Waiting>,
+}
+
+/// One peer's part of the queue. It is kept until none of the peer's items waits.
+struct Waiting {
+    flow: Flow<u64>,
+    count: usize,
+    /// Whether one of them was of the kind that nothing may pass.
+    is_in_order: bool,
 }
 
 impl<T> Default for Shares<T> {
@@ -32,11 +40,25 @@ impl<T> Shares<T> {
         self.queue.is_empty()
     }
 
-    /// Queues an item under its member's `flow`.
-    pub fn push(&mut self, peer: PublicKey, flow: Flow<u64>, item: T) {
-        let (flow, count) = self.waiting.entry(peer).or_insert((flow, 0));
-        *count += 1;
-        self.queue.push(*flow, (peer, item), 1);
+    /// Queues a message under its member's `flow`.
+    pub fn push(&mut self, peer: PublicKey, flow: Flow<u64>, class: TrafficClass, item: T) {
+        let waiting = self.count(peer, flow);
+        let (flow, passes) = (waiting.flow, class == TrafficClass::Votes && !waiting.is_in_order);
+        self.queue.push_or_pass(flow, (peer, item), 1, passes);
+    }
+
+    /// Queues the news that a link has come or gone, which passes nothing and which nothing may pass.
+    pub fn push_in_order(&mut self, peer: PublicKey, flow: Flow<u64>, item: T) {
+        let waiting = self.count(peer, flow);
+        waiting.is_in_order = true;
+        let flow = waiting.flow;
+        self.queue.push(flow, (peer, item), 1);
+    }
+
+    fn count(&mut self, peer: PublicKey, flow: Flow<u64>) -> &mut Waiting {
+        let waiting = self.waiting.entry(peer).or_insert(Waiting { flow, count: 0, is_in_order: false });
+        waiting.count += 1;
+        waiting
     }
 
     /// Has one turn's worth of items handled. `handle` returns how long each took.
@@ -45,7 +67,7 @@ impl<T> Shares<T> {
         while spent < TURN
             && let Some((flow, (peer, item))) = self.queue.pop()
         {
-            let (_, count) = self.waiting.get_mut(&peer).expect("its item was counted");
+            let Waiting { count, .. } = self.waiting.get_mut(&peer).expect("its item was counted");
             *count -= 1;
             if *count == 0 {
                 self.waiting.remove(&peer);
@@ -71,9 +93,11 @@ mod tests {
         const CHEAP: Duration = Duration::from_micros(50);
         let mut shares = Shares::default();
         for key in 0..90 {
-            (0..240).for_each(|_| shares.push(PublicKey([key; 32]), member(u64::from(key / 9)), COSTLY));
+            (0..240).for_each(|_| {
+                shares.push(PublicKey([key; 32]), member(u64::from(key / 9)), TrafficClass::Votes, COSTLY)
+            });
         }
-        (0..100).for_each(|_| shares.push(PublicKey([99; 32]), member(99), CHEAP));
+        (0..100).for_each(|_| shares.push(PublicKey([99; 32]), member(99), TrafficClass::Votes, CHEAP));
         let mut handled = Vec::new();
         for _ in 0..6 {
             let before = handled.len();
@@ -87,9 +111,25 @@ mod tests {
     }
 
     #[test]
+    fn a_vote_passes_its_peers_blocks_but_not_the_news_of_its_link() {
+        let (mut shares, peer, mut handled) = (Shares::default(), PublicKey::ZERO, Vec::new());
+        shares.push(peer, member(1), TrafficClass::Payloads, "block");
+        shares.push(peer, member(1), TrafficClass::Votes, "vote");
+        shares.push_in_order(peer, member(1), "reconnected");
+        shares.push(peer, member(1), TrafficClass::Votes, "later vote");
+        shares.serve(|item| {
+            handled.push(item);
+            Duration::ZERO
+        });
+        assert_eq!(handled, ["vote", "block", "reconnected", "later vote"]);
+    }
+
+    #[test]
     fn a_peers_items_keep_their_order_when_its_member_changes() {
         let (mut shares, peer, mut handled) = (Shares::default(), PublicKey::ZERO, Vec::new());
-        [(2, 0), (2, 1), (1, 2)].into_iter().for_each(|(key, item)| shares.push(peer, member(key), item));
+        [(2, 0), (2, 1), (1, 2)]
+            .into_iter()
+            .for_each(|(key, item)| shares.push(peer, member(key), TrafficClass::Votes, item));
         shares.serve(|item| {
             handled.push(item);
             TURN / 4

@@ -1,4 +1,4 @@
-//! The driver keeps the credit of an overdrawn peer's link, and gives it back.
+//! The driver keeps the credit of an overdrawn peer's stream, and gives it back.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -8,22 +8,19 @@ use std::time::{Duration, Instant};
 
 use epochal_node::{Config, Home, Machine};
 use epochal_protocol::{Payload, PublicKey, Time};
+use epochal_replica::streams::TrafficClass;
 use epochal_replica::{Action, Event, Message, Peer};
 
 use crate::solo::{Solo, key};
 
-/// What a link's inbox holds, and what each message takes of that beside its length.
-const INBOX_BYTES: usize = 1 << 20;
-const OVERHEAD_BYTES: usize = 4 << 10;
-/// They overfill an inbox, but not a socket, which would end the connection if the test were slow.
-const MESSAGES: usize = 300;
+/// They overfill a window of payloads, but not the sender's queue.
+const MESSAGES: usize = 40;
 
 #[derive(Default)]
 struct Seen {
     now: AtomicU64,
     overdrawn_until: AtomicU64,
     connections: AtomicUsize,
-    charged: AtomicUsize,
     handled: AtomicUsize,
 }
 
@@ -48,12 +45,9 @@ impl Machine for Puppet {
         Time(self.1.now.load(SeqCst)) + Duration::from_millis(10)
     }
 
-    fn charge(&mut self, _: Time, _: &PublicKey, _: &Message) {
-        self.1.charged.fetch_add(1, SeqCst);
-    }
-
-    fn overdrawn_until(&self, _: &PublicKey) -> Time {
-        Time(self.1.overdrawn_until.load(SeqCst))
+    fn pay(&mut self, now: Time, _: &PublicKey, class: TrafficClass, _: usize) -> Result<(), Time> {
+        let until = Time(self.1.overdrawn_until.load(SeqCst));
+        if class == TrafficClass::Payloads && now < until { Err(until) } else { Ok(()) }
     }
 }
 
@@ -75,7 +69,7 @@ fn stops_at(count: &AtomicUsize, expected: usize) {
 }
 
 #[test]
-fn an_overdrawn_peer_is_read_no_further_than_its_inbox_on_any_connection_until_its_time_has_come() {
+fn an_overdrawn_peer_is_read_no_further_than_its_window_on_any_connection_until_its_time_has_come() {
     let (solo, folder) = (Solo::founded(|_| {}), tempfile::TempDir::new().unwrap());
     let (home, any_port) = (Home::at(folder.path().join("home")), |host| ([127, 0, 0, host], 0).into());
     let config = Config { localnet: true, threads: Some(1), ..Config::new(any_port(1), any_port(2)) };
@@ -96,37 +90,32 @@ fn an_overdrawn_peer_is_read_no_further_than_its_inbox_on_any_connection_until_i
         let action = |_| Action::Send { to: vec![key(1).public()], message: message.clone() };
         (0..MESSAGES).map(action).for_each(|action| to_sender.send(action).unwrap());
     };
-    let requests = Payload::new([&solo.transfer(0, 1)]);
-    let forward = Message::Forward { requests: requests.clone(), light: 0 };
-    let in_inbox = INBOX_BYTES / (epochal_protocol::codec::encode(&forward).len() + OVERHEAD_BYTES);
-    assert!(in_inbox < MESSAGES);
+    let list = Message::Overdue(Payload::new(&vec![solo.transfer(0, 1); 2300]));
+    let credit = TrafficClass::Payloads.credit(epochal_protocol::codec::encode(&list).len());
+    let in_window = TrafficClass::Payloads.window() / credit;
+    assert!(in_window < MESSAGES, "{credit}");
 
-    // Other messages keep no credit.
+    // Its other streams are still read.
     leader.overdrawn_until.store(Time::NEVER.0, SeqCst);
     connect();
+    send(&list);
+    stops_at(&leader.handled, in_window);
     send(&Message::Answer(solo.transfer(0, 1)));
-    stops_at(&leader.handled, MESSAGES);
-    send(&forward);
-    stops_at(&leader.handled, MESSAGES + in_inbox);
+    stops_at(&leader.handled, MESSAGES + in_window);
 
     // The rest is lost with the connection, and a new one brings no new credit.
     connect();
-    send(&Message::Overdue(requests));
-    stops_at(&leader.charged, MESSAGES + in_inbox);
+    send(&list);
+    stops_at(&leader.handled, MESSAGES + in_window);
 
     leader.overdrawn_until.store(leader.now.load(SeqCst) + 200_000, SeqCst);
-    stops_at(&leader.handled, 2 * MESSAGES + in_inbox);
+    stops_at(&leader.handled, 2 * MESSAGES + in_window);
 
-    // All of it has come back, once the turn that handled the last message is over.
-    for _ in 0..2 {
-        let turn = leader.now.load(SeqCst);
-        while leader.now.load(SeqCst) == turn {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-    }
+    // All of it has come back.
+    connect();
     leader.overdrawn_until.store(Time::NEVER.0, SeqCst);
-    send(&forward);
-    stops_at(&leader.charged, 2 * (MESSAGES + in_inbox));
+    send(&list);
+    stops_at(&leader.handled, 2 * (MESSAGES + in_window));
 
     for (orders, running) in [(to_leader, leading), (to_sender, sending)] {
         orders.send(Action::Halt("the test is over".into())).unwrap();

@@ -184,19 +184,13 @@ impl Mempool {
         }
     }
 
-    /// The messages to send to the leader, until they have `room` bytes. `scale` is as for the window.
-    pub fn take_forwards(
-        &mut self,
-        now: Time,
-        seats: usize,
-        mut room: usize,
-        scale: impl Fn(usize) -> usize,
-    ) -> Vec<Message> {
+    /// The messages to send to the leader. `scale` is as for the window.
+    pub fn take_forwards(&mut self, now: Time, seats: usize, scale: impl Fn(usize) -> usize) -> Vec<Message> {
         let window = self.window.size(seats, scale);
         let mut messages = Vec::new();
         loop {
             let (mut batch, mut bytes, mut light) = (Vec::new(), 0, 0);
-            while bytes < limits::FORWARD_BYTES.min(room) {
+            while bytes < limits::FORWARD_BYTES {
                 let next = self.pool.send_light(now).inspect(|_| light += 1);
                 let Some(request) = next.or_else(|| self.pool.send_next(window, now)) else { break };
                 bytes += request.bytes().len();
@@ -206,7 +200,6 @@ impl Mempool {
                 return messages;
             }
             let requests = Payload::new(&batch);
-            room = room.saturating_sub(requests.bytes().len());
             messages.push(Message::Forward { requests, light });
         }
     }

@@ -5,7 +5,6 @@
 //! What is overdue also goes to every validator, a few requests at a time, and [that](overdue) is what progress rests on.
 
 mod admission;
-mod allowance;
 mod forwarder;
 mod name;
 pub(crate) mod overdue;
@@ -14,7 +13,6 @@ pub(crate) mod proposal_queue;
 mod requests;
 mod window;
 
-pub(crate) use allowance::Payer;
 pub(crate) use forwarder::Leader;
 pub(crate) use proposal_queue::{BatchCheck, CheckedBatch};
 pub(crate) use requests::{Refusal, Requests, Route};

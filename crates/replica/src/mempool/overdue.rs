@@ -46,11 +46,9 @@ pub(crate) struct OverdueSender {
 
 impl OverdueSender {
     /// The message for every validator, if one is due. It is repeated, since a validator may have restarted.
-    /// Each is sent no more than `rate` bytes a second.
     pub fn poll(
         &mut self,
         cx: &Context,
-        rate: usize,
         list: impl FnOnce() -> Vec<Request>,
         out: &mut Outbox,
     ) -> Option<Message> {
@@ -63,7 +61,7 @@ impl OverdueSender {
         }
         let requests = Payload::new(&list);
         let bytes = requests.bytes().len();
-        let sending = (bytes * cx.seats() / SENT_BYTES_PER_MS).max(1000 * bytes / rate);
+        let sending = bytes * cx.seats() / SENT_BYTES_PER_MS;
         self.next_send = cx.now + SEND_PERIOD.max(Duration::from_millis(sending as u64));
         out.wake_at(self.next_send);
         Some(Message::Overdue(requests))
@@ -350,7 +348,7 @@ mod tests {
         let (mut fixture, mut sender) = (Fixture::new(), OverdueSender::default());
         let sent = [0, 1, 1, 1, 0, 0, 0, 0].map(|length| {
             fixture.advance(SEND_PERIOD / 2);
-            sender.poll(&fixture.cx, usize::MAX, || transfers(0, 0..length, 1), &mut fixture.out).is_some()
+            sender.poll(&fixture.cx, || transfers(0, 0..length, 1), &mut fixture.out).is_some()
         });
         assert_eq!(sent, [false, true, false, true, false, true, false, false]);
     }

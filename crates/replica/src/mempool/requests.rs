@@ -11,7 +11,6 @@ use epochal_protocol::{
 };
 
 use super::admission::{Mempool, Unchecked};
-use super::allowance::{Payer, ReadAllowances, SendAllowances};
 use super::forwarder::{Forwarder, Leader};
 use super::overdue::{OverdueRequests, OverdueSender};
 use super::proposal_queue::{CheckedBatch, ProposalQueue};
@@ -29,8 +28,6 @@ pub(crate) struct Requests {
     mempool: Mempool,
     forwarder: Forwarder,
     proposal_queue: ProposalQueue,
-    may_read: ReadAllowances,
-    may_send: SendAllowances,
     overdue_sender: OverdueSender,
     overdue: OverdueRequests,
 }
@@ -158,8 +155,8 @@ impl Requests {
 
     // ---- Forwarding: from the mempool to a leader ----
 
-    /// Forwards what is due, and returns the messages that are for this node itself. Votes queue behind what we forward,
-    /// so a leader that makes small blocks gets as much less: `scale` says how much.
+    /// Forwards what is due, and returns the messages that are for this node itself. A leader that makes small blocks
+    /// gets as much less: `scale` says how much.
     #[must_use]
     pub fn forward(
         &mut self,
@@ -175,13 +172,11 @@ impl Requests {
         } else if !out.poll(self.forwarder.next_forward()) {
             return Vec::new();
         }
-        let room = if leader.key == cx.me { usize::MAX } else { self.may_send.room(cx.now, &leader.key) };
         let mut own = Vec::new();
-        for message in self.mempool.take_forwards(cx.now, cx.seats(), room, scale) {
+        for message in self.mempool.take_forwards(cx.now, cx.seats(), scale) {
             own.extend(self.send_forward(cx, Route { leader, ..best }, message, out));
             self.forwarder.on_forwarded(cx, pace);
         }
-        out.poll(self.may_send.ready_at(&leader.key));
         own
     }
 
@@ -194,8 +189,7 @@ impl Requests {
         message: Message,
         out: &mut Outbox,
     ) -> Option<Message> {
-        let successor =
-            successor.filter(|later| *later != leader.key && self.may_send.room(cx.now, later) > 0);
+        let successor = successor.filter(|later| *later != leader.key);
         let copy = successor.and_then(|later| self.forward_to(cx, later, message.clone(), out));
         self.forward_to(cx, leader.key, message, out).or(copy)
     }
@@ -209,9 +203,6 @@ impl Requests {
     ) -> Option<Message> {
         if to == cx.me {
             return Some(message);
-        }
-        if let Some(requests) = message.forwarded() {
-            self.may_send.charge(cx.now, to, requests.bytes().len());
         }
         out.send(to, message);
         None
@@ -230,53 +221,13 @@ impl Requests {
         out: &mut Outbox,
     ) -> Option<Message> {
         let list = || [own(), self.mempool.listed()].concat();
-        self.overdue_sender.poll(cx, self.may_send.listed_rate(), list, out)
-    }
-
-    // ---- Allowances: how much may be forwarded ----
-
-    /// Charges for requests that have been read from a link, whose peer last answered a ping at `since`.
-    pub fn charge(&mut self, now: Time, since: Time, payer: Payer, requests: &Payload) {
-        self.may_read.charge(now, since, payer, requests.bytes().len());
-    }
-
-    pub fn overdrawn_until(&self, payer: Payer) -> Time {
-        self.may_read.overdrawn_until(payer)
-    }
-
-    /// Whether the payer has forwarded so much that more should be dropped unread.
-    pub fn has_surfeit(&self, now: Time, payer: Payer) -> bool {
-        self.may_read.has_surfeit(now, payer)
-    }
-
-    /// This many observers, of which this node is one, share their member's allowance.
-    pub fn share_among(&mut self, nodes: usize) {
-        self.may_send.share_among(nodes);
-    }
-
-    pub fn on_paused(&mut self, now: Time, lost: Duration) {
-        self.may_send.postpone(lost);
-        self.may_read.on_paused(now, lost);
-    }
-
-    /// This node has proposed a block, so it may read as much more.
-    pub fn on_published(&mut self, now: Time, bytes: usize) {
-        self.may_read.on_proposed(now, bytes);
-    }
-
-    /// A leader has proposed a block, so it may be sent as much more.
-    pub fn on_proposed(&mut self, leader: &PublicKey, bytes: usize) {
-        self.may_send.on_proposed(leader, bytes);
+        self.overdue_sender.poll(cx, list, out)
     }
 
     // ---- The leader's queue: from peers into a block ----
 
     pub fn on_forward(&mut self, now: Time, flow: Flow, requests: Payload, light: usize, out: &mut Outbox) {
         self.proposal_queue.push(flow, requests, light, now, &mut out.secrets);
-    }
-
-    pub fn drop_unchecked(&mut self, member: FlowKey) {
-        self.proposal_queue.drop_unchecked(member);
     }
 
     pub fn on_overdue_list(

@@ -54,7 +54,7 @@ pub(crate) enum Outcome {
     /// It has sent out a block with this many bytes of requests.
     Published { bytes: usize },
     /// The present or the next leader, who may be this node, has proposed this many.
-    Proposed { leader: PublicKey, bytes: usize },
+    Proposed { bytes: usize },
     /// A QC outranks all before it. It `is_own` if this node has collected the votes.
     HighQc { qc: Verified<Qc>, is_own: bool },
     /// A seat has been proved to equivocate, for the first time in this epoch.
@@ -315,11 +315,9 @@ impl Orderer {
         let proposal = proposal.verify(&cx.committee)?;
         self.verify_qc(env, &header.justify)?;
         env.pacemaker.on_header(at, header, env.safety.view(), cx.now);
-        // What an old block added to our bucket at its leader may have overflowed long ago, and one that we have evicted has
-        // been counted.
+        // A block that we have evicted has been counted.
         if sighting.is_first {
-            let (leader, bytes) = (cx.leader(header.view), header.payload_len as usize);
-            env.outcomes.push(Outcome::Proposed { leader, bytes });
+            env.outcomes.push(Outcome::Proposed { bytes: header.payload_len as usize });
         }
         self.epoch.pending.admit(cx, at, proposal, &sighting, env.safety, &self.epoch.tree);
         if let Some(payload) = self.carryover.get(header) {

@@ -1,5 +1,6 @@
 //! What this node knows of the others: who may connect, who is there, how far away, and what share each gets.
 
+mod budgets;
 mod participation;
 mod prober;
 pub(crate) mod sites;
@@ -7,6 +8,7 @@ mod stand_ins;
 mod table;
 mod weights;
 
+pub(crate) use budgets::Budgets;
 pub use participation::Activity;
 pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;

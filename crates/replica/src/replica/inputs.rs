@@ -48,15 +48,6 @@ impl Replica {
     }
 
     pub(super) fn on_message(&mut self, peer: PublicKey, message: Message) {
-        if matches!(message, Message::Forward { .. })
-            && self.requests.has_surfeit(self.cx.now, self.payer(&peer))
-        {
-            // The queue is the member's, and an observer must not be able to empty it.
-            if self.stand_ins.name_of(peer).is_some_and(|name| self.cx.committee.seat_of(&name).is_some()) {
-                self.requests.drop_unchecked(self.peers.flow(&peer).key);
-            }
-            return;
-        }
         match (&message, self.stand_ins.name_of(peer)) {
             // These speak of the sender's own key.
             (Message::StandIn(_) | Message::Answer(_) | Message::Lagging, Some(_)) => {

@@ -42,8 +42,7 @@ impl Replica {
     pub(super) fn choose_peers(&mut self) {
         let members = self.catch_up.executor().map(|executor| executor.committed().members());
         let observers = Vec::from_iter(members.into_iter().flatten().map(|member| member.observers));
-        self.requests
-            .share_among(observers.iter().find(|keys| keys.contains(&self.cx.me)).map_or(1, Vec::len));
+        self.budgets.set_members(self.cx.seats(), observers.iter().flatten().copied());
         self.serving.set_observers(observers.into_iter().flatten());
         let contacts = self.catch_up.executor().map(|executor| executor.committed().contacts());
         let mut contacts = contacts.unwrap_or_else(|| self.trust.leavers(&self.cx));

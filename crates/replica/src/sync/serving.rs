@@ -52,10 +52,6 @@ impl Serving {
         self.deferred.set_observers(observers);
     }
 
-    pub fn is_observer(&self, peer: &PublicKey) -> bool {
-        self.deferred.is_observer(peer)
-    }
-
     // ---- Fetches that can wait for a processor ----
 
     /// Keeps such a fetch while jobs have `waited` for one. Any other message is handed back.

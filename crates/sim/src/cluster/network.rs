@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochal_protocol::{PublicKey, Time, codec};
+use epochal_replica::streams::TrafficClass;
 use epochal_replica::{Event, Message, limits};
 
 use crate::world::SimEvent;
@@ -111,30 +112,27 @@ impl World {
         self.network.links.get(&(from, to)).map(|link| link.connection)
     }
 
-    /// Puts a message on the wire, where it is delayed and may be lost, duplicated or reordered.
+    /// Puts a message on the wire, where it is delayed and may be lost, duplicated or reordered. Returns whether it will arrive.
     pub(crate) fn propagate(
         &mut self,
         from: MachineId,
         to: MachineId,
         connection: u64,
         message: Box<Message>,
-    ) {
+    ) -> bool {
+        let delay = self.one_way(from, to);
         let (link_faults, network) = (self.link_faults, &mut self.network);
         let cut = network.silent.contains(&(from, to)) || network.severed.contains(&(from, to));
         let is_lost_list = network.loses_overdue_lists && matches!(*message, Message::Overdue(_));
         let lost =
             cut || is_lost_list || network.filter.as_ref().is_some_and(|loses| loses(from, to, &message));
         let link = network.links.get_mut(&(from, to)).filter(|link| !lost && link.connection == connection);
-        let Some(link) = link else { return };
+        let Some(link) = link else { return false };
         if self.rng.percent(link_faults.loss) {
-            return self.coverage.note("message lost");
+            self.coverage.note("message lost");
+            return false;
         }
-        let busy_until = &mut link.busy_until[usize::from(message.is_bulk())];
-        let distance = self.plan.hardware.as_ref().map(|hardware| hardware.round_trips.one_way(from, to));
-        let delay = link_faults.delay
-            + distance.unwrap_or_default()
-            + self.machines[from].link_delay
-            + self.machines[to].link_delay;
+        let busy_until = &mut link.busy_until[usize::from(message.class() == TrafficClass::CatchUp)];
         *busy_until = (self.now + delay + self.rng.up_to(link_faults.jitter)).max(*busy_until);
         let mut arrival = *busy_until;
         let delivery = |message| SimEvent::Delivery { from, to, connection, message };
@@ -147,6 +145,16 @@ impl World {
             arrival = arrival + self.rng.up_to(10 * link_faults.delay);
         }
         self.event_queue.add(arrival, delivery(message));
+        true
+    }
+
+    /// The least time that anything takes on the wire.
+    pub(crate) fn one_way(&self, from: MachineId, to: MachineId) -> Duration {
+        let distance = self.plan.hardware.as_ref().map(|hardware| hardware.round_trips.one_way(from, to));
+        self.link_faults.delay
+            + distance.unwrap_or_default()
+            + self.machines[from].link_delay
+            + self.machines[to].link_delay
     }
 
     /// Hands a message to its receiver, unless its connection has been broken meanwhile.

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use epochal_protocol::{Committee, Epoch, Header, PublicKey, SeatIndex, Time, View};
 use epochal_replica::limits::MAX_MESSAGE_BYTES;
+use epochal_replica::streams::TrafficClass;
 use epochal_replica::{Event, Message, Milestone};
 
 use super::forge::Forge;
 use super::monitor::Monitor;
 use super::strategy::{Audience, Kind, Rule, Strategy, Trigger, is_accusation};
 use super::tap::{Sighting, size};
-use crate::cluster::resources::limits::{LINK_INBOX_BYTES, MESSAGE_OVERHEAD_BYTES};
 use crate::{MachineId, World, ms};
 
 /// What the adversary may make up in one trial. This keeps trials short; its puppets go on when it is spent.
@@ -21,6 +21,8 @@ const MAX_BYTES: usize = 600 << 20;
 const MAX_STORED_BYTES: usize = 2 << 30;
 /// The messages to and from puppets that it may be holding back or repeating at once. It loses any more, as it is free to.
 const MAX_CARRIED_BYTES: usize = 256 << 20;
+/// What each of those counts for, beside its length.
+const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
 /// The shortest period of a timer.
 const MIN_PERIOD_MS: u32 = 5;
 
@@ -58,7 +60,7 @@ pub(super) struct Adversary<'a> {
     outbox: BTreeMap<(Time, u64), Delivery>,
     queued: u64,
     /// The bytes that each key has delivered to each replica since that last did anything.
-    unread: BTreeMap<MachineId, BTreeMap<PublicKey, usize>>,
+    unread: BTreeMap<MachineId, BTreeMap<(PublicKey, TrafficClass), usize>>,
     /// What it has made up so far.
     pub messages: usize,
     pub bytes: usize,
@@ -337,11 +339,11 @@ impl<'a> Adversary<'a> {
             if !world.has_events(to) {
                 unread.clear();
             }
-            let unread = unread.entry(from).or_default();
-            if *unread >= LINK_INBOX_BYTES {
+            let unread = unread.entry((from, message.class())).or_default();
+            if *unread >= message.class().window() {
                 return;
             }
-            *unread += bytes + MESSAGE_OVERHEAD_BYTES;
+            *unread += message.class().credit(bytes);
         }
         if let Some(sender) = world.machines().find(|&id| world.machines[id].node_key == from) {
             world.trace.message(world.now, sender, to, &message);

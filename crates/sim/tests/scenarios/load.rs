@@ -463,7 +463,7 @@ fn censors_that_stuff_the_leaders_of_twenty_validators_hold_no_transfer_for_five
     Ok(())
 }
 
-/// The node sends its window again and again, and none of it is placed. Every run fails if an honest node's link is held up.
+/// The node sends its window again and again, and none of it is placed. Every run fails if an honest node's votes are held up.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_node_with_a_backlog_keeps_within_its_allowance_through_an_outage() -> Verdict {

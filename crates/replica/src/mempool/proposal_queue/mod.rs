@@ -98,11 +98,6 @@ impl ProposalQueue {
         }
     }
 
-    /// Drops what a member has waiting to be checked, so that it takes no worker's time and makes no backlog.
-    pub fn drop_unchecked(&mut self, member: FlowKey) {
-        self.unchecked.drop_all_of(member);
-    }
-
     pub fn push_answer(&mut self, answer: Request, now: Time) {
         self.since = Some(now);
         self.answers.push_back(answer);

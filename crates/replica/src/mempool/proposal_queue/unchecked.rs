@@ -107,14 +107,6 @@ impl Unchecked {
         }
     }
 
-    /// Drops one member's batches.
-    pub fn drop_all_of(&mut self, member: FlowKey) {
-        let Some(order) = &self.order else { return };
-        while let Some(slice) = self.queue.remove((order.hash_one(member), member), |_| true) {
-            self.requests -= slice.range.len();
-        }
-    }
-
     /// Drops the batches that came at a time which `is_stale`.
     pub fn expire(&mut self, is_stale: impl Fn(Time) -> bool) {
         let dropped = self.queue.expire(|slice| is_stale(slice.came));

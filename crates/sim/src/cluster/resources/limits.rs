@@ -7,12 +7,6 @@ use std::time::Duration;
 
 use epochal_flow::CreditLimits;
 
-/// Bytes that may wait to be written to one link. Messages beyond that are dropped.
-pub const LINK_OUTBOX_BYTES: usize = 8 << 20;
-/// Bytes from one link that may wait for the replica. Beyond that the link is not read.
-pub const LINK_INBOX_BYTES: usize = 1 << 20;
-/// What a message counts for in that inbox, beside its length.
-pub const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
 /// Credit for submissions.
 pub const WRITE_CREDIT: CreditLimits = CreditLimits { floor: 64, ceiling: 1 << 16, memory: 1 << 19 };
 /// Credit for reads.

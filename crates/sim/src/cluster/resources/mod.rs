@@ -4,7 +4,7 @@
 //! of work moves through the same stages as in the `node` crate, and waits its turn at each:
 //!
 //! ```text
-//! a message:  peer thread ─ egress ─ wire ─ ingress ─ link's inbox ─ peer thread ─ ordering thread
+//! a message:  stream's queue ─ peer thread ─ egress ─ wire ─ ingress ─ peer thread ─ ordering thread
 //! a call:     ingress ─ API thread ─ slots ─ ordering thread ─ API thread ─ egress
 //! a job:      job queue ─ worker ─ ordering thread
 //! a command:  executor ─ ordering thread

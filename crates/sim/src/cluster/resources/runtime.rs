@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochal_protocol::Time;
+use epochal_replica::streams::{SendQueue, TrafficClass, Unpaid};
 use epochal_replica::{Action, CallId, Credit, Job, JobStep, Lane, Message, Reply, TaskResult};
 
 use super::credit::{ClientCall, Gate};
@@ -47,15 +48,16 @@ pub(crate) struct Runtime {
     pub(super) queues: BTreeMap<Stage, Queue<Box<Step>>>,
     /// Whether the ordering thread is still paying for a turn.
     pub(super) is_in_turn: bool,
-    /// The room in their links' inboxes that is held by the messages waiting for the next turn.
+    /// The credit that is held by the messages waiting for the next turn.
     pub(super) credits: Vec<Held>,
-    /// The room that forwarded requests keep, because their senders are overdrawn.
-    pub(super) kept: Vec<Held>,
+    /// The credit of those that have been handled.
+    pub(super) unpaid: Unpaid<Stream, Held>,
     /// Each with the time at which it was handed over.
     pub(super) jobs: VecDeque<(Job, Time)>,
     pub(super) idle_workers: Vec<usize>,
     pub(super) api_threads: usize,
-    pub(super) links: BTreeMap<Channel, LinkQueues>,
+    pub(super) sending: BTreeMap<Stream, Sending>,
+    pub(super) receiving: BTreeMap<Stream, Receiving>,
     pub(super) gate: Gate,
 }
 
@@ -65,11 +67,12 @@ impl Runtime {
             queues: BTreeMap::new(),
             is_in_turn: false,
             credits: Vec::new(),
-            kept: Vec::new(),
+            unpaid: Unpaid::default(),
             jobs: VecDeque::new(),
             idle_workers: (0..workers).collect(),
             api_threads: Self::api_threads(workers),
-            links: BTreeMap::new(),
+            sending: BTreeMap::new(),
+            receiving: BTreeMap::new(),
             gate: Gate::new(),
         }
     }
@@ -101,29 +104,48 @@ pub(crate) struct Channel {
     pub(super) is_bulk: bool,
 }
 
-/// The room in a link's inbox that one message holds.
-pub(crate) struct Held {
-    pub(super) channel: Channel,
-    pub(super) bytes: usize,
-    pub(super) is_forwarded: bool,
+/// One class of the traffic with a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Stream {
+    pub(super) peer: MachineId,
+    pub(super) class: TrafficClass,
 }
 
-/// What waits at this end of a connection to a peer.
-#[derive(Default)]
-pub(super) struct LinkQueues {
-    /// The bytes that were offered to the link and have not left the host.
+impl Stream {
+    pub(super) fn channel(self) -> Channel {
+        Channel { peer: self.peer, is_bulk: self.class == TrafficClass::CatchUp }
+    }
+}
+
+/// A message of this length, which still holds its credit.
+pub(crate) struct Held {
+    pub(super) stream: Stream,
+    pub(super) bytes: usize,
+}
+
+/// The sending end of a stream, on one connection.
+pub(super) struct Sending {
+    pub connection: u64,
+    pub queue: SendQueue<Frame>,
+    /// The bytes that have left the queue and have not left the host.
     pub unsent_bytes: usize,
+}
+
+/// The receiving end of a stream. It outlasts a connection.
+#[derive(Default)]
+pub(super) struct Receiving {
     /// The bytes that have reached the host and have not been read.
     pub unread_bytes: usize,
-    /// Those of them that wait only for room in the inbox.
+    /// Those of them that wait only for room in the window.
     pub unread: VecDeque<Frame>,
-    /// How much of the link's inbox is taken.
-    pub inbox_bytes: usize,
+    /// The credit that messages hold, and what they have given back since the last grant.
+    pub held: usize,
+    pub freed: usize,
 }
 
 /// A message on its way through one end of a connection.
 pub(crate) struct Frame {
-    pub(super) channel: Channel,
+    pub(super) stream: Stream,
     /// The number of the connection. If that has been replaced meanwhile, the message is lost.
     pub(super) connection: u64,
     pub(super) bytes: usize,
@@ -178,6 +200,12 @@ pub(crate) enum Step {
     FrameSent(Frame),
     FrameReceived(Frame),
     FrameRead(Frame),
+    /// Credit has come back from a peer.
+    Granted {
+        stream: Stream,
+        connection: u64,
+        bytes: usize,
+    },
 
     CallArrived(Box<ClientCall>),
     CallReceived(Box<ClientCall>),
@@ -186,6 +214,16 @@ pub(crate) enum Step {
     ReplySent(Box<ClientReply>),
     /// It is time to tell this client its credit.
     Heartbeat(usize),
+}
+
+impl Step {
+    /// The class of the message that this step takes through a host's link, if it does.
+    pub(super) fn class_on_wire(&self) -> Option<TrafficClass> {
+        match self {
+            Self::FrameSent(frame) | Self::FrameReceived(frame) => Some(frame.stream.class),
+            _ => None,
+        }
+    }
 }
 
 /// A lane's batch of tasks that has been run, and whose reports are being held back.

@@ -64,6 +64,12 @@ impl<T> Queue<T> {
         self.items.push_back((work, item));
     }
 
+    /// Puts an item ahead of all those at the back that it `passes`, even one that is partly served.
+    pub fn push_past(&mut self, work: Duration, item: T, passes: impl Fn(&T) -> bool) {
+        let passed = self.items.iter().rev().take_while(|(_, queued)| passes(queued)).count();
+        self.items.insert(self.items.len() - passed, (work, item));
+    }
+
     /// For how long it has had nothing to do.
     pub fn idle_for(&self, now: Duration) -> Duration {
         if self.items.is_empty() { now.saturating_sub(self.busy_until) } else { Duration::ZERO }

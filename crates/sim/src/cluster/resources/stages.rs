@@ -76,9 +76,15 @@ impl World {
         self.enqueue(id, Stage::Thread(thread), work, then);
     }
 
-    /// Has a stage spend so long on something, after all that it was given before.
+    /// Has a stage spend so long on something, after all that it was given before. Only on a connection do urgent messages go first.
     pub(super) fn enqueue(&mut self, id: MachineId, stage: Stage, work: Duration, then: Step) {
-        self.queue(id, stage).push(work, Box::new(then));
+        let queue = self.queue(id, stage);
+        match then.class_on_wire() {
+            Some(class) => {
+                queue.push_past(work, Box::new(then), |queued| queued.class_on_wire() > Some(class))
+            }
+            None => queue.push(work, Box::new(then)),
+        }
         self.serve(id, stage);
     }
 
@@ -134,6 +140,7 @@ impl World {
             Step::FrameSent(frame) => self.on_frame_sent(id, frame),
             Step::FrameReceived(frame) => self.on_frame_received(id, frame),
             Step::FrameRead(frame) => self.on_frame_read(id, frame),
+            Step::Granted { stream, connection, bytes } => self.on_granted(id, stream, connection, bytes),
             Step::CallArrived(call) => self.on_call_arrived(id, call),
             Step::CallReceived(call) => self.on_call_received(id, call),
             Step::CallRead(call) => self.on_call_read(id, *call),

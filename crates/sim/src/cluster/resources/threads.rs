@@ -45,29 +45,11 @@ impl World {
         &mut self,
         id: MachineId,
         actions: Vec<Action>,
-        mut credits: Vec<Held>,
+        credits: Vec<Held>,
         next_turn: Time,
     ) -> Verdict {
         self.runtime(id).is_in_turn = false;
-        credits.append(&mut self.runtime(id).kept);
-        let (clock, mut next_turn) = (self.clock(id), next_turn);
-        for held in credits {
-            let replica = &self.machines[id].process.as_ref().expect("running").replica;
-            let until = replica.overdrawn_until(&self.machines[held.channel.peer].node_key);
-            if held.is_forwarded && until > clock {
-                let peer = held.channel.peer;
-                ensure!(
-                    self.machines[peer].has_attacked,
-                    Progress,
-                    "m{id} holds up the link of m{peer}, which is honest"
-                );
-                self.coverage.note("link left unread for what it forwarded");
-                next_turn = next_turn.min(self.now + (until - clock));
-                self.runtime(id).kept.push(held);
-            } else {
-                self.release_inbox(id, held.channel, held.bytes);
-            }
-        }
+        let next_turn = next_turn.min(self.settle_credit(id, credits)?);
         let next_turn = if self.has_events(id) { self.now } else { next_turn.max(self.now) };
         self.end_turn(id, actions, next_turn)
     }

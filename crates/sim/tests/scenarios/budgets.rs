@@ -1,9 +1,8 @@
-//! What a node reads of its peers. Every run on finite hardware fails if an honest node's link is held up.
+//! What a node reads of its peers. Every run on finite hardware fails if an honest node's votes are held up.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use epochal_protocol::limits::MAX_REQUEST_BYTES;
 use epochal_protocol::{Block, Payload};
 use epochal_replica::Message;
 use epochal_sim::{Attack, Crash, Load, MachineId, Resource, Verdict, World, ms, seconds};
@@ -207,57 +206,57 @@ fn an_overdrawn_observer_does_not_have_its_validators_requests_dropped() -> Verd
     world.run_until("the transfer is committed", seconds(5), |world| world.history.position() > before)
 }
 
-/// The victim has a backlog, and gets only headers. Soon it evicts the oldest, and takes that again each time that it comes.
+/// The victim gets only headers. Soon it evicts the oldest, and takes that again each time that it comes. Meanwhile a second liar
+/// floods it. That one has its window, its first budget, what time adds among four seats, an answer to each fetch, and four times what was proposed.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn repeats_of_a_header_add_nothing_to_what_a_node_may_forward() -> Verdict {
-    let mut world = running("--round-trip-ms 200 --sites 4 --tune term_ms=600000")?;
-    let [victim, liar] = [1, 2].map(|nth| (leader(&world, 0) + nth) % 4);
-    let (proposals, forwarded) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(0)));
+fn repeats_of_a_header_add_nothing_to_what_a_node_reads() -> Verdict {
+    let mut world = running("--tune term_ms=600000")?;
+    let [victim, liar, flooder] = [1, 2, 3].map(|nth| (leader(&world, 0) + nth) % 4);
+    let (proposals, [flooded, asked]) =
+        (Rc::new(RefCell::new(Vec::new())), [(); 2].map(|()| Rc::new(Cell::new(0))));
     world.lose_messages(Box::new({
-        let (proposals, forwarded) = (proposals.clone(), forwarded.clone());
-        move |from, to, message| {
-            match message {
-                Message::Block(block) if to == victim => proposals.borrow_mut().push(block.proposal.clone()),
-                Message::Forward { requests, .. } if from == victim => {
-                    forwarded.set(forwarded.get() + requests.bytes().len())
-                }
-                Message::Overdue(_) | Message::Entries { .. } => {}
-                _ => return false,
+        let (proposals, flooded, asked) = (proposals.clone(), flooded.clone(), asked.clone());
+        move |from, to, message| match message {
+            Message::Block(block) if to == victim => {
+                proposals.borrow_mut().push(block.proposal.clone());
+                true
             }
-            true
+            Message::Overdue(junk) if (from, to) == (flooder, victim) => {
+                flooded.set(flooded.get() + junk.bytes().len());
+                false
+            }
+            Message::FetchBlocks { .. } => {
+                asked.set(asked.get() + usize::from((from, to) == (victim, flooder)));
+                true
+            }
+            _ => matches!(message, Message::Entries { .. }),
         }
     }));
     world.offer(200);
-    burden(&mut world, &[victim], 100);
+    let junk = Payload::new(&Vec::from_iter((0..24).map(|_| world.sign_ballast())));
     let (began, mut shown) = (world.elapsed(), 0);
-    while shown < 180 {
+    while shown < 250 {
         world.run_until("there is a new block", seconds(1), |_| proposals.borrow().len() > shown)?;
         let proposals = proposals.borrow();
-        let repeats = proposals[..shown.saturating_sub(150)].iter().cycle().take(10_000);
+        let repeats = proposals[..shown.saturating_sub(150)].iter().cycle().take(3000);
         for proposal in [&proposals[shown]].into_iter().chain(repeats) {
             world.slip(liar, victim, Message::Header(Box::new(proposal.clone())));
         }
+        world.carry(flooder, victim, &Message::Overdue(junk.clone()));
         shown += 1;
     }
     world.run_for(ms(100))?;
-    let proposed: u32 = proposals.borrow().iter().map(|proposal| proposal.header.payload_len).sum();
-    let by_time = ((world.elapsed() - began).as_secs_f64() * 65_536.0) as usize;
-    let allowed = (1 << 20) + by_time + 4 * proposed as usize + MAX_REQUEST_BYTES;
-    assert!(
-        forwarded.get() <= allowed,
-        "it forwarded {} bytes, where {allowed} were allowed",
-        forwarded.get()
-    );
+    let proposed: u32 = proposals.borrow().iter().map(|proposal| proposal.header.payload_len.max(1024)).sum();
+    let by_time = ((world.elapsed() - began).as_secs_f64() * f64::from(16 << 20)) as usize;
+    let allowed = ((4 + 32 + 4 * asked.get()) << 20) + by_time + 4 * proposed as usize + junk.bytes().len();
+    assert!(flooded.get() <= allowed, "it read {} bytes, where {allowed} were allowed", flooded.get());
+    assert!(world.coverage.count("link left unread for other traffic") > 0, "that was no flood");
     Ok(())
 }
 
-/// The liar sends a block of a past view again and again, with 1.6 MB that do not belong to it, as fast as its link can.
-#[test]
-#[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20", fails_with = "the thread that carries its votes was busy")]
-fn a_validator_reads_few_blocks_that_it_has_no_use_for() -> Verdict {
-    let mut world = running("")?;
+/// A block that is two seconds old, with 1.6 MB that do not belong to it.
+fn stale_block(world: &mut World) -> Verdict<Message> {
     let seen = Rc::new(RefCell::new(None));
     world.lose_messages(Box::new({
         let seen = seen.clone();
@@ -272,7 +271,15 @@ fn a_validator_reads_few_blocks_that_it_has_no_use_for() -> Verdict {
     world.run_for(seconds(2))?;
     let proposal = seen.borrow().clone().expect("there was a block");
     let payload = Payload::new(&Vec::from_iter((0..48).map(|_| world.sign_ballast())));
-    let junk = Message::Block(Block { proposal, payload });
+    Ok(Message::Block(Block { proposal, payload }))
+}
+
+/// The liar sends a stale block again and again, as fast as its link can.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_validator_reads_few_blocks_that_it_has_no_use_for() -> Verdict {
+    let mut world = running("")?;
+    let junk = stale_block(&mut world)?;
     let before = world.busy_time(0, Resource::Peers);
     for _ in 0..1000 {
         world.carry(3, 0, &junk);
@@ -280,5 +287,25 @@ fn a_validator_reads_few_blocks_that_it_has_no_use_for() -> Verdict {
     }
     let busy = world.busy_time(0, Resource::Peers) - before;
     assert!(busy < ms(500), "the thread that carries its votes was busy for {busy:?} of 5 s");
+    Ok(())
+}
+
+/// A Byzantine leader can make an honest relay pass on shards that nobody has a use for. Here the relay sends far more than that, and
+/// the quorum needs its votes.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_relay_whose_payloads_are_slowed_still_votes_in_time() -> Verdict {
+    let mut world = running("--tune term_ms=600000")?;
+    let leader = leader(&world, 0);
+    let [relay, down] = [1, 2].map(|nth| (leader + nth) % 4);
+    let junk = stale_block(&mut world)?;
+    world.crash(down, Crash::Kill);
+    for _ in 0..50 {
+        (0..8).for_each(|_| world.carry(relay, leader, &junk));
+        let payment = world.pay(Some(leader));
+        world.run_for(ms(100))?;
+        assert!(world.saved(payment).is_some(), "a transfer waited for over 100 ms");
+    }
+    assert!(world.coverage.count("link left unread for other traffic") > 0, "that was no flood");
     Ok(())
 }
