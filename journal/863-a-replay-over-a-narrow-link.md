@@ -1,6 +1,6 @@
 # 863. BUG: K50, a replay over a narrow link is sent each page many times
 
-It is fixed for a replay of one range, and **open** for one of many.
+This fixed it for a replay of one range. [Journal 1261](1261-an-answer-that-is-still-arriving.md) closed the rest.
 
 **How it showed.** A validator on 8 Mbit/s fell behind under 200 of the largest requests a second. Then the quorum needed it, and nothing was saved for the rest of the run, while its link was full. No link was held up by the allowance.
 

@@ -146,6 +146,7 @@ a transfer's. The files and types that they name may have moved.
 | 1040 | [A renewal fences off every program that uses the trust file](1040-a-renewal-fences-off-every-program.md) | |
 | 1041 | [A line that may be a label is read as one, or the file is refused](1041-a-label-is-read-or-refused.md) | |
 | 1260 | [A stream and a budget for each class of traffic](1260-streams-and-budgets.md) | Supersedes 615, 860 and 864 |
+| 1261 | [A page is not asked for again while it is still arriving](1261-an-answer-that-is-still-arriving.md) | |
 
 ## Signatures, memory and operations
 
@@ -562,7 +563,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 860 | [BUG: K20, an honest sender's votes are held up after its link has stood still](860-a-link-that-stood-still.md) | |
 | 861 | [BUG: K51, an overdrawn observer has its validator's requests dropped](861-an-observer-empties-its-members-queue.md) | |
 | 862 | [BUG: K52, repeats of a header refill a sender's bucket](862-a-header-that-counts-again.md) | |
-| 863 | [BUG: K50, a replay over a narrow link is sent each page many times](863-a-replay-over-a-narrow-link.md) | A known issue |
+| 863 | [BUG: K50, a replay over a narrow link is sent each page many times](863-a-replay-over-a-narrow-link.md) | Closed by 1261 |
 | 864 | [BUG: K20, a bucket for all messages holds up honest relays](864-a-bucket-for-all-messages.md) | |
 | 865 | [BUG: K20, liars within their allowance, and a seat that a crowd keeps behind](865-what-the-allowance-left-untested.md) | |
 | 875 | [V70: `submit` called a payment failed that its idempotency key had made](875-a-file-called-its-key-failed.md) | |

@@ -223,6 +223,7 @@ fn deliver_to(inbox: Inbox) -> Deliver {
         inbox.push(match arrival {
             Arrival::Connected => Input::Event(Event::Connected(from)),
             Arrival::Disconnected => Input::Event(Event::Disconnected(from)),
+            Arrival::Progress(bytes) => Input::Event(Event::Arriving { from, bytes }),
             Arrival::Stranger(wire, bytes, credit) => {
                 Input::Stranger { from, message: decode(wire, bytes, &credit)?, credit }
             }

@@ -27,6 +27,13 @@ pub enum Event {
         /// The message, of which nothing has been verified.
         message: Message,
     },
+    /// More has come of a peer's page or chunk, which is not yet whole.
+    Arriving {
+        /// The sender's node key.
+        from: PublicKey,
+        /// How much has come since the last such event.
+        bytes: usize,
+    },
     /// A link to this peer has come up.
     Connected(PublicKey),
     /// The link to this peer has gone down.

@@ -11,6 +11,10 @@ use epochal_protocol::Time;
 
 /// Credit is granted in amounts of at least this many bytes.
 pub const GRANT_BYTES: usize = 128 << 10;
+/// A message goes in pieces of this size, between which more urgent ones can pass.
+pub const PIECE_BYTES: usize = 16 << 10;
+/// The least time between two reports of one link's [`Progress`].
+const REPORT_PERIOD: Duration = Duration::from_millis(50);
 /// Bytes that may wait to be sent on one stream. Messages beyond that are dropped.
 pub const QUEUE_BYTES: usize = 8 << 20;
 /// Requests that have waited this long to be sent are dropped. Their leader has most likely handed over, and their node still
@@ -113,6 +117,27 @@ impl<T> SendQueue<T> {
         {
             self.bytes -= length;
         }
+    }
+}
+
+/// Decides when a shell raises [`Event::Arriving`](crate::Event::Arriving) for one link.
+#[derive(Debug, Default)]
+pub struct Progress {
+    unreported: usize,
+    next_report: Time,
+}
+
+impl Progress {
+    /// A piece has come that is not its message's last. Returns the bytes to report, if it is time to.
+    pub fn on_piece(&mut self, now: Time, class: TrafficClass) -> Option<usize> {
+        if class != TrafficClass::CatchUp {
+            return None;
+        }
+        self.unreported += PIECE_BYTES;
+        (now >= self.next_report).then(|| {
+            self.next_report = now + REPORT_PERIOD;
+            std::mem::take(&mut self.unreported)
+        })
     }
 }
 

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BufMut;
+use epochal_protocol::Time;
 use epochal_protocol::codec::Malformed;
 use epochal_replica::limits::MAX_MESSAGE_BYTES;
-use epochal_replica::streams::{GRANT_BYTES, TrafficClass};
+use epochal_replica::streams::{GRANT_BYTES, PIECE_BYTES, Progress, TrafficClass};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -20,7 +21,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::frame::LENGTH_BYTES;
 use super::outbox::Outbox;
-use super::piece::{Head, PIECE_BYTES};
+use super::piece::Head;
 use super::traffic::{Flow, Flows};
 use crate::limits::LINK_HEARTBEAT;
 
@@ -93,6 +94,7 @@ impl Inflow<'_> {
 }
 
 /// Carries messages both ways, and returns why it could not go on. The peer may be silent for as long as `patience`.
+/// `report` is told of the [progress](Progress) of answers to those who catch up.
 pub async fn carry(
     stream: impl AsyncRead + AsyncWrite,
     patience: Duration,
@@ -100,6 +102,7 @@ pub async fn carry(
     windows: Windows,
     flows: &Flows,
     deliver: impl Fn(&[u8], Credit) -> Result<(), Malformed>,
+    report: impl Fn(usize),
 ) -> io::Error {
     let (reader, writer) = tokio::io::split(stream);
     let inflow = Inflow { windows, granted: Mutex::default(), outbox: &outbox };
@@ -111,7 +114,7 @@ pub async fn carry(
         ended = inflow.grant(TrafficClass::Requests) => ended,
         ended = inflow.grant(TrafficClass::CatchUp) => ended,
         ended = write(writer, &outbox, &flows.sent) => ended,
-        ended = read(reader, &inflow, &flows.received, deliver) => ended,
+        ended = read(reader, &inflow, &flows.received, deliver, report) => ended,
     };
     error
 }
@@ -165,8 +168,10 @@ async fn read(
     inflow: &Inflow<'_>,
     flow: &Flow,
     deliver: impl Fn(&[u8], Credit) -> Result<(), Malformed>,
+    report: impl Fn(usize),
 ) -> io::Result<Infallible> {
     let (mut begun, mut in_turn) = (<[Option<(Vec<u8>, Credit)>; CLASSES]>::default(), 0);
+    let (opened, mut progress) = (Instant::now(), Progress::default());
     let out_of_place = || io::Error::other("it broke the framing of its streams");
     loop {
         let mut head = [0; 4];
@@ -192,6 +197,7 @@ async fn read(
         if message.len() < credit.length {
             let class = credit.class;
             begun[class as usize] = Some((message, credit));
+            progress.on_piece(Time(0) + opened.elapsed(), class).into_iter().for_each(&report);
         } else {
             flow.count(LENGTH_BYTES + message.len());
             deliver(&message, credit).map_err(io::Error::other)?;
@@ -244,9 +250,12 @@ mod tests {
 
     async fn ends(stream: DuplexStream) -> Option<io::Error> {
         let (windows, flows) = (Windows::new(&[TrafficClass::Payloads]), Flows::default());
-        timeout(60 * PATIENCE, carry(stream, PATIENCE, Outbox::new(1), windows, &flows, |_, _| Ok(())))
-            .await
-            .ok()
+        timeout(
+            60 * PATIENCE,
+            carry(stream, PATIENCE, Outbox::new(1), windows, &flows, |_, _| Ok(()), |_| ()),
+        )
+        .await
+        .ok()
     }
 
     /// Runs one end of a link, and returns its outbox and the credit of each message that it receives.
@@ -255,7 +264,7 @@ mod tests {
         let (queues, windows) = (outbox.clone(), Windows::new(&TrafficClass::ALL));
         tokio::spawn(async move {
             let deliver = |_: &[u8], credit| ear.send(credit).map_err(|_| Malformed("unheard".into()));
-            carry(stream, PATIENCE, queues, windows, &Flows::default(), deliver).await
+            carry(stream, PATIENCE, queues, windows, &Flows::default(), deliver, |_| ()).await
         });
         (outbox, heard)
     }

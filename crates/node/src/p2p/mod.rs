@@ -70,6 +70,8 @@ pub enum Arrival<'a> {
     Message(u16, &'a [u8], Credit),
     /// Likewise, from a node that is not admitted. Its link is not announced.
     Stranger(u16, &'a [u8], Credit),
+    /// So many more bytes have come of a page or a chunk that is not yet whole.
+    Progress(usize),
 }
 
 /// The callback for arrivals. If it finds a message malformed, the link is closed.
@@ -424,9 +426,11 @@ impl Peers {
         let task = self.spawn(channel, async move {
             let deliver =
                 |message: &[u8], credit| (peers.deliver)(key, Arrival::Message(wire, message, credit));
+            let report = |bytes| _ = (peers.deliver)(key, Arrival::Progress(bytes));
             let patience = peers.slowest.get().silence();
             let error =
-                link::carry(stream, patience, unsent, inbound, peers.traffic.on(channel), deliver).await;
+                link::carry(stream, patience, unsent, inbound, peers.traffic.on(channel), deliver, report)
+                    .await;
             peers.forget_own_link(key, channel, &error);
         });
         *peer.link(channel) = Some(Link { outbox, id: Some(id), task });
@@ -451,6 +455,7 @@ impl Peers {
                     inbound,
                     peers.traffic.on(channel),
                     deliver,
+                    |_| (),
                 );
                 _ = timeout(limits::STRANGER_VISIT, carry).await;
             });

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochal_protocol::Time;
-use epochal_replica::streams::{SendQueue, TrafficClass};
+use epochal_replica::streams::{PIECE_BYTES, SendQueue, TrafficClass};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::frame::{Frame, LENGTH_BYTES};
-use super::piece::{Head, PIECE_BYTES};
+use super::piece::Head;
 use super::traffic::Flow;
 use crate::limits::LINK_BUFFER_BYTES;
 

@@ -5,9 +5,6 @@
 
 use epochal_replica::streams::TrafficClass;
 
-/// The most of a message that follows one head.
-pub const PIECE_BYTES: usize = 32 << 10;
-
 /// What comes next on a link.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Head {

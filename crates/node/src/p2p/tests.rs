@@ -20,6 +20,8 @@ struct Node {
     number: u8,
     address: String,
     peers: Arc<Peers>,
+    /// The bytes of unfinished messages that it has been told of.
+    progress: Arc<AtomicUsize>,
     heard: mpsc::UnboundedReceiver<(Heard, Option<Credit>)>,
 }
 
@@ -82,11 +84,17 @@ impl Node {
         let mut config = Config::new(address, address);
         adjust(&mut config);
         let (ear, heard) = mpsc::unbounded_channel();
+        let progress = Arc::<AtomicUsize>::default();
+        let reported = progress.clone();
         let deliver = move |from, arrival: Arrival| {
             let from = (0..10).find(|&number| key(number) == from).unwrap();
             _ = ear.send(match arrival {
                 Arrival::Connected => (Heard::Connected(from), None),
                 Arrival::Disconnected => (Heard::Disconnected(from), None),
+                Arrival::Progress(bytes) => {
+                    reported.fetch_add(bytes, Relaxed);
+                    return Ok(());
+                }
                 Arrival::Stranger(..) => (Heard::Stranger(from), None),
                 Arrival::Message(wire, bytes, credit) => {
                     let (encoded_in, message): (u16, _) = epochal_protocol::codec::decode(bytes)?;
@@ -101,7 +109,7 @@ impl Node {
         let peers =
             Peers::new(&config, &secret, build, network, runtimes, Resolver::new(look_up), Box::new(deliver));
         tokio::spawn(peers.clone().listen(listener, limits::PENDING_CONNECTIONS));
-        Self { number, address: address.to_string(), peers, heard }
+        Self { number, address: address.to_string(), peers, progress, heard }
     }
 
     fn dialled(&self) -> Peer {
@@ -336,6 +344,16 @@ async fn a_flood_of_bulk_fills_only_its_own_queues() {
     host.send(&caller, TrafficClass::CatchUp, b"answer");
     assert_eq!(caller.next().await, Heard::Message(2, b"answer".into()));
     assert_eq!(caller.peers.traffic.bulk.received.messages.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_large_page_is_reported_while_it_arrives_and_a_large_block_is_not() {
+    let (caller, mut host) = pair(1, 2).await;
+    for (class, is_reported) in [(TrafficClass::Payloads, false), (TrafficClass::CatchUp, true)] {
+        caller.send(&host, class, &vec![0; 1 << 20]);
+        host.next().await;
+        assert_eq!(host.progress.load(Relaxed) > 0, is_reported);
+    }
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! What this node knows of the others: who may connect, who is there, how far away, and what share each gets.
 
+mod arrivals;
 mod budgets;
 mod participation;
 mod prober;

@@ -10,6 +10,7 @@ use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, Seat, SeededRng, S
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::arrivals::Arrivals;
 use super::sites::Sites;
 use super::weights::{Flow, Weights};
 use crate::context::Context;
@@ -56,6 +57,7 @@ pub(crate) struct Peers {
     known: BTreeMap<PublicKey, PeerState>,
     weights: Weights,
     sites: Sites,
+    pub arrivals: Arrivals,
 }
 
 #[derive(Debug, Default)]
@@ -147,6 +149,7 @@ impl Peers {
             known: BTreeMap::new(),
             weights: Weights::default(),
             sites: Sites::default(),
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -212,6 +215,7 @@ impl Peers {
 
     pub fn on_disconnected(&mut self, peer: &PublicKey) {
         self.update(peer, |known| known.link = Link::Down);
+        self.arrivals.forget(peer);
     }
 
     /// Any message shows that its sender is alive.
@@ -301,11 +305,13 @@ impl Peers {
     }
 
     pub fn on_page_asked(&mut self, peer: &PublicKey) {
+        self.arrivals.on_asked(*peer);
         self.update(peer, |known| known.pages_owed = known.pages_owed.saturating_add(1));
     }
 
     /// The peer has answered a request for a page, in time or not. It keeps only a few waiting, and has dropped any others.
     pub fn on_page_answered(&mut self, peer: &PublicKey) {
+        self.arrivals.on_answered(peer);
         let most = limits::READS_PER_PEER as u32;
         self.update(peer, |known| known.pages_owed = known.pages_owed.min(most).saturating_sub(1));
     }

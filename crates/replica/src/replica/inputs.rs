@@ -20,6 +20,11 @@ impl Replica {
             Event::Stranger { from, message } => {
                 self.trust.on_stranger(&self.cx, self.own_close(), from, message, &mut self.out)
             }
+            Event::Arriving { from, bytes } => {
+                if let Some(name) = self.stand_ins.name_of(from) {
+                    self.peers.arrivals.on_progress(now, &name, bytes);
+                }
+            }
             Event::Connected(peer) => self.change_links(|stand_ins| stand_ins.on_connected(peer)),
             Event::Disconnected(peer) => self.change_links(|stand_ins| stand_ins.on_disconnected(peer)),
             Event::Call { call_id, connection, call } => {

@@ -1,5 +1,6 @@
 //! Fetching a stretch of the log, a page at a time, from whichever peer obliges.
 //!
+//! No page is asked for again while a peer that owes it is still sending, since on a narrow link each copy delays all the others.
 //! A peer that is silent is replaced by another, but its page is still used if it comes first. Each silence lengthens
 //! the wait for the next peer, so that busy servers are not given ever more of the same request. The peer table remembers
 //! how each peer has served, so a Byzantine one that is silent or slow costs one wait, and not one for each page.
@@ -109,8 +110,10 @@ impl RangeFetch {
         if is_open
             && let Some((silent, &since)) = self.peer.and_then(|peer| self.asked.get_key_value(&peer))
             && out.poll(since + after)
-            && let Some(server) =
-                servers.iter().filter(|it| !self.asked.contains_key(it)).choose(&mut out.rng)
+            && let Some(server) = servers
+                .iter()
+                .filter(|it| !self.asked.contains_key(it) && peers.arrivals.quiet_at(it) <= now)
+                .choose(&mut out.rng)
         {
             peers.on_not_served(Service::Entries, silent, now - since);
             (self.peer, self.waiting, self.next) = (Some(*server), false, now);
@@ -138,6 +141,9 @@ impl RangeFetch {
         out: &mut Outbox,
     ) -> Option<PublicKey> {
         if self.is_done() || !self.verifying.is_empty() || !out.poll(self.next) {
+            return None;
+        }
+        if self.waiting && self.asked.keys().any(|peer| !out.poll(peers.arrivals.quiet_at(peer))) {
             return None;
         }
         if self.waiting

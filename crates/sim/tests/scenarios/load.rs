@@ -396,9 +396,9 @@ fn so_it_does_beside_a_crowd() -> Verdict {
 }
 
 /// A validator that receives 1 MB/s is down while the log `grows`, and then the quorum needs it.
-fn replays_over_a_narrow_link(grows: impl Fn(&mut World) -> Verdict, limit: u64) -> Verdict {
-    let flags =
-        "--link-mbit 1000,1000,8,1000 --round-trip-ms 80 --cache-mib 512 --tune copy.far_entries=100000000";
+fn replays_over_a_narrow_link(seats: usize, grows: impl Fn(&mut World) -> Verdict, limit: u64) -> Verdict {
+    let links = format!("--validators {seats} --link-mbit 1000,1000,8{}", ",1000".repeat(seats - 3));
+    let flags = format!("{links} --round-trip-ms 80 --cache-mib 512 --tune copy.far_entries=100000000");
     let load = Load::from_flags(&format!(
         "--clients 20 --accounts 10000 --stakes 10 --warm-up 0 --rate 100 --seconds 1 {flags}"
     ));
@@ -406,7 +406,7 @@ fn replays_over_a_narrow_link(grows: impl Fn(&mut World) -> Verdict, limit: u64)
     load.run_in(&mut world, |_| ())?;
     world.crash(2, Crash::Kill);
     grows(&mut world)?;
-    world.crash(3, Crash::Kill);
+    (3..3 + seats / 3).for_each(|id| world.crash(id, Crash::Kill));
     world.start(2)?;
     let payment = world.pay(Some(0));
     world.run_until("the transfer is saved", seconds(limit), |world| world.saved(payment).is_some())
@@ -424,21 +424,33 @@ fn a_replay_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {
         }
         world.run_until("all is saved", seconds(60), world.requests_so_far())
     };
-    replays_over_a_narrow_link(grows, 2 * 28)
+    replays_over_a_narrow_link(4, grows, 2 * 28)
 }
 
 /// It has missed 19 MB of single transfers, which it asks for in eight ranges at once.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K50", fails_with = "waited 38s in vain until the transfer is saved")]
-fn nor_is_one_of_many_ranges() -> Verdict {
+fn a_replay_of_many_ranges_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {
     let grows = |world: &mut World| {
         world.offer(20_000);
         world.run_for(seconds(5))?;
         world.offer(0);
         world.run_for(seconds(3))
     };
-    replays_over_a_narrow_link(grows, 2 * 19)
+    replays_over_a_narrow_link(4, grows, 2 * 19)
+}
+
+/// With 22 seats it asks fourteen peers at once, and no page comes whole for seconds.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_replay_from_many_peers_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {
+    let grows = |world: &mut World| {
+        world.offer(10_000);
+        world.run_for(seconds(4))?;
+        world.offer(0);
+        world.run_for(seconds(3))
+    };
+    replays_over_a_narrow_link(22, grows, 2 * 8)
 }
 
 /// The liar sends each leader 10 MB/s, and 15 MB in all fit in the queues on the way.

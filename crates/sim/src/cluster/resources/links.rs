@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_protocol::Time;
-use epochal_replica::streams::{GRANT_BYTES, QUEUE_BYTES, SendQueue, TrafficClass};
+use epochal_replica::streams::{GRANT_BYTES, PIECE_BYTES, QUEUE_BYTES, SendQueue, TrafficClass};
 use epochal_replica::{Event, Message};
 
 use super::runtime::{Channel, Frame, Held, Receiving, Sending, Stage, Step, Stream, Thread};
@@ -114,7 +114,22 @@ impl World {
         if self.share_a_host(from, to) {
             return self.on_frame_received(to, frame);
         }
-        self.receive(to, Some(frame.stream.channel()), frame.bytes, Step::FrameReceived(frame));
+        // Only the pieces of these concern the replica.
+        let (stream, channel) = (frame.stream, frame.stream.channel());
+        let pieces = if channel.is_bulk { (frame.bytes - 1) / PIECE_BYTES } else { 0 };
+        (0..pieces).for_each(|_| self.receive(to, Some(channel), PIECE_BYTES, Step::PieceReceived(stream)));
+        self.receive(to, Some(channel), frame.bytes - pieces * PIECE_BYTES, Step::FrameReceived(frame));
+    }
+
+    pub(super) fn on_piece_received(&mut self, id: MachineId, stream: Stream) {
+        let now = self.now;
+        if let Some(bytes) = self.receiving(id, stream).progress.on_piece(now, stream.class) {
+            self.post(
+                id,
+                self.incarnation(id),
+                Event::Arriving { from: self.machines[stream.peer].node_key, bytes },
+            );
+        }
     }
 
     pub(super) fn on_frame_received(&mut self, id: MachineId, frame: Frame) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochal_protocol::Time;
-use epochal_replica::streams::{SendQueue, TrafficClass, Unpaid};
+use epochal_replica::streams::{Progress, SendQueue, TrafficClass, Unpaid};
 use epochal_replica::{Action, CallId, Credit, Job, JobStep, Lane, Message, Reply, TaskResult};
 
 use super::credit::{ClientCall, Gate};
@@ -141,6 +141,7 @@ pub(super) struct Receiving {
     /// The credit that messages hold, and what they have given back since the last grant.
     pub held: usize,
     pub freed: usize,
+    pub progress: Progress,
 }
 
 /// A message on its way through one end of a connection.
@@ -198,6 +199,7 @@ pub(crate) enum Step {
 
     FrameWritten(Frame),
     FrameSent(Frame),
+    PieceReceived(Stream),
     FrameReceived(Frame),
     FrameRead(Frame),
     /// Credit has come back from a peer.

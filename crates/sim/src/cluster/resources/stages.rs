@@ -138,6 +138,7 @@ impl World {
             Step::BatchSynced(batch) => self.finish_batch(id, batch.lane, batch.reports),
             Step::FrameWritten(frame) => self.on_frame_written(id, frame),
             Step::FrameSent(frame) => self.on_frame_sent(id, frame),
+            Step::PieceReceived(stream) => self.on_piece_received(id, stream),
             Step::FrameReceived(frame) => self.on_frame_received(id, frame),
             Step::FrameRead(frame) => self.on_frame_read(id, frame),
             Step::Granted { stream, connection, bytes } => self.on_granted(id, stream, connection, bytes),
