@@ -1,6 +1,6 @@
 # 995. The last fixes, attacked
 
-The challenge's view held. The attack on paced accepting found a bug, [Z30](997-a-flood-of-handshakes.md), which is **open**. It is older than the pacing, which makes it worse.
+The challenge's view held. The attack on paced accepting found a bug, [Z30](997-a-flood-of-handshakes.md), which has since been fixed. It is older than the pacing, which makes it worse.
 
 ## A challenge's view ([935](935-a-challenge-from-an-earlier-view.md))
 

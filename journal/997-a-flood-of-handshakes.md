@@ -1,6 +1,6 @@
 # 997. BUG: Z30, a flood of handshakes from a few addresses makes new callers fail
 
-It is **open**, and no fix was tried.
+It is fixed in [1230](1230-turns-and-places-by-address.md). This is how it stood before.
 
 **How it showed.** In [995](995-the-last-fixes-attacked.md), a stranger sent ClientHellos to the API of a validator on two busy cores, from at most nine addresses. At 6,000 a second, 5 of 40 new callers from another address
 failed, with 5 s for each step. At 3,000 none did. That fills no link, and needs no credential.

@@ -601,9 +601,10 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 990 | [BUG: O31, small blocks in slow rounds hold a backlog for over 30 s](990-small-blocks-in-slow-rounds.md) | A known issue |
 | 995 | [The last fixes, attacked](995-the-last-fixes-attacked.md) | |
 | 996 | [Two planted bugs went uncaught](996-two-planted-bugs-went-uncaught.md) | |
-| 997 | [BUG: Z30, a flood of handshakes from a few addresses makes new callers fail](997-a-flood-of-handshakes.md) | A known issue |
+| 997 | [BUG: Z30, a flood of handshakes from a few addresses makes new callers fail](997-a-flood-of-handshakes.md) | Fixed in 1230 |
 | 998 | [BUG: T72, a newcomer in doubt followed the forgers](998-a-newcomer-followed-the-forgers.md) | |
 | 1098 | [BUG: H49, a validator is ready before it is whole](1098-ready-before-whole.md) | Fixed |
+| 1230 | [Turns and places go by address](1230-turns-and-places-by-address.md) | Supersedes the fix of 906 |
 
 ## Where the replaced designs are
 

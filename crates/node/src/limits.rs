@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochal_flow::CreditLimits;
 
 // Unauthenticated connections, on any port.
-/// Connections on one port that have not yet authenticated.
+/// Connections on one port that are in their handshakes. At least as many again may wait for theirs.
 pub const PENDING_CONNECTIONS: usize = 1024;
 /// A port remembers at least so many of the addresses that last authenticated, and at most twice as many.
 pub const FAMILIAR_ADDRESSES: usize = 8192;
@@ -19,8 +19,10 @@ pub const LINGER: Duration = Duration::from_secs(1);
 pub const RESERVED_DESCRIPTORS: usize = 6 << 10;
 /// Connections that the kernel queues for a port until they are accepted.
 pub const LISTEN_BACKLOG: u32 = 4096;
-/// Clients' connections that are accepted before the thread's other tasks, sockets and timers have a turn.
-pub const ACCEPTS_PER_TURN: usize = 16;
+/// Handshakes that one port begins before the thread's other tasks, sockets and timers have a turn.
+pub const HANDSHAKES_PER_TURN: usize = 16;
+/// Connections that may leave the kernel's queue for each handshake, so that in a flood emptying it has most of the time.
+pub const ACCEPTS_PER_HANDSHAKE: usize = 32;
 /// The pause after `accept` fails, as it does when file descriptors run out.
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 

@@ -168,7 +168,7 @@ fn run_once<M: Machine>(
     client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));
     client_runtime.spawn(api::serve(
         within(&client_runtime, || api_port.open())?,
-        descriptors.pending,
+        descriptors,
         auth.clone(),
         dispatcher.clone(),
     ));

@@ -84,8 +84,8 @@ impl Meter {
         Ok((request.map(|inner| Body::new(metered(inner))), charge))
     }
 
-    /// Meters a response's body. The call's own charge lasts until the last of that body has been written.
-    pub fn respond(self, response: Response<Body>, call: Charge) -> Response<Body> {
+    /// Meters a response's body. `call` holds the call's own charge, and is kept until the last of that body has been written.
+    pub fn respond(self, response: Response<Body>, call: impl Send + Sync + 'static) -> Response<Body> {
         response
             .map(|inner| Body::new(ResponseBody { inner, meter: self, is_first: true, call: Arc::new(call) }))
     }
@@ -232,11 +232,11 @@ impl Framing {
     }
 }
 
-struct ResponseBody {
+struct ResponseBody<C> {
     inner: Body,
     meter: Meter,
     is_first: bool,
-    call: Arc<Charge>,
+    call: Arc<C>,
 }
 
 /// Bytes of a response, which stay charged until the HTTP library has written and dropped them.
@@ -253,7 +253,7 @@ impl<C> AsRef<[u8]> for Unsent<C> {
     }
 }
 
-impl HttpBody for ResponseBody {
+impl<C: Send + Sync + 'static> HttpBody for ResponseBody<C> {
     type Data = Bytes;
     type Error = axum::BoxError;
 

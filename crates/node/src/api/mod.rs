@@ -9,6 +9,7 @@ mod budget;
 mod buffers;
 pub mod codes;
 mod grpc;
+mod guests;
 mod index_methods;
 mod json;
 mod json_mapping;
@@ -41,12 +42,15 @@ pub use self::auth::Auth;
 use self::auth::{Budgets, ConnectionGuard};
 use self::budget::Charge;
 pub use self::codes::outcome_name;
+use self::guests::{Guests, Stay, Visitor};
 pub use self::members::bank_credential_name;
 use self::metering::{Kind, Meter, Refusals};
 pub use self::responses::account_in;
 use crate::limits;
+use crate::runtime::descriptors::Descriptors;
 use crate::runtime::dispatcher::{Caller, Dispatcher};
 use crate::runtime::http::Verdict;
+use crate::runtime::lobby::Lobby;
 use crate::runtime::pending::{Authenticated, PendingConnections};
 use crate::runtime::probation::Probation;
 use crate::runtime::{http, listen};
@@ -55,6 +59,7 @@ struct Api {
     auth: Arc<Auth>,
     dispatcher: Arc<Dispatcher>,
     routes: Router,
+    guests: Guests,
 }
 
 /// One credential's use of a connection. A gateway may show several on one.
@@ -62,49 +67,46 @@ struct Session {
     caller: Caller,
     meter: Meter,
     budgets: Arc<Budgets>,
-    _guard: ConnectionGuard,
+    _place: Either<ConnectionGuard, Stay>,
 }
 
 /// A connection, as its calls see it.
 struct Connection {
     authenticated: Authenticated,
+    visitor: Arc<Visitor>,
     sessions: Mutex<Vec<Session>>,
     refusals: Refusals,
     /// Gets the budgets of each credential that is shown, so that the connection ends with any of them.
     shown: UnboundedSender<Arc<Budgets>>,
 }
 
-impl Connection {
-    fn add(&self, sessions: &mut Vec<Session>, session: Session) {
-        _ = self.shown.send(session.budgets.clone());
-        sessions.push(session);
-        self.authenticated.set();
-    }
-}
-
-/// Serves clients for as long as the node runs. At most `strangers` connections have yet to show a credential.
-pub async fn serve(listener: TcpListener, strangers: usize, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
-    let api = Arc::new(Api { auth, dispatcher, routes: json::routes().merge(grpc::routes()).with_state(()) });
-    let (mut pending, runtime) = (PendingConnections::new(strangers, limits::HANDSHAKE), Handle::current());
-    let mut listener = listen::Paced::new(listener);
+/// Serves clients for as long as the node runs.
+pub async fn serve(listener: TcpListener, most: Descriptors, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
+    let routes = json::routes().merge(grpc::routes()).with_state(());
+    let api = Arc::new(Api { auth, dispatcher, routes, guests: Guests::default() });
+    let (mut pending, runtime) =
+        (PendingConnections::new(most.pending, limits::HANDSHAKE), Handle::current());
+    let mut lobby = Lobby::new(listener, runtime.clone());
     loop {
-        let (socket, from) = listener.accept(limits::CLIENT_KEEPALIVE).await;
-        // Where no credential is asked for, a connection is let in or closed at once.
-        let Ok(session) = api.auth.anyone().map(|budgets| api.open_session(budgets)).transpose() else {
-            continue;
-        };
+        // All the callers that the node has room for may dial at once, and from one address.
+        let vacant = most.clients.saturating_sub(api.dispatcher.metrics.clients.get() as usize);
+        let (socket, from) = lobby.next(most.pending.max(vacant), &pending).await;
+        _ = listen::tune(&socket, limits::CLIENT_KEEPALIVE);
         let task = |authenticated| {
-            let (shown, credentials) = unbounded_channel();
-            let connection =
-                Connection { authenticated, sessions: Mutex::default(), refusals: Refusals::new(), shown };
-            if let Some(session) = session {
-                connection.add(&mut connection.sessions.lock(), session);
-            }
+            let ((shown, credentials), visitor) = (unbounded_channel(), Visitor::new(from.ip()));
+            let connection = Connection {
+                authenticated,
+                visitor,
+                sessions: Mutex::default(),
+                refusals: Refusals::new(),
+                shown,
+            };
             let api = api.clone();
             async move {
                 tokio::select! {
                     () = api.accept(socket, &connection) => {}
                     () = any_ends(credentials) => {}
+                    () = connection.visitor.displaced.notified() => {}
                 }
             }
         };
@@ -120,8 +122,13 @@ async fn any_ends(mut credentials: UnboundedReceiver<Arc<Budgets>>) {
 }
 
 impl Api {
-    fn open_session(&self, budgets: Arc<Budgets>) -> Result<Session, Status> {
-        let Some(guard) = budgets.guard(&self.dispatcher.metrics.clients) else {
+    fn open_session(&self, budgets: Arc<Budgets>, visitor: &Arc<Visitor>) -> Result<Session, Status> {
+        let free = budgets.guard(&self.dispatcher.metrics.clients);
+        let place = match self.auth.anyone() {
+            None => free.map(Either::Left),
+            Some(_) => self.guests.seat(visitor, free).map(Either::Right),
+        };
+        let Some(place) = place else {
             self.dispatcher.metrics.over_quota.inc();
             return Err(Status::unavailable(
                 "this credential has all the connections that it may; close some",
@@ -131,7 +138,7 @@ impl Api {
             caller: self.dispatcher.caller_in(&budgets.credit),
             meter: Meter::new(budgets.memory.clone()),
             budgets,
-            _guard: guard,
+            _place: place,
         })
     }
 
@@ -157,8 +164,9 @@ impl Api {
         let refuse = refusal_for(&request);
         match self.admit(request, connection) {
             Ok((request, meter, charge)) => {
-                let response = self.routes.clone().oneshot(request);
-                Verdict::Answer(Either::Left(response.map_ok(|response| meter.respond(response, charge))))
+                let (response, call) =
+                    (self.routes.clone().oneshot(request), (charge, connection.visitor.open_call()));
+                Verdict::Answer(Either::Left(response.map_ok(|response| meter.respond(response, call))))
             }
             Err(status) if connection.authenticated.is_set() => {
                 Verdict::Answer(Either::Right(ready(Ok(connection.refusals.bound(refuse(status))))))
@@ -180,7 +188,9 @@ impl Api {
         let known = sessions.iter().position(|session| Arc::ptr_eq(&session.budgets, &budgets));
         let place = known.unwrap_or(sessions.len());
         if known.is_none() {
-            connection.add(&mut sessions, self.open_session(budgets)?);
+            sessions.push(self.open_session(budgets.clone(), &connection.visitor)?);
+            _ = connection.shown.send(budgets);
+            connection.authenticated.set();
         }
         let Session { caller, meter, .. } = &sessions[place];
         let kind = grpc::kind_of(request.uri().path()).unwrap_or(Kind::Json);

@@ -73,8 +73,8 @@ pub async fn serve(listener: TcpListener, metrics: Arc<Metrics>) {
         .with_state(metrics);
     let mut open = PendingConnections::new(limits::COSIGNER_CONNECTIONS, Duration::MAX);
     loop {
-        let ((socket, from), routes) =
-            (listen::accept(&listener, limits::CLIENT_KEEPALIVE).await, routes.clone());
+        let ((socket, from), routes) = (listen::accept(&listener).await, routes.clone());
+        _ = listen::tune(&socket, limits::CLIENT_KEEPALIVE);
         let respond = move |request| Verdict::Answer(routes.clone().oneshot(request));
         open.spawn(&Handle::current(), from.ip(), |_| http::serve(socket, limits::ADMIN_STREAMS, respond))
             .await;

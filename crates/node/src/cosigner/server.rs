@@ -21,7 +21,8 @@ use super::admin::{self, Metrics};
 use super::home::{CosignerHome, Opened};
 use super::wire::{self, Answerer, Stream};
 use crate::p2p::{Frame, SOFTWARE};
-use crate::runtime::listen::{Paced, Port};
+use crate::runtime::listen::{self, Port};
+use crate::runtime::lobby::Lobby;
 use crate::runtime::pending::{Authenticated, PendingConnections};
 use crate::runtime::signals::stop_signal;
 use crate::telemetry::logging;
@@ -109,10 +110,11 @@ fn write(mut folder: CosignerFolder, mut unwritten: Receiver<Write>) -> Result<(
 
 impl Server {
     async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let mut listener = Paced::new(listener);
+        let mut lobby = Lobby::new(listener, Handle::current());
         let mut pending = PendingConnections::new(limits::COSIGNER_CONNECTIONS, limits::HANDSHAKE);
         for connection in 0.. {
-            let (socket, from) = listener.accept(limits::PEER_KEEPALIVE).await;
+            let (socket, from) = lobby.next(limits::COSIGNER_CONNECTIONS, &pending).await;
+            _ = listen::tune(&socket, limits::PEER_KEEPALIVE);
             let serve = |authenticated| self.clone().serve(connection, socket, authenticated);
             pending.spawn(&Handle::current(), from.ip(), serve).await;
         }

@@ -57,6 +57,7 @@ use self::strangers::Strangers;
 pub use self::traffic::Traffic;
 pub use self::wire::{WIRE_VERSION, WIRE_VERSIONS, WireVersion};
 use crate::runtime::listen;
+use crate::runtime::lobby::Lobby;
 use crate::runtime::pending::{Authenticated, PendingConnections};
 use crate::{Config, Seed, limits};
 
@@ -271,12 +272,13 @@ impl Peers {
     /// Accepts connections from peers for as long as the node runs. At most `strangers` are in their handshakes.
     pub async fn listen(self: Arc<Self>, listener: TcpListener, strangers: usize) {
         let mut pending = PendingConnections::new(strangers, limits::HANDSHAKE);
+        // Anyone can make us do a handshake, so that is kept off the threads that carry votes.
+        let runtime = &self.runtimes[Channel::Bulk as usize];
+        let mut lobby = Lobby::new(listener, runtime.clone());
         loop {
-            let (socket, from) = listen::accept(&listener, limits::PEER_KEEPALIVE).await;
+            let (socket, from) = lobby.next(strangers, &pending).await;
             let slowest = self.slowest.get();
-            if slowest.keepalive() > limits::PEER_KEEPALIVE {
-                _ = listen::tune(&socket, slowest.keepalive());
-            }
+            _ = listen::tune(&socket, slowest.keepalive().max(limits::PEER_KEEPALIVE));
             pending.set_patience(slowest.handshake());
             let peers = self.clone();
             let handshake = |authenticated: Authenticated| async move {
@@ -295,8 +297,7 @@ impl Peers {
                     }
                 }
             };
-            // Anyone can make us do a handshake, so that is kept off the threads that carry votes.
-            pending.spawn(&self.runtimes[Channel::Bulk as usize], from.ip(), handshake).await;
+            pending.spawn(runtime, from.ip(), handshake).await;
         }
     }
 

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::link::Windows;
 use crate::limits;
-use crate::runtime::crowding::most_crowded;
+use crate::runtime::crowding::Crowd;
 
 /// The places for strangers' links, of type `L`. Dropping a link closes it.
 pub struct Strangers<L> {
@@ -74,12 +74,14 @@ impl<L> Strangers<L> {
         by_age.sort_by_key(|&nth| visit(nth));
         let mut weakest = by_age[0];
         if visit(weakest).is_some_and(|(since, _)| since.elapsed() < limits::STRANGER_STAY) {
-            // The caller comes first, so it loses a tie.
-            let held = by_age.iter().filter_map(|&nth| visit(nth)).map(|(_, from)| from);
-            let Some(crowded @ 1..) = most_crowded([from].into_iter().chain(held), |place| place) else {
-                return;
-            };
-            weakest = by_age[crowded - 1];
+            // The caller counts as its source's oldest, so it is the one to go if that holds most.
+            let mut crowd = Crowd::default();
+            crowd.insert(from.into(), None);
+            for (nth, (_, held)) in by_age.into_iter().filter_map(|nth| Some((nth, visit(nth)?))) {
+                crowd.insert(held.into(), Some(nth));
+            }
+            let Some((_, &Some(crowded))) = crowd.most_crowded(Some(from.into())).next() else { return };
+            weakest = crowded;
         }
         let place = &mut self.places[weakest];
         place.visitor = Some(Visitor { key, from, since: Instant::now(), link: open(place.inbound.clone()) });

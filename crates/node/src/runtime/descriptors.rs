@@ -5,7 +5,7 @@ use crate::limits;
 /// How many connections of each kind a node may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Descriptors {
-    /// Those that have not authenticated, on the peer port and again on the API's.
+    /// Those that are in their handshakes, on the peer port and again on the API's. Each port's lobby has as many again.
     pub pending: usize,
     /// Those to the admin port.
     pub admin: usize,
@@ -35,10 +35,11 @@ impl Descriptors {
 
     fn divide(limit: usize, max_clients: usize) -> Self {
         let sockets = limit - (limit / 2).min(limits::RESERVED_DESCRIPTORS);
-        let pending = (sockets / 8).clamp(1, limits::PENDING_CONNECTIONS);
+        let pending = (sockets / 12).clamp(1, limits::PENDING_CONNECTIONS);
         let admin = pending.min(limits::ADMIN_CONNECTIONS);
         // A quarter more covers the sockets that are being closed.
-        let clients = sockets.saturating_sub((2 * pending + admin) * 5 / 4).clamp(1, max_clients);
+        let clients =
+            sockets.saturating_sub((2 * pending + admin) * 5 / 4 + 2 * pending).clamp(1, max_clients);
         Self { pending, admin, clients }
     }
 }
@@ -50,6 +51,8 @@ fn a_low_limit_costs_connections_and_leaves_the_store_its_half() {
     assert_eq!([20_000, 65_536].map(|limit| Descriptors::divide(limit, 8192)), [usual; 2]);
     for limit in [256, 1024, 4096] {
         let Descriptors { pending, admin, clients } = Descriptors::divide(limit, 8192);
-        assert!((2 * pending + admin) * 9 / 8 + 3 + clients <= limit / 2 && clients > limit / 4);
+        assert!(
+            (2 * pending + admin) * 9 / 8 + 2 * pending + 3 + clients <= limit / 2 && clients > limit / 4
+        );
     }
 }

@@ -44,43 +44,16 @@ pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Accepts and tunes the next connection, retrying after errors.
-pub async fn accept(listener: &TcpListener, keepalive: Duration) -> (TcpStream, SocketAddr) {
+/// Accepts the next connection, retrying after errors.
+pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((stream, from)) if tune(&stream, keepalive).is_ok() => return (stream, from),
-            Ok(_) => {}
+            Ok(connection) => return connection,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(limits::ACCEPT_RETRY).await;
             }
         }
-    }
-}
-
-/// Accepts a few connections in each turn of the runtime, and leaves the rest in the kernel's queue.
-///
-/// Callers that have waited for a node all dial at once when it starts. Their handshakes would otherwise overflow the
-/// thread's queue of tasks, hold up the calls and timers of those who are in, and evict one another half done.
-pub struct Paced {
-    listener: TcpListener,
-    left: usize,
-}
-
-impl Paced {
-    /// Paces this listener.
-    pub fn new(listener: TcpListener) -> Self {
-        Self { listener, left: limits::ACCEPTS_PER_TURN }
-    }
-
-    /// Like [`accept`].
-    pub async fn accept(&mut self, keepalive: Duration) -> (TcpStream, SocketAddr) {
-        if self.left == 0 {
-            tokio::task::yield_now().await;
-            self.left = limits::ACCEPTS_PER_TURN;
-        }
-        self.left -= 1;
-        accept(&self.listener, keepalive).await
     }
 }
 
@@ -92,29 +65,4 @@ pub fn tune(stream: &TcpStream, keepalive: Duration) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(2 * keepalive))?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive).with_interval(keepalive / 2))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn callers_that_dial_at_once_are_let_in_a_few_at_a_time() {
-        const CALLERS: usize = 100;
-        let listener = Port::claim("test", ([127, 0, 0, 1], 0).into()).unwrap().open().unwrap();
-        let dial = |_| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let _callers = Vec::from_iter((0..CALLERS).map(dial));
-        let (mut listener, begun, mut most_waiting) =
-            (Paced::new(listener), Arc::new(AtomicUsize::new(0)), 0);
-        for accepted in 1..=CALLERS {
-            listener.accept(limits::CLIENT_KEEPALIVE).await;
-            most_waiting = most_waiting.max(accepted - begun.load(Relaxed));
-            let begun = begun.clone();
-            tokio::spawn(async move { begun.fetch_add(1, Relaxed) });
-        }
-        assert!(most_waiting <= 16, "{most_waiting} handshakes were queued at once");
-    }
 }

@@ -4,7 +4,7 @@
 //! - [`shares`] divides that thread among the members whose messages wait.
 //! - [`threads`] run its jobs and storage tasks, which they take from a [`queue`].
 //! - [`dispatcher`] takes calls for it, within each connection's [`credit`], and [`waiters`] routes the replies back.
-//! - [`listen`], [`pending`] and [`http`] accept connections, hold them until they authenticate, and serve HTTP.
+//! - [`listen`], [`lobby`], [`pending`] and [`http`] accept connections, give them turns, hold them until they authenticate, and serve HTTP.
 //! - [`moderation`] keeps the threads that serve clients from waking for every packet.
 
 pub mod blockage;
@@ -18,6 +18,7 @@ pub mod driver;
 pub mod http;
 pub mod inbox;
 pub mod listen;
+pub mod lobby;
 pub mod moderation;
 pub mod pending;
 pub mod probation;

@@ -1,32 +1,28 @@
 //! Bounds the connections that have not yet authenticated, in number and in time.
 //!
-//! When there are too many, the oldest from the source that has most is closed. Refusing new ones instead would
-//! let anyone block the port with a few idle sockets.
-//!
-//! A flood may have more addresses than there are places. So addresses that have authenticated before and those that have
-//! not are each sure of half the places. Ties are broken by lot, since by age no handshake would outlast a fast flood.
+//! When there are too many, the oldest from [the source that holds most](super::crowding) is closed. Refusing new ones
+//! instead would let anyone block the port with a few idle sockets.
 //!
 //! An aborted task keeps its socket until its runtime next turns to it, which a busy one may not do for seconds. So a
 //! socket counts until it is closed, and new connections meanwhile wait in the kernel's queue, where they take no descriptor.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rand::RngExt;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 
-use super::crowding::most_crowded;
+use super::crowding::{Crowd, Source};
 use crate::limits;
 
-/// Owns the tasks of one port's unauthenticated connections, oldest first.
+/// Owns the tasks of one port's unauthenticated connections.
 pub struct PendingConnections {
-    connections: VecDeque<Pending>,
+    connections: Crowd<Pending>,
     /// The addresses that have lately authenticated, and those from before. The second set is dropped when the first is full.
     familiar: [HashSet<IpAddr>; 2],
     most: usize,
@@ -38,7 +34,6 @@ pub struct PendingConnections {
 
 struct Pending {
     from: IpAddr,
-    is_familiar: bool,
     authenticated: Authenticated,
     task: AbortHandle,
 }
@@ -78,7 +73,7 @@ impl PendingConnections {
     /// Keeps at most `most`, each for as long as `patience`.
     pub fn new(most: usize, patience: Duration) -> Self {
         let sockets = Arc::new(Semaphore::new(most + most.div_ceil(8)));
-        Self { connections: VecDeque::new(), familiar: Default::default(), most, sockets, patience }
+        Self { connections: Crowd::default(), familiar: Default::default(), most, sockets, patience }
     }
 
     /// Sets the time that later connections have.
@@ -95,8 +90,10 @@ impl PendingConnections {
         task: impl FnOnce(Authenticated) -> F,
     ) {
         self.sweep();
-        if self.connections.len() >= self.most {
-            self.evict();
+        if self.connections.len() >= self.most
+            && let Some(evicted) = self.connections.evict()
+        {
+            evicted.task.abort();
         }
         let permit = self.sockets.clone().acquire_owned().await.ok();
         let (authenticated, patience) =
@@ -110,8 +107,13 @@ impl PendingConnections {
                 (&mut running.task).await;
             }
         });
-        let is_familiar = self.familiar.iter().any(|set| set.contains(&from));
-        self.connections.push_back(Pending { from, is_familiar, authenticated, task: task.abort_handle() });
+        self.connections
+            .insert(self.source(from), Pending { from, authenticated, task: task.abort_handle() });
+    }
+
+    /// An address, with what this port remembers of it.
+    pub fn source(&self, address: IpAddr) -> Source {
+        Source { address, is_familiar: self.familiar.iter().any(|set| set.contains(&address)) }
     }
 
     /// Forgets the connections that have ended or authenticated, and remembers where the latter came from.
@@ -124,18 +126,6 @@ impl PendingConnections {
             }
             !has_authenticated && !has_ended
         });
-    }
-
-    fn evict(&mut self) {
-        let (familiar, strange): (Vec<_>, Vec<_>) =
-            (0..self.connections.len()).partition(|&place| self.connections[place].is_familiar);
-        let (places, mut rng) =
-            (if familiar.len() > strange.len() { familiar } else { strange }, crate::rng());
-        let addresses = places.iter().map(|&place| self.connections[place].from);
-        let loser = most_crowded(addresses, |_| rng.random::<u32>() as usize);
-        if let Some(pending) = loser.and_then(|nth| self.connections.remove(places[nth])) {
-            pending.task.abort();
-        }
     }
 }
 

@@ -1,5 +1,3 @@
-use std::io::Read;
-use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
@@ -67,16 +65,6 @@ fn a_localnet_that_lists_credentials_asks_for_one() {
     });
     solo.start();
     assert_eq!(solo.post("get_status", "").0, 401);
-}
-
-#[test]
-fn a_connection_beyond_the_limit_is_closed() {
-    let mut solo = Solo::founded(|config| config.max_clients = 2);
-    solo.start();
-    let [_first, _second, mut third] = [(); 3].map(|()| TcpStream::connect(solo.config.api_listen).unwrap());
-    third.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    assert_eq!(third.read(&mut [0]).unwrap(), 0);
-    assert!(solo.admin("/metrics").1.contains("\nepochal_clients 2\n"));
 }
 
 #[test]

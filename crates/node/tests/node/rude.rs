@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_node::{ApiTls, Config, Credential};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use socket2::{Domain, Socket, Type};
 
 use crate::solo::{Solo, http_with};
 
@@ -119,35 +118,79 @@ fn a_stranger_gets_one_refusal_and_a_few_kilobytes() {
     }
 }
 
-/// Sends a ClientHello, and hangs up once it has checked the node's signature, or the node has hung up.
-fn is_signed_for(address: SocketAddr, config: &Arc<ClientConfig>) -> bool {
-    let mut tls = ClientConnection::new(config.clone(), "node".try_into().unwrap()).unwrap();
-    let mut socket = TcpStream::connect(address).unwrap();
+/// Dials from an address of the loopback network, and sends `first`.
+fn dial(from: [u8; 4], to: SocketAddr, first: &[u8]) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
+    socket.connect(&to.into()).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    _ = tls.write_tls(&mut socket);
-    while tls.is_handshaking() && tls.read_tls(&mut socket).is_ok_and(|read| read > 0) {
-        tls.process_new_packets().unwrap();
-    }
-    !tls.is_handshaking()
+    _ = socket.send(first);
+    socket.into()
 }
 
-/// This shows the cause, and not the delay. The spare dials cover any that a stalled machine lets time out.
+/// Whether the node has neither written to it nor hung up.
+fn is_silent(socket: &TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    socket.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+/// A node that served in the order of arrival would have answered the whole flood before the caller, in every round. The
+/// spare rounds cover those in which this thread was kept waiting for longer than the node.
 #[test]
-#[epochal_known_bug::known_bug("Z30", fails_with = "abandoned handshakes")]
-fn an_address_that_abandons_every_handshake_is_not_signed_for_without_limit() {
-    const TOO_MANY: usize = 300;
+fn a_new_caller_is_signed_for_ahead_of_a_flood_of_handshakes_from_another_address() {
     let tls = ApiTls { certificate: "api.pem".into(), key: "api.pem".into() };
-    let (solo, mut roots) = (with_tokens(|config| config.api_tls = Some(tls)), RootCertStore::empty());
-    roots.add(CertificateDer::from_pem_file(solo.home.path().join("api.pem")).unwrap()).unwrap();
+    let (solo, mut hello) = (with_tokens(|config| config.api_tls = Some(tls)), Vec::new());
     let config = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let config = Arc::new(config.with_no_client_auth());
-    let (mut signed, mut dials) = (0, 0);
-    while signed < TOO_MANY && dials < 2 * TOO_MANY {
-        signed += usize::from(is_signed_for(solo.config.api_listen, &config));
-        dials += 1;
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = Arc::new(config.with_root_certificates(RootCertStore::empty()).with_no_client_auth());
+    ClientConnection::new(config, "node".try_into().unwrap()).unwrap().write_tls(&mut hello).unwrap();
+    let overtaken = || {
+        let flood = Vec::from_iter((0..900).map(|_| dial([127, 0, 0, 2], solo.config.api_listen, &hello)));
+        dial([127, 0, 0, 1], solo.config.api_listen, &hello).read_exact(&mut [0]).unwrap();
+        let overtaken = flood.iter().rev().filter(|socket| is_silent(socket)).count();
+        while flood.iter().any(is_silent) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        overtaken
+    };
+    assert!((0..20).any(|_| overtaken() > 100), "the caller waited for the whole flood");
+}
+
+/// Whether a call on this connection is answered. It reads the whole answer, and leaves the connection open.
+fn is_served(mut socket: &TcpStream) -> bool {
+    _ = socket.write_all(b"GET /nothing HTTP/1.1\r\nhost: node\r\n\r\n");
+    let mut answer = [0; 4096];
+    socket.read(&mut answer).is_ok() && answer.starts_with(b"HTTP/1.1 404")
+}
+
+fn open_to_eight() -> Solo {
+    let mut solo = Solo::founded(|config| config.max_clients = 8);
+    solo.start();
+    solo
+}
+
+#[test]
+fn idle_connections_neither_shut_out_a_new_caller_nor_end_a_stream_where_no_credential_is_needed() {
+    let solo = open_to_eight();
+    let (mut stream, dial) =
+        (stalled_stream(&solo), |first| dial([127, 0, 0, 1], solo.config.api_listen, first));
+    let _silent = [b"", &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..]].map(|first| [first; 20].map(dial));
+    let (regular, mut idle) = (dial(b""), Vec::new());
+    for _ in 0..20 {
+        idle.push(dial(b""));
+        assert!(is_served(&regular) && idle.last().is_some_and(is_served));
     }
-    assert!(signed < TOO_MANY, "the node signed for {signed} of {dials} abandoned handshakes");
+    stream.sync();
+    assert_eq!(idle.iter().filter(|socket| is_served(socket)).count(), 6);
+    assert!(solo.admin("/metrics").1.contains("\nepochal_clients 8\n"));
+}
+
+#[test]
+fn a_connection_with_an_open_call_yields_to_another_address_and_not_to_its_own() {
+    let solo = open_to_eight();
+    let _streams = [(); 8].map(|()| stalled_stream(&solo));
+    let served = [1, 2].map(|host| is_served(&dial([127, 0, 0, host], solo.config.api_listen, b"")));
+    assert_eq!(served, [false, true]);
 }
 
 #[test]

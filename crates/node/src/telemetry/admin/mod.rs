@@ -55,7 +55,8 @@ pub async fn serve(listener: TcpListener, connections: usize, auth: Arc<Auth>, d
     // Nobody authenticates here, so a connection stays until a newer one needs its place.
     let (mut open, runtime) = (PendingConnections::new(connections, Duration::MAX), Handle::current());
     loop {
-        let (socket, from) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
+        let (socket, from) = listen::accept(&listener).await;
+        _ = listen::tune(&socket, limits::CLIENT_KEEPALIVE);
         let routes: Router = routes.clone().with_state(dispatcher.caller());
         let origin = lookup::Origin::of(from.ip(), socket.local_addr().ok().map(|to| to.ip()));
         let respond = move |mut request: Request| {
