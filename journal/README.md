@@ -193,6 +193,7 @@ a transfer's. The files and types that they name may have moved.
 | 1240 | [The lab slows syncs from outside, and an unfinished run leaves a file](1240-slow-disks-and-unfinished-runs.md) | |
 | 1100 | [The upgrade, parity and the export, tried by someone who did not write them](1100-a-second-reader-on-the-upgrade.md) | |
 | 1101 | [The tests that went with accepted loss, the throttle and U24, checked by a second reader](1101-the-tests-that-went-with-three-mechanisms.md) | |
+| 1130 | [Epochs must close while block time is far ahead](1130-block-time-that-is-far-ahead.md) | |
 | 1120 | [A third reading of changed tests](1120-a-third-reading-of-changed-tests.md) | By reading only |
 | 1012 | [The read gate without chatter: a measurement and a design](1012-the-gate-without-chatter.md) | Not built |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |

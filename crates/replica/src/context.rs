@@ -25,6 +25,8 @@ pub(crate) struct Context {
     pub distance: Duration,
     /// The same without queues, up to the longest that timeouts allow for.
     pub round_trip: Duration,
+    /// How long an epoch lasts, by the committed ledger's rules.
+    pub epoch_length: Duration,
 }
 
 impl Context {

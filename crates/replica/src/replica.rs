@@ -124,6 +124,7 @@ impl Replica {
             committee,
             distance: Duration::ZERO,
             round_trip: Duration::ZERO,
+            epoch_length: Duration::MAX,
         };
 
         let logged = state.as_ref().map(|state| state.ledger.tip().ledger_head.position).unwrap_or_default();
@@ -554,6 +555,7 @@ impl Replica {
     fn read_governance(&mut self) {
         self.catch_up.on_governance(&mut self.out);
         if let Some(executor) = self.catch_up.executor() {
+            self.cx.epoch_length = executor.committed().epoch_length();
             self.laggards.on_governance(executor.committed());
             self.epoch.on_governance(&self.cx, executor.committed(), &mut self.out);
         }

@@ -2,6 +2,7 @@
 //!
 //! With no argument it runs every case. Given part of a name, it runs those cases and shows traces.
 
+mod block_time;
 mod closing;
 mod disaster;
 mod explore;
@@ -33,6 +34,7 @@ fn main() -> ExitCode {
     check_gains(&mut cases);
     check_node_keys(&mut cases);
     check_keys(&mut cases);
+    check_block_time(&mut cases);
     check_closing(&mut cases);
     check_restart(&mut cases);
     check_stamps(&mut cases);
@@ -127,6 +129,14 @@ fn check_node_keys(cases: &mut Cases) {
     for (flaw, failure) in [(MoveUnanswered, SPLIT), (OldKeyAnswers, STOLEN), (AnswerOutlivesRotation, SPLIT)]
     {
         cases.check(&format!("node_keys/{flaw:?}"), NodeKeys(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_block_time(cases: &mut Cases) {
+    use block_time::{BlockTime, Flaw::*, GAINS};
+    cases.check("block_time", BlockTime(None), None);
+    for (flaw, failure) in [(StandsStill, STALL), (DriftOnEachStep, GAINS), (WaitIsCountedAgain, GAINS)] {
+        cases.check(&format!("block_time/{flaw:?}"), BlockTime(Some(flaw)), Some(failure));
     }
 }
 

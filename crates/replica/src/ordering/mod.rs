@@ -11,6 +11,7 @@ mod leader_updates;
 mod orderer;
 mod pacemaker;
 mod proposer;
+mod slew;
 mod timing;
 mod turn_ceiling;
 mod unverified;

@@ -367,7 +367,7 @@ impl Orderer {
     // ---- Votes ----
 
     pub fn vote(&mut self, env: &mut Env) {
-        Voter::vote(env.cx, env.safety, &self.epoch.tree, self.epoch.budget, env.out);
+        self.epoch.voter.vote(env.cx, env.safety, &self.epoch.tree, self.epoch.budget, env.out);
     }
 
     pub fn confirm(&mut self, env: &mut Env) {

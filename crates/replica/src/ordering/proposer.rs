@@ -8,6 +8,7 @@ use std::time::Duration;
 use epochal_consensus::{BlockTree, Safety, SafetyError, ViewCertificate};
 use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View};
 
+use super::slew;
 use super::timing::Timing;
 use super::view_budget::ViewBudget;
 use crate::blocks::{BlockBody, Shards, is_long_stall};
@@ -40,6 +41,7 @@ struct Term {
     /// The justify until one of our own blocks is certified. A QC of an earlier view that comes late is off our
     /// branch, and may even stand higher than the block that would carry it.
     base: Qc,
+    base_time: Time,
     /// Our latest block, its time, and the height of its justify.
     tip: BlockRef,
     tip_time: Time,
@@ -206,6 +208,7 @@ impl Proposer {
             began: cx.now,
             ends,
             base: Qc::clone(safety.high_qc()),
+            base_time: tree.time_of(base),
             tip: base,
             tip_time: tree.time_of(base),
             justified: base.height,
@@ -331,12 +334,13 @@ impl Proposer {
         let confirm =
             (is_awaited || (last && !term.is_idle)) && term.wants_confirmation(cx, timing, &content);
         let Content { body, handover, .. } = content;
+        let least_time = slew::least_time(cx, term.base_time, term.began).max(term.tip_time.next());
         let header = Header {
             epoch: cx.epoch(),
             view,
             height: term.tip.height.next(),
             parent: term.tip.id,
-            time: timing.block_time(cx.now).max(term.tip_time.next()),
+            time: timing.block_time(cx.now).max(least_time),
             last,
             confirm,
             justify: if has_own_qc { Qc::clone(high_qc) } else { term.base.clone() },

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use epochal_consensus::{BlockTree, Safety};
 use epochal_protocol::{BlockRef, Commit, Header, Height, Position, Qc, Rank, Tc, Time, Verified, View};
 
+use super::slew::Slew;
 use super::view_budget::ViewBudget;
 use crate::context::Context;
 use crate::limits;
@@ -23,6 +24,7 @@ pub(crate) struct Voter {
     commits: VecDeque<Verified<Qc>>,
     /// The highest QC whose block we have considered confirming.
     considered: Rank,
+    slew: Slew,
 }
 
 /// A block that can still use our vote.
@@ -53,7 +55,7 @@ fn committed_height(qc: &Qc) -> Option<Height> {
 impl Voter {
     pub fn new(safety: &Safety) -> Self {
         let commits = safety.commit_qc().cloned().into_iter().collect();
-        Self { known: VecDeque::new(), commits, considered: Rank::default() }
+        Self { known: VecDeque::new(), commits, considered: Rank::default(), slew: Slew::default() }
     }
 
     /// Whether the QC would raise the high QC or the committed height. One that would not needs no verifying.
@@ -132,7 +134,13 @@ impl Voter {
     }
 
     /// The blocks of this view, on the way to the tree's head, that are above our last vote and the high QC. Oldest first.
-    fn candidates(cx: &Context, safety: &Safety, tree: &BlockTree, budget: ViewBudget) -> Vec<Candidate> {
+    fn candidates(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        tree: &BlockTree,
+        budget: ViewBudget,
+    ) -> Vec<Candidate> {
         let voted = safety.last_vote().map(|vote_data| vote_data.rank());
         let settled = voted.unwrap_or_default().max(safety.high_qc().rank());
         let mut candidates = Vec::new();
@@ -144,18 +152,17 @@ impl Voter {
             if node.view_bytes > budget.for_votes() {
                 continue;
             }
-            // Block time never goes back, so it stays ahead of clocks that were all fast and have been corrected.
-            // A block that adds only the least step to a certified time is in order whatever our clock says.
-            let steps = header.height.0 - justify.block.height.0;
-            let is_least_step = header.time.0 <= tree.time_of(justify.block).0.saturating_add(steps);
+            self.slew.on_certified(tree.time_of(justify.block), cx.now);
             let drift = cx.tuning.clock_drift_ms.saturating_mul(1000);
+            let not_before =
+                Time(header.time.0.saturating_sub(drift)).min(self.slew.allows_from(header.time));
             candidates.push(Candidate {
                 at: node.at,
                 awaits_execution: justify.view == header.view
                     && tree.ledger_head(justify.block).is_none()
                     && tree.holds(justify.block)
                     && tree.descends(node.at, justify.block),
-                not_before: if is_least_step { Time(0) } else { Time(header.time.0.saturating_sub(drift)) },
+                not_before,
             });
         }
         candidates.reverse();
@@ -163,11 +170,18 @@ impl Voter {
     }
 
     /// Votes for every block that is ready for it, as far as the safety rules allow.
-    pub fn vote(cx: &Context, safety: &mut Safety, tree: &BlockTree, budget: ViewBudget, out: &mut Outbox) {
+    pub fn vote(
+        &mut self,
+        cx: &Context,
+        safety: &mut Safety,
+        tree: &BlockTree,
+        budget: ViewBudget,
+        out: &mut Outbox,
+    ) {
         if safety.has_timed_out() {
             return;
         }
-        for Candidate { at, awaits_execution, not_before } in Self::candidates(cx, safety, tree, budget) {
+        for Candidate { at, awaits_execution, not_before } in self.candidates(cx, safety, tree, budget) {
             if !out.poll(not_before) || awaits_execution {
                 break;
             }
