@@ -23,6 +23,7 @@
 //! | `client`, `signer`, `follower` | the calls that a program makes |
 //! | `books`, `feed`, `outbox` | currencies and proved statements, a client's feed, and idempotency keys |
 //! | `directory`, `sealing` | the members' listings, and payments' sealed details |
+//! | `bundler` | one signature for concurrent transfers |
 //! | `trust` | the light client, and all verification of certificates |
 //! | `transport` | connections, streams and timers, which carry out what the policy decides |
 //! | [`policy`] | flow control, failover and retries, as a pure state machine |
@@ -35,6 +36,8 @@ pub mod policy;
 
 #[cfg(feature = "transport")]
 mod books;
+#[cfg(feature = "transport")]
+mod bundler;
 #[cfg(feature = "transport")]
 mod client;
 #[cfg(feature = "transport")]
@@ -71,6 +74,7 @@ mod verified;
 #[cfg(feature = "transport")]
 pub use {
     books::{Listing, StatementError},
+    bundler::{Bundle, BundleError, Bundled, BundledReceipt, Bundler, StoreError},
     client::{Client, Lines, status},
     epochal_api::StatusResponse,
     epochal_api::problem::Code,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochal_protocol::log_tree::{RangeProof, Subtree, cover};
 use epochal_protocol::{
     Account, CommitProof, Domain, Entry, Epoch, Freeze, Hash, Invalid, LedgerHead, Outcome, Position,
-    ProvedEntries, Receipt, RequestId, Time,
+    ProvedEntries, Receipt, Refusal, RequestId, Time,
 };
 
 /// An account as it stood after the entry at `position`.
@@ -117,6 +117,18 @@ impl VerifiedReceipt {
     /// What came of the request. It is certified, and final.
     pub fn outcome(&self) -> &Outcome {
         self.entry.request().expect("only a request's entry is saved").1
+    }
+
+    /// Why the request's transfer at this index was not made, or `None` if it was. In an all-or-nothing request, the reason
+    /// may be another transfer's.
+    pub fn refusal_of(&self, index: u32) -> Option<Refusal> {
+        match self.outcome() {
+            Outcome::Refused(why) | Outcome::BatchRefused(_, why) => Some(*why),
+            Outcome::PartlyRefused(refused) => {
+                refused.iter().find(|(at, _)| *at == index).map(|&(_, why)| why)
+            }
+            _ => None,
+        }
     }
 
     pub(crate) fn after(self, retries: u32) -> Self {
