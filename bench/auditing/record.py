@@ -5,7 +5,7 @@ import re
 from collections import namedtuple
 
 Record = namedtuple("Record", "transfers reads answers timings unmet_changes")
-Transfer = namedtuple("Transfer", "client sequence payer payee amount due_us done_us epoch position outcome retries")
+Transfer = namedtuple("Transfer", "client sequence payer payee amount due_us done_us epoch position outcome retries index")
 Read = namedtuple("Read", "client account sent_us done_us epoch position balance")
 # The node was not running at `down_us`, so it has started since. `code` is its problem, if it had one.
 Answer = namedtuple("Answer", "validator down_us done_us method call epoch position code body")

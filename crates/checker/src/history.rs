@@ -90,6 +90,8 @@ pub struct Offer {
     pub client: ClientId,
     /// The request's sequence.
     pub sequence: Sequence,
+    /// Its place among the request's transfers, from 0.
+    pub index: u32,
     /// The payer's account.
     pub from: AccountId,
     /// The payee's account.
@@ -126,7 +128,7 @@ pub struct Certified {
     pub epoch: Epoch,
     /// The entry's position.
     pub position: Position,
-    /// The entry's outcome.
+    /// The entry's outcome. An offer in a request that was partly refused has its own: done, or refused.
     pub outcome: Outcome,
 }
 

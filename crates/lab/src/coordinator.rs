@@ -95,12 +95,14 @@ impl Coordinator {
             },
             Note::Ready => self.board.send_modify(|board| _ = board.ready.insert(host)),
             Note::Drained(highest) => self.board.send_modify(|board| _ = board.drained.insert(host, highest)),
-            Note::Record(record) => {
-                self.records.lock().insert(host, record);
-                self.board.send_modify(|board| _ = board.recorded.insert(host));
-            }
+            Note::Record(record) => self.record(host, record),
         }
         Ok(stream.write_u64(answer).await?)
+    }
+
+    pub fn record(&self, host: usize, record: HostRecord) {
+        self.records.lock().insert(host, record);
+        self.board.send_modify(|board| _ = board.recorded.insert(host));
     }
 
     pub fn post(&self, fact: Fact, value: u64) {

@@ -30,6 +30,8 @@ use crate::{lying, process};
 const BACKUP: &str = "backup";
 /// More threads than this only get in each other's way.
 const MOST_THREADS: usize = 8;
+/// The most that a node's `max_clients` may be.
+const MOST_CLIENTS: usize = 1 << 20;
 
 pub struct Homes {
     plan: Arc<Plan>,
@@ -61,6 +63,9 @@ impl Homes {
         let anywhere = (plan.layout.listen_on, 0).into();
         let mut template = Config::new(anywhere, anywhere);
         template.localnet = true;
+        // All the clients may fail over to one node.
+        template.max_clients =
+            (2 * plan.population().clients as usize).clamp(template.max_clients, MOST_CLIENTS);
         template.cosigner_shares_machine = true;
         template.simd_verifier = !plan.scenario.portable_verifier;
         // The other half is for the page cache and for everything else. A cache takes only what it uses.

@@ -49,7 +49,6 @@ const EXPORT_LIMIT: Duration = Duration::from_secs(600);
 /// A validator with no seat need not follow the log, so little time is spent waiting for it to.
 const UNSEATED_PATIENCE: Duration = Duration::from_secs(2);
 const AUDIT_LIMIT: Duration = Duration::from_secs(20);
-const AUDITED_TRANSFERS: usize = 1000;
 const RUDE_THREADS: usize = 4;
 /// With `--two-phase`, so many of the accounts after those of genesis are read back too, and the three supplies.
 const AUDITED_NEW_ACCOUNTS: usize = 64;
@@ -246,15 +245,16 @@ impl Host<'_> {
             failures: director.failures.lock().iter().cloned().chain(window.failed_indexes()).collect(),
         };
         self.unfinished.enter("gathering the records");
-        timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record)))
-            .await
-            .context("handing in the records")??;
         match coordinator {
             Some(coordinator) => {
+                coordinator.record(self.index, record);
                 let records = self.gather(&coordinator, &client, genesis, zero, marks, through).await?;
                 Ok(Some(Records { two_phase, ..records }))
             }
             None => {
+                timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record)))
+                    .await
+                    .context("handing in the records")??;
                 let _ = timeout(EXPORT_LIMIT, self.line.ask_while_open(Fact::Finished)).await;
                 Ok(None)
             }
@@ -466,7 +466,10 @@ impl Host<'_> {
         let audit = self.audit(client).await;
         let mut sources = self.plan.validators_in(client.network().light_client().committee().seats());
         sources.extend(self.plan.layout.validators());
-        let (log, shortfall) = export::full_copy(&self.probes, &sources, client.seen()).await;
+        eprintln!("copying one log whole");
+        let mut log = Records::create_log(self.out)?;
+        let shortfall =
+            export::full_copy(&self.probes, &sources, client.seen(), &mut log, &self.wires).await?;
         let epoch = client
             .network()
             .light_client()
@@ -510,14 +513,13 @@ impl Host<'_> {
 
     /// Reads back the treasuries, and both accounts of a sample of the transfers.
     async fn audit(&self, client: &Client) -> Vec<Reading> {
-        let trace = &self.plan.workload.trace;
         let mut accounts: BTreeSet<_> =
             (self.plan.treasury(0).1.0..=self.plan.fund().1.0).map(AccountId).collect();
         if self.plan.scenario.two_phase.is_some() {
             accounts.extend((self.plan.fund().1.0..).take(AUDITED_NEW_ACCOUNTS).map(AccountId));
             accounts.extend((0..3).map(state_tree::supply_account));
         }
-        for step in trace.iter().step_by(trace.len().div_ceil(AUDITED_TRANSFERS).max(1)) {
+        for step in &self.plan.workload.trace.sample {
             if let Call::Transfer { from, to, .. } = step.call {
                 accounts.extend([from, to]);
             }

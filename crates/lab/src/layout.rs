@@ -108,7 +108,7 @@ impl Layout {
             Place::new(host, hosts[host].site.unwrap_or_default(), |nth| nth_port(first + nth))
         };
         let places = (0..validators as usize).map(place).collect();
-        let loaders = if loading.is_empty() { 0..count } else { serving.len()..count };
+        let loaders = loaders(serving, loading);
         Ok(Self { hosts, places, loaders, listen_on: Ipv4Addr::UNSPECIFIED, sites, _claims: Vec::new() })
     }
 
@@ -128,12 +128,8 @@ impl Layout {
         self.validators().filter(|&validator| self.place(validator).host == host).collect()
     }
 
-    pub fn host_of_client(&self, client: ClientId) -> usize {
-        self.loaders.start + client.0 as usize % self.loaders.len()
-    }
-
     pub fn site_of_client(&self, client: ClientId) -> u32 {
-        self.hosts[self.host_of_client(client)].site.unwrap_or(client.0 % self.sites)
+        self.hosts[host_of_client(&self.loaders, client)].site.unwrap_or(client.0 % self.sites)
     }
 
     pub fn peer_address(&self, validator: u32) -> String {
@@ -145,6 +141,15 @@ impl Layout {
         let place = self.place(validator);
         format!("http://{}:{}", self.hosts[place.host].name, place.api_port)
     }
+}
+
+/// The hosts that offer load.
+pub fn loaders(serving: &[HostName], loading: &[HostName]) -> Range<usize> {
+    if loading.is_empty() { 0..serving.len() } else { serving.len()..serving.len() + loading.len() }
+}
+
+pub fn host_of_client(loaders: &Range<usize>, client: ClientId) -> usize {
+    loaders.start + client.0 as usize % loaders.len()
 }
 
 impl Place {

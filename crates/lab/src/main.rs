@@ -145,19 +145,23 @@ impl Command {
                 scenario.count_sites();
                 let now = clock::wall_time();
                 let seed = *scenario.seed.get_or_insert(now.0 % 1_000_000_000);
-                let workload = Workload::new(&scenario, seed)?;
+                let workload = Workload::new(&scenario, seed, |_| true)?;
                 let layout = Layout::local(workload.everyone(), scenario.sites, port)?;
                 let plan = Plan::new(scenario, workload, layout, now, now);
                 let unfinished = Unfinished::new(&machine.out, plan.conditions());
                 unfinished.close(host::run(plan, 0, &machine, false, &unfinished).and_then(|records| {
                     unfinished.enter("checking");
+                    // It is open, and no `merge` will need it.
+                    std::fs::remove_file(machine.out.join(records::LOG))?;
                     results::judge(records.context("the only host gathers")?, &machine.out, false)
                 }))
             }
             Self::Host { split, machine, mut scenario } => {
                 scenario.count_sites();
-                let workload = Workload::new(&scenario, scenario.seed.unwrap_or_default())?;
                 let Split { hosts, load_hosts, index, start_at, port, resume } = split;
+                let loaders = layout::loaders(&hosts, &load_hosts);
+                let is_ours = |client| layout::host_of_client(&loaders, client) == index;
+                let workload = Workload::new(&scenario, scenario.seed.unwrap_or_default(), is_ours)?;
                 let layout = Layout::split(&hosts, &load_hosts, workload.everyone(), scenario.sites, port)?;
                 if let Some(sites) = scenario.distances().sites() {
                     let is_listed = layout.hosts.iter().all(|host| host.site < Some(sites));

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_workload::{Burst, Offer, Rudeness};
 use serde::Serialize;
 
@@ -36,6 +37,15 @@ pub struct Scenario {
     /// day then lasts five seconds
     #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
     pub two_phase: Option<u32>,
+    /// Sends transfers through the SDK's bundler, with this interval between a client's bundles
+    // It multiplies the rate that validators can take, once clients send several transfers in an interval (journal 1242). It is
+    // off because headline figures have a signature for each transfer. Turn it on for a row of its own.
+    #[arg(long, value_name = "MS")]
+    pub bundle_ms: Option<u16>,
+    /// Offers full requests: a client's transfers fall due this many at a time, and share a signature
+    #[arg(long, value_name = "COUNT", default_value_t = 1, conflicts_with = "bundle_ms",
+        value_parser = clap::value_parser!(u16).range(1..=MAX_TRANSFERS as i64))]
+    pub transfers_per_request: u16,
     /// Makes the keys and the built-in load [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,

@@ -91,7 +91,7 @@ impl Plan {
         let Workload { population, trace, events, .. } = &self.workload;
         let Self { scenario, layout, start, .. } = self;
         let shape =
-            (scenario, population, trace.len(), trace.last(), events, &layout.hosts, &layout.places, start);
+            (scenario, population, trace.total, &trace.sample, events, &layout.hosts, &layout.places, start);
         u64::from_le_bytes(self.derive(&shape))
     }
 

@@ -1,19 +1,21 @@
 //! What the hosts record, and hand to the one that gathers.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_checker::{Export, Fault, Log, Offer, Read, Reading, Resend, Terms};
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, PublicKey, Time};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, PublicKey, Sequence, Time};
 use serde::Serialize;
 
 use crate::workload::Population;
 
 pub const RECORDS: &str = "records.bin";
 pub const LOG: &str = "log.bin";
+/// The sequence of an offer that no bundler has signed.
+pub const UNSIGNED: Sequence = Sequence(u64::MAX);
 
 /// Everything that a run is judged on.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -74,14 +76,19 @@ pub struct LoadRecord {
 }
 
 impl LoadRecord {
-    pub fn absorb(&mut self, other: Self) {
-        self.transfers.extend(other.transfers);
-        self.resends.extend(other.resends);
-        self.reads.extend(other.reads);
-        self.failed_reads += other.failed_reads;
-        self.failed_resends += other.failed_resends;
-        self.lags_us.extend(other.lags_us);
-        self.end_us = self.end_us.max(other.end_us);
+    pub fn merge(parts: Vec<Self>) -> Self {
+        let transfers = Vec::with_capacity(parts.iter().map(|part| part.transfers.len()).sum());
+        let mut all = Self { transfers, ..Self::default() };
+        for part in parts {
+            all.transfers.extend(part.transfers);
+            all.resends.extend(part.resends);
+            all.reads.extend(part.reads);
+            all.failed_reads += part.failed_reads;
+            all.failed_resends += part.failed_resends;
+            all.lags_us.extend(part.lags_us);
+            all.end_us = all.end_us.max(part.end_us);
+        }
+        all
     }
 }
 
@@ -143,8 +150,14 @@ pub struct Mark {
 }
 
 impl Records {
+    /// An empty log, which is written to the folder as it grows.
+    pub fn create_log(folder: &Path) -> Result<Log> {
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(folder.join(LOG));
+        file.and_then(Log::in_file).context(LOG)
+    }
+
+    /// Saves all but the log, which is in the folder already.
     pub fn save(&self, folder: &Path) -> Result<()> {
-        fs::write(folder.join(LOG), self.log.bytes())?;
         let mut file = BufWriter::new(File::create(folder.join(RECORDS))?);
         BorshSerialize::serialize(self, &mut file)?;
         Ok(file.flush()?)
@@ -155,6 +168,6 @@ impl Records {
             format!("{} has no records; they are on the first host that offers load", folder.display())
         })?;
         let records: Self = borsh::from_reader(&mut BufReader::new(file)).context(RECORDS)?;
-        Ok(Self { log: Log::from_bytes(fs::read(folder.join(LOG))?).context(LOG)?, ..records })
+        Ok(Self { log: File::open(folder.join(LOG)).and_then(Log::in_file).context(LOG)?, ..records })
     }
 }

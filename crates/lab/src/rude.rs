@@ -74,7 +74,7 @@ impl Flood {
             Rudeness::Forgeries => Some((plan.rude_client(0).0, 0)),
             // The victim is the first polite client, at sequences that it will not reach.
             Rudeness::Impersonation => {
-                let steps = plan.workload.trace.iter().filter(|step| step.client == ClientId(0));
+                let steps = plan.workload.trace.ours.iter().filter(|step| step.client == ClientId(0));
                 Some((
                     ClientId(0),
                     steps.filter(|step| matches!(step.call, Call::Transfer { .. })).count() as u64,

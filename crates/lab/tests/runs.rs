@@ -382,3 +382,36 @@ fn a_run_that_is_terminated_under_load_keeps_what_it_has_measured() {
     assert!(left["unchecked"]["settled_per_s"].as_f64().unwrap() > 0.0, "{left}");
     assert!(column(&folder.join("out/timeline.csv"), 0).contains(&"1".into()));
 }
+
+/// Makes a run through a crash, a storm and a close, in which some transfers that share a request are refused and some made.
+fn transfers_per_signature(flags: &str) -> f64 {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "1000,kill,leader,\n1500,close-epoch,,\n");
+    let load = "--rate 2000 --accounts 1000 --clients 4 --seed 1 --seconds 4 --storm 1:2:50";
+    let mut run = lab(folder.path(), &format!("run --out out --events events.csv {load} {flags}"));
+    let summary = summary_of(run.output().unwrap());
+    assert!(summary["checked"]["resends"] != 0, "{summary}");
+    let table = folder.path().join("out/transfers.csv");
+    let rows: Vec<_> = column(&table, 9).into_iter().zip(column(&table, 11)).collect();
+    for wanted in ["settled", "insufficient_funds"] {
+        assert!(rows.iter().any(|(outcome, index)| outcome == wanted && index != "0"), "none is {wanted}");
+    }
+    summary["transfers_per_signature"].as_f64().unwrap()
+}
+
+#[test]
+fn bundled_transfers_are_judged_one_by_one() {
+    assert!(transfers_per_signature("--bundle-ms 50") > 2.0);
+}
+
+#[test]
+fn the_transfers_of_full_requests_are_judged_one_by_one() {
+    assert_eq!(transfers_per_signature("--transfers-per-request 100"), 100.0);
+}
+
+#[test]
+fn the_wait_for_a_bundle_counts_as_latency() {
+    // Each client has a transfer due every 50 ms, so they wait for 500 ms on average.
+    let summary = summary_among_equals("", 4, "--bundle-ms 1000");
+    assert!(summary["p50_ms"].as_f64().unwrap() > 400.0, "{summary}");
+}

@@ -45,8 +45,13 @@ pub fn certify(checkpoint: Checkpoint, before: &Checkpoint) -> CertifiedCheckpoi
 
 /// Client `c` owns account `c`, and both open with 100.
 fn transfer(client: u32, sequence: u64, amount: u64, outcome: Outcome) -> Content {
+    bundle(client, sequence, &[amount], outcome)
+}
+
+pub fn bundle(client: u32, sequence: u64, amounts: &[u64], outcome: Outcome) -> Content {
     let (from, to) = (AccountId(client.into()), AccountId((1 - client).into()));
-    let transfers = vec![Transfer { from, to, amount, reference: Reference::ZERO }];
+    let transfers =
+        amounts.iter().map(|&amount| Transfer { from, to, amount, reference: Reference::ZERO }).collect();
     let id = RequestId { sender: Sender::Client(ClientId(client)), sequence: Sequence(sequence) };
     let operation = Operation::Transfers { all_or_nothing: false, transfers };
     let request = Request::sign(NETWORK, &SecretKey::from_seed(&[0; 32]), id, &operation).unwrap();
@@ -91,7 +96,7 @@ pub fn history(contents: Vec<Content>) -> History {
         opening: vec![Accounts { count: 2, balance: 100, first_owner: ClientId(0), owners: 2 }],
         terms: terms(),
         exports: (0..4).map(export).collect(),
-        transfers: entries.iter().filter_map(offer).collect(),
+        transfers: entries.iter().flat_map(offers).collect(),
         resends: Vec::new(),
         reads: vec![read],
         audit: vec![reading(0, 2, 6, 50), reading(1, 2, 6, 150)],
@@ -122,16 +127,32 @@ pub fn terms() -> Terms {
     }
 }
 
-fn offer(entry: &Entry) -> Option<Offer> {
-    let (request, outcome) = entry.request()?;
+fn offers(entry: &Entry) -> Vec<Offer> {
+    let Some((request, outcome)) = entry.request() else { return Vec::new() };
     let (Sender::Client(client), Operation::Transfers { transfers, .. }) =
         (request.id().sender, request.operation())
     else {
-        return None;
+        return Vec::new();
     };
-    let (Transfer { from, to, amount, .. }, due_us) = (transfers[0], entry.position.0 as i64 * SECOND);
-    let receipt =
-        Certified { done_us: due_us, epoch: entry.epoch, position: entry.position, outcome: outcome.clone() };
-    let (sequence, fate) = (request.id().sequence, Fate::Certified(receipt));
-    Some(Offer { client, sequence, from, to, amount, due_us, retries: 0, fate })
+    let mut outcomes = vec![outcome.clone(); transfers.len()];
+    if let Outcome::PartlyRefused(refused) = outcome {
+        outcomes.fill(Outcome::Done);
+        refused.iter().for_each(|&(index, why)| outcomes[index as usize] = Outcome::Refused(why));
+    }
+    let (sequence, due_us) = (request.id().sequence, entry.position.0 as i64 * SECOND);
+    let offer = |((Transfer { from, to, amount, .. }, outcome), index)| {
+        let receipt = Certified { done_us: due_us, epoch: entry.epoch, position: entry.position, outcome };
+        Offer {
+            client,
+            sequence,
+            index,
+            from,
+            to,
+            amount,
+            due_us,
+            retries: 0,
+            fate: Fate::Certified(receipt),
+        }
+    };
+    transfers.into_iter().zip(outcomes).zip(0..).map(offer).collect()
 }

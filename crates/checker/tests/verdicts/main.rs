@@ -2,6 +2,7 @@
 
 mod administration;
 mod books;
+mod bundles;
 mod honest;
 mod seating;
 

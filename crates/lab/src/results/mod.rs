@@ -11,6 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use epochal_checker::History;
+use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use self::summary::Summary;
@@ -74,10 +75,10 @@ pub fn judge(mut records: Records, out: &Path, brief: bool) -> Result<bool> {
 /// Moves what the checker needs out of the records, and returns it with the rest of the load's record.
 fn history(records: &mut Records) -> (History, LoadRecord) {
     use std::mem::take;
-    let mut load = LoadRecord::default();
-    records.hosts.iter_mut().filter_map(|host| host.load.take()).for_each(|share| load.absorb(share));
-    load.transfers.sort_unstable_by_key(|offer| (offer.due_us, offer.client, offer.sequence));
-    load.reads.sort_unstable_by_key(|read| (read.sent_us, read.client));
+    let mut load = LoadRecord::merge(records.hosts.iter_mut().filter_map(|host| host.load.take()).collect());
+    load.transfers
+        .par_sort_unstable_by_key(|offer| (offer.due_us, offer.client, offer.sequence, offer.index));
+    load.reads.par_sort_unstable_by_key(|read| (read.sent_us, read.client));
     let mut history = History {
         opening: plan::opening(&records.population, records.rude_clients),
         terms: records.terms.clone(),

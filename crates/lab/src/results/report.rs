@@ -63,6 +63,7 @@ fn figures(summary: &Summary) -> String {
     let figures = [
         ("p99 of the worst 10 s", summary.worst_window_p99_ms, "ms"),
         ("Settled", summary.settled_per_s, "a second"),
+        ("Transfers", summary.transfers_per_signature, "a signature"),
         ("Longest gap in receipts", summary.longest_gap_ms, "ms"),
         ("Validator CPU a transfer", summary.cpu_us_per_transfer_per_validator, "µs"),
         ("p50", summary.p50_ms, "ms"),

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::changes::{self, Unmet};
 use super::waits::{Percentiles, Waits};
 use crate::clock::SECOND;
-use crate::records::{Join, LoadRecord, Mark, Records, RudeRecord, Traffic, Usage};
+use crate::records::{Join, LoadRecord, Mark, Records, RudeRecord, Traffic, UNSIGNED, Usage};
 
 /// With the slowest 1% of its sends later than this, the generator is part of what was measured.
 const LATE_MS: f64 = 20.0;
@@ -23,6 +23,7 @@ pub struct Summary {
     pub passed: bool,
     pub offered_per_s: f64,
     pub settled_per_s: f64,
+    pub transfers_per_signature: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
@@ -167,6 +168,7 @@ impl Summary {
             settled_per_s: whole.settled_per_s,
             p50_ms: whole.waits.p50,
             p99_ms: whole.waits.p99,
+            transfers_per_signature: transfers_per_signature(history),
             max_ms: whole.waits.max,
             worst_window_p99_ms: waits.worst_window_p99(),
             longest_gap_ms: waits.longest_gap(0..i64::MAX),
@@ -255,6 +257,11 @@ impl PerValidator {
     }
 }
 
+fn transfers_per_signature(history: &History) -> f64 {
+    let signed = history.transfers.iter().filter(|offer| offer.sequence != UNSIGNED);
+    round(signed.clone().count() as f64 / signed.filter(|offer| offer.index == 0).count() as f64, 2)
+}
+
 /// The mean over the validators that were running.
 fn mean_cores(usage: &[&Usage], length_us: f64, cpu_us: fn(&Usage) -> u64) -> f64 {
     let running: f64 = usage.iter().map(|used| used.presence).sum();
@@ -287,9 +294,6 @@ fn handovers(history: &History, waits: &Waits) -> Vec<Handover> {
     if history.checkpoints.is_empty() {
         return Vec::new();
     }
-    let roll_calls = history.log.entries().filter(|entry| entry.content == Content::RollCall);
-    let roll_calls: BTreeMap<_, _> =
-        roll_calls.map(|entry| (entry.epoch, history.micros(entry.time))).collect();
     let mut first_receipts = BTreeMap::new();
     for receipt in history.transfers.iter().filter_map(|offer| offer.receipt()) {
         let first = first_receipts.entry(receipt.epoch).or_insert(receipt.done_us);
@@ -299,7 +303,11 @@ fn handovers(history: &History, waits: &Waits) -> Vec<Handover> {
     let handover = |(before, closed): (&Checkpoint, &Checkpoint)| {
         let (old, new, epoch) = (members(before), members(closed), closed.epoch().next());
         let closed_us = history.micros(closed.ledger_head.time);
-        let opened_us = roll_calls.get(&closed.epoch()).copied().unwrap_or(closed_us);
+        let entries = history.log.entries_back_from(closed.ledger_head.position.0);
+        let roll_call = entries
+            .take_while(|entry| entry.epoch == closed.epoch())
+            .find(|entry| entry.content == Content::RollCall);
+        let opened_us = roll_call.map_or(closed_us, |entry| history.micros(entry.time));
         let resumed_us = first_receipts.range(epoch..).next().map_or(closed_us, |(_, &at)| at.max(closed_us));
         Handover {
             epoch,

@@ -11,7 +11,7 @@ use epochal_protocol::Outcome;
 
 use super::waits::{Percentiles, Tick, Waits};
 use crate::clock::SECOND;
-use crate::records::{Records, Traffic, Usage};
+use crate::records::{Records, Traffic, UNSIGNED, Usage};
 
 fn table<T>(
     path: &Path,
@@ -33,16 +33,21 @@ fn cell(value: Option<impl Display>) -> String {
 }
 
 pub fn write_calls(history: &History, out: &Path) -> Result<()> {
-    let header = "client,sequence,from,to,amount,due_us,done_us,epoch,position,outcome,retries";
+    let header = "client,sequence,from,to,amount,due_us,done_us,epoch,position,outcome,retries,index";
     table(&out.join("transfers.csv"), header, &history.transfers, |file, offer| {
-        let Offer { client, sequence, from, to, amount, due_us, retries, .. } = offer;
+        let Offer { client, sequence, index, from, to, amount, due_us, retries, .. } = offer;
+        let sequence = cell((*sequence != UNSIGNED).then_some(sequence));
         write!(file, "{client},{sequence},{from},{to},{amount},{due_us},")?;
         let Some(Certified { done_us, epoch, position, outcome }) = offer.receipt() else {
-            return writeln!(file, ",,,unresolved,{retries}");
+            return writeln!(file, ",,,unresolved,{retries},{index}");
         };
         let refusal =
             if let Outcome::Refused(refusal) = outcome { serde_json::to_value(refusal)? } else { ().into() };
-        writeln!(file, "{done_us},{epoch},{position},{},{retries}", refusal.as_str().unwrap_or("settled"))
+        writeln!(
+            file,
+            "{done_us},{epoch},{position},{},{retries},{index}",
+            refusal.as_str().unwrap_or("settled")
+        )
     })?;
     let header = "client,account,sent_us,done_us,epoch,position,balance";
     table(&out.join("reads.csv"), header, &history.reads, |file, read| {

@@ -13,7 +13,9 @@ use crate::options::Scenario;
 
 const BALANCE: u64 = 1_000_000;
 const MEAN_STAKE: f64 = 1000.0;
-const TRANSFERS_PER_READ: u32 = 10;
+const REQUESTS_PER_READ: u32 = 10;
+/// Before the load, an average client fills this many requests that are thrown away. The smallest then fills about two.
+const REHEARSED_REQUESTS: usize = 4;
 /// One transfer in this many is large enough that it may be refused.
 const TRANSFERS_PER_LARGE_ONE: u32 = 500;
 
@@ -43,30 +45,69 @@ fn stakes(validators: u32) -> Vec<u64> {
     (0..validators.into()).map(|validator| (stake(validator) * count * MEAN_STAKE).round() as u64).collect()
 }
 
-pub fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Step> {
+/// Gives the steps to `take`, in time order. Only storms need them all in memory.
+pub fn trace(scenario: &Scenario, population: &Population, seed: u64, take: impl FnMut(Step)) {
     let rng = &mut SeededRng::seed_from_u64(seed);
-    let accounts = Accounts::new(scenario.offer.skew, population, rng);
+    if scenario.storms.is_empty() {
+        return arrivals(scenario, population, rng, take);
+    }
     let mut steps = Vec::new();
+    arrivals(scenario, population, rng, |step| steps.push(step));
+    add_storms(&mut steps, &scenario.storms, rng);
+    steps.into_iter().for_each(take);
+}
+
+fn arrivals(scenario: &Scenario, population: &Population, rng: &mut SeededRng, mut take: impl FnMut(Step)) {
+    let accounts = Accounts::new(scenario.offer.skew, population, rng);
+    let mut requests = Requests::new(scenario.transfers_per_request.into(), &accounts, rng);
+    let transfers_per_read = REQUESTS_PER_READ * u32::from(scenario.transfers_per_request);
     // Arrivals have no memory, so each second can start afresh at its own rate.
     for second in -i64::from(scenario.offer.warm_up)..scenario.offer.seconds.into() {
         let transfers = f64::from(scenario.offer.rate_in(second));
-        let rate = transfers + transfers / f64::from(TRANSFERS_PER_READ);
+        let rate = transfers + transfers / f64::from(transfers_per_read);
         let mut at = rng.sample::<f64, _>(Exp1) / rate;
         while at < 1.0 {
             let from = accounts.payer(rng);
-            let call = if rng.random_ratio(1, TRANSFERS_PER_READ + 1) {
-                Call::Read(from)
+            let (at_us, client) = (second * SECOND + (at * 1e6) as i64, accounts.owner(from));
+            if rng.random_ratio(1, transfers_per_read + 1) {
+                take(Step { at_us, client, call: Call::Read(from) });
             } else {
-                let most = if rng.random_ratio(1, TRANSFERS_PER_LARGE_ONE) { 2 * BALANCE } else { 1000 };
-                Call::Transfer { from, to: accounts.any(rng), amount: rng.random_range(1..=most) }
-            };
-            let client = ClientId((from.0 % u64::from(population.clients)) as u32);
-            steps.push(Step { at_us: second * SECOND + (at * 1e6) as i64, client, call });
+                let due = requests.add(client, accounts.transfer(from, rng));
+                due.for_each(|call| take(Step { at_us, client, call }));
+            }
             at += rng.sample::<f64, _>(Exp1) / rate;
         }
     }
-    add_storms(&mut steps, &scenario.storms, rng);
-    steps
+}
+
+/// Holds each client's transfers back until they fill a request. So accounts and clients are as uneven with full requests as without.
+struct Requests {
+    size: usize,
+    /// For each client, the transfers that are held, and how many fill its next request.
+    filling: Vec<(Vec<Call>, usize)>,
+}
+
+impl Requests {
+    /// Clients begin at random points of their filling. Otherwise the load would begin with a lull, and go on in waves.
+    fn new(size: usize, accounts: &Accounts, rng: &mut SeededRng) -> Self {
+        let mut requests = Self { size, filling: vec![(Vec::new(), size); accounts.clients as usize] };
+        if size > 1 {
+            requests.filling.iter_mut().for_each(|(_, wanted)| *wanted = rng.random_range(1..=size));
+            for _ in 0..REHEARSED_REQUESTS * size * requests.filling.len() {
+                let from = accounts.payer(rng);
+                drop(requests.add(accounts.owner(from), accounts.transfer(from, rng)));
+            }
+        }
+        requests
+    }
+
+    /// Returns the client's transfers if this one fills a request, and otherwise none.
+    fn add(&mut self, client: ClientId, transfer: Call) -> impl Iterator<Item = Call> {
+        let (held, wanted) = &mut self.filling[client.0 as usize];
+        held.push(transfer);
+        let due = if held.len() == *wanted { std::mem::replace(wanted, self.size) } else { 0 };
+        held.drain(..due)
+    }
 }
 
 /// Each resend and read is by the client of some earlier transfer, so the large clients make most of them.
@@ -117,6 +158,15 @@ impl Accounts {
         })
     }
 
+    fn owner(&self, account: AccountId) -> ClientId {
+        ClientId((account.0 % self.clients) as u32)
+    }
+
+    fn transfer(&self, from: AccountId, rng: &mut SeededRng) -> Call {
+        let most = if rng.random_ratio(1, TRANSFERS_PER_LARGE_ONE) { 2 * BALANCE } else { 1000 };
+        Call::Transfer { from, to: self.any(rng), amount: rng.random_range(1..=most) }
+    }
+
     /// Clients are of uneven size under either skew: a popular account makes its owner a large one.
     fn payer(&self, rng: &mut SeededRng) -> AccountId {
         match self.skew {
@@ -163,6 +213,26 @@ mod tests {
     struct Flags {
         #[command(flatten)]
         scenario: Scenario,
+    }
+
+    fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Step> {
+        let mut steps = Vec::new();
+        super::trace(scenario, population, seed, |step| steps.push(step));
+        steps
+    }
+
+    #[test]
+    fn full_requests_keep_the_rate_from_the_first_second() {
+        let flags = "lab --seconds 3 --warm-up 0 --rate 16000 --transfers-per-request 16";
+        let scenario = Flags::parse_from(flags.split(' ')).scenario;
+        let mut steps = trace(&scenario, &population(&scenario).unwrap(), 1);
+        steps.retain(|step| matches!(step.call, Call::Transfer { .. }));
+        let requests = steps.chunk_by(|a, b| (a.at_us, a.client) == (b.at_us, b.client)).count();
+        assert!((15.9..=16.1).contains(&(steps.len() as f64 / requests as f64)), "{requests} requests");
+        for second in 0..3 {
+            let due = steps.iter().filter(|step| step.at_us / SECOND == second).count();
+            assert!(due.abs_diff(16_000) < 1600, "{due} in second {second}");
+        }
     }
 
     #[test]

@@ -3,15 +3,18 @@
 mod built_in;
 mod events;
 mod population;
+mod share;
 mod table;
 mod trace;
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use epochal_protocol::ClientId;
 
 pub use events::{Action, Event, Files, Part};
 pub use population::Population;
+pub use share::Share;
 pub use trace::{Call, Step};
 
 use crate::clock::SECOND;
@@ -19,15 +22,15 @@ use crate::options::Scenario;
 
 pub struct Workload {
     pub population: Population,
-    /// In time order.
-    pub trace: Vec<Step>,
+    pub trace: Share,
     pub events: Vec<Event>,
     /// When the measured load ends. It begins at 0.
     pub length_us: i64,
 }
 
 impl Workload {
-    pub fn new(scenario: &Scenario, seed: u64) -> Result<Self> {
+    /// Keeps the steps only of the clients that are `ours`.
+    pub fn new(scenario: &Scenario, seed: u64, ours: impl Fn(ClientId) -> bool) -> Result<Self> {
         let population = match &scenario.workload {
             Some(folder) => {
                 let path = folder.join("network.json");
@@ -41,15 +44,20 @@ impl Workload {
                 .with_context(|| path.display().to_string())?,
             None => Vec::new(),
         };
-        let (trace, seconds) = match &scenario.workload {
+        let mut trace = Share::default();
+        let take = |step: Step| trace.push(step, ours(step.client));
+        let seconds = match &scenario.workload {
             Some(folder) => {
                 let path = folder.join("trace.csv");
-                let trace =
+                let steps =
                     trace::parse(&read(&path)?, &population).with_context(|| path.display().to_string())?;
-                let seconds = trace.last().map_or(0, |step| (step.at_us + SECOND - 1) / SECOND);
-                (trace, seconds.max(1))
+                steps.iter().copied().for_each(take);
+                steps.last().map_or(0, |step| (step.at_us + SECOND - 1) / SECOND).max(1)
             }
-            None => (built_in::trace(scenario, &population, seed), scenario.offer.seconds.into()),
+            None => {
+                built_in::trace(scenario, &population, seed, take);
+                scenario.offer.seconds.into()
+            }
         };
         Ok(Self { population, trace, events, length_us: seconds * SECOND })
     }
@@ -62,7 +70,7 @@ impl Workload {
 
     /// How long before 0 the load begins.
     pub fn warm_up_us(&self) -> i64 {
-        self.trace.first().map_or(0, |step| -step.at_us.min(0))
+        self.trace.sample.first().map_or(0, |step| -step.at_us.min(0))
     }
 
     /// When the load and the events have both ended.
