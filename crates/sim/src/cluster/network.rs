@@ -10,6 +10,7 @@ use epochal_protocol::{PublicKey, Time, codec};
 use epochal_replica::streams::TrafficClass;
 use epochal_replica::{Event, Message, limits};
 
+use super::message_counts::MessageCounts;
 use crate::world::SimEvent;
 use crate::{MachineId, Verdict, World};
 
@@ -49,6 +50,12 @@ pub(crate) struct Network {
     pub severed: BTreeSet<(MachineId, MachineId)>,
     pub filter: Option<Filter>,
     pub loses_overdue_lists: bool,
+    sent: MessageCounts,
+    /// The machines that have changed whom they let in since links were last made, and the processes and cuts of that time.
+    /// Only what has changed is looked at again, since a thousand machines have a million pairs.
+    pub changed: BTreeSet<MachineId>,
+    linked_processes: BTreeSet<(MachineId, u64)>,
+    linked_severed: BTreeSet<(MachineId, MachineId)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,8 +94,13 @@ impl World {
                 self.safety_checker.saw_attackers_header(header, self.machines[from].node_key, &self.history);
             }
         }
-        let ways = self.network.links.range((from, 0)..(from + 1, 0)).map(|(&(_, peer), _)| peer);
-        let peers: Vec<_> = ways.filter(|&peer| to.contains(&self.machines[peer].node_key)).collect();
+        let mut to = to.to_vec();
+        to.sort_unstable();
+        let named = self.machines().filter(|&peer| match &to[..] {
+            [only] => *only == self.machines[peer].node_key,
+            many => many.binary_search(&self.machines[peer].node_key).is_ok(),
+        });
+        let peers: Vec<_> = named.filter(|&peer| self.connection(from, peer).is_some()).collect();
         if self.machines[from].liar.is_some() {
             self.send_lies(from, &peers, message);
         } else {
@@ -100,11 +112,17 @@ impl World {
     /// Sends one copy of a message, if the two machines are connected.
     pub fn carry(&mut self, from: MachineId, to: MachineId, message: &Message) {
         let Some(connection) = self.connection(from, to) else { return };
+        self.network.sent.note(message);
         if self.plan.hardware.is_some() {
             self.offer_message(from, to, connection, message);
         } else {
             self.propagate(from, to, connection, Box::new(message.clone()));
         }
+    }
+
+    /// How many messages of each kind all machines have sent so far.
+    pub fn messages_sent(&self) -> BTreeMap<String, u64> {
+        self.network.sent.by_kind()
     }
 
     /// The number of the connection that carries messages this way, if there is one.
@@ -184,14 +202,31 @@ impl World {
         self.event_queue.add(self.now + self.rng.about(4 * self.link_faults.delay), SimEvent::Relink);
     }
 
+    /// Both directions between each machine whose links may have to change, and every other. They are in order.
+    fn take_changed_ways(&mut self) -> Vec<(MachineId, MachineId)> {
+        let process = |id: MachineId| Some((id, self.machines[id].process.as_ref()?.incarnation));
+        let processes = BTreeSet::from_iter(self.machines().filter_map(process));
+        let network = &mut self.network;
+        let mut changed = std::mem::take(&mut network.changed);
+        changed.extend(processes.symmetric_difference(&network.linked_processes).map(|(id, _)| id));
+        changed.extend(network.severed.symmetric_difference(&network.linked_severed).map(|(id, _)| id));
+        (network.linked_processes, network.linked_severed) = (processes, network.severed.clone());
+        let mut ways = Vec::new();
+        for a in changed {
+            ways.extend(self.machines().flat_map(|b| [(a, b), (b, a)]));
+        }
+        ways.sort_unstable();
+        ways.dedup();
+        ways
+    }
+
     /// Breaks the connections that can no longer be kept, makes those that now can be, and tells the replicas.
     pub(crate) fn relink(&mut self) {
-        let count = self.machines.len();
-        let running: Vec<_> = (0..count).filter(|&id| self.is_up(id)).collect();
-        let stale =
-            |&(a, b): &(MachineId, MachineId), link: &Link| self.ends_if_linkable(a, b) != Some(link.ends);
-        let stale: Vec<_> =
-            self.network.links.iter().filter(|(way, link)| stale(way, link)).map(|(way, _)| *way).collect();
+        let ways = self.take_changed_ways();
+        let is_stale = |&(a, b): &(MachineId, MachineId)| {
+            self.network.links.get(&(a, b)).is_some_and(|link| self.ends_if_linkable(a, b) != Some(link.ends))
+        };
+        let stale: Vec<_> = ways.iter().copied().filter(is_stale).collect();
         for (a, b) in stale {
             let link = self.network.links.remove(&(a, b)).expect("just seen");
             let key = self.machines[b].node_key;
@@ -200,7 +235,7 @@ impl World {
                 self.post(a, link.ends.0.incarnation, Event::Disconnected(key));
             }
         }
-        for (a, b) in running.iter().flat_map(|&a| running.iter().map(move |&b| (a, b))) {
+        for (a, b) in ways {
             if !self.network.links.contains_key(&(a, b))
                 && let Some(ends) = self.ends_if_linkable(a, b)
             {

@@ -86,6 +86,9 @@ pub struct Load {
     /// How long each host's processors take, in percent of the table of costs
     #[arg(long, value_delimiter = ',', default_value = "100")]
     cpu_percent: Vec<u16>,
+    /// The processor time to send or to receive one message [default: 10; a tunnel in user space takes several times that]
+    #[arg(long)]
+    message_us: Option<u64>,
     /// What each host can send
     #[arg(long, value_delimiter = ',', default_value = "10000", value_parser = clap::value_parser!(u32).range(1..))]
     link_mbit: Vec<u32>,
@@ -158,6 +161,7 @@ impl Load {
             disk_mb: dealt(&self.disk_mb, host),
             sync: Duration::from_micros(dealt(&self.sync_us, host)),
         };
+        let costs = if self.large_state { Costs::LARGE_STATE } else { Costs::SMALL_STATE };
         let even = || RoundTrips::even(self.sites.into(), ms(self.round_trip_ms));
         Hardware {
             kinds: (0..self.hosts.unwrap_or(self.validators).into()).map(spec).collect(),
@@ -165,7 +169,7 @@ impl Load {
             threads: self.threads.map(usize::from),
             round_trips: self.round_trips.clone().unwrap_or_else(even),
             declares_sites: !self.undeclared_sites,
-            costs: if self.large_state { Costs::LARGE_STATE } else { Costs::SMALL_STATE },
+            costs: Costs { message: self.message_us.map_or(costs.message, Duration::from_micros), ..costs },
         }
     }
 

@@ -35,6 +35,10 @@ pub struct Report {
     pub blocks: usize,
     /// How many times a validator timed out, in the measured time and after it.
     pub timeouts: u64,
+    /// How long it took until every founder voted.
+    pub started_in: Duration,
+    /// The messages of each kind that were sent in a second of the measured time, for each founder.
+    pub messages_per_s: BTreeMap<String, f64>,
     /// How busy each resource was.
     pub utilisation: BTreeMap<Resource, Utilisation>,
     /// How often each notable thing happened.
@@ -151,6 +155,9 @@ impl fmt::Display for Report {
             writeln!(f)?;
         }
 
+        writeln!(f, "\nmessages that a validator sends in a second")?;
+        self.messages_per_s.iter().try_for_each(|(kind, rate)| writeln!(f, "{kind:18} {rate:8.1}"))?;
+
         let (whole, stats) = (&self.whole, &self.stats);
         let figures = [
             ("offered_per_s", whole.offered_per_s),
@@ -162,6 +169,7 @@ impl fmt::Display for Report {
             ("longest_gap_ms", self.longest_gap_ms),
             ("cpu_us_per_transfer", Resource::THREADS.iter().map(|&it| self.cpu_us_per_transfer(it)).sum()),
             ("blocks_per_s", self.blocks as f64 / self.timeline.len() as f64),
+            ("started_in_s", self.started_in.as_secs_f64()),
         ];
         let counts = [
             ("unresolved", self.unresolved()),

@@ -40,11 +40,12 @@ impl Load {
             ensure!(world.elapsed() < START_LIMIT, Progress, "the founders have not all begun to vote");
             world.run_for(POLL)?;
         }
+        let started_in = world.elapsed();
         world.offer(self.offer.rate);
         world.run_for(seconds(self.offer.warm_up.into()))?;
 
         let (start, blocks_before) = (world.elapsed(), world.safety_checker.blocks());
-        let timeouts_before = world.coverage.count("TimedOut");
+        let (timeouts_before, sent_before) = (world.coverage.count("TimedOut"), world.messages_sent());
         let (mut samples, mut script) = (Samples::default(), self.script().into_iter().peekable());
         samples.take(world);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, self.rude_rate));
@@ -61,6 +62,12 @@ impl Load {
             progress(world);
         }
         let blocks = world.safety_checker.blocks() - blocks_before;
+        let validator_seconds = world.plan.stakes.len() as f64 * f64::from(self.offer.seconds);
+        let rate = |(kind, count): (String, u64)| {
+            let count = count - sent_before.get(&kind).unwrap_or(&0);
+            (count > 0).then_some((kind, count as f64 / validator_seconds))
+        };
+        let messages_per_s = world.messages_sent().into_iter().filter_map(rate).collect();
 
         world.offer(0);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, 0));
@@ -82,6 +89,8 @@ impl Load {
             handovers: world.history.checkpoints().len() - 1,
             seats: world.history.latest_checkpoint().checkpoint.next.len(),
             blocks,
+            started_in,
+            messages_per_s,
             timeouts: world.coverage.count("TimedOut") - timeouts_before,
             utilisation: samples.summarise(world),
             coverage: world.coverage.clone(),
