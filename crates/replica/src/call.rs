@@ -101,6 +101,8 @@ pub enum Call {
     },
     /// The node's view of itself and the committee.
     Status,
+    /// The same for the node's own use. It asks no quorum, so in a large committee `ready` says only that nothing speaks against it.
+    OwnStatus,
     /// The oldest position as of which this node may answer, for the account index. It is refused whenever a balance would be.
     Floor,
 }

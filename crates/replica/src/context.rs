@@ -9,6 +9,11 @@ use epochal_protocol::{
 
 use crate::{SiteName, Tuning};
 
+/// In a committee of up to this many, a message from every seat to every other costs little.
+const FEW_SEATS: usize = 32;
+/// Whatever a node repeats to every seat, it sends no more than one copy in this time, on average.
+const REPEAT_PER_SEAT: Duration = Duration::from_millis(8);
+
 /// Who this node is, what time it is, and which committee sits.
 pub(crate) struct Context {
     pub now: Time,
@@ -42,6 +47,19 @@ impl Context {
     /// The number of validators in the committee.
     pub fn seats(&self) -> usize {
         self.committee.seats().len()
+    }
+
+    /// Whether the number of messages is what limits this committee.
+    pub fn is_large(&self) -> bool {
+        self.seats() > FEW_SEATS
+    }
+
+    /// How long to wait before a message to every seat is sent again, if a small committee would wait for `least`.
+    ///
+    /// The usual reason for a missing answer is that the others are busy with everyone's first copy. If repeats came at
+    /// a fixed period, they would outrun a large committee's answers, and its queues would never drain.
+    pub fn repeat_period(&self, least: Duration) -> Duration {
+        least.max(REPEAT_PER_SEAT * self.seats() as u32)
     }
 
     /// The node key of a view's leader.

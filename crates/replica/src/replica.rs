@@ -31,7 +31,7 @@ use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
 use crate::peers::{Budgets, Participation, Peers, Prober, StandIns};
-use crate::queries::{Balances, GateKeeper, Reads};
+use crate::queries::{Balances, GateKeeper, Inquiry, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
 use crate::trust::{self, TrustKeeper};
@@ -87,6 +87,7 @@ pub struct Replica {
 
     // Clients' reads.
     gate_keeper: GateKeeper,
+    inquiry: Inquiry,
     reads: Reads,
     balances: Balances,
 
@@ -144,6 +145,7 @@ impl Replica {
             lagging: Lagging::default(),
             laggards: Laggards::default(),
             gate_keeper: GateKeeper::default(),
+            inquiry: Inquiry::default(),
             reads: Reads::default(),
             balances: Balances::default(),
             cosigner: CosignerLink::default(),
@@ -485,7 +487,7 @@ impl Replica {
         self.time_out();
         if expiry == Expiry::Resend {
             // Whichever of two nodes is in the earlier view will be sent the way into the later.
-            self.ping(self.peers.connected_seats(&self.cx));
+            self.ping_every_seat();
         }
     }
 
@@ -666,7 +668,7 @@ impl Replica {
         self.catch_up.on_record_taken_up(&self.safety);
         self.on_governance();
         if self.trust.on_entered_epoch(&self.cx, self.own_close()) {
-            self.ping(self.peers.connected_seats(&self.cx));
+            self.ping_every_seat();
         }
         self.out.reached(Milestone::EnteredEpoch(self.cx.epoch()));
         self.out.wake();
@@ -745,7 +747,7 @@ impl Replica {
 
     fn ask_after_a_stall(&mut self) {
         if self.trust.on_commit(&self.cx, self.own_close(), self.safety.committed_height()) {
-            self.ping(self.peers.connected_seats(&self.cx));
+            self.ping_every_seat();
             self.out.wake();
         }
     }

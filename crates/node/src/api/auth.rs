@@ -216,7 +216,7 @@ impl Auth {
         loop {
             let ties =
                 Vec::from_iter(self.current.read().credentials.values().flat_map(|it| it.ties.clone()));
-            let status = caller.status().await;
+            let status = caller.own_status().await;
             if let Some(status) = &status {
                 members.learn(status, &ties, &caller).await;
                 self.set_members(&members);

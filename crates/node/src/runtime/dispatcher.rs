@@ -176,7 +176,16 @@ impl Caller {
 
     /// The replica's status, or `None` if it is stuck or the connection has no credit.
     pub async fn status(&self) -> Option<Box<Status>> {
-        match self.ask(Call::Status).await.answer {
+        self.status_by(Call::Status).await
+    }
+
+    /// The same for the node's own watchers, which must not keep the read gate asking its peers.
+    pub async fn own_status(&self) -> Option<Box<Status>> {
+        self.status_by(Call::OwnStatus).await
+    }
+
+    async fn status_by(&self, call: Call) -> Option<Box<Status>> {
+        match self.ask(call).await.answer {
             Ok(Response::Status(mut status)) => {
                 self.dispatcher.stalls.amend(&mut status);
                 status.trouble = status.trouble.take().or_else(|| self.dispatcher.cosigner.advice(&status));

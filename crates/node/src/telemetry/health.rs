@@ -26,7 +26,7 @@ const KEY_CHANGE_REPEAT: Duration = Duration::from_secs(3600);
 pub async fn watch(caller: Caller) {
     let mut monitor = Monitor::default();
     loop {
-        if let Some(status) = caller.status().await {
+        if let Some(status) = caller.own_status().await {
             let cosigner =
                 monitor.observe_cosigner(caller.dispatcher.cosigner.advice(&status), Instant::now());
             for warning in monitor.observe(&status, Instant::now()).into_iter().chain(cosigner) {

@@ -119,7 +119,7 @@ impl Handover {
             }
         }
         let share = closing.share?;
-        if out.poll_every(RESEND_PERIOD, &mut closing.next_resend) {
+        if out.poll_every(cx.repeat_period(RESEND_PERIOD), &mut closing.next_resend) {
             let commit_proof = Qc::clone(&closing.commit_qc);
             out.send_all(
                 peers.connected(),

@@ -8,9 +8,6 @@ use crate::context::Context;
 
 /// Dead leaders that are looked past in choosing where to forward.
 const LEADERS_SKIPPED: u64 = 8;
-/// In a larger committee it is the number of messages that holds a leader up, so requests wait to share a packet with
-/// the next vote.
-const FEW_SEATS: usize = 32;
 /// The least time between two returns to a leader that had been passed over.
 const RETURN_PERIOD: Duration = Duration::from_millis(500);
 
@@ -80,8 +77,9 @@ impl Forwarder {
         self.next_forward
     }
 
+    /// In a large committee, requests wait to share a packet with the next vote.
     pub fn on_forwarded(&mut self, cx: &Context, pace: Duration) {
-        if cx.seats() > FEW_SEATS {
+        if cx.is_large() {
             self.next_forward = cx.now + 3 * pace / 2;
         }
     }

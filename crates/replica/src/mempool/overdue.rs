@@ -62,7 +62,7 @@ impl OverdueSender {
         let requests = Payload::new(&list);
         let bytes = requests.bytes().len();
         let sending = bytes * cx.seats() / SENT_BYTES_PER_MS;
-        self.next_send = cx.now + SEND_PERIOD.max(Duration::from_millis(sending as u64));
+        self.next_send = cx.now + cx.repeat_period(SEND_PERIOD).max(Duration::from_millis(sending as u64));
         out.wake_at(self.next_send);
         Some(Message::Overdue(requests))
     }

@@ -288,7 +288,7 @@ impl ViewTimer {
 
     /// We have signed a timeout. Returns whether it is the first in this view.
     pub fn on_timed_out(&mut self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
-        let resend_at = cx.now + self.timeouts(cx, timing).stall;
+        let resend_at = cx.now + cx.repeat_period(self.timeouts(cx, timing).stall);
         out.wake_at(resend_at);
         self.resend_at.replace(resend_at).is_none()
     }

@@ -23,6 +23,7 @@ const FIRST_PROBES_AT_ONCE: usize = 6;
 #[derive(Debug, Default)]
 pub(crate) struct Prober {
     next_round: Time,
+    next_round_for_all: Time,
     /// New peers that are owed further pings, in turn, with how many.
     new_peers: VecDeque<(PublicKey, u8)>,
     next_first_probe: Time,
@@ -52,6 +53,15 @@ impl Prober {
         due.into_iter().map(|(peer, _)| peer).collect()
     }
 
+    /// Whether it is long enough since every seat was pinged. If so, that time starts again.
+    pub fn take_round_for_all(&mut self, cx: &Context) -> bool {
+        let is_due = cx.now >= self.next_round_for_all;
+        if is_due {
+            self.next_round_for_all = cx.now + cx.repeat_period(PING_PERIOD);
+        }
+        is_due
+    }
+
     /// The peers to ping, if it is time for a regular round.
     pub fn poll_round(
         &mut self,
@@ -60,6 +70,10 @@ impl Prober {
         peers: &Peers,
         out: &mut Outbox,
     ) -> Option<Vec<PublicKey>> {
+        // What the seats said before this node was paused counts for nothing in a hearing, so they may be asked at once.
+        if cx.now - self.next_round > 5 * PING_PERIOD {
+            self.next_round_for_all = cx.now;
+        }
         if !out.poll_every(PING_PERIOD, &mut self.next_round) {
             return None;
         }

@@ -513,6 +513,11 @@ impl Peers {
         seats.map(|known| known.clock_lag).max().unwrap_or_default()
     }
 
+    /// Whether a peer is connected, and has not long left a ping unanswered.
+    pub fn is_answering(&self, cx: &Context, peer: &PublicKey) -> bool {
+        self.answering(cx, peer).is_some()
+    }
+
     /// What is known of a peer, unless it is away or cannot vote.
     fn present(&self, cx: &Context, peer: &PublicKey) -> Option<&PeerState> {
         self.answering(cx, peer).filter(|known| !known.cannot_vote)

@@ -2,26 +2,29 @@
 //!
 //! Those are balances, sequences, "not found", final declines, "no later checkpoint", and all that comes from the account
 //! index. Receipts, entries and checkpoints never change, and `status` claims nothing, so they pass a shut gate.
+//!
+//! Keeping the gate open takes pings to a quorum. So in a large committee it goes *dormant* while nobody reads: it is shut, and
+//! the next read waits for one round of pings.
 
 use std::time::Duration;
 
 use epochal_protocol::{Epoch, Position, Time, View};
 
 use crate::CallError;
-use crate::outbox::Outbox;
 use crate::sync::Readiness;
 
 /// After so many leaders' turns without a commit, the node may be cut off from a network that goes on.
 const SILENT_TURNS: u32 = 5;
-/// When a quorum's latest word is so many turns old, the node asks the validators where they are, and this often.
+/// When a quorum's latest word is so many turns old, the node asks the validators where they are.
 const INQUIRY_TURNS: u32 = 2;
-const INQUIRY_PERIOD: Duration = Duration::from_millis(300);
 
 /// Whether answers that can go stale may be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Gate {
     /// They may, as of `floor` or later. That is how far the log was known to be committed when the node caught up.
     Open { floor: Position },
+    /// They may not, but only because no quorum has been asked lately. The caller should wait for that.
+    Dormant,
     /// They may not. The caller is told this, and retries.
     Shut(CallError),
 }
@@ -44,6 +47,8 @@ pub(crate) struct GateInputs {
     pub least_turn: Duration,
     /// Where the node is, which shows how long turns really take.
     pub view: (Epoch, View),
+    /// Whether the committee is so large that it is asked only for the sake of a read.
+    pub may_doze: bool,
 }
 
 /// Remembers what the gate must wait for.
@@ -63,9 +68,10 @@ pub(crate) struct GateKeeper {
     turn: Duration,
     /// The present view, when it began, and how long the longest of the last few took.
     views: Option<((Epoch, View), Time, Duration)>,
-    /// Since when `level_at` has not been recent.
+    /// Since when `level_at` has not been recent, although a read has wanted it to be.
     lapsed_at: Option<Time>,
-    next_inquiry: Time,
+    /// When a call last depended on the gate.
+    read_at: Option<Time>,
 }
 
 impl Gate {
@@ -73,16 +79,26 @@ impl Gate {
         matches!(self, Self::Open { .. })
     }
 
+    pub fn is_shut(self) -> bool {
+        matches!(self, Self::Shut(_))
+    }
+
     /// What to tell a caller whose answer could not be had in time.
     pub fn why_not(self) -> CallError {
         match self {
-            Self::Open { .. } => CallError::NotYet,
+            Self::Open { .. } | Self::Dormant => CallError::NotYet,
             Self::Shut(why) => why,
         }
     }
 }
 
 impl GateKeeper {
+    /// A call depends on the gate. Returns false if a quorum is being waited for already.
+    pub fn on_read(&mut self, now: Time) -> bool {
+        self.read_at = Some(now);
+        self.lapsed_at.is_none()
+    }
+
     /// Follows the inputs. It must be called before reads are served, in every step.
     ///
     /// `level_by_pings` needs no clock but ours, and only its rate. So no error in any clock opens the gate, or keeps it shut.
@@ -98,7 +114,9 @@ impl GateKeeper {
                 Some((level_by_pings(), inputs.known_position)).filter(|&(at, _)| at > self.level_at);
             self.count_awaited(inputs);
         }
-        if self.has_lapsed(inputs) && self.level_at < *self.lapsed_at.get_or_insert(inputs.now) {
+        if self.has_lapsed(inputs)
+            && (!self.is_wanted(inputs) || self.level_at < *self.lapsed_at.get_or_insert(inputs.now))
+        {
             self.floor = None;
             return;
         }
@@ -125,16 +143,28 @@ impl GateKeeper {
         inputs.turn.min(inputs.least_turn.max(*longest))
     }
 
-    /// Whether to ping the validators now.
-    pub fn poll_inquiry(&mut self, inputs: GateInputs, out: &mut Outbox) -> bool {
-        self.needs_pings(inputs) && out.poll_every(INQUIRY_PERIOD, &mut self.next_inquiry)
+    /// Whether the gate should be kept open. An inquiry that a read has begun goes on until it succeeds.
+    fn is_wanted(&self, inputs: GateInputs) -> bool {
+        let is_recent = |at| inputs.now - at <= self.turn.saturating_mul(INQUIRY_TURNS);
+        !inputs.may_doze || self.lapsed_at.is_some() || self.read_at.is_some_and(is_recent)
     }
 
-    fn needs_pings(&self, inputs: GateInputs) -> bool {
+    /// Whether a quorum's word is missing only because nobody has asked for it, or has had a turn's time to.
+    fn is_dormant(&self, inputs: GateInputs) -> bool {
+        inputs.may_doze
+            && inputs.readiness == Readiness::Readable
+            && !self.is_silent(inputs)
+            && self.has_lapsed(inputs)
+            && self.lapsed_at.is_none_or(|at| inputs.now - at < inputs.least_turn)
+    }
+
+    /// Whether the validators should be asked where they are.
+    pub fn needs_pings(&self, inputs: GateInputs) -> bool {
         let vouched_at = self.awaited.map_or(self.level_at, |(at, _)| at);
         let is_old = inputs.committed_at - vouched_at > self.turn.saturating_mul(INQUIRY_TURNS);
         inputs.readiness == Readiness::Readable
             && !self.is_silent(inputs)
+            && self.is_wanted(inputs)
             && (is_old || self.has_lapsed(inputs))
     }
 
@@ -145,6 +175,7 @@ impl GateKeeper {
     pub fn gate(&self, inputs: GateInputs) -> Gate {
         match (self.objection(inputs), self.floor) {
             (None, Some(floor)) if inputs.position >= floor => Gate::Open { floor },
+            _ if self.is_dormant(inputs) => Gate::Dormant,
             (objection, _) => Gate::Shut(objection.unwrap_or(CallError::CatchingUp)),
         }
     }
@@ -179,6 +210,7 @@ mod tests {
         turn: TURN,
         least_turn: TURN,
         view: (Epoch(1), View(1)),
+        may_doze: false,
     };
 
     fn step(keeper: &mut GateKeeper, inputs: GateInputs) -> Gate {
@@ -237,6 +269,20 @@ mod tests {
             let position = 7 + u64::from(turns);
             assert!(step(keeper, seeming_old(turns, position, position + 1)).is_open());
         }
+    }
+
+    #[test]
+    fn a_dormant_gate_opens_only_on_word_that_was_asked_for_after_a_read() {
+        let keeper = &mut GateKeeper::default();
+        let at = |turns| GateInputs { may_doze: true, ..seeming_old(turns, 7, 7) };
+        assert_eq!((step(keeper, at(60)), keeper.needs_pings(at(60))), (Gate::Dormant, false));
+        keeper.on_read(at(70).now);
+        for (turns, gate) in [(70, Gate::Dormant), (90, Gate::Shut(CallError::NoQuorum))] {
+            keeper.update(at(turns), || at(69).now);
+            assert_eq!((keeper.gate(at(turns)), keeper.needs_pings(at(turns))), (gate, true));
+        }
+        assert!(step(keeper, at(91)).is_open());
+        assert_eq!(step(keeper, at(97)), Gate::Dormant);
     }
 
     #[test]

@@ -2,8 +2,10 @@
 
 mod balances;
 mod gate;
+mod inquiry;
 mod reads;
 
 pub(crate) use balances::Balances;
 pub(crate) use gate::{Gate, GateInputs, GateKeeper};
 pub(crate) use reads::{OpenCall, Reads, Routed};
+pub(crate) use inquiry::Inquiry;

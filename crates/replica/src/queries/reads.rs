@@ -53,7 +53,7 @@ pub(crate) enum Routed {
     /// It waits here or for the disk.
     Waiting,
     Reply(Result<Response, CallError>),
-    Status,
+    Status { is_fresh: bool },
     /// For the mempool.
     Submit(Request, ConnectionId),
     Balance(BalanceQuery),
@@ -62,6 +62,22 @@ pub(crate) enum Routed {
 impl OpenCall {
     pub fn new(id: CallId, connection: ConnectionId, call: Call, now: Time) -> Self {
         Self { id, connection, call, give_up_at: now + MAX_POSTPONEMENT }
+    }
+
+    pub fn can_wait(&self, now: Time) -> bool {
+        now < self.give_up_at
+    }
+
+    /// Whether an open gate would change the answer. A request's depends on it only if it is about to be declined.
+    pub fn depends_on(&self, gate: Gate, executor: Option<&mut ExecutorHandle>) -> bool {
+        match (&self.call, executor) {
+            (Call::Submit(request), Some(executor)) if gate == Gate::Dormant => {
+                let error = executor.directory().why_skipped(request).and_then(CallError::for_skip);
+                error.is_some_and(|error| error.retry_after().is_none())
+            }
+            (Call::Submit(_) | Call::Log { .. } | Call::OwnStatus, _) => false,
+            _ => true,
+        }
     }
 }
 
@@ -125,7 +141,8 @@ impl Reads {
     ) -> Routed {
         let (call_id, connection) = (open.id, open.connection);
         let min_position = match open.call {
-            Call::Status => return Routed::Status,
+            Call::Status => return Routed::Status { is_fresh: gate.is_open() },
+            Call::OwnStatus => return Routed::Status { is_fresh: !gate.is_shut() },
             Call::Checkpoints { from } => return self.read_checkpoints(cx, call_id, connection, from, gate),
             Call::Balance { min_position, .. } => min_position,
             Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
@@ -182,13 +199,13 @@ impl Reads {
             }),
             Call::Floor => match gate {
                 Gate::Open { floor } => Routed::Reply(Ok(Response::Floor(floor))),
-                Gate::Shut(_) => self.postpone(cx, open, gate),
+                Gate::Dormant | Gate::Shut(_) => self.postpone(cx, open, gate),
             },
             _ => self.postpone(cx, open, gate),
         }
     }
 
-    fn postpone(&mut self, cx: &Context, open: OpenCall, gate: Gate) -> Routed {
+    pub fn postpone(&mut self, cx: &Context, open: OpenCall, gate: Gate) -> Routed {
         if cx.now >= open.give_up_at || self.postponed.len() >= limits::WAITING_READS {
             return Routed::Reply(Err(gate.why_not()));
         }

@@ -12,14 +12,27 @@ impl Replica {
         // A certificate that commits nothing can bring the node into a view whose past it does not know.
         let committed_in = self.safety.commit_qc().map_or(View(0), |qc| qc.vote_data.view);
         let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
-        self.gate_keeper.update(inputs, || self.peers.level_at(&self.cx, view));
-        if self.gate_keeper.poll_inquiry(inputs, &mut self.out) {
-            self.ping(self.peers.connected_seats(&self.cx));
+        let Self { cx, peers, out, gate_keeper, inquiry, .. } = self;
+        gate_keeper.update(inputs, || inquiry.level_at(cx, view, peers, out));
+        let asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs), peers, out);
+        self.ping(asked);
+    }
+
+    fn want_gate(&mut self, gate: Gate) {
+        if self.gate_keeper.on_read(self.cx.now) && gate == Gate::Dormant {
+            self.out.wake();
         }
     }
 
     fn serve_call(&mut self, call: OpenCall, gate: Gate) {
         let (call_id, readiness) = (call.id, self.readiness());
+        if call.depends_on(gate, self.catch_up.executor_mut()) {
+            self.want_gate(gate);
+            if gate == Gate::Dormant && call.can_wait(self.cx.now) {
+                let routed = self.reads.postpone(&self.cx, call, gate);
+                return self.finish_call(call_id, routed);
+            }
+        }
         let routed = self.reads.route(&self.cx, call, self.catch_up.executor_mut(), readiness, gate);
         self.finish_call(call_id, routed);
     }
@@ -28,7 +41,7 @@ impl Replica {
         match routed {
             Routed::Waiting => {}
             Routed::Reply(result) => self.reply(call_id, result),
-            Routed::Status => self.reply(call_id, Ok(Response::Status(Box::new(self.status())))),
+            Routed::Status { is_fresh } => self.reply(call_id, Ok(Response::Status(Box::new(self.status_if(is_fresh))))),
             Routed::Submit(request, connection) => {
                 if let Err(refusal) =
                     self.requests.submit(call_id, connection, request, self.catch_up.executor_mut())
@@ -79,6 +92,7 @@ impl Replica {
                 let routed = match CallError::for_skip(skip) {
                     // A stale ledger would decline, for good, a sender or a key that it has yet to hear of.
                     Some(error) if error.retry_after().is_none() && !self.gate().is_open() => {
+                        self.want_gate(self.gate());
                         Routed::Reply(Err(self.gate().why_not()))
                     }
                     Some(error) => Routed::Reply(Err(error)),

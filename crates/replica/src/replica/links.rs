@@ -105,13 +105,21 @@ impl Replica {
         if self.cx.stands_in() {
             self.claim_seat(self.peers.connected());
         }
-        self.ping(if self.trust.wants_to_hear() { self.peers.connected() } else { watched });
+        let is_for_all = self.trust.wants_to_hear() && self.prober.take_round_for_all(&self.cx);
+        self.ping(if is_for_all { self.peers.connected() } else { watched });
         self.pacemaker.measure(&self.cx, &self.peers);
         let shortest = self.peers.quorum_round_trip(&self.cx);
         self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
         self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);
         self.hear_strangers();
         self.trust.let_doubt_lapse(&self.cx, &self.peers, &mut self.out);
+    }
+
+    pub(super) fn ping_every_seat(&mut self) {
+        if self.cx.is_large() {
+            self.prober.take_round_for_all(&self.cx);
+        }
+        self.ping(self.peers.connected_seats(&self.cx));
     }
 
     pub(super) fn ping(&mut self, to: Vec<PublicKey>) {

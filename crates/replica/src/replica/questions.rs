@@ -57,6 +57,7 @@ impl Replica {
             least_turn: Duration::from_millis(self.cx.tuning.term_ms)
                 + 2 * Duration::from_millis(self.cx.tuning.timeout_ms),
             view: (self.cx.epoch(), self.safety.view()),
+            may_doze: self.cx.is_large(),
         }
     }
 
@@ -134,10 +135,15 @@ impl Replica {
         }
     }
 
-    /// What this node knows of itself and the others, for operators.
+    /// What this node knows of itself and the others, as [`Call::OwnStatus`](crate::Call::OwnStatus) gives it.
     pub fn status(&self) -> Status {
+        self.status_if(!self.gate().is_shut())
+    }
+
+    /// The status of a node whose ledger `is_fresh`, or may not be.
+    pub(super) fn status_if(&self, is_fresh: bool) -> Status {
         let (cx, view, is_whole) = (&self.cx, self.safety.view(), self.is_whole());
-        let is_serving = self.gate().is_open() && !self.is_stalled();
+        let is_serving = is_fresh && !self.is_stalled();
         let committee = Vec::from_iter(cx.committee.seats().iter().map(|seat| {
             let connected = seat.node_key == cx.me || self.peers.is_connected(&seat.node_key);
             let whole =

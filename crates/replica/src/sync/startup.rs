@@ -150,7 +150,7 @@ impl Startup {
         let Stage::Asking { reported, next_challenge, .. } = &mut self.stage else { return false };
         let own = safety.seat().filter(|_| safety.can_sign());
         if cx.committee.weigh(reported.iter().copied().chain(own)) < cx.committee.quorum() {
-            if out.poll_every(CHALLENGE_PERIOD, next_challenge) {
+            if out.poll_every(cx.repeat_period(CHALLENGE_PERIOD), next_challenge) {
                 self.challenge(cx, peers.connected_seats(cx), out);
             }
             return false;
