@@ -38,7 +38,7 @@ a transfer's. The files and types that they name may have moved.
 | 048 | [Validity rules, not eviction, bound an uncommitted chain](048-uncommitted-chains.md) | |
 | 066 | [The leader handles batches, and blocks grow with the rate](066-batches-at-the-leader.md) | |
 | 067 | [Compact blocks and a faster log tree, with no change for clients](067-compact-blocks.md) | |
-| 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | Terms are shortened by [090](090-short-terms.md). Proposing before the last QC is tried in [091](091-proposing-before-the-last-qc.md) |
+| 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | The election is replaced by [1272](1272-collectors-by-site.md). Terms are shortened by [090](090-short-terms.md). Proposing before the last QC is tried in [091](091-proposing-before-the-last-qc.md) |
 | 104 | [Where a round goes at full scale](104-where-a-round-goes.md) | |
 | 080 | [A ceiling on a turn](080-a-ceiling-on-a-turn.md) | |
 | 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
@@ -195,7 +195,10 @@ a transfer's. The files and types that they name may have moved.
 | 1101 | [The tests that went with accepted loss, the throttle and U24, checked by a second reader](1101-the-tests-that-went-with-three-mechanisms.md) | |
 | 1130 | [Epochs must close while block time is far ahead](1130-block-time-that-is-far-ahead.md) | |
 | 1120 | [A third reading of changed tests](1120-a-third-reading-of-changed-tests.md) | By reading only |
-| 1012 | [The read gate without chatter: a measurement and a design](1012-the-gate-without-chatter.md) | Not built |
+| 1012 | [The read gate without chatter: a measurement and a design](1012-the-gate-without-chatter.md) | Its first two options are built in [1271](1271-an-idle-network.md) |
+| 1270 | [Why 500 validators never started](1270-why-500-never-started.md) | |
+| 1271 | [An idle network rests, and its read gates doze](1271-an-idle-network.md) | |
+| 1272 | [Collectors by site and stake, for one view](1272-collectors-by-site.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 

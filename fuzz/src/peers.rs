@@ -179,6 +179,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         can_lead: true,
         is_whole: true,
         site: None,
+        rested_at: Default::default(),
         can_vote: true,
         delay_ms: 0,
         clock: Time(0),
@@ -197,7 +198,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
     let scripts = [
         vec![enter(header.view), block, FetchBlocks { epoch, newest: header.reference(), count: 2 }],
-        vec![enter(header.view), Shard(shard(&header, &payload)), Collect],
+        vec![enter(header.view), Shard(shard(&header, &payload)), Wake],
         vec![
             enter(first_view(true)),
             Forward { requests: payload, light: 1500 },

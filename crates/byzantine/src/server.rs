@@ -75,6 +75,7 @@ impl ByzantineNode {
             clock: Time(0),
             is_whole: true,
             site: None,
+            rested_at: Default::default(),
         };
         self.announce(Message::Checkpoints(rival));
         self.announce(Message::Pong(None, theirs));

@@ -108,6 +108,11 @@ impl Pacemaker {
         self.timeouts = self.timeouts.split_off(&view);
     }
 
+    /// Starts the view's timers again, as if it had only now been entered.
+    pub fn restart(&mut self, now: Time) {
+        (self.entered, self.progressed) = (now, now);
+    }
+
     /// Notes that the leader has proposed a block.
     pub fn proposed(&mut self) {
         self.stage = self.stage.max(Stage::Proposed);

@@ -10,9 +10,9 @@ use epochal_protocol::{
 use crate::{SiteName, Tuning};
 
 /// In a committee of up to this many, a message from every seat to every other costs little.
-const FEW_SEATS: usize = 32;
-/// Whatever a node repeats to every seat, it sends no more than one copy in this time, on average.
-const REPEAT_PER_SEAT: Duration = Duration::from_millis(8);
+pub(crate) const FEW_SEATS: usize = 32;
+/// A message to many peers is not repeated sooner than this for each of them.
+pub(crate) const REPEAT_PER_COPY: Duration = Duration::from_millis(8);
 
 /// Who this node is, what time it is, and which committee sits.
 pub(crate) struct Context {
@@ -59,7 +59,7 @@ impl Context {
     /// The usual reason for a missing answer is that the others are busy with everyone's first copy. If repeats came at
     /// a fixed period, they would outrun a large committee's answers, and its queues would never drain.
     pub fn repeat_period(&self, least: Duration) -> Duration {
-        least.max(REPEAT_PER_SEAT * self.seats() as u32)
+        least.max(REPEAT_PER_COPY * self.seats() as u32)
     }
 
     /// The node key of a view's leader.

@@ -112,8 +112,8 @@ pub enum Message {
     /// A request or a response of state sync.
     StateSync(StateSyncMessage),
 
-    /// Asks for a copy of each of our votes for a while, so that the sender can make QCs for its neighbours.
-    Collect,
+    /// Something waits for a block, so nobody should rest in the present view.
+    Wake,
     /// Proof that a validator has equivocated, so that everyone can skip its views.
     Evidence(Box<Evidence>),
     /// A block's header alone, sent ahead of its shards because the recipient probably holds the payload already.
@@ -163,6 +163,8 @@ pub struct PeerStatus {
     pub is_whole: bool,
     /// The site that its configuration names. The first ping on a link thus declares it.
     pub site: Option<SiteName>,
+    /// How far the log was committed when it last rested. Its view may be seconds old, so that vouches for no reader who knows less.
+    pub rested_at: Position,
 }
 
 impl Message {

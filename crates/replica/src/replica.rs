@@ -274,6 +274,7 @@ impl Replica {
         self.start_up();
         self.report_lag();
         // Consensus, which others are waiting for.
+        self.rest();
         self.check_view_timeout();
         self.lead();
         self.vote();
@@ -293,7 +294,6 @@ impl Replica {
         self.serve_balances();
         // Background work.
         self.probe_peers();
-        self.ordering.poll_election(&self.cx, &self.peers, &mut self.out);
         self.fill_in_history();
         self.sync_state();
         self.serving.serve_state(self.cx.now, self.catch_up.executor(), &mut self.out);
@@ -394,10 +394,21 @@ impl Replica {
                 // The QCs that a node meets while it starts up may be of any age.
                 Outcome::HighQc { .. } if !self.is_ready() => {}
                 Outcome::HighQc { qc, is_own } => self.participation.on_qc(&self.cx, &qc, is_own),
+                Outcome::MayLackView(leader) => self.ping(vec![leader]),
                 Outcome::Accused(evidence) => self.epoch.accuse(&self.cx, evidence, &mut self.out),
             }
         }
         result
+    }
+
+    fn rest(&mut self) {
+        let is_waiting = self.requests.holds_any()
+            || (self.ordering.is_leading() && !self.requests.is_queue_unused())
+            || self.epoch.has_own_requests()
+            || self.epoch.open_roll_call().is_some()
+            || self.is_closed()
+            || self.startup.readiness(true) == Readiness::Writable;
+        self.order(|ordering, env| ordering.rest(env, is_waiting));
     }
 
     fn lead(&mut self) {
@@ -408,6 +419,9 @@ impl Replica {
             return self.time_out();
         }
         self.order(Orderer::begin_term);
+        if self.ordering.is_resting() {
+            return;
+        }
         let (supply, backlog) = (self.requests.supply(self.is_closed()), self.requests.backlog());
         let body = match self.order(|ordering, env| ordering.next_block(env, supply, backlog)) {
             None => None,
@@ -450,7 +464,7 @@ impl Replica {
 
     fn send_vote(&mut self, vote: Vote) {
         self.participation.on_vote(&self.cx, &self.cx.me, vote.vote_data.view, self.safety.view());
-        let to_everyone = self.participation.take_announcement(self.cx.now);
+        let to_everyone = self.participation.take_announcement(&self.cx);
         if self.order(|ordering, env| ordering.send_vote(env, &vote, to_everyone)) {
             self.deliver_to_self(Message::Vote(vote));
         }
@@ -467,6 +481,13 @@ impl Replica {
                 self.ban(from, invalid);
             }
         }
+        for (from, vote) in self.ordering.take_deferred_votes() {
+            if !self.peers.is_banned(&from, self.cx.now)
+                && let Err(invalid) = self.order(|ordering, env| ordering.on_vote(env, from, vote))
+            {
+                self.ban(from, invalid);
+            }
+        }
     }
 
     fn check_view_timeout(&mut self) {
@@ -475,7 +496,9 @@ impl Replica {
         }
         let leader = self.cx.leader(self.safety.view());
         let waiting = self.requests.holds_any() || self.ordering.has_uncertified_payload(&self.safety);
-        if leader != self.cx.me && self.pacemaker.poll_probe(&self.cx, waiting, &mut self.out) {
+        if leader != self.cx.me
+            && self.pacemaker.poll_probe(&self.cx, waiting || self.ordering.was_woken(), &mut self.out)
+        {
             self.ping(vec![leader]);
         }
         let suspicion =
@@ -487,7 +510,7 @@ impl Replica {
         self.time_out();
         if expiry == Expiry::Resend {
             // Whichever of two nodes is in the earlier view will be sent the way into the later.
-            self.ping_every_seat();
+            self.ping(self.ordering.timeout_recipients(&self.cx, &self.safety, &self.peers));
         }
     }
 
@@ -663,7 +686,6 @@ impl Replica {
         }
         self.catch_up.settle(&self.cx);
         self.record_epoch();
-        self.ordering.begin_election(&self.cx, &self.peers);
         self.startup.begin_epoch(self.cx.now, &mut self.out.rng);
         self.catch_up.on_record_taken_up(&self.safety);
         self.on_governance();

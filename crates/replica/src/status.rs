@@ -8,6 +8,7 @@ use epochal_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::peers::Participation;
 use crate::{Activity, StateSyncProgress};
 
@@ -123,16 +124,20 @@ impl SeatStatus {
         whole: bool,
         is_rival: bool,
         participation: &Participation,
-        now: Time,
+        cx: &Context,
     ) -> Self {
-        let is_with_us = connected && !is_rival;
+        let (now, is_with_us) = (cx.now, connected && !is_rival);
         Self {
             member: seat.member,
             stake: seat.stake,
             address: seat.address.clone(),
             connected,
             whole,
-            activity: if is_with_us { participation.activity(seat.member, now) } else { Activity::Silent },
+            activity: if is_with_us {
+                participation.activity(cx, seat.member, now)
+            } else {
+                Activity::Silent
+            },
             voted_ms_ago: participation.last_vote(seat.member).map(|at| (now - at).as_millis() as u64),
         }
     }

@@ -149,6 +149,7 @@ impl Fixture {
     pub fn peer_status(&self) -> PeerStatus {
         let (epoch, checkpoint) = (self.cx.epoch(), self.cx.committee.checkpoint());
         PeerStatus {
+            rested_at: Default::default(),
             epoch,
             checkpoint,
             view: self.safety.view(),

@@ -20,6 +20,8 @@ pub struct Plan {
     pub stakes: Vec<u64>,
     /// How many of the founders run an observer from the start.
     pub observers: usize,
+    /// The sites that machines declare in turn, or zero if they declare none. With `hardware`, its sites count instead.
+    pub sites: usize,
     /// Whether each machine keeps in touch with the committee that it first trusted. Real nodes do not, unless they are told to.
     pub has_seeds: bool,
     /// The accounts that the scripted clients use.
@@ -65,6 +67,7 @@ impl Plan {
             seed: 0,
             stakes: stakes.to_vec(),
             observers: 0,
+            sites: 0,
             has_seeds: true,
             accounts: 600,
             epoch_seconds: 86_400,
@@ -103,6 +106,7 @@ impl Plan {
             seed,
             stakes: (0..seats).map(|_| rng.within(10..=heaviest)).collect(),
             observers: 0,
+            sites: Rng::new(seed, "sites").one_of([0, 0, 2, 3, 10]),
             has_seeds: Rng::new(seed, "seed peers").percent(50),
             accounts: rng.one_of([12, 300, 3000]),
             epoch_seconds: rng.one_of([1, 1, 2, 86_400]),

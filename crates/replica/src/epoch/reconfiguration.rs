@@ -253,7 +253,7 @@ mod tests {
     fn the_next_epoch_gets_its_early_messages_and_nothing_of_the_roll_call() {
         let (mut fixture, mut epoch) = in_a_roll_call();
         epoch.on_answer_signed(fixture.answer(0), fixture.cx.now, &mut fixture.out);
-        epoch.keep_early(fixture.peers.flow(&node(1)), node(1), Message::Collect);
+        epoch.keep_early(fixture.peers.flow(&node(1)), node(1), Message::Wake);
         assert!(epoch.open_roll_call().is_some() && epoch.has_own_requests());
 
         assert_eq!(Vec::from_iter(epoch.begin_next().map(|(from, _)| from)), [node(1)]);

@@ -92,6 +92,7 @@ impl Forwarder {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::context::FEW_SEATS;
     use crate::testing::{Fixture, millis, next_checkpoint};
 
     #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use epochal_consensus::{BlockTree, Counted, Safety, Votes};
-use epochal_protocol::{Qc, Rank, SeatIndex, View, Vote};
+use epochal_protocol::{PublicKey, Qc, Rank, SeatIndex, View, Vote};
 
 use super::voter::commits_entries;
 use crate::context::Context;
@@ -21,6 +21,30 @@ pub(crate) struct Collector {
     announced: View,
 }
 
+/// Where a new QC came from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Source {
+    /// We made it.
+    Own,
+    /// A peer that does not lead its view sent it alone.
+    Collector,
+    /// The leader of its view sent it alone.
+    Leader,
+    /// It came inside another message.
+    Carried,
+}
+
+impl Source {
+    /// The source of a QC that a peer has sent alone, or that came inside another message.
+    pub fn of(cx: &Context, sent_alone_by: Option<PublicKey>, qc: &Qc) -> Self {
+        match sent_alone_by {
+            Some(peer) if peer == cx.leader(qc.vote_data.view) => Self::Leader,
+            Some(_) => Self::Collector,
+            None => Self::Carried,
+        }
+    }
+}
+
 /// Whether a QC of such votes could still be news.
 fn is_open(safety: &Safety, rank: Rank, is_confirmation: bool) -> bool {
     let (high, view) = (safety.high_qc().rank(), safety.view());
@@ -33,13 +57,6 @@ fn is_open(safety: &Safety, rank: Rank, is_confirmation: bool) -> bool {
 }
 
 impl Collector {
-    /// Whether this vote is ours to count, if we are no elected collector: we lead its view, or the one that it opens.
-    pub fn is_for_leader(cx: &Context, vote: &Vote) -> bool {
-        let voted = &vote.vote_data;
-        cx.leads(voted.view)
-            || (voted.last && !voted.is_confirmation() && cx.leads(View(voted.view.0.saturating_add(1))))
-    }
-
     /// Counts a vote or a confirmation that came from `seat` over an authenticated link.
     pub fn count(
         &mut self,
@@ -67,7 +84,9 @@ impl Collector {
         if !cx.leads(certified.view) {
             return false;
         }
+        // In a lull the next block is seconds away.
         let is_awaited = certified.last
+            || cx.is_large()
             || certified.is_confirmation()
             || commits_entries(cx, safety, qc)
             || tree.get(certified.block).is_some_and(|node| node.header().confirm);

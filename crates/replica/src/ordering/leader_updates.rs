@@ -4,10 +4,10 @@
 //! they need not share their own signatures. A leader that gets no Byzantine votes needs every honest one. So a validator
 //! must never act on a certificate in a way that costs the leader its vote, unless it sends the leader that certificate.
 
-use epochal_consensus::Safety;
-use epochal_protocol::Qc;
+use epochal_consensus::{Safety, ViewCertificate};
+use epochal_protocol::{PublicKey, Qc};
 
-use super::election::Source;
+use super::collector::Source;
 use crate::Message;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -22,7 +22,7 @@ pub(crate) fn send_in_place_of_vote(
     out: &mut Outbox,
 ) {
     let leader = cx.leader(qc.vote_data.view);
-    let leader_has_it = leader == cx.me || matches!(source, Source::Leader(_));
+    let leader_has_it = leader == cx.me || source == Source::Leader;
     let owes_vote = safety.seat().is_some()
         && qc.vote_data.view >= safety.view()
         && safety.last_vote().is_none_or(|voted| voted.rank() < qc.rank());
@@ -33,18 +33,23 @@ pub(crate) fn send_in_place_of_vote(
 
 /// Sends the leader of a view that we have just entered the certificate that let us in. If we alone had been shown it, we
 /// would otherwise time out in the view before it had begun for the others. This is the new-view message of HotStuff.
-pub(crate) fn send_new_view(cx: &Context, safety: &Safety, out: &mut Outbox) {
+///
+/// A large committee's TCs are too long for all to send. It then returns the leader, who should be pinged instead: a peer whose
+/// pong shows an earlier view is sent the certificate.
+pub(crate) fn send_new_view(cx: &Context, safety: &Safety, out: &mut Outbox) -> Option<PublicKey> {
     if safety.seat().is_some() && !cx.leads(safety.view()) {
+        if cx.is_large() && matches!(safety.view_certificate(), ViewCertificate::Tc(_)) {
+            return Some(cx.leader(safety.view()));
+        }
         out.send(cx.leader(safety.view()), Message::Certificate(safety.view_certificate().clone()));
     }
+    None
 }
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::PublicKey;
-
     use super::*;
-    use crate::testing::{Fixture, node};
+    use crate::testing::Fixture;
 
     /// A node in a view that another leads.
     fn follower() -> Fixture {
@@ -64,13 +69,13 @@ mod tests {
     #[test]
     fn a_qc_goes_to_the_leader_only_if_it_came_from_elsewhere_and_before_our_vote() {
         let mut fixture = follower();
-        let (view, stranger) = (fixture.safety.view(), Source::Collector(node(9)));
+        let (view, stranger) = (fixture.safety.view(), Source::Collector);
         let leader = fixture.cx.leader(view);
         let block = fixture.block(view.0, fixture.tree.root(), &fixture.root_qc());
         let (at, qc) = (block.header().reference(), fixture.qc(&block));
         assert_eq!(recipients(&mut fixture, &qc, stranger), [leader]);
         assert_eq!(recipients(&mut fixture, &qc, Source::Carried), [leader]);
-        assert_eq!(recipients(&mut fixture, &qc, Source::Leader(leader)), []);
+        assert_eq!(recipients(&mut fixture, &qc, Source::Leader), []);
 
         assert!(fixture.tree.insert(at, block));
         fixture.safety.vote(&fixture.tree, fixture.tree.get(at).unwrap()).unwrap();

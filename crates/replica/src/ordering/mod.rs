@@ -4,13 +4,14 @@
 mod carryover;
 mod collector;
 mod doubts;
-mod election;
 mod evidence;
 mod failure_clock;
 mod leader_updates;
+mod lull;
 mod orderer;
 mod pacemaker;
 mod proposer;
+mod routes;
 mod slew;
 mod timing;
 mod turn_ceiling;
@@ -19,6 +20,7 @@ mod view_budget;
 mod view_timer;
 mod voter;
 
+pub(crate) use lull::REST;
 pub(crate) use orderer::{Env, Next, Orderer, Outcome};
 pub(crate) use pacemaker::Pacemaker;
 pub(crate) use proposer::Supply;

@@ -10,17 +10,18 @@ use epochal_consensus::{BlockSizeLimit, BlockTree, Counted, Safety, ViewCertific
 use epochal_ledger::Execution;
 use epochal_protocol::{
     Block, BlockId, BlockRef, Checkpoint, CommitProof, Equivocation, Evidence, Height, Invalid, LedgerHead,
-    Payload, Proposal, PublicKey, Qc, Request, SeatIndex, Tc, Time, Timeout, Verified, Vote,
+    Payload, Position, Proposal, PublicKey, Qc, Request, SeatIndex, Tc, Time, Timeout, Verified, Vote,
 };
 
 use super::carryover::Carryover;
-use super::collector::Collector;
-use super::election::{Election, Source};
+use super::collector::{Collector, Source};
 use super::evidence::{Accuser, accused_seat};
 use super::leader_updates::{send_in_place_of_vote, send_new_view};
+use super::lull::Lull;
 use super::pacemaker::Pacemaker;
 use super::proposer::{Content, HandoverBlock, Proposer, Supply};
-use super::unverified::UnverifiedQcs;
+use super::routes;
+use super::unverified::Unverified;
 use super::view_budget::ViewBudget;
 use super::voter::Voter;
 use crate::blocks::{
@@ -57,6 +58,8 @@ pub(crate) enum Outcome {
     Proposed { bytes: usize },
     /// A QC outranks all before it. It `is_own` if this node has collected the votes.
     HighQc { qc: Verified<Qc>, is_own: bool },
+    /// This leader may not know that its view has begun, and should be pinged.
+    MayLackView(PublicKey),
     /// A seat has been proved to equivocate, for the first time in this epoch.
     Accused(Box<Evidence>),
 }
@@ -72,7 +75,6 @@ pub(crate) enum Next {
 /// Owns the blocks above the last commit, and this node's part in certifying them.
 pub(crate) struct Orderer {
     epoch: EpochState,
-    election: Election,
     carryover: Carryover,
     /// The process is about to stop.
     has_resigned: bool,
@@ -83,13 +85,16 @@ struct EpochState {
     tree: BlockTree,
     pending: PendingBlocks,
     fetcher: BlockFetcher,
-    unverified_qcs: UnverifiedQcs,
+    unverified: Unverified,
     voter: Voter,
     proposer: Proposer,
     builder: BlockBuilder,
     block_size: BlockSizeLimit,
     budget: ViewBudget,
     collector: Collector,
+    lull: Lull,
+    /// How often this node has sent its timeout in the present view.
+    timeouts_sent: u32,
     /// Seats that have sent a false signature share. Theirs are not counted again.
     forgers: BTreeSet<SeatIndex>,
     accuser: Accuser,
@@ -107,13 +112,15 @@ impl EpochState {
             tree,
             pending: PendingBlocks::default(),
             fetcher: BlockFetcher::default(),
-            unverified_qcs: UnverifiedQcs::default(),
+            unverified: Unverified::default(),
             voter: Voter::new(safety),
             proposer: Proposer::default(),
             builder: BlockBuilder::default(),
             block_size: BlockSizeLimit::default(),
             budget: ViewBudget::new(cx.seats()),
             collector: Collector::default(),
+            lull: Lull::new(cx.now),
+            timeouts_sent: 0,
             forgers: BTreeSet::new(),
             accuser: Accuser::default(),
         }
@@ -124,7 +131,6 @@ impl Orderer {
     pub fn new(cx: &Context, safety: &Safety, last_commit: Option<&CommitProof>) -> Self {
         Self {
             epoch: EpochState::new(cx, safety, last_commit),
-            election: Election::default(),
             carryover: Carryover::default(),
             has_resigned: false,
         }
@@ -315,6 +321,9 @@ impl Orderer {
         let proposal = proposal.verify(&cx.committee)?;
         self.verify_qc(env, &header.justify)?;
         env.pacemaker.on_header(at, header, env.safety.view(), cx.now);
+        if header.view == env.safety.view() {
+            self.epoch.lull.on_header(header, cx.now);
+        }
         // A block that we have evicted has been counted.
         if sighting.is_first {
             env.outcomes.push(Outcome::Proposed { bytes: header.payload_len as usize });
@@ -380,7 +389,7 @@ impl Orderer {
     pub fn send_vote(&self, env: &mut Env, vote: &Vote, to_everyone: bool) -> bool {
         let voted = vote.vote_data;
         stage(if voted.is_confirmation() { "confirmed" } else { "voted" }, voted.block.height);
-        let mut to = self.election.vote_recipients(env.cx, env.peers, &voted);
+        let mut to = routes::for_vote(env.cx, env.peers, &voted);
         let is_for_us = to.contains(&env.cx.me);
         if to_everyone {
             to = env.peers.connected();
@@ -390,9 +399,19 @@ impl Orderer {
         is_for_us
     }
 
+    /// Keeps a vote until the next step, by when a certificate may have made it needless.
+    pub fn defer_vote(&mut self, cx: &Context, peers: &Peers, from: PublicKey, vote: Vote) {
+        if routes::counts_vote(cx, peers, &vote.vote_data) {
+            self.epoch.unverified.push_vote(from, vote);
+        }
+    }
+
+    pub fn take_deferred_votes(&mut self) -> Vec<(PublicKey, Vote)> {
+        self.epoch.unverified.take_votes()
+    }
+
     pub fn on_vote(&mut self, env: &mut Env, from: PublicKey, vote: Vote) -> Result<(), Invalid> {
-        let is_ours = self.election.is_collector() || Collector::is_for_leader(env.cx, &vote);
-        let (Some(seat), true) = (env.cx.committee.seat_of(&from), is_ours) else { return Ok(()) };
+        let Some(seat) = env.cx.committee.seat_of(&from) else { return Ok(()) };
         match self.epoch.collector.count(env.cx, env.safety, seat, vote, &mut self.epoch.forgers) {
             Counted::Nothing => {}
             Counted::Twice(votes) => {
@@ -409,30 +428,49 @@ impl Orderer {
         Ok(())
     }
 
-    /// A peer asks this node to collect votes.
-    pub fn on_collect(&mut self, cx: &Context, from: PublicKey) {
-        self.election.on_request(cx, from);
+    // ---- Lulls ----
+
+    /// A peer has work waiting, or has given up on a view.
+    pub fn on_woken(&mut self) {
+        self.epoch.lull.on_woken();
     }
 
-    /// Chooses a collector among the new committee.
-    pub fn begin_election(&mut self, cx: &Context, peers: &Peers) {
-        self.election.begin_epoch(cx, peers);
+    /// Stops the view's clocks while the network rests. Something of this node's own `is_waiting` for a block, or is not.
+    pub fn rest(&mut self, env: &mut Env, is_waiting: bool) {
+        let EpochState { lull, proposer, tree, .. } = &mut self.epoch;
+        let was_resting = lull.is_resting();
+        lull.poll(env.cx, env.safety, tree, is_waiting || self.has_resigned, env.peers, env.out);
+        if was_resting {
+            env.pacemaker.on_rested(env.cx.now);
+        }
+        if was_resting && !self.has_resigned {
+            proposer.on_rested(env.cx.now, env.pacemaker.term_ends(env.cx));
+        }
     }
 
-    pub fn poll_election(&mut self, cx: &Context, peers: &Peers, out: &mut Outbox) {
-        self.election.poll(cx, peers, out);
+    /// Whether a peer has said that work waits, and the leader has proposed nothing since.
+    pub fn was_woken(&self) -> bool {
+        self.epoch.lull.awaits_block()
+    }
+
+    pub fn rested_at(&self) -> Position {
+        self.epoch.lull.rested_at()
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.epoch.lull.is_resting()
     }
 
     // ---- Certificates and views ----
 
     /// Keeps a QC that came alone until the next step, by when a higher one may have made its pairing needless.
     pub fn defer_qc(&mut self, from: PublicKey, qc: Arc<Qc>, out: &mut Outbox) {
-        self.epoch.unverified_qcs.push(from, qc);
+        self.epoch.unverified.push(from, qc);
         out.wake();
     }
 
     pub fn take_deferred_qcs(&mut self) -> Vec<(PublicKey, Arc<Qc>)> {
-        self.epoch.unverified_qcs.take()
+        self.epoch.unverified.take()
     }
 
     /// Takes a certificate that a peer has sent alone, or that came inside another message.
@@ -475,7 +513,6 @@ impl Orderer {
     fn observe_qc(&mut self, env: &mut Env, qc: Verified<Qc>, source: Source) {
         if Voter::is_news(env.safety, &qc) {
             self.announce(env, &qc, source);
-            self.election.on_qc(env.cx, source, env.peers);
         }
         if qc.rank() > env.safety.high_qc().rank() {
             env.pacemaker.on_high_qc(env.cx, &qc, source, env.safety);
@@ -488,10 +525,12 @@ impl Orderer {
     }
 
     fn announce(&mut self, env: &mut Env, qc: &Qc, source: Source) {
-        let EpochState { collector, tree, .. } = &mut self.epoch;
+        let EpochState { collector, proposer, tree, .. } = &mut self.epoch;
+        let is_under_way = proposer.is_leading() && tree.head().height > qc.vote_data.block.height;
         let to = match collector.is_for_everyone(env.cx, env.safety, tree, qc) {
-            true => env.peers.connected(),
-            false => self.election.qc_recipients(env.cx, env.peers, source),
+            true => routes::for_leaders_qc(env.cx, env.peers, is_under_way),
+            false if source == Source::Own => routes::for_own_qc(env.cx, env.peers, qc.vote_data.view),
+            false => Vec::new(),
         };
         env.out.send_all(to, Message::certificate(qc));
         send_in_place_of_vote(env.cx, env.safety, qc, source, env.out);
@@ -527,7 +566,9 @@ impl Orderer {
                 "this node's votes keep coming too late to count, so it sits out its turn as leader"
             );
         }
-        send_new_view(env.cx, env.safety, env.out);
+        env.outcomes.extend(send_new_view(env.cx, env.safety, env.out).map(Outcome::MayLackView));
+        self.epoch.lull.on_view(env.cx.now);
+        self.epoch.timeouts_sent = 0;
         self.epoch.collector.prune(env.safety);
         self.end_term(env);
         env.out.reached(Milestone::EnteredView(view));
@@ -543,7 +584,8 @@ impl Orderer {
         if env.safety.time_out().is_err() {
             return;
         }
-        if env.pacemaker.on_timed_out(env.cx, env.out) {
+        let copies = self.timeout_recipients(env.cx, env.safety, env.peers).len();
+        if env.pacemaker.on_timed_out(env.cx, copies, env.out) {
             let view = env.safety.view();
             let declined = match env.cx.leader(view) {
                 leader if leader == env.cx.me => self.declines_to_lead(env.pacemaker),
@@ -551,6 +593,21 @@ impl Orderer {
             };
             env.out.reached(Milestone::TimedOut { view, declined });
         }
+    }
+
+    /// Sends our timeout to the peers who should have it.
+    pub fn send_timeout(&mut self, env: &mut Env, timeout: Timeout) {
+        let before = self.epoch.timeouts_sent;
+        let to = routes::for_timeout(env.cx, env.peers, timeout.view, before);
+        env.out.send_all(to, Message::Timeout { timeout, high_qc: Qc::clone(env.safety.high_qc()) });
+        if timeout.view == env.safety.view() {
+            self.epoch.timeouts_sent = before.saturating_add(1);
+        }
+    }
+
+    /// Those who will be sent our next timeout.
+    pub fn timeout_recipients(&self, cx: &Context, safety: &Safety, peers: &Peers) -> Vec<PublicKey> {
+        routes::for_timeout(cx, peers, safety.view(), self.epoch.timeouts_sent)
     }
 
     pub fn on_timeout(
@@ -565,6 +622,11 @@ impl Orderer {
         }
         self.learn_from(env, high_qc)?;
         if let Some(tc) = env.pacemaker.on_timeout(env.cx, timeout, env.safety.high_qc())? {
+            // The next leader sends it to everyone as its term begins.
+            if !env.cx.leads(tc.view.next()) {
+                let certificate = Message::Certificate(ViewCertificate::Tc(Arc::new(Tc::clone(&tc))));
+                env.out.send_all(routes::for_own_tc(env.cx, env.peers, tc.view), certificate);
+            }
             self.observe_tc(env, tc);
         }
         Ok(())
@@ -660,7 +722,7 @@ impl Orderer {
 
     /// The ledger has committed by this certificate. `executions` are those of the blocks that made entries.
     pub fn on_commit(&mut self, env: &mut Env, qc: &Qc, executions: &[(Option<BlockId>, Execution)]) {
-        let EpochState { tree, voter, block_size, .. } = &mut self.epoch;
+        let EpochState { tree, voter, lull, block_size, .. } = &mut self.epoch;
         let (commit, now) = (qc.vote_data.commits.expect("a commit certificate commits"), env.cx.now);
         for node in tree.path_to(commit.block).into_iter().filter_map(|at| tree.get(at)) {
             if node.header().last {
@@ -669,6 +731,7 @@ impl Orderer {
         }
         tree.commit(commit.block, commit.ledger_head);
         voter.on_committed(commit.block.height);
+        lull.on_commit(now);
         if !executions.is_empty() || qc.vote_data.last {
             env.pacemaker.on_commit(qc.vote_data.view, now);
         }

@@ -10,7 +10,7 @@ use epochal_protocol::{
     BlockRef, Header, Invalid, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View,
 };
 
-use super::election::Source;
+use super::collector::Source;
 use super::timing::Timing;
 use super::view_timer::{Expiry, ViewTimer};
 use crate::context::Context;
@@ -108,9 +108,14 @@ impl Pacemaker {
         self.view_timer.on_commit(view, now);
     }
 
-    /// This node has signed a timeout. Returns whether it is its first in the view.
-    pub(super) fn on_timed_out(&mut self, cx: &Context, out: &mut Outbox) -> bool {
-        self.view_timer.on_timed_out(cx, &self.timing, out)
+    /// This node has signed a timeout, for so many peers. Returns whether it is its first in the view.
+    pub(super) fn on_timed_out(&mut self, cx: &Context, copies: usize, out: &mut Outbox) -> bool {
+        self.view_timer.on_timed_out(cx, &self.timing, copies, out)
+    }
+
+    /// The network has rested until now, so the leader's term and our wait for it begin afresh.
+    pub(super) fn on_rested(&mut self, now: Time) {
+        self.view_timer.on_rested(now);
     }
 
     /// Counts a seat's timeout, and returns the TC that it completes.

@@ -27,6 +27,8 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 const OPENING: Duration = MAX_ROUND_TRIP.saturating_add(Duration::from_millis(50));
 /// Its checks are waited for only if they have had this much of the term, so a short term waits for no check but its first.
 const SLOW_CHECK: Duration = Duration::from_millis(750);
+/// What has ended a rest is probably a request, which should not wait behind an empty block.
+const WAKING: Duration = Duration::from_millis(25);
 
 /// Proposes blocks while this node leads.
 #[derive(Debug, Default)]
@@ -38,6 +40,7 @@ pub(crate) struct Proposer {
 struct Term {
     began: Time,
     ends: Time,
+    rested_until: Time,
     /// The justify until one of our own blocks is certified. A QC of an earlier view that comes late is off our
     /// branch, and may even stand higher than the block that would carry it.
     base: Qc,
@@ -207,6 +210,7 @@ impl Proposer {
             is_idle,
             began: cx.now,
             ends,
+            rested_until: Time(0),
             base: Qc::clone(safety.high_qc()),
             base_time: tree.time_of(base),
             tip: base,
@@ -224,6 +228,13 @@ impl Proposer {
             confirmed_at: Time(0),
             unsigned: None,
         });
+    }
+
+    /// The network has rested until `now`, and the term begins afresh.
+    pub fn on_rested(&mut self, now: Time, ends: Time) {
+        if let Some(term) = &mut self.term {
+            (term.rested_until, term.ends) = (now, ends);
+        }
     }
 
     /// Makes the next block the `last`.
@@ -299,7 +310,9 @@ impl Proposer {
             // An empty block would commit a little sooner, and cost as much as the one that is about to be ready.
             (false, true) if supply.is_checking => 2 * pace,
             (false, true) => Duration::ZERO,
-            (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
+            (false, false) => {
+                Duration::from_millis(cx.tuning.heartbeat_ms).max(term.rested_until + WAKING - previous)
+            }
         };
         let due = previous + wait;
         Some(if has_own_qc && supply.lets_term_end(term) { term.ends.min(due) } else { due })

@@ -11,7 +11,7 @@ use super::doubts::Doubts;
 use super::failure_clock::FailureClock;
 use super::timing::{Demand, Timing};
 use super::turn_ceiling::TurnCeiling;
-use crate::context::Context;
+use crate::context::{Context, REPEAT_PER_COPY};
 use crate::outbox::Outbox;
 use crate::peers::{MAX_ROUND_TRIP, ONE_SITE, Suspicion};
 
@@ -233,6 +233,11 @@ impl ViewTimer {
         self.pacemaker.progress(now);
     }
 
+    pub fn on_rested(&mut self, now: Time) {
+        (self.quiet_since, self.overtime) = (now, Duration::ZERO);
+        self.pacemaker.restart(now);
+    }
+
     /// A new block of this view has been seen.
     pub fn on_header(&mut self, header: &Header, now: Time) {
         if header.view == self.view() {
@@ -287,8 +292,8 @@ impl ViewTimer {
     }
 
     /// We have signed a timeout. Returns whether it is the first in this view.
-    pub fn on_timed_out(&mut self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
-        let resend_at = cx.now + cx.repeat_period(self.timeouts(cx, timing).stall);
+    pub fn on_timed_out(&mut self, cx: &Context, timing: &Timing, copies: usize, out: &mut Outbox) -> bool {
+        let resend_at = cx.now + self.timeouts(cx, timing).stall.max(REPEAT_PER_COPY * copies as u32);
         out.wake_at(resend_at);
         self.resend_at.replace(resend_at).is_none()
     }

@@ -13,6 +13,7 @@ pub(crate) use budgets::Budgets;
 pub use participation::Activity;
 pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
+pub(crate) use sites::Site;
 pub(crate) use stand_ins::{LinkChange, StandIns};
 pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion};
 #[cfg(test)]

@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 
-/// How long a validator's votes may go unseen before it sends one to every peer.
+/// How long a validator's votes may go unseen before it sends one to every peer, at least, and for each seat.
 const ANNOUNCE_PERIOD: Duration = Duration::from_secs(2);
-/// How long a vote counts. It covers the announcing period and five seconds of faulty leaders.
-const RECENT: Duration = Duration::from_secs(8);
+const ANNOUNCE_PER_SEAT: Duration = Duration::from_millis(60);
+/// A vote counts for that period and this much more, which covers five seconds of faulty leaders.
+const SLACK: Duration = Duration::from_secs(6);
 /// A vote cast more than this many views from ours comes from a validator that is not keeping up.
 const VIEWS_APART: u64 = 2;
 
@@ -58,6 +59,10 @@ struct Sightings {
     connected_in: (Epoch, View),
 }
 
+fn announce_period(cx: &Context) -> Duration {
+    ANNOUNCE_PERIOD.max(ANNOUNCE_PER_SEAT * cx.seats() as u32)
+}
+
 impl Participation {
     /// Notes the signers of a verified QC that is higher than any seen before.
     ///
@@ -77,7 +82,7 @@ impl Participation {
             }
         }
         if !is_own && committee.seat_of(&cx.me).is_some_and(|own| signers().any(|signer| signer == own)) {
-            self.next_announcement = now + ANNOUNCE_PERIOD;
+            self.next_announcement = now + announce_period(cx);
         }
     }
 
@@ -125,10 +130,14 @@ impl Participation {
     }
 
     /// Whether the vote that this node has just cast should go to every peer. If so, the period starts again.
-    pub fn take_announcement(&mut self, now: Time) -> bool {
-        let is_due = now >= self.next_announcement;
+    pub fn take_announcement(&mut self, cx: &Context) -> bool {
+        // When a large committee starts, most first votes are about to show in a QC.
+        if self.next_announcement == Time(0) && cx.is_large() {
+            self.next_announcement = cx.now + ANNOUNCE_PERIOD;
+        }
+        let is_due = cx.now >= self.next_announcement;
         if is_due {
-            self.next_announcement = now + ANNOUNCE_PERIOD;
+            self.next_announcement = cx.now + announce_period(cx);
         }
         is_due
     }
@@ -139,9 +148,9 @@ impl Participation {
     }
 
     /// What a member that is connected has signed lately.
-    pub fn activity(&self, member: MemberId, now: Time) -> Activity {
+    pub fn activity(&self, cx: &Context, member: MemberId, now: Time) -> Activity {
         let seen = self.members.get(&member).copied().unwrap_or_default();
-        let is_recent = |at: Time| at >= seen.connected && now - at < RECENT;
+        let is_recent = |at: Time| at >= seen.connected && now - at < announce_period(cx) + SLACK;
         if seen.vote.is_some_and(is_recent) {
             Activity::Voting
         } else if seen.timeout.is_some_and(is_recent) {
@@ -162,6 +171,7 @@ mod tests {
     use super::*;
     use crate::testing::{Fixture, millis, node};
 
+    const RECENT: Duration = ANNOUNCE_PERIOD.saturating_add(SLACK);
     const PEER: MemberId = MemberId(1);
 
     /// A QC of this view, which seats 0 to 2 have signed.
@@ -176,7 +186,7 @@ mod tests {
         let (Fixture { cx, .. }, mut participation) = (Fixture::new(), Participation::default());
         participation.on_vote(&cx, &node(1), View(1), View(1));
         participation.on_timeout(&cx.committee, &node(1), cx.now + millis(5));
-        let after = |wait| participation.activity(PEER, cx.now + wait);
+        let after = |wait| participation.activity(&cx, PEER, cx.now + wait);
         assert_eq!(after(RECENT - millis(1)), Activity::Voting);
         assert_eq!(after(RECENT), Activity::Waiting);
         assert_eq!(after(RECENT + millis(5)), Activity::Silent);
@@ -197,9 +207,9 @@ mod tests {
         fixture.advance(millis(1));
         participation.on_connected(&fixture.cx.committee, &node(1), View(1), fixture.cx.now);
         show_qc(&mut participation, &mut fixture, 1);
-        assert_eq!(participation.activity(PEER, fixture.cx.now), Activity::Silent);
+        assert_eq!(participation.activity(&fixture.cx, PEER, fixture.cx.now), Activity::Silent);
         show_qc(&mut participation, &mut fixture, 2);
-        assert_eq!(participation.activity(PEER, fixture.cx.now), Activity::Voting);
+        assert_eq!(participation.activity(&fixture.cx, PEER, fixture.cx.now), Activity::Voting);
     }
 
     #[test]
@@ -207,7 +217,10 @@ mod tests {
         let (mut fixture, mut participation) = (Fixture::new(), Participation::default());
         show_qc(&mut participation, &mut fixture, 1);
         let due = fixture.cx.now + ANNOUNCE_PERIOD;
-        let announced = [fixture.cx.now, due, due].map(|now| participation.take_announcement(now));
+        let announced = [fixture.cx.now, due, due].map(|now| {
+            fixture.cx.now = now;
+            participation.take_announcement(&fixture.cx)
+        });
         assert_eq!(announced, [false, true, false]);
     }
 }

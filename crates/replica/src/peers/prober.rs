@@ -7,12 +7,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_protocol::{PublicKey, Time, View};
+use rand::RngExt;
 
-use super::table::{PING_PERIOD, Peers, pick};
+use super::table::{PING_PERIOD, Peers, pick, watch_period};
 use crate::context::Context;
 use crate::outbox::Outbox;
 
 const LEADERS_WATCHED: u64 = 5;
+/// In a lull, one peer is pinged in about so many rounds.
+const ROUNDS_AT_REST: u32 = 5;
 /// The first ping to a peer meets the rush in which everyone connects, and would make a neighbour seem distant.
 /// So a few more follow, to a few peers at a time.
 const FIRST_PROBES: u8 = 3;
@@ -24,6 +27,7 @@ const FIRST_PROBES_AT_ONCE: usize = 6;
 pub(crate) struct Prober {
     next_round: Time,
     next_round_for_all: Time,
+    next_watch: Time,
     /// New peers that are owed further pings, in turn, with how many.
     new_peers: VecDeque<(PublicKey, u8)>,
     next_first_probe: Time,
@@ -62,11 +66,11 @@ impl Prober {
         is_due
     }
 
-    /// The peers to ping, if it is time for a regular round.
+    /// The peers to ping, if it is time for a regular round. It watches the leaders that follow `view`, which is `None` in a lull.
     pub fn poll_round(
         &mut self,
         cx: &Context,
-        view: View,
+        view: Option<View>,
         peers: &Peers,
         out: &mut Outbox,
     ) -> Option<Vec<PublicKey>> {
@@ -77,7 +81,16 @@ impl Prober {
         if !out.poll_every(PING_PERIOD, &mut self.next_round) {
             return None;
         }
-        let leaders = (1..=LEADERS_WATCHED).map(|ahead| cx.leader(View(view.0.saturating_add(ahead))));
+        let Some(view) = view else {
+            let is_due = out.rng.random_ratio(1, ROUNDS_AT_REST);
+            return Some(Vec::from_iter(is_due.then(|| pick(&peers.connected(), &mut out.rng)).flatten()));
+        };
+        let is_watch_due = cx.now >= self.next_watch;
+        if is_watch_due {
+            self.next_watch = cx.now + watch_period(cx.seats());
+        }
+        let count = if is_watch_due { LEADERS_WATCHED } else { 0 };
+        let leaders = (1..=count).map(|ahead| cx.leader(View(view.0.saturating_add(ahead))));
         let mut watched: Vec<_> = leaders.filter(|key| peers.is_connected(key)).collect();
         watched.extend(pick(&peers.connected(), &mut out.rng));
         watched.sort();
@@ -98,7 +111,7 @@ mod tests {
         let (mut fixture, mut prober) = (Fixture::with_stakes(&[1; 20]), Prober::default());
         fixture.connect_all();
         let mut poll = |fixture: &mut Fixture, view| {
-            prober.poll_round(&fixture.cx, View(view), &fixture.peers, &mut fixture.out)
+            prober.poll_round(&fixture.cx, Some(View(view)), &fixture.peers, &mut fixture.out)
         };
         let mut others = Vec::new();
         for view in 1..20 {

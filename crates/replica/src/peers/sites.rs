@@ -71,7 +71,6 @@ impl Sites {
     }
 }
 
-#[cfg_attr(not(test), allow(dead_code, reason = "relays and collectors do not go by sites yet"))]
 impl Sites {
     /// The site that a node counts as. It may be this node, another seat or an observer.
     pub fn of(&self, node: &PublicKey) -> Site {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
-use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, Seat, SeededRng, Stake, Time, View};
+use epochal_protocol::{Committee, Epoch, MemberId, Position, PublicKey, Seat, SeededRng, Stake, Time, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -52,6 +52,7 @@ pub(crate) struct Peers {
     /// Those that the shell was last told to let in.
     wanted: Vec<Peer>,
     is_displaced: bool,
+    seats: usize,
     /// The committee that has just retired, and when its grace ends.
     retired: Option<(Arc<Committee>, Time)>,
     known: BTreeMap<PublicKey, PeerState>,
@@ -74,7 +75,7 @@ struct PeerState {
     /// How far its clock is behind ours at least, by its latest pong.
     clock_lag: Duration,
     /// When the last ping that it answered was sent, and where it then said that it was.
-    whereabouts: Option<(Time, Epoch, View)>,
+    whereabouts: Option<(Time, Epoch, View, Position)>,
     /// What it last said of its own speed, and whether it said that it cannot vote.
     delay: Duration,
     cannot_vote: bool,
@@ -133,6 +134,11 @@ pub(crate) enum Suspicion {
     Likely,
 }
 
+/// How often the coming leaders are pinged. Each answers every seat, and in no committee more than 400 times a second.
+pub(super) fn watch_period(seats: usize) -> Duration {
+    PING_PERIOD.max(Duration::from_secs(seats as u64) / 400)
+}
+
 /// Any one of them.
 pub(super) fn pick(peers: &[PublicKey], rng: &mut SeededRng) -> Option<PublicKey> {
     (!peers.is_empty()).then(|| peers[rng.random_range(0..peers.len())])
@@ -145,6 +151,7 @@ impl Peers {
             seeds,
             wanted: Vec::new(),
             is_displaced: false,
+            seats: 0,
             retired: None,
             known: BTreeMap::new(),
             weights: Weights::default(),
@@ -157,6 +164,7 @@ impl Peers {
     /// Their weights follow from the same facts.
     pub fn choose(&mut self, cx: &Context, contacts: Vec<Contact>, out: &mut Outbox) {
         self.seeds.retain(|(_, until)| until.is_none_or(|until| cx.epoch() < until));
+        self.seats = cx.seats();
         let owners = contacts.iter().map(|contact| (contact.node_key, contact.member, contact.stake));
         self.weights = Weights::new(cx.me, cx.committee.seats(), owners);
 
@@ -265,7 +273,7 @@ impl Peers {
         let OpenPing { sent, .. } = open.remove(open.iter().position(|open| open.nonce == nonce)?)?;
         known.latest_round_trips.rotate_right(1);
         (known.latest_round_trips[0], known.clock_lag) = (now - sent, sent - status.clock);
-        known.whereabouts = Some((sent, status.epoch, status.view));
+        known.whereabouts = Some((sent, status.epoch, status.view, status.rested_at));
         self.on_round_trip(peer, now - sent)
     }
 
@@ -280,10 +288,15 @@ impl Peers {
     }
 
     /// The latest time at which a quorum, with this node, was in `view` or before it, by its answers to pings.
-    pub fn level_at(&self, cx: &Context, view: View) -> Time {
+    /// One that has rested beyond `committed` does not count.
+    pub fn level_at(&self, cx: &Context, (view, committed): (View, Position)) -> Time {
         let level_at = |key: &PublicKey| match self.known.get(key).and_then(|known| known.whereabouts) {
             _ if *key == cx.me => cx.now,
-            Some((sent, epoch, its)) if (epoch, its) <= (cx.epoch(), view) => sent,
+            Some((sent, epoch, its, rested_at))
+                if (epoch, its) <= (cx.epoch(), view) && rested_at <= committed =>
+            {
+                sent
+            }
             _ => Time(0),
         };
         let mut seats: Vec<_> =
@@ -387,7 +400,6 @@ impl Peers {
     }
 
     /// Which site each node counts as.
-    #[cfg_attr(not(test), allow(dead_code, reason = "relays and collectors do not go by sites yet"))]
     pub fn sites(&self) -> &Sites {
         &self.sites
     }
@@ -518,6 +530,11 @@ impl Peers {
         self.answering(cx, peer).is_some()
     }
 
+    /// Whether it is answering, and last said that it could lead.
+    pub fn is_fit(&self, cx: &Context, peer: &PublicKey) -> bool {
+        self.answering(cx, peer).is_some_and(|known| known.cannot_lead.is_none())
+    }
+
     /// What is known of a peer, unless it is away or cannot vote.
     fn present(&self, cx: &Context, peer: &PublicKey) -> Option<&PeerState> {
         self.answering(cx, peer).filter(|known| !known.cannot_vote)
@@ -567,7 +584,7 @@ impl Peers {
     /// Whether the peer has just said that it cannot lead.
     pub fn has_declined(&self, peer: &PublicKey, epoch: Epoch, now: Time) -> bool {
         let said = self.known.get(peer).and_then(|known| known.cannot_lead);
-        said.is_some_and(|(said_in, at)| said_in == epoch && now - at < 2 * PING_PERIOD)
+        said.is_some_and(|(said_in, at)| said_in == epoch && now - at < 2 * watch_period(self.seats))
     }
 
     /// Whom to ask for something: a connected validator that is not known to be silent, since a partition can leave
@@ -816,6 +833,19 @@ mod tests {
         assert_eq!(peers.distance(&node(1)), millis(30));
         let queueing = nonces.map(|nonce| peers.on_pong(&node(1), nonce, status, cx.now + millis(5)));
         assert_eq!(queueing, [None, Some(millis(5))]);
+    }
+
+    #[test]
+    fn a_peer_in_our_view_that_has_rested_vouches_only_once_we_know_what_it_had_committed() {
+        let mut f = Fixture::new();
+        f.advance(millis(1));
+        for seat in [1, 2] {
+            ping(&mut f, seat);
+            let [(_, Message::Ping(nonce, status))] = f.sent()[..] else { panic!("no ping") };
+            f.peers.on_pong(&node(seat), nonce, PeerStatus { rested_at: Position(9), ..status }, f.cx.now);
+        }
+        let levels = [8, 9].map(|known| f.peers.level_at(&f.cx, (f.safety.view(), Position(known))));
+        assert_eq!(levels, [Time(0), f.cx.now]);
     }
 
     #[test]

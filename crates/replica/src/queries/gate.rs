@@ -272,13 +272,13 @@ mod tests {
     }
 
     #[test]
-    fn a_dormant_gate_opens_only_on_word_that_was_asked_for_after_a_read() {
+    fn a_dormant_gate_asks_from_a_read_on_until_it_has_recent_word() {
         let keeper = &mut GateKeeper::default();
         let at = |turns| GateInputs { may_doze: true, ..seeming_old(turns, 7, 7) };
         assert_eq!((step(keeper, at(60)), keeper.needs_pings(at(60))), (Gate::Dormant, false));
         keeper.on_read(at(70).now);
         for (turns, gate) in [(70, Gate::Dormant), (90, Gate::Shut(CallError::NoQuorum))] {
-            keeper.update(at(turns), || at(69).now);
+            keeper.update(at(turns), || at(64).now);
             assert_eq!((keeper.gate(at(turns)), keeper.needs_pings(at(turns))), (gate, true));
         }
         assert!(step(keeper, at(91)).is_open());

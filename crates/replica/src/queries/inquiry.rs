@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use epochal_protocol::{PublicKey, Time, View};
+use epochal_protocol::{Position, PublicKey, Time, View};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -45,11 +45,11 @@ impl Inquiry {
         seats
     }
 
-    /// The latest time at which a quorum was in `view` or before it, or zero if it is too soon to look again.
-    pub fn level_at(&mut self, cx: &Context, view: View, peers: &Peers, out: &mut Outbox) -> Time {
+    /// The latest time at which a quorum was no further than this node, or zero if it is too soon to look again.
+    pub fn level_at(&mut self, cx: &Context, own: (View, Position), peers: &Peers, out: &mut Outbox) -> Time {
         let period = WEIGHING_PER_SEAT * cx.seats() as u32;
         let is_due = !cx.is_large() || out.poll_every(period, &mut self.next_weighing);
-        if is_due { peers.level_at(cx, view) } else { Time(0) }
+        if is_due { peers.level_at(cx, own) } else { Time(0) }
     }
 }
 
@@ -61,7 +61,8 @@ fn heaviest_quorum(cx: &Context, peers: &Peers) -> Vec<PublicKey> {
     seats.rotate_left(own.map_or(0, |own| own.0.into()));
     seats.retain(|seat| peers.is_answering(cx, &seat.node_key));
     seats.sort_by_key(|seat| Reverse(seat.stake));
-    let (wanted, mut stake) = (cx.committee.quorum() + cx.committee.total_stake() / 20, cx.committee.weigh(own));
+    let (wanted, mut stake) =
+        (cx.committee.quorum() + cx.committee.total_stake() / 20, cx.committee.weigh(own));
     let needed = seats.into_iter().take_while(|seat| {
         let is_needed = stake < wanted;
         stake += u128::from(seat.stake.0);

@@ -7,5 +7,5 @@ mod reads;
 
 pub(crate) use balances::Balances;
 pub(crate) use gate::{Gate, GateInputs, GateKeeper};
-pub(crate) use reads::{OpenCall, Reads, Routed};
 pub(crate) use inquiry::Inquiry;
+pub(crate) use reads::{OpenCall, Reads, Routed};

@@ -53,7 +53,9 @@ pub(crate) enum Routed {
     /// It waits here or for the disk.
     Waiting,
     Reply(Result<Response, CallError>),
-    Status { is_fresh: bool },
+    Status {
+        is_fresh: bool,
+    },
     /// For the mempool.
     Submit(Request, ConnectionId),
     Balance(BalanceQuery),

@@ -13,7 +13,7 @@ impl Replica {
         let committed_in = self.safety.commit_qc().map_or(View(0), |qc| qc.vote_data.view);
         let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
         let Self { cx, peers, out, gate_keeper, inquiry, .. } = self;
-        gate_keeper.update(inputs, || inquiry.level_at(cx, view, peers, out));
+        gate_keeper.update(inputs, || inquiry.level_at(cx, (view, inputs.known_position), peers, out));
         let asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs), peers, out);
         self.ping(asked);
     }
@@ -41,7 +41,9 @@ impl Replica {
         match routed {
             Routed::Waiting => {}
             Routed::Reply(result) => self.reply(call_id, result),
-            Routed::Status { is_fresh } => self.reply(call_id, Ok(Response::Status(Box::new(self.status_if(is_fresh))))),
+            Routed::Status { is_fresh } => {
+                self.reply(call_id, Ok(Response::Status(Box::new(self.status_if(is_fresh)))))
+            }
             Routed::Submit(request, connection) => {
                 if let Err(refusal) =
                     self.requests.submit(call_id, connection, request, self.catch_up.executor_mut())

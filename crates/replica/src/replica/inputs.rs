@@ -110,7 +110,12 @@ impl Replica {
             Message::Forward { requests, light } => {
                 self.requests.on_forward(now, flow(), requests, light as usize, &mut self.out)
             }
-            Message::Overdue(list) => self.requests.on_overdue_list(flow().key, from, &list)?,
+            Message::Overdue(list) => {
+                if !list.requests().is_empty() {
+                    self.ordering.on_woken();
+                }
+                self.requests.on_overdue_list(flow().key, from, &list)?
+            }
 
             // Ordering.
             Message::Block(block) => self.order(|ordering, env| ordering.on_block(env, from, block))?,
@@ -120,13 +125,16 @@ impl Replica {
             }
             Message::Vote(vote) => {
                 self.participation.on_vote(&self.cx, &from, vote.vote_data.view, self.safety.view());
-                self.order(|ordering, env| ordering.on_vote(env, from, vote))?
+                self.ordering.defer_vote(&self.cx, &self.peers, from, vote)
             }
             Message::Certificate(ViewCertificate::Qc(qc)) => self.ordering.defer_qc(from, qc, &mut self.out),
             Message::Certificate(tc) => {
                 self.order(|ordering, env| ordering.on_certificate(env, Some(from), tc))?
             }
             Message::Timeout { timeout, high_qc } => {
+                if timeout.view >= self.safety.view() {
+                    self.ordering.on_woken();
+                }
                 self.participation.on_timeout(&self.cx.committee, &from, now);
                 self.order(|ordering, env| ordering.on_timeout(env, from, timeout, &high_qc))?
             }
@@ -138,7 +146,7 @@ impl Replica {
                     self.pacemaker.on_backlog();
                 }
             }
-            Message::Collect => self.ordering.on_collect(&self.cx, from),
+            Message::Wake => self.ordering.on_woken(),
 
             // The end of an epoch.
             Message::Answer(answer) => self.on_answer(from, answer)?,

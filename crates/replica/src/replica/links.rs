@@ -93,10 +93,13 @@ impl Replica {
         } else if can_lead_again {
             self.out.send_all(self.peers.connected_seats(&self.cx), Message::Pong(None, self.peer_status()));
         }
-        let new_peers = self.prober.poll_new_peers(&mut self.out);
-        self.ping(new_peers);
-        let Some(watched) = self.prober.poll_round(&self.cx, self.safety.view(), &self.peers, &mut self.out)
-        else {
+        // A large committee's rush lasts until its first commit.
+        if !self.cx.is_large() || self.safety.commit_qc().is_some() {
+            let new_peers = self.prober.poll_new_peers(&mut self.out);
+            self.ping(new_peers);
+        }
+        let view = (!self.ordering.is_resting()).then(|| self.safety.view());
+        let Some(watched) = self.prober.poll_round(&self.cx, view, &self.peers, &mut self.out) else {
             return;
         };
         if self.peers.expire_retired(self.cx.now) {

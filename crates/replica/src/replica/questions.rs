@@ -95,7 +95,8 @@ impl Replica {
 
     /// Whether nothing has committed for longer than one failed leader would explain.
     pub(super) fn is_stalled(&self) -> bool {
-        let limit = 5 * self.pacemaker.stall_timeout(&self.cx);
+        let rest = if self.cx.is_large() { ordering::REST } else { Duration::ZERO };
+        let limit = rest + 5 * self.pacemaker.stall_timeout(&self.cx);
         self.catch_up.executor().is_none_or(|executor| self.cx.now - executor.committed_at() > limit)
     }
 
@@ -132,6 +133,7 @@ impl Replica {
             clock: self.cx.now,
             is_whole: self.is_whole(),
             site: self.cx.site,
+            rested_at: self.ordering.rested_at(),
         }
     }
 
@@ -149,7 +151,7 @@ impl Replica {
             let whole =
                 if seat.node_key == cx.me { is_whole } else { self.participation.is_whole(&seat.node_key) };
             let is_rival = self.trust.rivals().contains(&seat.node_key);
-            SeatStatus::new(seat, connected, whole, is_rival, &self.participation, cx.now)
+            SeatStatus::new(seat, connected, whole, is_rival, &self.participation, cx)
         }));
         let is_refilling = self.catch_up.lacks_history()
             && (cx.committee.seats().iter())

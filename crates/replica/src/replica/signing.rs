@@ -66,10 +66,8 @@ impl Replica {
                 self.order(|ordering, env| ordering.publish(env, proposal))
             }
             Signed::Timeout(timeout) if timeout.epoch == epoch => {
-                self.send_to_committee(Message::Timeout {
-                    timeout,
-                    high_qc: Qc::clone(self.safety.high_qc()),
-                });
+                self.order(|ordering, env| ordering.send_timeout(env, timeout));
+                self.deliver_to_self(Message::Timeout { timeout, high_qc: Qc::clone(self.safety.high_qc()) });
             }
             Signed::Checkpoint { epoch: closed, digest, share } if closed == epoch => {
                 self.out.reached(Milestone::SignedCheckpoint);

@@ -179,6 +179,7 @@ mod tests {
             can_lead: true,
             is_whole: true,
             site: None,
+            rested_at: Default::default(),
             can_vote: true,
             delay_ms: 0,
             clock: Time(0),

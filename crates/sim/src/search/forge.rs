@@ -120,7 +120,7 @@ impl Forge {
         let false_share = |own: &OwnSeat| own.key.share(&Qc::root(committee).vote_data.message(committee));
         Some(match *step {
             Move::Blocks(_) | Move::FetchHistory => unreachable!("these moves make several messages"),
-            Move::Collect => Message::Collect,
+            Move::Wake => Message::Wake,
             Move::Qc { qc } => Message::Certificate(ViewCertificate::Qc(Arc::new(known.qc(qc, known.view)))),
             Move::Tc { age } => Message::Certificate(ViewCertificate::Tc(Arc::new(known.tc(world, age)?))),
             Move::Vote { age, rival, spoiled } => {
@@ -172,6 +172,7 @@ impl Forge {
                     clock: Time(0),
                     is_whole: true,
                     site: None,
+                    rested_at: Default::default(),
                 };
                 Message::Ping(self.rng.seed(), peer_status)
             }

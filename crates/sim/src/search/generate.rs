@@ -234,7 +234,7 @@ impl Draw for Move {
         let (age, spoiled, flag) = (small(rng, 50, 32), rng.percent(25), rng.percent(40));
         match rng.within(0..=27) {
             0..=6 | 27 => Self::Blocks(Blocks::draw(rng)),
-            7 if flag => Self::Collect,
+            7 if flag => Self::Wake,
             7..=9 => Self::Qc { qc: QcChoice::draw(rng) },
             10 => Self::Tc { age },
             11 => Self::Vote { age, rival: flag, spoiled },

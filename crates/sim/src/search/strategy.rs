@@ -211,8 +211,8 @@ pub(super) enum Audience {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub(super) enum Move {
     Blocks(Blocks),
-    /// A request for everyone's votes, as from a collector.
-    Collect,
+    /// A claim that work is waiting.
+    Wake,
     /// A QC, alone.
     Qc {
         /// Which one.

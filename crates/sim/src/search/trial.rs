@@ -87,6 +87,8 @@ fn plan(setting: &Setting) -> Plan {
         } else {
             setting.epoch_seconds.into()
         },
+        // Where hops are long, every seat is one of its site's two collectors.
+        sites: if setting.extra_hop_ms >= 4 { stakes.len().div_ceil(2) } else { 0 },
         has_seeds: !setting.no_seeds,
         rekey_seconds: if setting.new_node_keys.is_empty() { calm.rekey_seconds } else { 1 },
         tuning: if setting.production { Tuning::default() } else { tiny },

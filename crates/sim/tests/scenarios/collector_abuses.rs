@@ -47,7 +47,7 @@ fn a_message_of_evidence_too_large_for_a_request_crashes_nobody() -> Verdict {
     settle(&mut world, Some(1)).map(drop)
 }
 
-/// One validator of seven asks for everyone's votes, and hands its neighbour each QC as soon as it has one. Returns
+/// One validator of seven collects everyone's votes, and hands its neighbour each QC as soon as it has one. Returns
 /// whether that neighbour, whose machine and links are as good as any, ever declines to lead.
 fn neighbour_declines_to_lead(omits_its_vote: bool) -> Verdict<bool> {
     const VICTIM: MachineId = 1;
@@ -56,10 +56,12 @@ fn neighbour_declines_to_lead(omits_its_vote: bool) -> Verdict<bool> {
     const HOP: Duration = ms(3);
     const STEP: Duration = Duration::from_micros(250);
 
-    let mut world = running(Plan::calm(&[10; 7]))?;
+    let mut world = running(Plan { sites: 7, ..Plan::calm(&[10; 7]) })?;
     let (sent, declines) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
     world.lose_messages({
         let (sent, declines) = (sent.clone(), declines.clone());
+        let (committee, victim) = (committee(&world), world.founders_keys()[VICTIM].0.public());
+        let leads = move |view| committee[committee.leader(view)].node_key == victim;
         Box::new(move |from, to, message| {
             match message {
                 // The attacker also sees its own votes, which it sends to the leader.
@@ -71,7 +73,8 @@ fn neighbour_declines_to_lead(omits_its_vote: bool) -> Verdict<bool> {
                 }
                 _ => {}
             }
-            false
+            // The neighbour would otherwise make its own QCs.
+            to == VICTIM && matches!(message, Message::Vote(vote) if !leads(vote.vote_data.view))
         })
     });
 
@@ -80,12 +83,8 @@ fn neighbour_declines_to_lead(omits_its_vote: bool) -> Verdict<bool> {
     let seats: BTreeMap<_, _> =
         world.machines().map(|id| (id, committee.seat_of(&keys[id].0.public()).expect("it sits"))).collect();
     let (mut votes, mut in_flight) = (Votes::default(), VecDeque::new());
-    let (end, mut next_request) = (world.elapsed() + seconds(6), world.elapsed());
+    let (end, mut given) = (world.elapsed() + seconds(6), 0);
     while world.elapsed() < end && !declines.get() {
-        if world.elapsed() >= next_request {
-            next_request += seconds(1);
-            (0..ATTACKER).for_each(|to| world.slip(ATTACKER, to, Message::Collect));
-        }
         world.run_for(STEP)?;
         let now = world.elapsed();
         in_flight.extend(sent.take().into_iter().map(|(from, vote)| (now + HOP, from, vote)));
@@ -97,10 +96,12 @@ fn neighbour_declines_to_lead(omits_its_vote: bool) -> Verdict<bool> {
             if let Counted::Certified(qc) = votes.count(&committee, seats[&from], vote, &mut BTreeSet::new())
             {
                 let certificate = ViewCertificate::Qc(Arc::new(qc.into_inner()));
+                given += 1;
                 world.slip(ATTACKER, VICTIM, Message::Certificate(certificate));
             }
         }
     }
+    assert!(declines.get() || given > 50, "the attacker made only {given} QCs");
     Ok(declines.get())
 }
 

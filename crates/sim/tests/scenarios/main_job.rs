@@ -1,9 +1,7 @@
 //! The main job in small and in simulated time, so that no change can slow it unnoticed. `bench/main-job` runs it on real processes.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
-use std::mem::discriminant;
-use std::rc::Rc;
+use std::collections::BTreeMap;
 
 use epochal_sim::{Load, Verdict, World};
 
@@ -50,20 +48,13 @@ fn messages_per_second(validators: u32) -> Verdict<BTreeMap<String, f64>> {
     let load = format!("--validators {validators} --rate 2000 --seconds 10 --event 5000,close-epoch");
     let load = Load::from_flags(&format!("{THREE_SITES} {load}"));
     let mut world = World::new(load.plan())?;
-    let counts = Rc::new(RefCell::new(HashMap::new()));
-    let counter = counts.clone();
-    world.lose_messages(Box::new(move |_, _, message| {
-        let kind = || String::from_iter(format!("{message:?}").chars().take_while(char::is_ascii_alphabetic));
-        counter.borrow_mut().entry(discriminant(message)).or_insert_with(|| (kind(), 0)).1 += 1;
-        false
-    }));
     let report = load.run_in(&mut world, |_| ())?;
     assert_eq!((report.handovers, report.unresolved()), (1, 0), "{report}");
     let validator_seconds = f64::from(validators) * world.elapsed().as_secs_f64();
-    Ok(counts
-        .take()
-        .into_values()
-        .map(|(kind, count)| (kind, f64::from(count) / validator_seconds))
+    Ok(world
+        .messages_sent()
+        .into_iter()
+        .map(|(kind, count)| (kind, count as f64 / validator_seconds))
         .collect())
 }
 
@@ -74,11 +65,11 @@ fn messages_per_second(validators: u32) -> Verdict<BTreeMap<String, f64>> {
 fn a_larger_committee_costs_each_validator_only_the_messages_that_are_budgeted() -> Verdict {
     const SEATS: [u32; 2] = [12, 48];
     let budget = |kind: &str| match kind {
-        // The read gate has every validator ping every seat.
-        "Ping" | "Pong" => 1.1,
+        // Every validator is read from, so each asks the heaviest quorum. Half of this is the start.
+        "Ping" => 0.8,
+        "Pong" => 0.9,
         // Only the larger committee codes its blocks.
         "Shard" => 0.7,
-        "Certificate" => 0.3,
         // One message to every seat in the whole run, as at a start or a close.
         _ => 0.1,
     };

@@ -15,6 +15,7 @@ fn only_hops() -> Plan {
     Plan {
         link_faults: LinkFaults { jitter: Duration::ZERO, ..LinkFaults::delay_only(HOP) },
         tuning: Tuning { timeout_ms: 1000, term_ms: 60_000, heartbeat_ms: 500, ..calm.tuning.clone() },
+        sites: 4,
         disk: Duration::ZERO,
         job: Duration::ZERO,
         load: None,
@@ -42,11 +43,10 @@ fn a_transfer_is_saved_after_six_hops() -> Verdict {
     Ok(())
 }
 
-/// No request for votes arrives, so only the leader makes QCs, and each takes one more hop to reach the others.
+/// No validator declares a site, so only the leader makes QCs, and each takes one more hop to reach the others.
 #[test]
 fn without_collectors_a_transfer_is_saved_after_eight_hops() -> Verdict {
-    let mut world = World::new(only_hops())?;
-    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Collect)));
+    let mut world = World::new(Plan { sites: 0, ..only_hops() })?;
     settle(&mut world, None)?;
     for _ in 0..5 {
         let leader = leader(&world, 0);

@@ -37,6 +37,7 @@ fn status_of(world: &World, id: MachineId, can_lead: bool) -> PeerStatus {
         clock: Time::NEVER,
         is_whole: true,
         site: None,
+        rested_at: Default::default(),
     }
 }
 

@@ -35,12 +35,13 @@ impl Seating {
     }
 }
 
-/// The attacker asks for everyone's votes, adds its own, and gives each QC to a slow voter that has yet to see the block.
+/// The attacker is a site's collector. It takes everyone's votes, adds its own, and gives each QC to a slow voter that has yet to see the block.
 #[test]
 fn a_qc_that_only_a_slow_voter_is_given_still_reaches_the_leader() -> Verdict {
     const SLOW: MachineId = 0;
     let link_faults = LinkFaults::delay_only(ms(10));
-    let mut world = running(Plan { tuning: Tuning::default(), link_faults, ..Plan::calm(&[25; 4]) })?;
+    let mut world =
+        running(Plan { tuning: Tuning::default(), link_faults, sites: 4, ..Plan::calm(&[25; 4]) })?;
     world.delay_link(SLOW, ms(40));
     world.run_for(seconds(2))?;
 
@@ -64,7 +65,6 @@ fn a_qc_that_only_a_slow_voter_is_given_still_reaches_the_leader() -> Verdict {
 
     let (mut votes, mut given) = (Votes::default(), 0);
     for _second in 0..8 {
-        (0..ATTACKER).for_each(|to| world.slip(ATTACKER, to, Message::Collect));
         for _millisecond in 0..1000 {
             world.run_for(ms(1))?;
             for (from, vote) in seen.take() {

@@ -1,19 +1,19 @@
 use std::collections::BTreeSet;
 
-use epochal_protocol::VoteData;
+use epochal_protocol::{View, VoteData};
 
 use super::{extend, fail_views_until};
-use crate::Message;
 use crate::ordering::collector::Collector;
-use crate::ordering::election::{Election, Source};
-use crate::testing::{Fixture, millis, node};
+use crate::ordering::routes;
+use crate::testing::{Fixture, node};
 
-/// A validator with no other at its site.
-fn alone_at_its_site(seats: usize) -> Fixture {
-    let mut fixture = Fixture::with_stakes(&vec![1; seats]);
-    fixture.connect_all();
-    fixture.cx.round_trip = millis(80);
-    fixture
+/// Connected seats that are dealt over so many sites, and a vote.
+fn at_sites(stakes: &[u64], sites: usize) -> (Fixture, VoteData) {
+    let mut f = Fixture::with_stakes(stakes);
+    f.connect_all();
+    f.declare_sites(&Vec::from_iter((0..stakes.len()).map(|seat| seat % sites)));
+    let voted = VoteData { last: false, view: View(1), ..f.root_qc().vote_data };
+    (f, voted)
 }
 
 #[test]
@@ -31,25 +31,38 @@ fn a_leader_sends_everyone_the_qcs_of_its_view_from_the_first_that_is_awaited() 
 }
 
 #[test]
-fn a_collector_asks_those_without_a_seat_too_so_that_a_newcomer_knows_of_it() {
-    let (mut fixture, mut election, newcomer) = (alone_at_its_site(4), Election::default(), node(9));
-    fixture.peers.on_connected(newcomer);
-    election.on_qc(&fixture.cx, Source::Carried, &fixture.peers);
-    election.poll(&fixture.cx, &fixture.peers, &mut fixture.out);
-    let [(to, Message::Collect)] = &fixture.sent()[..] else { panic!("no request for votes") };
-    assert_eq!(*to, BTreeSet::from([node(1), node(2), node(3), newcomer]));
+fn within_one_site_a_vote_goes_only_to_its_leader_however_slow_the_pings() {
+    let (mut f, voted) = at_sites(&[1; 20], 1);
+    f.cx.round_trip = crate::peers::MAX_ROUND_TRIP;
+    assert_eq!(routes::for_vote(&f.cx, &f.peers, &voted), [f.cx.leader(voted.view)]);
 }
 
 #[test]
-fn a_vote_goes_to_its_leaders_and_at_most_eight_collectors_until_their_requests_lapse() {
-    let (mut fixture, mut election) = (alone_at_its_site(20), Election::default());
-    let block = fixture.block(1, fixture.tree.root(), &fixture.root_qc());
-    let voted = VoteData { last: true, ..fixture.qc(&block).vote_data };
-    let leaders = BTreeSet::from([voted.view, voted.view.next()].map(|view| fixture.cx.leader(view)));
-    for peer in (1..20).map(node).filter(|peer| !leaders.contains(peer)) {
-        election.on_request(&fixture.cx, peer);
+fn a_vote_goes_to_two_seats_of_each_site_by_stake_and_to_no_collector_that_is_away() {
+    let (mut f, voted) = at_sites(&[&[30; 3][..], &[1; 60]].concat(), 3);
+    f.peers.on_disconnected(&node(2));
+    let mut heavy_draws = 0;
+    for view in (1..=100).map(View) {
+        let voted = VoteData { view, ..voted };
+        let to = routes::for_vote(&f.cx, &f.peers, &voted);
+        for (site, _) in f.peers.sites().all() {
+            assert_eq!(to.iter().filter(|key| f.peers.sites().of(key) == site).count(), 2);
+        }
+        assert!(to.contains(&f.cx.leader(view)));
+        assert_eq!(to.contains(&node(2)), f.cx.leader(view) == node(2));
+        assert_eq!(routes::counts_vote(&f.cx, &f.peers, &voted), to.contains(&f.cx.me));
+        heavy_draws += usize::from(to.contains(&node(1)));
     }
-    assert_eq!(election.vote_recipients(&fixture.cx, &fixture.peers, &voted).len(), 10);
-    fixture.advance(millis(2500));
-    assert_eq!(election.vote_recipients(&fixture.cx, &fixture.peers, &voted), Vec::from_iter(leaders));
+    assert!(heavy_draws > 80, "{heavy_draws}");
+}
+
+#[test]
+fn a_large_committees_timeout_goes_to_the_next_leader_and_few_others_and_in_the_end_to_all() {
+    let (f, _) = at_sites(&[1; 100], 3);
+    let view = (1..).map(View).find(|&view| !f.cx.leads(view) && !f.cx.leads(view.next())).unwrap();
+    let [first, second, last] =
+        [0, 1, 3].map(|before| BTreeSet::from_iter(routes::for_timeout(&f.cx, &f.peers, view, before)));
+    assert!(first.contains(&f.cx.leader(view.next())) && first.len() <= 8);
+    assert!(first.is_subset(&second) && first.len() < second.len());
+    assert_eq!(last.len(), 99);
 }

@@ -122,7 +122,7 @@ fn a_timeout_is_sent_again_until_the_view_ends() {
     let mut scene = Scene::new();
     for is_first in [true, false] {
         assert_eq!(
-            scene.timer.on_timed_out(&scene.fixture.cx, &scene.timing, &mut scene.fixture.out),
+            scene.timer.on_timed_out(&scene.fixture.cx, &scene.timing, 3, &mut scene.fixture.out),
             is_first
         );
         scene.fixture.advance(millis(399));

@@ -19,7 +19,7 @@ use self::local_delay::LocalDelay;
 use self::own_delay::OwnDelay;
 use self::pacer::{LONGEST_ROUND, Pacer};
 use self::usual_round::UsualRound;
-use super::election::Source;
+use super::collector::Source;
 use super::voter::commits_entries;
 use crate::context::Context;
 use crate::peers::{ONE_SITE, Peers};
@@ -59,7 +59,7 @@ impl Timing {
         if was_timed && is_telling && qc.vote_data.view == safety.view() {
             // One collector can choose the signers of every QC, so where there are collectors only our own record counts.
             let was_late = safety.seat().is_some_and(|seat| {
-                if cx.round_trip < ONE_SITE {
+                if cx.round_trip < ONE_SITE && source != Source::Collector {
                     qc.quorum.signers().all(|signer| signer != seat)
                 } else {
                     safety.last_vote().is_none_or(|voted| voted.rank() < qc.rank())

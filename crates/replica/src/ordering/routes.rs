@@ -1,0 +1,121 @@
+//! Who is sent each vote and each timeout, and who is sent the certificate that they make.
+//!
+//! A QC that is made by a distant leader costs two long hops: the votes go there, and the QC comes back. So in each view two
+//! seats of every site are *collectors*. They get a copy of each vote, make the same QCs, and hand them to their site.
+//! Certificates prove themselves, and the leader goes on collecting for everyone, so two dead or Byzantine collectors cost their
+//! site only the hops that they would have saved, and only for that view.
+//!
+//! Collectors are drawn by stake from the view's number, so choosing them takes no message and no state.
+
+use epochal_protocol::{Domain, PublicKey, View, VoteData};
+
+use crate::context::Context;
+use crate::peers::{Peers, Site};
+
+const COLLECTORS: u128 = 2;
+/// Each time that a timeout is repeated in a large committee, it goes to this many times as many of the coming leaders.
+const WIDENING: u64 = 6;
+
+/// A site's collectors in a view. They lie evenly round the site's stake, and a seat that is away or knows itself
+/// to be slow gives way to the next. The leader counts as one of its own site's.
+fn collectors_of(cx: &Context, peers: &Peers, site: Site, view: View) -> Vec<PublicKey> {
+    let (seats, leader) = (peers.sites().seats_in(site), cx.leader(view));
+    let stake = cx.committee.weigh(seats.iter().copied()).max(1);
+    let draw = Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), view));
+    let first = u128::from_le_bytes(*draw.0.first_chunk().expect("a hash is longer")) % stake;
+    let mut chosen = Vec::from_iter((peers.sites().of(&leader) == site).then_some(leader));
+    for nth in chosen.len() as u128..COLLECTORS {
+        let (point, mut passed) = ((first + nth * stake / COLLECTORS) % stake, 0);
+        let start = seats.iter().position(|&seat| {
+            passed += cx.committee.weigh([seat]);
+            passed > point
+        });
+        let (before, from) = seats.split_at(start.unwrap_or(0));
+        let mut keys = from.iter().chain(before).map(|&seat| cx.committee[seat].node_key);
+        let next = keys.find(|key| !chosen.contains(key) && (*key == cx.me || peers.is_fit(cx, key)));
+        chosen.extend(next);
+    }
+    chosen
+}
+
+/// Whether a site has collectors of votes. Within one site the leader is near everyone, and the rest may be far apart.
+fn collects_votes(peers: &Peers, site: Site) -> bool {
+    site != Site::Rest && peers.sites().all().nth(1).is_some()
+}
+
+fn is_collector(cx: &Context, peers: &Peers, view: View) -> bool {
+    collectors_of(cx, peers, peers.sites().of(&cx.me), view).contains(&cx.me)
+}
+
+/// A vote on a `last` block also goes to the next leader, whose view its QC opens.
+fn leaders_for(cx: &Context, voted: &VoteData) -> impl Iterator<Item = PublicKey> {
+    let opens = (voted.last && !voted.is_confirmation()).then(|| View(voted.view.0.saturating_add(1)));
+    [voted.view].into_iter().chain(opens).map(|view| cx.leader(view))
+}
+
+fn distinct(keys: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
+    let mut keys = Vec::from_iter(keys);
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+/// Those who count such a vote, which may include this node.
+pub(super) fn for_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
+    let sites = peers.sites().all().filter(|&(site, _)| collects_votes(peers, site));
+    distinct(
+        sites.flat_map(|(site, _)| collectors_of(cx, peers, site, voted.view)).chain(leaders_for(cx, voted)),
+    )
+}
+
+/// Whether this node is one of them.
+pub(super) fn counts_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> bool {
+    leaders_for(cx, voted).any(|leader| leader == cx.me)
+        || (collects_votes(peers, peers.sites().of(&cx.me)) && is_collector(cx, peers, voted.view))
+}
+
+/// Those who are sent a QC of `view` that this node has made.
+pub(super) fn for_own_qc(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    if collects_votes(peers, peers.sites().of(&cx.me)) { served_in(cx, peers, view) } else { Vec::new() }
+}
+
+/// Those who are sent a QC of this node's own view. If a later block `is_under_way`, other sites are left to their collectors: should
+/// both fail, the blocks that follow will soon bring as much.
+pub(super) fn for_leaders_qc(cx: &Context, peers: &Peers, is_under_way: bool) -> Vec<PublicKey> {
+    let (sites, mut to) = (peers.sites(), peers.connected());
+    if cx.is_large() && is_under_way {
+        let own = sites.of(&cx.me);
+        to.retain(|peer| sites.of(peer) == own || !collects_votes(peers, sites.of(peer)));
+    }
+    to
+}
+
+/// Those who are sent a TC of `view` that this node has made. In a small committee everyone makes its own.
+pub(super) fn for_own_tc(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    if cx.is_large() { served_in(cx, peers, view.next()) } else { Vec::new() }
+}
+
+/// The peers at this node's site, if it is a collector there.
+fn served_in(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    let (sites, mut served) = (peers.sites(), Vec::new());
+    if is_collector(cx, peers, view) {
+        let own = sites.of(&cx.me);
+        served.extend(peers.connected().into_iter().filter(|peer| sites.of(peer) == own));
+    }
+    served
+}
+
+/// The peers who are sent this node's timeout in `view`, which has been sent `before` times.
+///
+/// If all sent theirs to all, one failed view would keep a large committee busy for long enough to fail the next. So there it
+/// first goes only to this view's leader and to those who collect in the next. Any of them may fail, so it goes to more each time.
+pub(super) fn for_timeout(cx: &Context, peers: &Peers, view: View, before: u32) -> Vec<PublicKey> {
+    let ahead = 2 * WIDENING.saturating_pow(before).min(cx.seats() as u64);
+    // Everyone gives up on a leader that has given up.
+    if !cx.is_large() || cx.leads(view) || ahead >= cx.seats() as u64 {
+        return peers.connected_seats(cx);
+    }
+    let leaders = (0..=ahead).map(|ahead| cx.leader(View(view.0.saturating_add(ahead))));
+    let collectors = peers.sites().all().flat_map(|(site, _)| collectors_of(cx, peers, site, view.next()));
+    distinct(leaders.chain(collectors).filter(|key| peers.is_connected(key)))
+}
