@@ -121,9 +121,8 @@ class Ledger:
         return ("PartlyRefused", refused) if refused else DONE
 
     def on_Return(self, client, operation, entry):
-        refuse_if(not 0 < operation.position < entry.position, "unknown_payment")
-        self.pay(client, operation.transfer)
-        return DONE
+        # The traders prove no payment.
+        refuse_if(True, "unknown_payment")
 
     def on_OpenAccount(self, client, operation, entry):
         # Only a joining member's treasury is opened in a currency that no motion has registered.

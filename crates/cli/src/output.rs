@@ -174,6 +174,7 @@ fn operation(operation: &Operation) -> String {
         SetCredential { credential } => format!("lists the credential {}", credential.key),
         RevokeCredential { key } => format!("revokes the credential {key}"),
         Detailed { details, operation } => self::operation(operation) + &self::details(details),
+        ProvePayment { .. } => "proves a payment, in order to return it".into(),
         Message { from, to, .. } => format!("sends a message from account {from} to account {to}"),
     }
 }
@@ -189,6 +190,7 @@ fn against(counter: Option<CounterTransfer>) -> String {
 pub fn outcome(request: &Request, outcome: &Outcome) -> String {
     match outcome {
         Outcome::Done => "done".into(),
+        Outcome::Pinned => "not yet; the log had outgrown the proof, and a new one will hold".into(),
         Outcome::Moved(amount) => format!("done; the amount was {amount}"),
         Outcome::Held { hold, expires } => format!("done; it is hold {hold}, until {}", date(*expires)),
         Outcome::Scheduled { due } => {

@@ -1,6 +1,6 @@
 //! From an operation to a receipt: sign, keep, send, and say what came of it.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -63,6 +63,9 @@ pub struct SigningArgs {
     /// For a return: what must still be true of its payment when it is signed.
     #[arg(skip)]
     pub returnable: Option<Rc<Returnable>>,
+    /// The key once it is open, so that a passphrase is asked for once.
+    #[arg(skip)]
+    opened: OnceCell<SigningKey>,
 }
 
 impl SigningArgs {
@@ -95,7 +98,11 @@ impl SigningArgs {
     }
 
     pub fn open_key(&self) -> Result<SigningKey> {
-        keygen::open(self.key.as_ref().context("give the signer's secret key, with --key FILE")?)
+        if let Some(key) = self.opened.get() {
+            return Ok(key.clone());
+        }
+        let key = keygen::open(self.key.as_ref().context("give the signer's secret key, with --key FILE")?)?;
+        Ok(self.opened.get_or_init(|| key).clone())
     }
 
     pub async fn send_as_client(self, operation: Operation, output: Output) -> Result<()> {

@@ -57,6 +57,8 @@ mod paging;
 #[cfg(feature = "transport")]
 mod record_lock;
 #[cfg(feature = "transport")]
+mod returns;
+#[cfg(feature = "transport")]
 mod sealing;
 #[cfg(feature = "transport")]
 mod sequences;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use epochal_client::Client;
+use epochal_client::{Client, VerifiedReceipt};
 use epochal_protocol::{
-    AccountId, ClientId, GovernorId, MemberId, Motion, Operation, Outcome, Reference, Request, RequestId,
-    Sender, Sequence, Stake, Time, Transfer,
+    AccountId, ClientId, GovernorId, MemberId, Motion, Operation, Outcome, PaymentId, Reference, Request,
+    RequestId, Sender, Sequence, Stake, Time, Transfer,
 };
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -127,6 +127,31 @@ impl Governance {
         operation: Operation,
         deadline: Option<Time>,
     ) -> Result<Outcome> {
+        Ok(self.settle(holder, sender, operation, deadline).await?.outcome().clone())
+    }
+
+    /// Proves a payment to the ledger, as its payee. The log may outgrow the first proof, but not the second.
+    pub async fn prove(&self, holder: Holder, payee: Sender, payment: PaymentId) -> Result<()> {
+        if self.client.network().light_client().latest().next_version == 1 {
+            return Ok(());
+        }
+        for _ in 0..2 {
+            let proof = self.client.payment_proof(payment, self.clock.until(self.plan.deadline_us())).await?;
+            if self.try_send(holder, payee, proof, None).await?.is_done() {
+                return Ok(());
+            }
+        }
+        bail!("the ledger took neither proof of {payment}")
+    }
+
+    /// As [`Self::try_send`], with the whole receipt.
+    pub async fn settle(
+        &self,
+        holder: Holder,
+        sender: Sender,
+        operation: Operation,
+        deadline: Option<Time>,
+    ) -> Result<VerifiedReceipt> {
         let sequence =
             Sequence(*self.sequences.lock().entry(sender).and_modify(|last| *last += 1).or_default());
         let id = RequestId { sender, sequence };
@@ -137,8 +162,7 @@ impl Governance {
             &operation,
             deadline,
         )?;
-        let saved = self.client.submit(&request, self.clock.until(self.plan.deadline_us())).await?;
-        Ok(saved.outcome().clone())
+        Ok(self.client.submit(&request, self.clock.until(self.plan.deadline_us())).await?)
     }
 }
 

@@ -6,7 +6,7 @@
 use anyhow::{Result, bail, ensure};
 use epochal_protocol::{
     AccountId, ClientId, CounterTransfer, Currency, Exchange, Freeze, HoldId, MemberId, Motion, Operation,
-    Outcome, PaymentId, Position, Reference, Sender, Time, Transfer,
+    Outcome, PaymentId, Reference, Sender, Time, Transfer,
 };
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -150,7 +150,10 @@ impl<'a> Market<'a> {
             self.hold(tourist, out, None, HOLD_SECONDS),
         )?;
         let terms = counter.map(|counter| Exchange { to: out.to, amount: out.amount, counter });
-        let original = PaymentId { position: Position(1), index: 0 };
+        let incoming = pay(transfer(out.to, out.from, out.amount));
+        let paid = governance.settle(payer.holder, Sender::Client(payer.client), incoming, None).await?;
+        let original = PaymentId { position: paid.entry.position, index: 0 };
+        governance.prove(tourist.holder, Sender::Client(tourist.client), original).await?;
         tokio::try_join!(
             self.ask(payer, Operation::Accept { hold: exchange, exchange: terms }),
             self.ask(payer, Operation::Reject { hold: exchange }),

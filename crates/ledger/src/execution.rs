@@ -18,7 +18,9 @@ use crate::eligibility::{self, Pass, Skip};
 use crate::epoch::disaster::{self, FreshKeys};
 use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
-use crate::operations::{accounts, clients, details, holds, keys, listings, motions, nodes, stake, supply};
+use crate::operations::{
+    accounts, clients, details, holds, keys, listings, motions, nodes, returns, stake, supply,
+};
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
 use crate::{lists, parallel, simd_hash};
@@ -61,13 +63,23 @@ pub struct Run<'a> {
     entries: Vec<Entry>,
     /// The log tree before the block. The entries are added at the end, when they can be hashed together.
     frontier: Frontier,
+    /// That tree with some of the entries, if a request has needed it.
+    grown: Option<Frontier>,
     skipped: Vec<(u32, Skip)>,
     governs: bool,
 }
 
 impl<'a> Run<'a> {
     pub fn new(context: ExecutionContext<'a>, epoch: Epoch, frontier: Frontier) -> Self {
-        Self { context, epoch, entries: Vec::new(), frontier, skipped: Vec::new(), governs: false }
+        Self {
+            context,
+            epoch,
+            entries: Vec::new(),
+            frontier,
+            grown: None,
+            skipped: Vec::new(),
+            governs: false,
+        }
     }
 
     pub fn execute(&mut self, requests: &[Request]) -> Result<(), Damage> {
@@ -213,7 +225,21 @@ impl<'a> Run<'a> {
             details::check_recipients(&mut self.context, &operation, &sealed)?;
         }
         let (position, sender) = (self.next_position(), request.id().sender);
+        if let (Sender::Client(client), Operation::ProvePayment { index, entry, proof }) =
+            (sender, &operation)
+        {
+            let log = self.log_so_far();
+            return returns::prove(&mut self.context, client, *index, entry, proof, &log);
+        }
         perform(&mut self.context, position, sender, operation)
+    }
+
+    /// The log tree with the block's entries so far. The one before the block would not do, since a replay may divide
+    /// the block anywhere. However often this is called, it hashes each entry once.
+    fn log_so_far(&mut self) -> Frontier {
+        let grown = self.grown.take().unwrap_or_else(|| self.frontier.clone());
+        let new = &self.entries[(grown.leaves() - self.frontier.leaves()) as usize..];
+        self.grown.insert(grow_log_tree(grown, new).after().clone()).clone()
     }
 
     /// Appends the end of the business day, if this is the first block at or after its cut-off. A day in which
@@ -298,7 +324,7 @@ fn perform(
         (Client(id), OpenAccount { currency }) => accounts::open(context, id, currency),
         (Client(id), CloseAccount { account }) => accounts::close(context, id, account),
         (Client(id), Return { transfer, original }) => {
-            accounts::pay_back(context, id, &transfer, original, position)
+            returns::pay_back(context, id, &transfer, original, position)
         }
         (Client(id), Issue { to, amount, .. }) => supply::issue(context, id, to, amount),
         (Client(id), Redeem { from, amount, .. }) => supply::redeem(context, id, from, amount),

@@ -8,7 +8,7 @@
 //! - `operations/` has the rules of what clients, operators and governors can ask for.
 //! - `epoch/` has reconfiguration: the roll call, the choice of the next committee, evidence of
 //!   equivocation, and the close that follows a disaster.
-//! - `registry`, `member`, `profiles`, `replay_window`, `hold_table`, `lists` and `layout` define the ledger's own records.
+//! - `registry`, `member`, `profiles`, `notes`, `replay_window`, `hold_table`, `lists` and `layout` define the ledger's own records.
 //! - `snapshot` and `directory` let another thread follow all of it but the accounts.
 //! - `state/` keeps all records in pages under one Merkle tree.
 
@@ -28,6 +28,7 @@ mod ledger;
 pub mod limits;
 mod lists;
 mod member;
+mod notes;
 mod operations;
 mod parallel;
 mod postings;

@@ -27,3 +27,7 @@ pub const MAX_ARCHIVES: usize = 8;
 pub const MAX_LOCATION_BYTES: usize = 255;
 /// The most separate ranges of the log that the governors can waive. Ranges that touch are merged.
 pub const MAX_WAIVED_RANGES: usize = 8;
+/// For how long a payment can be returned. SEPA allows a recall for thirteen months.
+pub const RETURN_PERIOD: Duration = Duration::from_secs(400 * 24 * 60 * 60);
+/// For how long the ledger keeps the hash that the next proof of a payment must reach.
+pub const PIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);

@@ -41,12 +41,20 @@ pub struct Profile {
     digest: Hash,
     listing: MemberListing,
     pub credentials: Vec<ListedCredential>,
+    /// For each table of [notes](crate::notes), the addresses of its segments.
+    pub notes: [Vec<u64>; 3],
 }
 
 impl Default for Profile {
     fn default() -> Self {
         let listing = MemberListing::default();
-        Self { bic_revision: 0, digest: Domain::LISTING.digest(&listing), listing, credentials: Vec::new() }
+        Self {
+            bic_revision: 0,
+            digest: Domain::LISTING.digest(&listing),
+            listing,
+            credentials: Vec::new(),
+            notes: Default::default(),
+        }
     }
 }
 
@@ -152,7 +160,10 @@ mod tests {
             endpoints: vec![ApiEndpoint { url: "u".repeat(MAX_ENDPOINTS_BYTES), certificates: Vec::new() }],
         };
         let credentials = vec![credential; MAX_CREDENTIALS];
-        spread(&Profile { listing, credentials, ..Profile::default() }, PROFILE_RECORDS);
+        spread(
+            &Profile { listing, credentials, notes: [(); 3].map(|()| vec![0; 9]), ..Profile::default() },
+            PROFILE_RECORDS,
+        );
 
         let overseer = Overseer {
             name: "n".repeat(MAX_NAME_BYTES),

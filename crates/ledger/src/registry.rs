@@ -83,6 +83,8 @@ pub struct Header {
     pub motions: Table<MOTION_RECORDS>,
     /// This and what follows are zeros under protocol version 1.
     profiles: ProfileTable,
+    /// The close at which the network left protocol version 1, or 0. No return was counted before it.
+    pub returns_counted_after: Position,
 }
 
 /// How far the epoch's one roll call has got.
@@ -159,6 +161,7 @@ impl Registry {
             rules_revision: 0,
             motions: Table::default(),
             profiles: ProfileTable::default(),
+            returns_counted_after: Position(0),
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),

@@ -96,12 +96,15 @@ pub enum Outcome {
         /// When that is.
         due: Time,
     },
+    /// The payment is not proved yet, because the log had outgrown the proof. The ledger now keeps a hash that any proof
+    /// from this entry on reaches, so fetch a new one and send that.
+    Pinned,
 }
 
 impl Outcome {
     /// Whether all that was asked was done. If not, the request or some of its transfers were refused.
     pub fn is_done(&self) -> bool {
-        !matches!(self, Self::Refused(_) | Self::BatchRefused(..) | Self::PartlyRefused(_))
+        !matches!(self, Self::Refused(_) | Self::BatchRefused(..) | Self::PartlyRefused(_) | Self::Pinned)
     }
 }
 
@@ -224,8 +227,10 @@ pub enum Refusal {
     /// The account still has a balance or a hold.
     #[error("the account still has a balance or a hold")]
     NotEmpty,
-    /// A return must name an earlier position of the log.
-    #[error("a return must name an earlier position of the log")]
+    /// There is no such payment, or its payee has not proved it, or the return does not go back the way it came.
+    #[error(
+        "the ledger knows no such payment between those accounts; its payee must first prove it, as `epochal return --prove-only` does"
+    )]
     UnknownPayment,
     /// The recovery delay has not passed.
     #[error("the recovery delay has not passed")]
@@ -285,4 +290,15 @@ pub enum Refusal {
         "the details are not sealed to the listed keys of just the two banks and the overseer; seal them again"
     )]
     WrongRecipients,
+    /// The proof does not lead to the hash that the ledger has pinned.
+    #[error("the proof does not hold; fetch a new one")]
+    NotProved,
+    /// The payment can no longer be returned.
+    #[error(
+        "the payment is over 400 days old, or is from before protocol version 2; pay it back with a transfer"
+    )]
+    TooOld,
+    /// The returns of the payment would add up to more than it.
+    #[error("that is more than is left of the payment to return")]
+    ReturnTooLarge,
 }

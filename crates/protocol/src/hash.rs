@@ -49,6 +49,8 @@ impl Domain {
     pub const DIRECTORY: Self = Self::named("epochal directory");
     /// The key with which a payment's details are encrypted.
     pub const CONTENT_KEY: Self = Self::named("epochal content key");
+    /// The key of a member's note, which gives its bucket.
+    pub const NOTE: Self = Self::named("epochal note");
     /// A validator's priority as a vote collector.
     pub const COLLECTOR: Self = Self::named("epochal collector");
     /// A voting key, for the ledger's record of past committees.

@@ -86,7 +86,17 @@ impl Frontier {
 }
 
 /// Shows that a range of leaves is in a tree.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct RangeProof {
     /// The hashes of the subtrees that [`cover`] the leaves before the range.
     pub before: Vec<Hash>,
@@ -105,6 +115,16 @@ impl RangeProof {
         Ok(Self {
             before: cover(0..leaves.start).map(&mut hash_of).collect::<Result<_, _>>()?,
             after: cover(leaves.end..len).map(&mut hash_of).collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// For the proof of the one leaf at `index`: the hash of the perfect subtree of `level` above that leaf. It is true
+    /// only if the proof's tree had the whole of that subtree.
+    pub fn climb(&self, index: u64, leaf: Hash, level: u32) -> Option<Hash> {
+        let (mut left, mut right) = (self.before.iter().rev(), self.after.iter());
+        (0..level).try_fold(leaf, |node, level| match index >> level & 1 {
+            0 => Some(Domain::LOG_NODE.join(&node, right.next()?)),
+            _ => Some(Domain::LOG_NODE.join(left.next()?, &node)),
         })
     }
 
@@ -227,6 +247,14 @@ mod tests {
             let leaves = (old..old + count).map(|n| leaf(n).0).collect();
             let by_levels = NewNodes::by_levels(frontier, leaves, |nodes| nodes.as_chunks().0.iter().map(join).collect());
             prop_assert_eq!((by_levels.after, by_levels.levels), (singly.after, singly.levels));
+        }
+
+        #[test]
+        fn a_leafs_proof_reaches_its_peak_in_every_tree_that_is_no_longer(index in 0..200u64, later in 0..200u64, more in 0..200u64) {
+            let len = index + 1 + later;
+            let proof = RangeProof::build(index..index + 1, len + more, |it| Ok::<_, ()>(plain_root(it.index << it.level..(it.index + 1) << it.level))).unwrap();
+            let Subtree { level, index: nth } = cover(0..len).find(|peak| index >> peak.level == peak.index).unwrap();
+            prop_assert_eq!(proof.climb(index, leaf(index), level), Some(plain_root(nth << level..(nth + 1) << level)));
         }
 
         #[test]

@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::log_tree::RangeProof;
 use crate::{
     AccountId, ApiEndpoint, BlsSignature, ClientId, CounterTransfer, Currency, Details, EncryptionKey, Epoch,
     Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion, PaymentId, Position,
@@ -207,7 +208,8 @@ pub enum Operation {
     Return {
         /// The transfer back.
         transfer: Transfer,
-        /// The earlier payment. The state keeps no history, so the ledger checks only that it is earlier.
+        /// The earlier payment. Its payee must have [proved](Self::ProvePayment) it. Under protocol version 1 the ledger
+        /// checks only that it is earlier.
         original: PaymentId,
     },
     /// Closes, for good, an account of the sender's that has no balance and no holds.
@@ -313,6 +315,17 @@ pub enum Operation {
         /// The sender's own identifier, such as the reference of the payment that it concerns.
         reference: Reference,
     },
+    /// Shows the ledger a payment that the sender received, so that it can be [returned](Self::Return). It moves no
+    /// money, and repeating it does no harm.
+    ProvePayment {
+        /// The payment's index in its entry.
+        index: u32,
+        /// The encoded [`Entry`](crate::Entry).
+        #[serde(with = "hex")]
+        entry: Vec<u8>,
+        /// That entry's proof in the log tree, under any ledger head.
+        proof: RangeProof,
+    },
 }
 
 /// The number of [`Operation::Detailed`].
@@ -361,6 +374,7 @@ impl Operation {
             | RevokeCredential { .. }
             | Detailed { .. }
             | Message { .. }
+            | ProvePayment { .. }
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. }) => 2,
             _ => 1,
         }
@@ -381,6 +395,7 @@ impl Operation {
             | Return { .. }
             | Detailed { .. }
             | Message { .. }
+            | ProvePayment { .. }
             | CloseAccount { .. } => matches!(sender, Sender::Client(_)),
             Approve(_) => matches!(sender, Sender::Governor(_)),
             Answer { .. }

@@ -83,6 +83,17 @@ def test_a_two_phase_payment_settles_through_a_handover(localnet: Localnet, clie
     assert (len(before.lines), before.closing, len(after.lines), after.closing) == (3, 0, 1, 250)
 
 
+def test_a_payment_that_was_proved_is_returned_once_with_its_reason(localnet: Localnet, client: Client) -> None:
+    payer, (payee, account) = localnet.signer(client), new_payee(localnet, client)
+    paid = epochal.PaymentId(client.submit(payer.transfer(Transfer(0, account, 500))).entry.position)
+    back = epochal.Detailed(epochal.Details("AC04"), epochal.Return(Transfer(account, 0, 300), paid))
+    assert client.submit(payee.sign(back)).entry.outcome == Refused(Refusal.UNKNOWN_PAYMENT)
+    assert any(client.submit(payee.sign(client.payment_proof(paid))).entry.outcome for _ in range(2))
+    returned = client.submit(payee.sign(back)).entry
+    assert returned.outcome and returned.request and returned.request.details == back.details
+    assert client.submit(payee.sign(back)).entry.outcome == Refused(Refusal.RETURN_TOO_LARGE)
+
+
 def test_a_payee_pays_only_on_the_terms_that_it_states(localnet: Localnet, client: Client) -> None:
     thief, (shop, till) = localnet.signer(client), new_payee(localnet, client)
     client.submit(thief.transfer(Transfer(0, till, 500)))

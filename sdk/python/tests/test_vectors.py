@@ -50,6 +50,7 @@ NOT_VARIANTS = (
     epochal.Account,
     operations.VotingKey,
     operations.Quota,
+    operations.LogPath,
     operations.Details,
     operations.Sealed,
     operations.Recipient,

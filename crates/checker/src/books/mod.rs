@@ -9,6 +9,7 @@ mod holds;
 mod keys;
 mod payments;
 mod readers;
+mod returns;
 mod state;
 mod timetable;
 
@@ -27,6 +28,7 @@ use holds::Holds;
 use keys::Keys;
 use payments::Payments;
 use readers::Readers;
+use returns::Returns;
 use state::State;
 use timetable::Timetable;
 
@@ -39,6 +41,7 @@ pub struct Books {
     keys: Keys,
     epochs: Epochs,
     readers: Readers,
+    returns: Returns,
     /// All the stake that has been deposited and not withdrawn.
     staked: u128,
     changed: Vec<AccountId>,
@@ -70,6 +73,7 @@ impl Books {
             },
             holds: Holds::default(),
             readers: Readers::default(),
+            returns: Returns::new(genesis.next_version),
             members: Members::new(&genesis.next),
             staked,
             changed: Vec::new(),
@@ -130,6 +134,7 @@ impl Books {
         };
         self.members.follow(entry);
         self.readers.follow(entry);
+        self.returns.follow(entry);
         is_timely
             .and(is_in_turn)
             .and(is_right)
@@ -173,11 +178,11 @@ impl Books {
                     payments.batch(client, &transfers, all_or_nothing)?
                 }
                 Operation::Return { transfer, original } => {
-                    payments::unless(
-                        original.position.0 == 0 || original.position >= entry.position,
-                        Refusal::UnknownPayment,
-                    )?;
-                    payments.batch(client, &[transfer], false)?
+                    let pay = || payments.batch(client, &[transfer], false);
+                    self.returns.pay_back(&self.state, client, (transfer, original), entry.position, pay)?
+                }
+                Operation::ProvePayment { index, entry: shown, .. } => {
+                    self.returns.prove(&self.state, client, index, &shown, entry.time, logged)?
                 }
                 Operation::Issue { to, amount, .. } => {
                     supply_change = Some((payments.issue(client, to, amount)?, i128::from(amount)));

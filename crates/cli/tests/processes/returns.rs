@@ -36,13 +36,13 @@ fn each_line_has_the_id_that_returns_it_and_a_batch_is_never_guessed_at() {
     for again in
         ["P2-2", "2 --index 2", "P2-2 --sign-to r.json", "P2-2 --sequence 99", "P2-2 --idempotency-key k"]
     {
-        command::fails(here, &format!("return {again}"), 1, "P2-2 was already returned, by P3-0, P4-0");
+        command::fails(here, &format!("return {again}"), 1, "P2-2 was already returned, by P4-0, P5-0");
     }
     let balance = |account| command::json(here, &format!("balance {account}"))["balance"].take();
     assert_eq!([balance(2), balance(3)], [1_000_100, 1_000_000]);
 
     let keyed = || command::json(here, "return P2-0 --idempotency-key refund")["position"].take();
-    assert_eq!([keyed(), keyed(), balance(2)], [5, 5, 1_000_000]);
+    assert_eq!([keyed(), keyed(), balance(2)], [7, 7, 1_000_000]);
 }
 
 /// A folder with a profile and a key, and nothing that an earlier command has left.
@@ -90,4 +90,16 @@ fn a_return_that_was_signed_for_later_cannot_follow_another() {
     command::succeeds(fresh_host(&cluster).path(), &line);
     cluster.fails("submit later.json", 1, "the sequence went to another request");
     assert_eq!(cluster.json("balance 1")["balance"], json!(1_000_000));
+}
+
+#[test]
+fn a_return_under_a_chosen_sequence_needs_the_payment_proved_first() {
+    let cluster = Cluster::running(&[1000], "");
+    let line = format!("return {}", pay(&cluster));
+    cluster.fails(&format!("{line} --sequence 1"), 3, "--prove-only");
+    cluster.succeeds(&format!("{line} --sign-to later.json"));
+    cluster.succeeds(&format!("{line} --prove-only"));
+    cluster.succeeds("submit later.json");
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_000);
+    cluster.succeeds("audit genesis.json");
 }

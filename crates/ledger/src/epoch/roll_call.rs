@@ -206,6 +206,9 @@ pub fn open_next_epoch(
     }
 
     let header = &mut registry.header;
+    if header.version == 1 && next_version > 1 {
+        header.returns_counted_after = position;
+    }
     (header.epoch, header.since, header.version) = (header.epoch.next(), now, next_version);
     let called = matches!(header.roll_call, Phase::Open { next_called: true, .. });
     header.roll_call = Phase::Pending { called };

@@ -5,8 +5,7 @@
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    Account, AccountId, ClientId, Currency, Freeze, MemberId, Operation, Outcome, PaymentId, Position,
-    Refusal, Transfer,
+    Account, AccountId, ClientId, Currency, Freeze, MemberId, Operation, Outcome, Refusal, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
@@ -79,18 +78,6 @@ pub fn transfer(
         }
     }
     Ok(if refused.is_empty() { Outcome::Done } else { Outcome::PartlyRefused(refused) })
-}
-
-/// Makes a transfer that returns an earlier payment. `position` is that of the return's own entry.
-pub fn pay_back(
-    context: &mut ExecutionContext,
-    client: ClientId,
-    transfer: &Transfer,
-    original: PaymentId,
-    position: Position,
-) -> Verdict {
-    require((Position(1)..position).contains(&original.position), Refusal::UnknownPayment)?;
-    pay(context, client, transfer).map(|_| Outcome::Done)
 }
 
 /// Makes one transfer, and returns both accounts as they were.

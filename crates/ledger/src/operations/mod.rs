@@ -12,5 +12,6 @@ pub mod listings;
 pub mod motions;
 pub mod nodes;
 pub mod quota;
+pub mod returns;
 pub mod stake;
 pub mod supply;

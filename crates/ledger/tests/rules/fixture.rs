@@ -182,6 +182,7 @@ pub struct Net {
     pub now: Time,
     /// The epoch that is open.
     pub epoch: Epoch,
+    pub log: Vec<Entry>,
     sequences: BTreeMap<Sender, u64>,
 }
 
@@ -208,7 +209,7 @@ impl Net {
 
     pub fn founded(genesis: &Genesis) -> Self {
         let ledger = genesis.in_memory().unwrap().1;
-        Self { ledger, now: Time(SECOND), epoch: Epoch(1), sequences: BTreeMap::new() }
+        Self { ledger, now: Time(SECOND), epoch: Epoch(1), log: Vec::new(), sequences: BTreeMap::new() }
     }
 
     pub fn wait(&mut self, seconds: u64) {
@@ -220,6 +221,7 @@ impl Net {
         self.now = self.now.next();
         let execution = self.ledger.execute(self.epoch, self.now, requests).unwrap();
         self.ledger.commit().unwrap();
+        self.log.extend_from_slice(&execution.entries);
         if closes(&execution) {
             self.epoch = self.epoch.next();
         }
@@ -284,6 +286,23 @@ impl Net {
         assert_eq!(self.send(sender, operation), Outcome::Refused(refusal));
     }
 
+    /// The position of the latest entry.
+    pub fn position(&self) -> Position {
+        self.ledger.tip().ledger_head.position
+    }
+
+    /// Proves a payment under the present ledger head.
+    pub fn proof_of(&self, PaymentId { position, index }: PaymentId) -> Operation {
+        let (tree, leaf) = (grow_log_tree(Default::default(), &self.log), position.0 - 1);
+        let proof =
+            log_tree::RangeProof::build(leaf..leaf + 1, self.position().0, |it| tree.get(it).ok_or(()));
+        Operation::ProvePayment {
+            index,
+            entry: codec::encode(&self.log[leaf as usize]),
+            proof: proof.unwrap(),
+        }
+    }
+
     pub fn enact(&mut self, motion: Motion) -> Outcome {
         assert_eq!(self.send(governor(0), Operation::Approve(motion.clone())), Outcome::Approvals(1));
         self.send(governor(1), Operation::Approve(motion))
@@ -340,6 +359,7 @@ impl Net {
         self.now = self.now.next();
         let execution = self.ledger.recover(self.epoch, self.now, keys).unwrap();
         self.ledger.commit().unwrap();
+        self.log.extend_from_slice(&execution.entries);
         self.epoch = self.epoch.next();
         execution
     }

@@ -136,6 +136,7 @@ fn of_version_2() -> Vec<(Sender, Operation)> {
         (client(1), pay(1, 2, 3).with(sealed_to(&[1, 2, 3], 4))),
         (client(1), Reject { hold: HOLD }.with(reason("AC04"))),
         (client(1), message(1, 2)),
+        (client(1), payment_proof()),
     ]
 }
 
@@ -145,6 +146,11 @@ fn hold(amount: u64, counter: Option<CounterTransfer>, seconds: u32) -> Operatio
 
 fn reason(code: &str) -> Details {
     Details { reason: Some(code.into()), sealed: None }
+}
+
+fn payment_proof() -> Operation {
+    let proof = log_tree::RangeProof { before: vec![Hash([1; 32])], after: vec![Hash([2; 32])] };
+    ProvePayment { index: 4, entry: vec![1, 2, 3], proof }
 }
 
 fn pay_back() -> Operation {
@@ -233,6 +239,7 @@ pub fn entries() -> Vec<Value> {
         (client(1), Issue { to: account, amount: 250, reference }, Outcome::Done),
         (client(1), Redeem { from: account, amount: 250, reference }, Outcome::Done),
         (client(1), pay_back(), Outcome::Done),
+        (client(1), payment_proof(), Outcome::Pinned),
         (client(1), pay(1, 2, 3).with(sealed_to(&[1, 2], 4)), Outcome::Done),
         (client(1), message(1, 2).with(reason("FRAD")), Outcome::Done),
         (client(1), hold(3, Some(COUNTER), 10), Outcome::Held { hold: HOLD, expires: DEADLINE }),

@@ -28,6 +28,7 @@ pub fn outcome_name(outcome: &Outcome) -> String {
         Outcome::Held { .. } => "held".into(),
         Outcome::Resolved(_) => "resolved".into(),
         Outcome::Scheduled { .. } => "scheduled".into(),
+        Outcome::Pinned => "pinned".into(),
         Outcome::Created(_) => "created".into(),
         Outcome::Approvals(_) => "approvals".into(),
         Outcome::Refused(refusal) => serde_json::json!(refusal).as_str().unwrap_or("refused").into(),

@@ -11,6 +11,7 @@ use epochal_protocol::{
     Transfer,
 };
 
+use super::banking;
 use crate::{Rng, Verdict, World, ms};
 
 const GOVERNOR: Sender = Sender::Governor(GovernorId(0));
@@ -23,6 +24,8 @@ const TRADES_AT_ONCE: usize = 2;
 
 pub(crate) struct Market {
     rng: Rng,
+    /// For the requests of [`banking`].
+    banking: Rng,
     /// The traders and their members' operators all sign with it.
     key: SecretKey,
     /// Each belongs to a member of its own, which has no seat. The i-th issues the i-th currency.
@@ -72,7 +75,8 @@ impl World {
                 );
             }
         }
-        self.market = Some(Market { rng, key, traders, first_account, seen: Vec::new() });
+        let banking = Rng::new(self.plan.seed, "banking");
+        self.market = Some(Market { rng, banking, key, traders, first_account, seen: Vec::new() });
         Ok(())
     }
 
@@ -96,6 +100,12 @@ impl World {
                 if sender == GOVERNOR { self.participants.governor.clone() } else { market.key.clone() };
             let deadline: Option<Time> = market.rng.percent(20).then(|| self.now + market.rng.up_to(ms(300)));
             self.submit_until(sender, &key, &operation, deadline);
+        }
+        let accounts = market.accounts(self);
+        if let Some((sender, operation)) =
+            banking::draw(&mut market.banking, self, &market.traders, &accounts)
+        {
+            self.submit(sender, &market.key, &operation);
         }
         self.market = Some(market);
     }
@@ -132,13 +142,17 @@ impl World {
 }
 
 impl Market {
-    fn draw(&mut self, world: &World) -> (Sender, Operation) {
+    fn accounts(&self, world: &World) -> Vec<(AccountId, Account)> {
         let books = &world.history.money.books;
         let is_traders = |account: &Account| self.traders.iter().any(|(client, _)| *client == account.owner);
         let accounts = (self.first_account..books.accounts()).map(AccountId);
         let accounts =
             accounts.filter_map(|id| Some((id, Account::from_record(&books.record(id)).filter(is_traders)?)));
-        let accounts: Vec<_> = accounts.collect();
+        accounts.collect()
+    }
+
+    fn draw(&mut self, world: &World) -> (Sender, Operation) {
+        let (books, accounts) = (&world.history.money.books, self.accounts(world));
         let owner_of =
             |id| accounts.iter().find(|(own, _)| *own == id).expect("a hold is between traders").1.owner;
 

@@ -12,7 +12,7 @@ from .codec import require
 from .entry import Entry
 from .errors import OutcomeUnknown
 from .limits import DEADLINE
-from .operations import Operation
+from .operations import Operation, PaymentId, ProvePayment
 from .outbox import Outbox
 from .profile import Profile
 from .proofs import Receipt
@@ -126,6 +126,9 @@ class Client:
 
     def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:
         return self._wait(self._connected(deadline).log(start, limit, deadline))
+
+    def payment_proof(self, payment: PaymentId, deadline: float = DEADLINE) -> ProvePayment:
+        return self._wait(self._connected(deadline).payment_proof(payment, deadline))
 
     def follow(self, start: int) -> Iterator[list[Entry]]:
         while True:

@@ -13,7 +13,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from .access import tls_for, token_for
 from .certificates import LedgerHead
-from .codec import decode, require
+from .codec import decode, encode, require
 from .cross_check import CrossCheck
 from .discovery import likeliest_first
 from .endpoint import Answer, Endpoint, Problem, number, unbase64
@@ -32,7 +32,7 @@ from .limits import (
     SCANT_PAGE_BYTES,
     SECOND_OPINIONS,
 )
-from .operations import Freeze, Operation, Void
+from .operations import Freeze, LogPath, Operation, PaymentId, ProvePayment, Void
 from .outbox import Outbox
 from .paging import Attempt, Page, Readers
 from .profile import Profile
@@ -327,6 +327,26 @@ class AsyncClient:
         return await self._readers.read(
             "log", start, attempt, lambda left: self._ask(attempt, left), deadline
         )
+
+    async def payment_proof(self, payment: PaymentId, deadline: float = DEADLINE) -> ProvePayment:
+        """What a payee submits before it first returns a payment.
+
+        If the outcome is false, call this again and submit that: the log may outgrow the first proof, but not
+        the second.
+        """
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> ProvePayment:
+            # A read of the log names no minimum position. This one waits until the node has reached ours.
+            await endpoint.call("get_log", {"from": str(max(seen, 1)), "limit": 1})
+            answer = await endpoint.call("get_log", {"from": str(payment.position), "limit": 1})
+            page = decode(LogPage, unbase64(answer.get("page")))
+            page.proof.verify(page.entries, await self._verify_fresh(page.commit_proof, seen, endpoint))
+            if [entry.position for entry in page.entries] != [payment.position]:
+                raise Invalid("the page is not the one entry that was asked for")
+            return ProvePayment(payment.index, encode(page.entries[0]), LogPath(page.proof.before, page.proof.after))
+
+        return await self._ask(attempt, deadline)
 
     async def follow(self, start: int) -> AsyncGenerator[list[Entry], None]:
         """Page after verified page from that position on, with no gaps. It waits out any silence."""

@@ -62,6 +62,9 @@ class Refusal(enum.StrEnum):
     ROLE_RESERVED = enum.auto()
     BIC_IN_USE = enum.auto()
     WRONG_RECIPIENTS = enum.auto()
+    NOT_PROVED = enum.auto()
+    TOO_OLD = enum.auto()
+    RETURN_TOO_LARGE = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -157,8 +160,13 @@ class Scheduled:
     due: U64
 
 
+@dataclass(frozen=True)
+class Pinned(_NotDone):
+    """The log had outgrown the payment's proof. One that is fetched from now on will hold."""
+
+
 Outcome = (
-    Done | Created | Approvals | Refused | BatchRefused | PartlyRefused | Moved | Held | Resolved | Scheduled
+    Done | Created | Approvals | Refused | BatchRefused | PartlyRefused | Moved | Held | Resolved | Scheduled | Pinned
 )
 """What came of a request. It is certified and final, and false if anything was refused."""
 

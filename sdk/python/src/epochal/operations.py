@@ -471,7 +471,7 @@ class Reject:
 
 @dataclass(frozen=True)
 class Return:
-    """A transfer that names the earlier payment that it returns."""
+    """A transfer that names the earlier payment that it returns. See `Client.payment_proof`."""
 
     transfer: Transfer
     original: PaymentId
@@ -665,7 +665,25 @@ def bare(operation: "Operation") -> "Operation":
     return operation.operation if isinstance(operation, Detailed) else operation
 
 
+@dataclass(frozen=True)
+class LogPath:
+    """The hashes on either side of an entry in the log tree."""
+
+    before: tuple[Hash, ...]
+    after: tuple[Hash, ...]
+
+
+@dataclass(frozen=True)
+class ProvePayment:
+    """Shows the ledger a payment, so that its payee can return it. `Client.payment_proof` makes one."""
+
+    index: U32
+    entry: bytes
+    proof: LogPath
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
+_Banking = Detailed | Message | ProvePayment
 _Settlement = Issue | Redeem | Hold | Accept | Reject | Return | CloseAccount
 _Administration = (
     RegisterClient
@@ -680,7 +698,7 @@ _Administration = (
     | AddObserver
     | RemoveObserver
 )
-ClientOperation = Transfers | OpenAccount | _Settlement | Detailed | Message
+ClientOperation = Transfers | OpenAccount | _Settlement | _Banking
 OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange | _Listing
 RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
@@ -700,6 +718,5 @@ Operation = (
     | RecoveryOperation
     | RequestRekey
     | _Listing
-    | Detailed
-    | Message
+    | _Banking
 )

@@ -9,6 +9,8 @@ import epochal.ledger.Account;
 import epochal.ledger.CurrencyStatus;
 import epochal.ledger.Entry;
 import epochal.ledger.Movement;
+import epochal.ledger.Operation;
+import epochal.ledger.PaymentId;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.transport.Endpoint;
@@ -210,6 +212,34 @@ public final class Client implements AutoCloseable {
     /** Returns a page of at least one entry, from that position on. The first entry is at position 1. */
     public List<Entry> log(long from) {
         return verifier.fenced(() -> readLog(from));
+    }
+
+    /**
+     * Returns what a payee submits before it first returns a payment. If the outcome is not done, call this again and
+     * submit that: the log may outgrow the first proof, but not the second.
+     */
+    public Operation.ProvePayment paymentProof(PaymentId payment) {
+        return verifier.fenced(() -> readPaymentProof(payment));
+    }
+
+    private Operation.ProvePayment readPaymentProof(PaymentId payment) {
+        long seen = verifier.begin();
+        return reads.ask(seen, endpoint -> {
+            // A read of the log names no minimum position. This one waits until the node has reached ours.
+            oneEntry(endpoint, Math.max(seen, 1));
+            Responses.LogPage page = oneEntry(endpoint, payment.position());
+            page.proof().verify(page.entries(), verifyFresh(page.commitProof(), seen, endpoint));
+            Entry entry = page.entries().get(0);
+            verifyThat(page.entries().size() == 1 && entry.position() == payment.position(), "the page is not the one entry that was asked for");
+            var path = new Operation.LogPath(page.proof().before(), page.proof().after());
+            return new Operation.ProvePayment(payment.index(), Bytes.of(Borsh.encode(entry)), path);
+        });
+    }
+
+    private static Responses.LogPage oneEntry(Endpoint endpoint, long position) {
+        LogResponse response = endpoint.unary().getLog(GetLogRequest.newBuilder().setFrom(position).setLimit(1).build());
+        Endpoint.checkProblem(response.getProblem(), response.getPosition());
+        return Borsh.decode(Responses.LogPage.class, response.getPage().toByteArray());
     }
 
     private List<Entry> readLog(long from) {

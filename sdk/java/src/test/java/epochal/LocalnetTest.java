@@ -15,6 +15,7 @@ import epochal.ledger.Freeze;
 import epochal.ledger.Motion;
 import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
+import epochal.ledger.PaymentId;
 import epochal.ledger.PlacedHold;
 import epochal.ledger.Refusal;
 import epochal.ledger.Request;
@@ -65,6 +66,19 @@ class LocalnetTest {
     @AfterEach
     void close() {
         client.close();
+    }
+
+    @Test
+    void aPaymentThatWasProvedIsReturnedOnce() {
+        Signer signer = client.signer(net.key, PAYER);
+        Entry entry = client.submit(signer.sign(Operation.transfer(Transfer.of(8, 9, 500)))).entry();
+        var paid = new PaymentId(entry.position(), 0);
+        if (!client.submit(signer.sign(client.paymentProof(paid))).outcome().isDone()) {
+            client.submit(signer.sign(client.paymentProof(paid)));
+        }
+        var back = new Operation.Return(Transfer.of(9, 8, 500), paid);
+        assertEquals(new Outcome.Done(), client.submit(signer.sign(back)).outcome());
+        assertEquals(new Outcome.Refused(Refusal.RETURN_TOO_LARGE), client.submit(signer.sign(back)).outcome());
     }
 
     @Test

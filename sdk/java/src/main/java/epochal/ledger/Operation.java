@@ -179,7 +179,7 @@ public sealed interface Operation {
     @SentBy(Role.CLIENT)
     record Reject(long hold) implements Operation {}
 
-    /** Makes a transfer that names the earlier payment that it returns. */
+    /** Makes a transfer that names the earlier payment that it returns. See {@code Client.paymentProof}. */
     @Variant(24)
     @SentBy(Role.CLIENT)
     record Return(Transfer transfer, PaymentId original) implements Operation {}
@@ -262,4 +262,12 @@ public sealed interface Operation {
     @Variant(38)
     @SentBy(Role.CLIENT)
     record Message(long from, long to, UUID reference) implements Operation {}
+
+    /** Shows the ledger a payment, so that its payee can return it. {@code Client.paymentProof} makes one. */
+    @Variant(39)
+    @SentBy(Role.CLIENT)
+    record ProvePayment(int index, Bytes entry, LogPath proof) implements Operation {}
+
+    /** The hashes on either side of an entry in the log tree. */
+    record LogPath(List<Bytes> before, List<Bytes> after) {}
 }

@@ -9,7 +9,7 @@ import java.util.List;
 public sealed interface Outcome {
     /** Returns whether all that was asked was done. */
     default boolean isDone() {
-        return !(this instanceof Refused || this instanceof BatchRefused || this instanceof PartlyRefused);
+        return !(this instanceof Refused || this instanceof BatchRefused || this instanceof PartlyRefused || this instanceof Pinned);
     }
 
     /** All that was asked was done. */
@@ -51,6 +51,10 @@ public sealed interface Outcome {
     /** The change of key was recorded. The same request completes it from this time on. */
     @Variant(9)
     record Scheduled(Instant due) implements Outcome {}
+
+    /** The log had outgrown the payment's proof. One that is fetched from now on will hold. */
+    @Variant(10)
+    record Pinned() implements Outcome {}
 
     /** Why the transfer at this index of a batch, from 0, was not made. */
     record RefusedAt(int index, Refusal refusal) {}

@@ -1,0 +1,117 @@
+//! *Notes*: small values that the state keeps for a member under a key, each until a time of its own.
+//!
+//! Each kind of note has a hash table for each member, so a member that fills a table or picks colliding keys hinders only
+//! itself. A table is a few segments, each four times as large as the one before, and a key has one bucket in each. Nothing is
+//! ever moved or rehashed, so a request reads at most one bucket of each segment. A slot whose note has expired is free.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{Domain, MemberId, PaymentId, Position, Refusal, Time, codec};
+
+use crate::context::{ExecutionContext, Failure, require};
+use crate::layout::{Records, spread};
+use crate::state::Damage;
+
+const SLOT_RECORDS: u64 = 2;
+const BUCKET_SLOTS: u64 = 16;
+
+/// What a note is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Key {
+    Pin(Position),
+    Payment(PaymentId),
+}
+
+impl Key {
+    /// The number of its table, and the most segments that this may have.
+    fn table(self) -> (usize, usize) {
+        match self {
+            Self::Pin(_) | Self::Payment(_) => (0, 9),
+        }
+    }
+
+    /// The addresses of the slots that it may take, in order.
+    fn slots(self, segments: &[u64]) -> impl Iterator<Item = u64> {
+        let hash = u64::from_le_bytes(Domain::NOTE.digest(&self).0.as_chunks().0[0]);
+        segments.iter().enumerate().flat_map(move |(nth, base)| {
+            let first = hash % buckets_in(nth) * BUCKET_SLOTS;
+            (first..first + BUCKET_SLOTS).map(move |slot| base + slot * SLOT_RECORDS)
+        })
+    }
+}
+
+fn buckets_in(segment: usize) -> u64 {
+    4 << (2 * segment)
+}
+
+/// A note that has not expired, and where it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Note<T> {
+    address: u64,
+    key: Key,
+    pub expires: Time,
+    pub value: T,
+}
+
+impl<T: BorshSerialize> Note<T> {
+    pub fn save(&self, context: &mut ExecutionContext) -> Result<(), Damage> {
+        let records = spread(&(self.expires, self.key, &self.value), SLOT_RECORDS);
+        (self.address..).zip(records).try_for_each(|(address, record)| context.state.put(address, record))
+    }
+}
+
+/// The member's note under this key.
+pub fn get<T: BorshDeserialize>(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    key: Key,
+) -> Result<Option<Note<T>>, Damage> {
+    let Some(profile) = context.registry.profiles.get(member) else { return Ok(None) };
+    let encoded = codec::encode(&key);
+    for address in key.slots(&profile.notes[key.table().0]) {
+        let record = context.state.get(address)?;
+        // The first record holds enough of the key to rule out every note of another kind.
+        if context.time < expiry_in(&record) && record[8..].iter().zip(&encoded).all(|(a, b)| a == b) {
+            let (expires, found, value): (Time, Key, T) = context.state.gather(address, SLOT_RECORDS)?;
+            if found == key {
+                return Ok(Some(Note { address, key, expires, value }));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Adds a note under a key that has none. If there is no room, it is refused and nothing has changed.
+pub fn add(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    key: Key,
+    expires: Time,
+    value: impl BorshSerialize,
+) -> Result<(), Failure> {
+    let (table, most_segments) = key.table();
+    loop {
+        let segments = context
+            .registry
+            .profiles
+            .get(member)
+            .map(|profile| profile.notes[table].clone())
+            .unwrap_or_default();
+        for address in key.slots(&segments) {
+            if expiry_in(&context.state.get(address)?) <= context.time {
+                return Ok(Note { address, key, expires, value }.save(context)?);
+            }
+        }
+        let count = segments.len();
+        require(
+            count < most_segments && context.registry.header.heap.is_open_to_members(),
+            Refusal::TooMany,
+        )?;
+        let registry = context.edit();
+        let base = registry.header.heap.take(buckets_in(count) * BUCKET_SLOTS * SLOT_RECORDS);
+        registry.profile_mut(member).notes[table].push(base);
+    }
+}
+
+fn expiry_in(record: &[u8; 32]) -> Time {
+    Time(u64::from_le_bytes(record.as_chunks().0[0]))
+}

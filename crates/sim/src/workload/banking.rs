@@ -1,0 +1,59 @@
+//! The traders' use of what protocol version 2 adds, often rightly and often just not.
+
+use epochal_protocol::log_tree::{Frontier, RangeProof};
+use epochal_protocol::*;
+
+use crate::{Rng, World};
+
+/// How far back in the log a trader looks for something to act on.
+const RECENT: usize = 200;
+
+/// A request by one of the `traders`, about their `accounts`.
+pub(super) fn draw(
+    rng: &mut Rng,
+    world: &World,
+    traders: &[(ClientId, MemberId)],
+    accounts: &[(AccountId, Account)],
+) -> Option<(Sender, Operation)> {
+    let log = world.history.entries();
+    let recent = || log.iter().rev().take(RECENT);
+    let owner_of = |id| accounts.iter().find(|(own, _)| *own == id).map(|(_, account)| account.owner);
+    let ((from, payer), (to, payee)) =
+        (rng.pick(accounts.iter().copied())?, rng.pick(accounts.iter().copied())?);
+    let bank_of = |owner| traders.iter().find(|(client, _)| *client == owner).map(|&(_, member)| member);
+    let banks = [bank_of(payer.owner)?, bank_of(payee.owner)?];
+    let keys = banks.map(|bank| EncryptionKey([3 * (bank.0 % 64) as u8 + rng.within(2..=4) as u8; 32]));
+    Some(match rng.within(0..=9) {
+        0 => (Sender::Operator(banks[0]), Operation::SetEncryptionKey { key: keys[0] }),
+        1 => {
+            let recipients =
+                keys.map(|key| Recipient { key, encapsulated: key, wrapped: WrappedKey::ZERO }).into();
+            let sealed = Some(Sealed { recipients, commitment: Hash::ZERO, ciphertext: vec![0; 600] });
+            let message = Operation::Message { from, to, reference: Reference::ZERO };
+            (Sender::Client(payer.owner), message.with(Details { reason: None, sealed }))
+        }
+        2..6 => {
+            let received = recent().filter_map(|entry| Some((entry, owner_of(entry.payment(0)?.to)?)));
+            let (entry, payee) = rng.pick(received)?;
+            let (tree, leaf) =
+                (epochal_ledger::grow_log_tree(Frontier::default(), log), entry.position.0 - 1);
+            let proof =
+                RangeProof::build(leaf..leaf + 1, log.len() as u64, |it| tree.get(it).ok_or(())).ok()?;
+            let shown =
+                Entry { time: if rng.percent(20) { entry.time.next() } else { entry.time }, ..entry.clone() };
+            (Sender::Client(payee), Operation::ProvePayment { index: 0, entry: codec::encode(&shown), proof })
+        }
+        _ => {
+            let shown = recent().filter_map(|entry| match entry.request()?.0.operation() {
+                Operation::ProvePayment { entry, .. } => codec::decode::<Entry>(&entry).ok(),
+                _ => None,
+            });
+            let shown = rng.pick(shown)?;
+            let paid = shown.payment(0)?;
+            let transfer =
+                Transfer { from: paid.to, to: paid.from, amount: rng.within(0..=paid.amount), ..paid };
+            let original = PaymentId { position: shown.position, index: 0 };
+            (Sender::Client(owner_of(paid.to)?), Operation::Return { transfer, original })
+        }
+    })
+}
