@@ -38,6 +38,7 @@ mod returning;
 mod sending;
 mod session;
 mod signed_file;
+mod spending;
 mod statement;
 mod status;
 mod trust;
@@ -113,6 +114,9 @@ enum Command {
     /// Open, list or close accounts
     #[command(subcommand)]
     Account(accounts::Command),
+    /// Allowances on shared accounts, the treasury, and a second key's approval
+    #[command(subcommand)]
+    Limit(spending::Command),
     /// Stop the payments of an account, or of a whole member
     Freeze(accounts::FreezeArgs),
     /// Lift a freeze
@@ -236,6 +240,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Issue(args) => block_on(args.run(output)),
         Command::Redeem(args) => block_on(args.run(output)),
         Command::Currency(command) => block_on(command.run(output)),
+        Command::Limit(command) => block_on(command.run(output)),
         Command::Freeze(args) => block_on(args.run(output)),
         Command::Unfreeze(target) => block_on(target.set(Freeze::default(), output)),
         Command::Feed(args) => block_on(args.run(output)),

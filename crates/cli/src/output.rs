@@ -175,6 +175,29 @@ fn operation(operation: &Operation) -> String {
         RevokeCredential { key } => format!("revokes the credential {key}"),
         Detailed { details, operation } => self::operation(operation) + &self::details(details),
         ProvePayment { .. } => "proves a payment, in order to return it".into(),
+        SetAllowance { account, client, caps: Some(caps) } => format!(
+            "lets client {client} pay {} at a time and {} a day from account {account}",
+            caps.per_payment, caps.per_day
+        ),
+        SetAllowance { account, client, caps: None } => {
+            format!("ends the allowance of client {client} on account {account}")
+        }
+        SetTreasury { client: Some(client) } => format!("makes client {client} its treasury"),
+        SetTreasury { client: None } => "has no treasury".into(),
+        RequireApproval { account, rule: Some(rule) } => {
+            format!(
+                "has client {} approve payments of over {} from account {account}",
+                rule.approver, rule.above
+            )
+        }
+        RequireApproval { account, rule: None } => format!("lets account {account} pay without approval"),
+        ApprovePayment { spender, transfer: Transfer { from, to, amount, .. }, seconds } => {
+            let payee =
+                if *to == AccountId::REDEEMED { "its issuer".into() } else { format!("account {to}") };
+            format!(
+                "approves, for {seconds} s, that client {spender} pays {amount} from account {from} to {payee}"
+            )
+        }
         Message { from, to, .. } => format!("sends a message from account {from} to account {to}"),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochal_protocol::state_tree::Record;
 use epochal_protocol::{Outcome, Refusal, Time};
 
 use crate::postings::Postings;
@@ -15,12 +16,14 @@ pub struct ExecutionContext<'a> {
     /// The block's timestamp.
     pub time: Time,
     pub postings: Postings,
+    /// The records that this block's notes have replaced, oldest first.
+    pub replaced_notes: Vec<(u64, Record)>,
 }
 
 impl<'a> ExecutionContext<'a> {
     /// The ledger at the start of a block with this timestamp.
     pub fn new(state: &'a mut State, registry: Arc<Registry>, time: Time) -> Self {
-        Self { state, registry, time, postings: Postings::default() }
+        Self { state, registry, time, postings: Postings::default(), replaced_notes: Vec::new() }
     }
 
     /// The registry, for writing. The first call in a block copies it, so that a roll-back can drop the copy.

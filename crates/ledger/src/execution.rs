@@ -19,7 +19,7 @@ use crate::epoch::disaster::{self, FreshKeys};
 use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
 use crate::operations::{
-    accounts, clients, details, holds, keys, listings, motions, nodes, returns, stake, supply,
+    accounts, clients, details, holds, keys, listings, motions, nodes, returns, spending, stake, supply,
 };
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
@@ -327,13 +327,31 @@ fn perform(
             returns::pay_back(context, id, &transfer, original, position)
         }
         (Client(id), Issue { to, amount, .. }) => supply::issue(context, id, to, amount),
-        (Client(id), Redeem { from, amount, .. }) => supply::redeem(context, id, from, amount),
+        (Client(id), Redeem { from, amount, reference }) => {
+            supply::redeem(context, id, from, amount, reference)
+        }
         (Client(id), Hold { transfer, counter, seconds }) => {
             holds::place(context, id, transfer, counter, seconds)
         }
         (Client(id), Accept { hold, exchange }) => holds::accept(context, id, hold, exchange),
         (Client(id), Reject { hold }) => holds::reject(context, id, hold),
         (Client(id), Message { from, to, .. }) => details::send_message(context, id, from, to),
+
+        (Client(id), ApprovePayment { spender, transfer, seconds }) => {
+            spending::approve(context, id, spender, &transfer, seconds)
+        }
+        (Client(id), SetAllowance { account, client, caps }) => {
+            accounts::read_own(context, id, account)?;
+            spending::set_allowance(context, id, account, client, caps)
+        }
+        (Operator(id), SetAllowance { account, client, caps }) => {
+            let owner = accounts::read_members(context, id, account)?.owner;
+            spending::set_allowance(context, owner, account, client, caps)
+        }
+        (Operator(id), SetTreasury { client }) => spending::set_treasury(context, id, client),
+        (Operator(id), RequireApproval { account, rule }) => {
+            accounts::guard(context, id, account, rule, position)
+        }
 
         (Operator(id), FreezeAccount { account, freeze }) => accounts::freeze(context, id, account, freeze),
         (Operator(id), RegisterClient { key }) => clients::register(context, id, key),

@@ -8,7 +8,7 @@
 //! min-heap by deadline, so adding or removing one moves at most nine. The rest are the free slots.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Hold, HoldId, MemberId, Refusal, Time};
+use epochal_protocol::{ClientId, Hold, HoldId, MemberId, Refusal, Time};
 
 use crate::layout::{Heap, Records, Table, spread};
 use crate::limits::MAX_OPEN_HOLDS;
@@ -43,6 +43,14 @@ struct SlotState {
     is_open: bool,
 }
 
+/// The allowance on which a hold drew. It follows the hold in its slot.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Charge {
+    pub client: ClientId,
+    /// The cut-off of the business day on which the hold was placed.
+    pub day: Time,
+}
+
 /// An element of the queue. That of a free slot has the id of the slot's next hold, and a deadline of 0.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct Ticket {
@@ -66,6 +74,11 @@ impl HoldTable {
             Some(age @ 1..=64) if slot.expiries >> (age - 1) & 1 == 1 => Err(Refusal::HoldExpired),
             Some(_) => Err(Refusal::HoldResolved),
         })
+    }
+
+    /// The allowance on which a hold drew, if it did. The hold must be the latest of its slot.
+    pub fn charge(&self, records: &mut impl Records, id: HoldId) -> Result<Option<Charge>, Damage> {
+        Ok(records.gather::<(Hold, _)>(self.slot_in_use(id) + 1, HOLD_RECORDS)?.1)
     }
 
     /// Every open hold, in no useful order.
@@ -92,6 +105,7 @@ impl HoldTable {
         state: &mut State,
         heap: &mut Heap,
         member: MemberId,
+        charge: Option<Charge>,
         with_id: impl FnOnce(HoldId) -> Hold,
     ) -> Result<HoldId, Damage> {
         let place = self.open;
@@ -106,7 +120,7 @@ impl HoldTable {
         let (hold, address) = (with_id(id), self.slot_in_use(id));
         let slot = SlotState { member, is_open: true, ..state.gather(address, 1)? };
         write(state, address, &slot, 1)?;
-        write(state, address + 1, &hold, HOLD_RECORDS)?;
+        write(state, address + 1, &(hold, charge), HOLD_RECORDS)?;
         self.sift(state, place, Ticket { expires: hold.expires, id })?;
         Ok(id)
     }

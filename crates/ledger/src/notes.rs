@@ -5,7 +5,9 @@
 //! ever moved or rehashed, so a request reads at most one bucket of each segment. A slot whose note has expired is free.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Domain, MemberId, PaymentId, Position, Refusal, Time, codec};
+use epochal_protocol::{
+    AccountId, ClientId, Domain, Hash, MemberId, PaymentId, Position, Refusal, Time, codec,
+};
 
 use crate::context::{ExecutionContext, Failure, require};
 use crate::layout::{Records, spread};
@@ -14,11 +16,17 @@ use crate::state::Damage;
 const SLOT_RECORDS: u64 = 2;
 const BUCKET_SLOTS: u64 = 16;
 
+/// The expiry of a note that stays until it is removed.
+pub const NEVER: Time = Time(u64::MAX);
+
 /// What a note is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Key {
     Pin(Position),
     Payment(PaymentId),
+    Allowance(AccountId, ClientId),
+    ApprovalRule(AccountId),
+    Approval(Hash),
 }
 
 impl Key {
@@ -26,6 +34,8 @@ impl Key {
     fn table(self) -> (usize, usize) {
         match self {
             Self::Pin(_) | Self::Payment(_) => (0, 9),
+            Self::Allowance(..) | Self::ApprovalRule(_) => (1, 7),
+            Self::Approval(_) => (2, 7),
         }
     }
 
@@ -54,8 +64,34 @@ pub struct Note<T> {
 
 impl<T: BorshSerialize> Note<T> {
     pub fn save(&self, context: &mut ExecutionContext) -> Result<(), Damage> {
-        let records = spread(&(self.expires, self.key, &self.value), SLOT_RECORDS);
-        (self.address..).zip(records).try_for_each(|(address, record)| context.state.put(address, record))
+        for (address, record) in
+            (self.address..).zip(spread(&(self.expires, self.key, &self.value), SLOT_RECORDS))
+        {
+            context.replaced_notes.push((address, context.state.get(address)?));
+            context.state.put(address, record)?;
+        }
+        Ok(())
+    }
+
+    pub fn remove(self, context: &mut ExecutionContext) -> Result<(), Damage> {
+        Self { expires: Time(0), ..self }.save(context)
+    }
+}
+
+/// A point to which changes of existing notes can be undone, for a request that is all or nothing.
+pub struct Savepoint(usize);
+
+impl Savepoint {
+    pub fn new(context: &ExecutionContext) -> Self {
+        Self(context.replaced_notes.len())
+    }
+
+    pub fn restore(self, context: &mut ExecutionContext) -> Result<(), Damage> {
+        context
+            .replaced_notes
+            .drain(self.0..)
+            .rev()
+            .try_for_each(|(address, record)| context.state.put(address, record))
     }
 }
 
@@ -110,6 +146,22 @@ pub fn add(
         let base = registry.header.heap.take(buckets_in(count) * BUCKET_SLOTS * SLOT_RECORDS);
         registry.profile_mut(member).notes[table].push(base);
     }
+}
+
+/// Replaces the note under this key, or else adds one. With `None`, it removes the note if there is one.
+pub fn set<T: BorshSerialize + BorshDeserialize>(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    key: Key,
+    new: Option<(Time, T)>,
+) -> Result<(), Failure> {
+    match (get::<T>(context, member, key)?, new) {
+        (Some(old), Some((expires, value))) => Note { expires, value, ..old }.save(context)?,
+        (Some(old), None) => old.remove(context)?,
+        (None, Some((expires, value))) => add(context, member, key, expires, value)?,
+        (None, None) => {}
+    }
+    Ok(())
 }
 
 fn expiry_in(record: &[u8; 32]) -> Time {

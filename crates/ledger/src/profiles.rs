@@ -8,7 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
-    DIRECTORY_RECORD, Domain, Hash, ListedCredential, MemberId, MemberListing, Overseer, directory_digest,
+    ClientId, DIRECTORY_RECORD, Domain, Hash, ListedCredential, MemberId, MemberListing, Overseer,
+    directory_digest,
 };
 
 use crate::layout::{Heap, Records, Table, differences, list_differences};
@@ -32,11 +33,12 @@ pub struct Oversight {
     pub overseer: Option<Overseer>,
 }
 
-/// The lists come last, so that a change to another field shifts no bytes.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
     /// How many motions have set its BIC.
     pub bic_revision: u64,
+    /// The client that may sweep its accounts.
+    pub treasury: Option<ClientId>,
     /// That of `listing`. It is kept, so that one member's change hashes no other's listing.
     digest: Hash,
     listing: MemberListing,
@@ -50,6 +52,7 @@ impl Default for Profile {
         let listing = MemberListing::default();
         Self {
             bic_revision: 0,
+            treasury: None,
             digest: Domain::LISTING.digest(&listing),
             listing,
             credentials: Vec::new(),

@@ -54,12 +54,24 @@ pub struct Account {
     pub frozen: Freeze,
     /// Whether its owner has closed it, for good.
     pub closed: bool,
+    /// Whether it has an [`ApprovalRule`](crate::ApprovalRule).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_approval: bool,
 }
 
 impl Account {
     /// An account that nothing has happened to yet.
     pub fn new(balance: u64, owner: ClientId, currency: Currency) -> Self {
-        Self { balance, owner, currency, held: 0, postings: 0, frozen: Freeze::default(), closed: false }
+        Self {
+            balance,
+            owner,
+            currency,
+            held: 0,
+            postings: 0,
+            frozen: Freeze::default(),
+            closed: false,
+            needs_approval: false,
+        }
     }
 
     /// The account's record in the state: balance, owner, currency and the held amount, then seven bytes of
@@ -72,8 +84,10 @@ impl Account {
         record[12..16].copy_from_slice(&self.currency.code());
         record[16..24].copy_from_slice(&self.held.to_le_bytes());
         record[24..].copy_from_slice(&self.postings.to_le_bytes());
-        record[31] =
-            u8::from(self.frozen.debits) | u8::from(self.frozen.credits) << 1 | u8::from(self.closed) << 2;
+        record[31] = u8::from(self.frozen.debits)
+            | u8::from(self.frozen.credits) << 1
+            | u8::from(self.closed) << 2
+            | u8::from(self.needs_approval) << 3;
         record
     }
 
@@ -89,6 +103,7 @@ impl Account {
             postings: u64::from_le_bytes(words[3]) & (u64::MAX >> 8),
             frozen: Freeze { debits: flags & 1 != 0, credits: flags & 2 != 0 },
             closed: flags & 4 != 0,
+            needs_approval: flags & 8 != 0,
         })
     }
 }

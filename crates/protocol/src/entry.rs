@@ -301,4 +301,16 @@ pub enum Refusal {
     /// The returns of the payment would add up to more than it.
     #[error("that is more than is left of the payment to return")]
     ReturnTooLarge,
+    /// The amount is above the sender's cap for one payment from that account.
+    #[error("the amount is above the sender's cap for one payment from that account")]
+    AbovePaymentCap,
+    /// The amount is above what is left of the sender's cap for the business day.
+    #[error("the amount is above what is left of the sender's cap for the business day")]
+    AboveDailyCap,
+    /// The payment needs an approval that it does not have.
+    #[error("the account's approver has not approved this payment, with this reference, for this sender")]
+    NotApproved,
+    /// The sender is not the account's approver, or would approve its own payment.
+    #[error("the sender is not the account's approver, or would approve its own payment")]
+    NotApprover,
 }

@@ -51,6 +51,8 @@ impl Domain {
     pub const CONTENT_KEY: Self = Self::named("epochal content key");
     /// The key of a member's note, which gives its bucket.
     pub const NOTE: Self = Self::named("epochal note");
+    /// A payment that a second key has approved.
+    pub const APPROVAL: Self = Self::named("epochal approval");
     /// A validator's priority as a vote collector.
     pub const COLLECTOR: Self = Self::named("epochal collector");
     /// A voting key, for the ledger's record of past committees.

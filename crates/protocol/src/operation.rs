@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::log_tree::RangeProof;
 use crate::{
-    AccountId, ApiEndpoint, BlsSignature, ClientId, CounterTransfer, Currency, Details, EncryptionKey, Epoch,
-    Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion, PaymentId, Position,
-    PublicKey, Reference, Signature, Stake, Transfer, VotingKey, limits,
+    AccountId, ApiEndpoint, ApprovalRule, BlsSignature, Caps, ClientId, CounterTransfer, Currency, Details,
+    EncryptionKey, Epoch, Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion,
+    PaymentId, Position, PublicKey, Reference, Signature, Stake, Transfer, VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -326,6 +326,41 @@ pub enum Operation {
         /// That entry's proof in the log tree, under any ledger head.
         proof: RangeProof,
     },
+    /// Lets another client of the same member pay from an account, changes its caps, or ends that. The account's owner
+    /// may send it, and so may the member's operator.
+    SetAllowance {
+        /// The shared account.
+        account: AccountId,
+        /// The client that may pay from it.
+        client: ClientId,
+        /// How much it may pay, or `None` to revoke the allowance.
+        caps: Option<Caps>,
+    },
+
+    // From an operator, since protocol version 2.
+    /// Names the client that may *sweep*: pay from any of the member's accounts into its own.
+    SetTreasury {
+        /// One of the member's clients, or none.
+        client: Option<ClientId>,
+    },
+    /// Makes an account's larger payments need a second client's approval, and voids all approvals so far.
+    RequireApproval {
+        /// An account that one of the member's clients owns.
+        account: AccountId,
+        /// The rule from now on, or `None` to lift it.
+        rule: Option<ApprovalRule>,
+    },
+
+    // From a client, since protocol version 2.
+    /// Approves one payment beforehand, as its account's approver.
+    ApprovePayment {
+        /// The client that is to make the payment.
+        spender: ClientId,
+        /// The payment, with its reference. A redemption pays [`AccountId::REDEEMED`].
+        transfer: Transfer,
+        /// For how long the approval stands. With 0 it is withdrawn.
+        seconds: u32,
+    },
 }
 
 /// The number of [`Operation::Detailed`].
@@ -375,6 +410,10 @@ impl Operation {
             | Detailed { .. }
             | Message { .. }
             | ProvePayment { .. }
+            | SetAllowance { .. }
+            | SetTreasury { .. }
+            | RequireApproval { .. }
+            | ApprovePayment { .. }
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. }) => 2,
             _ => 1,
         }
@@ -396,6 +435,7 @@ impl Operation {
             | Detailed { .. }
             | Message { .. }
             | ProvePayment { .. }
+            | ApprovePayment { .. }
             | CloseAccount { .. } => matches!(sender, Sender::Client(_)),
             Approve(_) => matches!(sender, Sender::Governor(_)),
             Answer { .. }
@@ -407,6 +447,7 @@ impl Operation {
                 matches!(sender, Sender::Node(_))
             }
             RecoverOperatorKey { .. } => matches!(sender, Sender::Recovery(_)),
+            SetAllowance { .. } => matches!(sender, Sender::Client(_) | Sender::Operator(_)),
             CancelKeyChange => matches!(sender, Sender::Operator(_) | Sender::Recovery(_)),
             _ => matches!(sender, Sender::Operator(_)),
         };

@@ -50,6 +50,8 @@ NOT_VARIANTS = (
     epochal.Account,
     operations.VotingKey,
     operations.Quota,
+    operations.Caps,
+    operations.ApprovalRule,
     operations.LogPath,
     operations.Details,
     operations.Sealed,

@@ -7,6 +7,7 @@
 mod epochs;
 mod holds;
 mod keys;
+mod mandates;
 mod payments;
 mod readers;
 mod returns;
@@ -26,6 +27,7 @@ use crate::{Accounts, Terms};
 use epochs::Epochs;
 use holds::Holds;
 use keys::Keys;
+use mandates::Mandates;
 use payments::Payments;
 use readers::Readers;
 use returns::Returns;
@@ -70,6 +72,8 @@ impl Books {
                 touched: HashMap::new(),
                 count: opening.iter().map(|run| run.count).sum(),
                 frozen: BTreeMap::new(),
+                mandates: Mandates::default(),
+                now: genesis.ledger_head.time,
             },
             holds: Holds::default(),
             readers: Readers::default(),
@@ -107,6 +111,10 @@ impl Books {
     /// Applies the next entry, and says what is wrong with it. Either way, the books do what the rules say.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), String> {
         self.changed.clear();
+        self.state.now = entry.time;
+        if let Content::DayEnd { .. } = entry.content {
+            self.state.mandates.end_day();
+        }
         let is_timely = self.timetable.follow(entry, self.holds.first_due());
         let is_in_turn = self.epochs.follow(entry, &self.members);
         let is_right = match &entry.content {
@@ -173,6 +181,19 @@ impl Books {
         let mut payments = Payments::over(&self.state);
         let mut supply_change = None;
         let outcome = match (sender, operation) {
+            (_, Operation::SetAllowance { account, client, caps }) => {
+                payments.set_allowance(sender, account, client, caps)?
+            }
+            (Sender::Operator(member), Operation::SetTreasury { client }) => {
+                payments.set_treasury(member, client)?
+            }
+            (Sender::Operator(member), Operation::RequireApproval { account, rule }) => {
+                payments.require_approval(member, account, rule)?
+            }
+            (Sender::Client(client), Operation::ApprovePayment { spender, transfer, seconds }) => {
+                let until = entry.time + std::time::Duration::from_secs(seconds.into());
+                payments.mandates().approve(client, spender, transfer, until).map(|()| Outcome::Done)?
+            }
             (Sender::Client(client), operation) => match operation {
                 Operation::Transfers { all_or_nothing, transfers } => {
                     payments.batch(client, &transfers, all_or_nothing)?
@@ -188,14 +209,15 @@ impl Books {
                     supply_change = Some((payments.issue(client, to, amount)?, i128::from(amount)));
                     Outcome::Done
                 }
-                Operation::Redeem { from, amount, .. } => {
-                    supply_change = Some((payments.redeem(client, from, amount)?, -i128::from(amount)));
+                Operation::Redeem { from, amount, reference } => {
+                    supply_change =
+                        Some((payments.redeem(client, from, amount, reference)?, -i128::from(amount)));
                     Outcome::Done
                 }
                 Operation::OpenAccount { currency } => payments.open(client, currency, logged)?,
                 Operation::CloseAccount { account } => payments.close(client, account)?,
                 Operation::Hold { transfer, counter, seconds } => {
-                    payments.hold(client, transfer, counter)?;
+                    payments.hold(client, transfer, counter, logged)?;
                     self.holds.place(transfer, counter, entry.time, seconds, logged)?
                 }
                 Operation::Accept { hold, exchange } => {
@@ -288,7 +310,10 @@ impl Books {
         Ok(())
     }
 
-    fn keep(&mut self, changes: BTreeMap<AccountId, Account>) {
+    fn keep(&mut self, (changes, mandates): (BTreeMap<AccountId, Account>, Option<Mandates>)) {
+        if let Some(mandates) = mandates {
+            self.state.mandates = mandates;
+        }
         for (id, account) in changes {
             self.state.count = self.state.count.max(id.0 + 1);
             self.state.touched.insert(id, account);

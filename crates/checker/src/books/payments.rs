@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 
 use epochal_protocol::Refusal::*;
 use epochal_protocol::{
-    Account, AccountId, ClientId, CounterTransfer, Currency, Exchange, Freeze, Hold, MemberId, Outcome,
-    Refusal, Time, Transfer,
+    Account, AccountId, ApprovalRule, Caps, ClientId, CounterTransfer, Currency, Exchange, Freeze, Hold,
+    HoldId, MemberId, Outcome, Reference, Refusal, Sender, Time, Transfer,
 };
 
+use super::mandates::Mandates;
 use super::state::State;
 
 /// The changes that one request makes to the accounts.
 pub struct Payments<'a> {
     state: &'a State,
     draft: BTreeMap<AccountId, Account>,
+    /// A copy of the mandates, once the request has changed them.
+    mandates: Option<Mandates>,
 }
 
 /// Refuses if the condition holds.
@@ -23,11 +26,49 @@ pub fn unless(is_wrong: bool, refusal: Refusal) -> Result<(), Refusal> {
 
 impl<'a> Payments<'a> {
     pub fn over(state: &'a State) -> Self {
-        Self { state, draft: BTreeMap::new() }
+        Self { state, draft: BTreeMap::new(), mandates: None }
     }
 
-    pub fn into_changes(self) -> BTreeMap<AccountId, Account> {
-        self.draft
+    pub fn into_changes(self) -> (BTreeMap<AccountId, Account>, Option<Mandates>) {
+        (self.draft, self.mandates)
+    }
+
+    pub fn mandates(&mut self) -> &mut Mandates {
+        self.mandates.get_or_insert_with(|| self.state.mandates.clone())
+    }
+
+    pub fn set_allowance(
+        &mut self,
+        by: Sender,
+        id: AccountId,
+        client: ClientId,
+        caps: Option<Caps>,
+    ) -> Result<Outcome, Refusal> {
+        let (owner, bank) = (self.get(id)?.owner, self.state.bank_of(id));
+        unless(by != Sender::Client(owner) && Some(by) != bank.map(Sender::Operator), NotOwner)?;
+        unless(client == owner || self.state.member_of(client) != bank, UnknownClient)?;
+        self.mandates().allowances.insert((id, client), caps);
+        Ok(Outcome::Done)
+    }
+
+    pub fn set_treasury(&mut self, member: MemberId, client: Option<ClientId>) -> Result<Outcome, Refusal> {
+        unless(client.is_some_and(|client| self.state.member_of(client) != Some(member)), UnknownClient)?;
+        self.mandates().treasuries.insert(member, client);
+        Ok(Outcome::Done)
+    }
+
+    pub fn require_approval(
+        &mut self,
+        member: MemberId,
+        id: AccountId,
+        rule: Option<ApprovalRule>,
+    ) -> Result<Outcome, Refusal> {
+        let account = self.get(id)?;
+        unless(self.state.member_of(account.owner) != Some(member), NotOwner)?;
+        unless(rule.is_some_and(|rule| self.state.member_of(rule.approver) != Some(member)), UnknownClient)?;
+        self.mandates().set_rule(id, rule);
+        self.draft.insert(id, Account { needs_approval: rule.is_some(), ..account });
+        Ok(Outcome::Done)
     }
 
     pub fn batch(
@@ -42,7 +83,7 @@ impl<'a> Payments<'a> {
                 Ok(()) => {}
                 Err(why) if transfers.len() == 1 => return Err(why),
                 Err(why) if all_or_nothing => {
-                    self.draft.clear();
+                    *self = Self::over(self.state);
                     return Ok(Outcome::BatchRefused(index, why));
                 }
                 Err(why) => refused.push((index, why)),
@@ -64,8 +105,15 @@ impl<'a> Payments<'a> {
     }
 
     /// Returns the index of the currency.
-    pub fn redeem(&mut self, client: ClientId, from: AccountId, amount: u64) -> Result<usize, Refusal> {
+    pub fn redeem(
+        &mut self,
+        client: ClientId,
+        from: AccountId,
+        amount: u64,
+        reference: Reference,
+    ) -> Result<usize, Refusal> {
         let account = self.own(client, from)?;
+        self.authorize(client, &Transfer { from, to: AccountId::REDEEMED, amount, reference }, None)?;
         let index = self.state.currency(account.currency).ok_or(UnknownCurrency)?;
         unless(self.state.currencies[index].issuer.is_none(), NoIssuer)?;
         self.may_pay(&account)?;
@@ -114,8 +162,13 @@ impl<'a> Payments<'a> {
         client: ClientId,
         transfer: Transfer,
         counter: Option<CounterTransfer>,
+        logged: &Outcome,
     ) -> Result<(), Refusal> {
-        self.allow(client, &transfer)?;
+        self.allow(
+            client,
+            &transfer,
+            if let Outcome::Held { hold, .. } = *logged { Some(hold) } else { None },
+        )?;
         let amount = i128::from(transfer.amount);
         self.post(&[(transfer.from, -amount, amount), (transfer.to, 0, 0)])?;
         let Some(counter) = counter else { return Ok(()) };
@@ -152,18 +205,42 @@ impl<'a> Payments<'a> {
     }
 
     pub fn give_back(&mut self, hold: &Hold) {
+        self.mandates().give_back(hold);
         let (Transfer { from, to, .. }, amount) = (hold.transfer, i128::from(hold.transfer.amount));
         self.post(&[(from, amount, -amount), (to, 0, 0)]).expect("the model holds that much for the payer");
     }
 
     fn pay(&mut self, client: ClientId, transfer: &Transfer) -> Result<(), Refusal> {
-        self.allow(client, transfer)?;
-        let amount = i128::from(transfer.amount);
-        self.post(&[(transfer.from, -amount, 0), (transfer.to, amount, 0)])
+        let (amount, before) = (i128::from(transfer.amount), self.mandates.clone());
+        self.allow(client, transfer, None)
+            .and_then(|()| self.post(&[(transfer.from, -amount, 0), (transfer.to, amount, 0)]))
+            .inspect_err(|_| self.mandates = before)
     }
 
-    fn allow(&self, client: ClientId, transfer: &Transfer) -> Result<(), Refusal> {
-        let (payer, payee) = (self.own(client, transfer.from)?, self.get(transfer.to)?);
+    /// Uses up the allowance and the approval that the payment needs, and returns the payer's account.
+    fn authorize(
+        &mut self,
+        client: ClientId,
+        transfer: &Transfer,
+        hold: Option<HoldId>,
+    ) -> Result<Account, Refusal> {
+        let (payer, state) = (self.get(transfer.from)?, self.state);
+        let is_sweep = || {
+            state.member_of(payer.owner).and_then(|bank| *state.mandates.treasuries.get(&bank)?)
+                == Some(client)
+                && state.account(transfer.to).is_some_and(|payee| payee.owner == client)
+        };
+        if payer.owner != client && !is_sweep() {
+            self.mandates().draw(client, *transfer, hold)?;
+        }
+        if payer.needs_approval {
+            self.mandates().use_approval(client, *transfer, state.now)?;
+        }
+        Ok(payer)
+    }
+
+    fn allow(&mut self, client: ClientId, transfer: &Transfer, hold: Option<HoldId>) -> Result<(), Refusal> {
+        let (payer, payee) = (self.authorize(client, transfer, hold)?, self.get(transfer.to)?);
         unless(payer.currency != payee.currency, CurrencyMismatch)?;
         self.may_pay(&payer).and(self.may_receive(&payee))
     }

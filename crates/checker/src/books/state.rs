@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use epochal_protocol::{Account, AccountId, ClientId, Currency, CurrencyStatus, Freeze, MemberId};
+use epochal_protocol::{Account, AccountId, ClientId, Currency, CurrencyStatus, Freeze, MemberId, Time};
 
+use super::mandates::Mandates;
 use crate::{Accounts, Terms};
 
 /// All that a payment reads.
@@ -15,6 +16,9 @@ pub struct State {
     pub count: u64,
     pub currencies: Vec<CurrencyStatus>,
     pub frozen: BTreeMap<MemberId, Freeze>,
+    pub mandates: Mandates,
+    /// The time of the entry that is being applied.
+    pub now: Time,
 }
 
 impl State {

@@ -27,7 +27,13 @@ fn the_guide_to_paying_works() {
 #[test]
 fn the_guide_for_banks_works() {
     let (_folder, _localnet, printed) = follow("docs/banking.md");
-    for expected in ["BIC             BANKDEFFXXX", "<Nm>A. Payee</Nm>", "for the reason AC04"] {
+    for expected in [
+        "BIC             BANKDEFFXXX",
+        "<Nm>A. Payee</Nm>",
+        "for the reason AC04",
+        "above_daily_cap",
+        "not_approved",
+    ] {
         assert!(printed.contains(expected), "no `{expected}` in:\n{printed}");
     }
 }

@@ -5,12 +5,14 @@
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    Account, AccountId, ClientId, Currency, Freeze, MemberId, Operation, Outcome, Refusal, Transfer,
+    Account, AccountId, ApprovalRule, ClientId, Currency, Freeze, MemberId, Operation, Outcome, Position,
+    Refusal, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::lists;
-use crate::operations::{clients, quota};
+use crate::notes::Savepoint;
+use crate::operations::{clients, quota, spending};
 
 /// The transfers that an operation spells out. Their accounts are worth prefetching.
 pub fn transfers_in(operation: &Operation) -> &[Transfer] {
@@ -54,6 +56,20 @@ pub fn freeze(context: &mut ExecutionContext, member: MemberId, id: AccountId, f
     Ok(Outcome::Done)
 }
 
+/// Sets or lifts the rule that an account's larger payments need approval. `position` is that of the request's entry.
+pub fn guard(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    id: AccountId,
+    rule: Option<ApprovalRule>,
+    position: Position,
+) -> Verdict {
+    let account = read_members(context, member, id)?;
+    spending::set_rule(context, member, id, rule, position)?;
+    write(context, id, Account { needs_approval: rule.is_some(), ..account })?;
+    Ok(Outcome::Done)
+}
+
 /// Makes a batch of transfers in order. With `all_or_nothing`, the first refusal undoes those before it.
 pub fn transfer(
     context: &mut ExecutionContext,
@@ -64,13 +80,14 @@ pub fn transfer(
     if let [lone] = transfers {
         return pay(context, client, lone).map(|_| Outcome::Done);
     }
-    let (mut undo, mut refused) = (Vec::new(), Vec::new());
+    let (mut undo, mut refused, notes) = (Vec::new(), Vec::new(), Savepoint::new(context));
     for (index, transfer) in (0..).zip(transfers) {
         match pay(context, client, transfer) {
             Ok(before) if all_or_nothing => undo.extend(before),
             Ok(_) => {}
             Err(Failure::Refused(refusal)) if all_or_nothing => {
                 restore(context, &undo)?;
+                notes.restore(context)?;
                 return Ok(Outcome::BatchRefused(index, refusal));
             }
             Err(Failure::Refused(refusal)) => refused.push((index, refusal)),
@@ -95,6 +112,7 @@ pub fn pay(
         post(context, transfer.from, debited)?;
         post(context, transfer.to, credited)?;
     }
+    spending::count(context, client, &payer, transfer)?;
     Ok([(transfer.from, payer), (transfer.to, payee)])
 }
 
@@ -104,7 +122,8 @@ pub fn parties(
     client: ClientId,
     transfer: &Transfer,
 ) -> Result<[Account; 2], Failure> {
-    let payer = read_own(context, client, transfer.from)?;
+    let payer = read(context, transfer.from)?;
+    spending::check(context, client, &payer, transfer)?;
     let payee = read(context, transfer.to)?;
     require(payer.currency == payee.currency, Refusal::CurrencyMismatch)?;
     check_payer(context, &payer)?;

@@ -13,8 +13,9 @@ use epochal_protocol::{
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
+use crate::hold_table::Charge;
 use crate::limits::MAX_EXPIRIES_PER_BLOCK;
-use crate::operations::{accounts, clients, quota};
+use crate::operations::{accounts, clients, quota, spending};
 use crate::registry::Header;
 use crate::state::Damage;
 
@@ -36,11 +37,14 @@ pub fn place(
     quota::check_hold(&context.registry, member)?;
 
     post_step(context, &transfer, Account { held: payer.held + transfer.amount, ..debited }, payee)?;
+    let charge = Charge { client, day: context.registry.header.cutoff };
+    let charge = spending::count(context, client, &payer, &transfer)?.then_some(charge);
     let expires = context.time + Duration::from_secs(seconds.into());
     let registry = Arc::make_mut(&mut context.registry);
     registry[member].usage.holds += 1;
     let Header { holds, heap, .. } = &mut registry.header;
-    let hold = holds.insert(context.state, heap, member, |id| Hold { id, transfer, counter, expires })?;
+    let hold =
+        holds.insert(context.state, heap, member, charge, |id| Hold { id, transfer, counter, expires })?;
     Ok(Outcome::Held { hold, expires })
 }
 
@@ -73,7 +77,7 @@ pub fn accept(
 /// Gives a hold back to its payer, at the payee's request.
 pub fn reject(context: &mut ExecutionContext, client: ClientId, id: HoldId) -> Verdict {
     let (hold, _) = find(context, client, id)?;
-    give_back(context, &hold.transfer)?;
+    give_back(context, &hold)?;
     remove(context, id, false)?;
     Ok(Outcome::Resolved(Box::new(hold)))
 }
@@ -101,7 +105,7 @@ pub fn take_due(context: &mut ExecutionContext) -> Result<Vec<Hold>, Damage> {
 
 /// Gives a hold that [`take_due`] returned back to its payer.
 pub fn expire(context: &mut ExecutionContext, hold: &Hold) -> Result<(), Damage> {
-    give_back(context, &hold.transfer).map_err(|failure| match failure {
+    give_back(context, hold).map_err(|failure| match failure {
         Failure::Damaged(damage) => damage,
         Failure::Refused(refusal) => Damage::new(format!("hold {} cannot be given back: {refusal}", hold.id)),
     })
@@ -124,7 +128,10 @@ fn remove(context: &mut ExecutionContext, id: HoldId, has_expired: bool) -> Resu
     Ok(())
 }
 
-fn give_back(context: &mut ExecutionContext, transfer: &Transfer) -> Result<(), Failure> {
+fn give_back(context: &mut ExecutionContext, Hold { id, transfer, .. }: &Hold) -> Result<(), Failure> {
+    if let Some(charge) = context.registry.header.holds.charge(context.state, *id)? {
+        spending::refund(context, charge, transfer)?;
+    }
     let (payer, payee) = (accounts::read(context, transfer.from)?, accounts::read(context, transfer.to)?);
     let (balance, held) = (payer.balance + transfer.amount, payer.held - transfer.amount);
     post_step(context, transfer, Account { balance, held, ..payer }, payee)

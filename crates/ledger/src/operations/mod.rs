@@ -13,5 +13,6 @@ pub mod motions;
 pub mod nodes;
 pub mod quota;
 pub mod returns;
+pub mod spending;
 pub mod stake;
 pub mod supply;

@@ -1,9 +1,9 @@
 //! Issuing and redeeming: the only operations that change a currency's supply.
 
-use epochal_protocol::{Account, AccountId, ClientId, CurrencyStatus, Outcome, Refusal};
+use epochal_protocol::{Account, AccountId, ClientId, CurrencyStatus, Outcome, Reference, Refusal, Transfer};
 
 use crate::context::{ExecutionContext, Verdict, require};
-use crate::operations::{accounts, clients};
+use crate::operations::{accounts, clients, spending};
 
 /// Creates money in any account of the issuer's currency. The supply stays within 64 bits, so that no
 /// account, bond or sum of them can overflow.
@@ -21,12 +21,21 @@ pub fn issue(context: &mut ExecutionContext, client: ClientId, to: AccountId, am
 }
 
 /// Destroys money of the client's own. The issuer owes it the same amount outside the ledger.
-pub fn redeem(context: &mut ExecutionContext, client: ClientId, from: AccountId, amount: u64) -> Verdict {
+pub fn redeem(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    from: AccountId,
+    amount: u64,
+    reference: Reference,
+) -> Verdict {
     let account = accounts::read_own(context, client, from)?;
+    let payment = Transfer { from, to: AccountId::REDEEMED, amount, reference };
+    spending::check(context, client, &account, &payment)?;
     let status = currency_of(context, &account);
     require(status.issuer.is_some(), Refusal::NoIssuer)?;
     accounts::check_payer(context, &account)?;
     accounts::post(context, from, accounts::debit(account, amount)?)?;
+    spending::count(context, client, &account, &payment)?;
     context.edit().set_currency(CurrencyStatus { supply: status.supply - u128::from(amount), ..status });
     Ok(Outcome::Done)
 }

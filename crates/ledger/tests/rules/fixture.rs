@@ -89,6 +89,21 @@ pub fn message(from: u64, to: u64) -> Operation {
     Operation::Message { from: AccountId(from), to: AccountId(to), reference: Reference::ZERO }
 }
 
+pub fn allow(account: u64, client: u32, per_payment: u64, per_day: u64) -> Operation {
+    Operation::SetAllowance {
+        account: AccountId(account),
+        client: ClientId(client),
+        caps: Some(Caps { per_payment, per_day }),
+    }
+}
+
+pub fn require_approval(account: u64, approver: u32, above: u64) -> Operation {
+    Operation::RequireApproval {
+        account: AccountId(account),
+        rule: Some(ApprovalRule { approver: ClientId(approver), above }),
+    }
+}
+
 pub fn set_stake(stake: u64, account: u64) -> Operation {
     Operation::SetStake { stake: Stake(stake), account: AccountId(account) }
 }

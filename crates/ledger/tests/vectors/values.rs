@@ -137,6 +137,11 @@ fn of_version_2() -> Vec<(Sender, Operation)> {
         (client(1), Reject { hold: HOLD }.with(reason("AC04"))),
         (client(1), message(1, 2)),
         (client(1), payment_proof()),
+        (client(1), allow(5, 8, 100, 900)),
+        (operator(2), SetAllowance { account: AccountId(5), client: ClientId(8), caps: None }),
+        (operator(2), SetTreasury { client: Some(ClientId(8)) }),
+        (operator(2), require_approval(5, 8, 100)),
+        (client(1), ApprovePayment { spender: ClientId(8), transfer: transfer(1, 2, 3), seconds: 60 }),
     ]
 }
 

@@ -57,3 +57,46 @@ pub(super) fn draw(
         }
     })
 }
+
+/// Up to two requests about the first of the `accounts`, which its owner shares with a clerk at its bank.
+pub(super) fn draw_on_limits(
+    rng: &mut Rng,
+    (owner, bank): (ClientId, MemberId),
+    clerk: ClientId,
+    accounts: &[(AccountId, Account)],
+) -> Vec<(Sender, Operation)> {
+    let (account, to) = (accounts[0].0, accounts[rng.one_of([0, 2])].0);
+    let transfer =
+        Transfer { from: account, to, amount: rng.one_of([1, 20, 40, 310]), reference: Reference::ZERO };
+    let pay = Operation::Transfers {
+        all_or_nothing: rng.percent(50),
+        transfers: vec![transfer; rng.one_of([1, 2])],
+    };
+    let hold = Operation::Hold { transfer, counter: None, seconds: 1 };
+    let payment = (Sender::Client(clerk), if rng.percent(30) { hold } else { pay });
+    match rng.within(0..=19) {
+        0..2 => {
+            let caps = rng
+                .percent(85)
+                .then(|| Caps { per_payment: rng.one_of([30, 400]), per_day: rng.one_of([50, 700]) });
+            let sender = rng.one_of([Sender::Client(owner), Sender::Operator(bank), Sender::Client(clerk)]);
+            vec![(sender, Operation::SetAllowance { account, client: clerk, caps })]
+        }
+        2 => {
+            let rule =
+                rng.percent(70).then(|| ApprovalRule { approver: rng.one_of([owner, clerk]), above: 300 });
+            vec![(Sender::Operator(bank), Operation::RequireApproval { account, rule })]
+        }
+        3 => vec![(
+            Sender::Operator(bank),
+            Operation::SetTreasury { client: rng.percent(50).then_some(clerk) },
+        )],
+        4..7 => {
+            let approval =
+                Operation::ApprovePayment { spender: clerk, transfer, seconds: rng.one_of([0, 1, 5]) };
+            vec![(Sender::Client(owner), approval), payment]
+        }
+        7..11 => vec![payment],
+        _ => Vec::new(),
+    }
+}

@@ -30,6 +30,8 @@ pub(crate) struct Market {
     key: SecretKey,
     /// Each belongs to a member of its own, which has no seat. The i-th issues the i-th currency.
     traders: Vec<(ClientId, MemberId)>,
+    /// A second client of the first trader's member, which owns no account.
+    clerk: ClientId,
     first_account: u64,
     /// Holds that the traders have seen, and that may since have resolved.
     seen: Vec<(HoldId, ClientId)>,
@@ -75,8 +77,10 @@ impl World {
                 );
             }
         }
+        let register = Operation::RegisterClient { key: key.public() };
+        let clerk = ClientId(self.arrange(Sender::Operator(traders[0].1), &key, register)? as u32);
         let banking = Rng::new(self.plan.seed, "banking");
-        self.market = Some(Market { rng, banking, key, traders, first_account, seen: Vec::new() });
+        self.market = Some(Market { rng, banking, clerk, key, traders, first_account, seen: Vec::new() });
         Ok(())
     }
 
@@ -104,6 +108,11 @@ impl World {
         let accounts = market.accounts(self);
         if let Some((sender, operation)) =
             banking::draw(&mut market.banking, self, &market.traders, &accounts)
+        {
+            self.submit(sender, &market.key, &operation);
+        }
+        for (sender, operation) in
+            banking::draw_on_limits(&mut market.banking, market.traders[0], market.clerk, &accounts)
         {
             self.submit(sender, &market.key, &operation);
         }

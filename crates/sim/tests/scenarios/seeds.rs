@@ -78,7 +78,7 @@ fn seeds_with_traders_pass_and_reach_every_operation_and_refusal() {
     let kinds = "transfer return issue redeem hold accept reject expire bond message";
     let refusals = "Late UnknownCurrency NotIssuer NoIssuer DecimalsFixed UnknownHold NotPayee HoldResolved HoldExpired \
                     TermsDiffer DebitsFrozen CreditsFrozen AccountClosed NotEmpty UnknownPayment Overflow QuotaExceeded \
-                    WrongRecipients NotProved ReturnTooLarge";
+                    WrongRecipients NotProved ReturnTooLarge AbovePaymentCap AboveDailyCap NotApproved NotApprover";
     let expected = (kinds.split(' ').map(|kind| format!("moved by {kind}")))
         .chain(refusals.split(' ').map(|refusal| format!("refused as {refusal}")))
         .chain(["hold resolved in a later epoch", "currencies exchanged", "day ended"].map(String::from));

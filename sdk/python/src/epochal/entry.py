@@ -65,6 +65,10 @@ class Refusal(enum.StrEnum):
     NOT_PROVED = enum.auto()
     TOO_OLD = enum.auto()
     RETURN_TOO_LARGE = enum.auto()
+    ABOVE_PAYMENT_CAP = enum.auto()
+    ABOVE_DAILY_CAP = enum.auto()
+    NOT_APPROVED = enum.auto()
+    NOT_APPROVER = enum.auto()
 
 
 @dataclass(frozen=True)

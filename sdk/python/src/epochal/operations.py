@@ -682,6 +682,53 @@ class ProvePayment:
     proof: LogPath
 
 
+@dataclass(frozen=True)
+class Caps:
+    """The most that a client may pay from another's account, at a time and in a business day."""
+
+    per_payment: U64
+    per_day: U64
+
+
+@dataclass(frozen=True)
+class SetAllowance:
+    """Lets another client of the same bank pay from an account. With no caps, it ends that."""
+
+    account: U64
+    client: U32
+    caps: Caps | None
+
+
+@dataclass(frozen=True)
+class SetTreasury:
+    """Names the client that may pay from any of the member's accounts into its own."""
+
+    client: U32 | None
+
+
+@dataclass(frozen=True)
+class ApprovalRule:
+    approver: U32
+    above: U64
+
+
+@dataclass(frozen=True)
+class RequireApproval:
+    """Makes an account's larger payments need a second client's approval. Its bank's operator sends it."""
+
+    account: U64
+    rule: ApprovalRule | None
+
+
+@dataclass(frozen=True)
+class ApprovePayment:
+    """Approves one payment beforehand, as its account's approver. With 0 seconds, it withdraws that."""
+
+    spender: U32
+    transfer: Transfer
+    seconds: U32
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Banking = Detailed | Message | ProvePayment
 _Settlement = Issue | Redeem | Hold | Accept | Reject | Return | CloseAccount
@@ -698,8 +745,8 @@ _Administration = (
     | AddObserver
     | RemoveObserver
 )
-ClientOperation = Transfers | OpenAccount | _Settlement | _Banking
-OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange | _Listing
+ClientOperation = Transfers | OpenAccount | _Settlement | _Banking | SetAllowance | ApprovePayment
+OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange | _Listing | SetAllowance | SetTreasury | RequireApproval
 RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
 NodeOperation = _Handover | VouchArchives | RequestRekey
@@ -719,4 +766,8 @@ Operation = (
     | RequestRekey
     | _Listing
     | _Banking
+    | SetAllowance
+    | SetTreasury
+    | RequireApproval
+    | ApprovePayment
 )

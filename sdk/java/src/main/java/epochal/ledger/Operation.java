@@ -270,4 +270,30 @@ public sealed interface Operation {
 
     /** The hashes on either side of an entry in the log tree. */
     record LogPath(List<Bytes> before, List<Bytes> after) {}
+
+    /** Lets another client of the same bank pay from an account. With no caps, it ends that. */
+    @Variant(40)
+    @SentBy({Role.CLIENT, Role.OPERATOR})
+    record SetAllowance(long account, int client, Optional<Caps> caps) implements Operation {}
+
+    /** The most that a client may pay from another's account, at a time and in a business day. */
+    record Caps(BigInteger perPayment, BigInteger perDay) {}
+
+    /** An operator names the client that may pay from any of its member's accounts into its own. */
+    @Variant(41)
+    @SentBy(Role.OPERATOR)
+    record SetTreasury(Optional<Integer> client) implements Operation {}
+
+    /** An operator makes an account's larger payments need a second client's approval. */
+    @Variant(42)
+    @SentBy(Role.OPERATOR)
+    record RequireApproval(long account, Optional<ApprovalRule> rule) implements Operation {}
+
+    /** The client that approves, and the largest amount that needs no approval. */
+    record ApprovalRule(int approver, BigInteger above) {}
+
+    /** Approves one payment beforehand, as its account's approver. With 0 seconds, it withdraws that. */
+    @Variant(43)
+    @SentBy(Role.CLIENT)
+    record ApprovePayment(int spender, Transfer transfer, int seconds) implements Operation {}
 }

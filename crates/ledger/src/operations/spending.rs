@@ -1,0 +1,197 @@
+//! Who may pay from an account besides its owner, and which payments need a second key.
+//!
+//! An owner's payment from an account without a rule reads none of this. Any other is [checked](check) before it is made,
+//! and [counted](count) afterwards. An approval is a request of its own, so no request has a second signature to verify.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::state_tree::FIRST_ACCOUNT;
+use epochal_protocol::{
+    Account, AccountId, ApprovalRule, Caps, ClientId, Domain, MemberId, Outcome, Position, Refusal, Time,
+    Transfer,
+};
+
+use crate::context::{ExecutionContext, Failure, Verdict, require};
+use crate::hold_table::Charge;
+use crate::notes::{self, Key, NEVER, Note};
+use crate::operations::clients;
+use crate::state::Damage;
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Allowance {
+    /// The cut-off of the business day in which `spent` was spent.
+    day: Time,
+    spent: u64,
+    /// A revoked allowance stays until its day ends, so that granting it again does not start the count afresh.
+    caps: Option<Caps>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Guard {
+    rule: ApprovalRule,
+    /// The position at which the rule was set. Approvals name it, so a new rule voids them.
+    since: Position,
+}
+
+impl Guard {
+    fn approval(self, spender: ClientId, transfer: &Transfer) -> Key {
+        Key::Approval(Domain::APPROVAL.digest(&(self.since, spender, transfer)))
+    }
+}
+
+/// What a payment uses up.
+#[derive(Default)]
+struct Permit {
+    /// As it is to be after the payment.
+    allowance: Option<Note<Allowance>>,
+    approval: Option<Note<()>>,
+}
+
+/// Checks that the client may make this payment from the payer's account.
+#[inline]
+pub fn check(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    payer: &Account,
+    transfer: &Transfer,
+) -> Result<(), Failure> {
+    if is_plain(client, payer) { Ok(()) } else { permit(context, client, *payer, transfer).map(drop) }
+}
+
+/// Uses up what a payment that was checked needs. Returns whether it drew on an allowance.
+#[inline]
+pub fn count(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    payer: &Account,
+    transfer: &Transfer,
+) -> Result<bool, Failure> {
+    if is_plain(client, payer) { Ok(false) } else { use_permit(context, client, *payer, transfer) }
+}
+
+#[inline]
+fn is_plain(client: ClientId, payer: &Account) -> bool {
+    payer.owner == client && !payer.needs_approval
+}
+
+#[cold]
+fn use_permit(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    payer: Account,
+    transfer: &Transfer,
+) -> Result<bool, Failure> {
+    let Permit { allowance, approval } = permit(context, client, payer, transfer)?;
+    allowance.iter().try_for_each(|note| note.save(context))?;
+    approval.into_iter().try_for_each(|note| note.remove(context))?;
+    Ok(allowance.is_some())
+}
+
+#[cold]
+fn permit(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    payer: Account,
+    transfer: &Transfer,
+) -> Result<Permit, Failure> {
+    let (member, mut permit) = (clients::member(context, payer.owner)?, Permit::default());
+    if payer.owner != client && !is_sweep(context, member, client, transfer.to)? {
+        let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, client))?;
+        let mut note = note.ok_or(Refusal::NotOwner)?;
+        let (caps, today) = (note.value.caps.ok_or(Refusal::NotOwner)?, context.registry.header.cutoff);
+        require(transfer.amount <= caps.per_payment, Refusal::AbovePaymentCap)?;
+        let spent = if note.value.day == today { note.value.spent } else { 0 };
+        require(transfer.amount <= caps.per_day.saturating_sub(spent), Refusal::AboveDailyCap)?;
+        (note.value.day, note.value.spent) = (today, spent + transfer.amount);
+        permit.allowance = Some(note);
+    }
+    if let Some(Note { value: guard, .. }) =
+        notes::get::<Guard>(context, member, Key::ApprovalRule(transfer.from))?
+        && transfer.amount > guard.rule.above
+    {
+        let approval = notes::get(context, member, guard.approval(client, transfer))?;
+        permit.approval = Some(approval.ok_or(Refusal::NotApproved)?);
+    }
+    Ok(permit)
+}
+
+/// Whether the client is the member's treasury, and owns the account that it pays.
+fn is_sweep(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    client: ClientId,
+    to: AccountId,
+) -> Result<bool, Damage> {
+    let is_treasury = context.registry.profiles.get(member).is_some_and(|it| it.treasury == Some(client));
+    Ok(is_treasury
+        && to.0 < context.registry.accounts
+        && Account::from_record(&context.state.get(FIRST_ACCOUNT + to.0)?)
+            .is_some_and(|it| it.owner == client))
+}
+
+/// Gives back to an allowance what a hold took of it, unless that was on an earlier day.
+pub fn refund(context: &mut ExecutionContext, charge: Charge, transfer: &Transfer) -> Result<(), Failure> {
+    let member = clients::member(context, charge.client)?;
+    let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, charge.client))?;
+    if let Some(mut note) = note.filter(|note| note.value.day == charge.day) {
+        note.value.spent -= transfer.amount;
+        note.save(context)?;
+    }
+    Ok(())
+}
+
+/// Sets an allowance on an account of `owner`'s. The caller has checked that the sender may.
+pub fn set_allowance(
+    context: &mut ExecutionContext,
+    owner: ClientId,
+    account: AccountId,
+    client: ClientId,
+    caps: Option<Caps>,
+) -> Verdict {
+    let (member, key) = (clients::member(context, owner)?, Key::Allowance(account, client));
+    require(client != owner && clients::member(context, client)? == member, Refusal::UnknownClient)?;
+    let old = notes::get::<Allowance>(context, member, key)?.map(|note| note.value);
+    let new = match caps {
+        Some(_) => Some((NEVER, Allowance { caps, ..old.unwrap_or_default() })),
+        None => old.map(|old| (context.registry.header.cutoff, Allowance { caps, ..old })),
+    };
+    notes::set(context, member, key, new).map(|()| Outcome::Done)
+}
+
+pub fn set_treasury(context: &mut ExecutionContext, member: MemberId, client: Option<ClientId>) -> Verdict {
+    if let Some(client) = client {
+        require(clients::member(context, client)? == member, Refusal::UnknownClient)?;
+    }
+    context.edit().profile_mut(member).treasury = client;
+    Ok(Outcome::Done)
+}
+
+/// Notes the rule for one of the member's accounts, as of the position `since`. The caller sets the account's flag.
+pub fn set_rule(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    account: AccountId,
+    rule: Option<ApprovalRule>,
+    since: Position,
+) -> Result<(), Failure> {
+    if let Some(rule) = rule {
+        require(clients::member(context, rule.approver)? == member, Refusal::UnknownClient)?;
+    }
+    notes::set(context, member, Key::ApprovalRule(account), rule.map(|rule| (NEVER, Guard { rule, since })))
+}
+
+pub fn approve(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    spender: ClientId,
+    transfer: &Transfer,
+    seconds: u32,
+) -> Verdict {
+    let member = clients::member(context, client)?;
+    let guard = notes::get::<Guard>(context, member, Key::ApprovalRule(transfer.from))?;
+    let guard = guard.ok_or(Refusal::NotApprover)?.value;
+    require(guard.rule.approver == client && spender != client, Refusal::NotApprover)?;
+    let approval = (seconds > 0).then(|| (context.time + Duration::from_secs(seconds.into()), ()));
+    notes::set(context, member, guard.approval(spender, transfer), approval).map(|()| Outcome::Done)
+}
