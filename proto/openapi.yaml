@@ -599,7 +599,7 @@ components:
           description: Absent for stake.
         kind:
           type: string
-          enum: [transfer, return, issue, redeem, hold, accept, reject, expire, bond, withdraw, message]
+          enum: [transfer, return, issue, redeem, hold, accept, reject, expire, bond, withdraw, message, net_credit, net_debit]
         hold:
           $ref: "#/components/schemas/Uint64"
           description: The hold that it is a step or a leg of, if any.

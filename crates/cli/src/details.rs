@@ -22,8 +22,9 @@ pub struct DetailsArgs {
     /// A code that every validator can read, such as ISO 20022's AC04
     #[arg(long, value_name = "CODE", value_parser = parse_reason)]
     reason: Option<String>,
-    /// A file of up to 4,096 bytes, which is sealed so that only the two banks and the overseer can read it
-    #[arg(long, value_name = "FILE")]
+    /// A file of up to 4,096 bytes, which is sealed so that only the two banks and the overseer can read it.
+    /// No two seals are alike, so make a rerun safe with --idempotency-key, and not with --sequence
+    #[arg(long, value_name = "FILE", conflicts_with = "sequence")]
     details: Option<PathBuf>,
 }
 

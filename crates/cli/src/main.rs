@@ -31,6 +31,7 @@ mod pairing;
 mod paying;
 mod payroll;
 mod profile;
+mod queueing;
 mod reading;
 mod receipt;
 mod returnable;
@@ -98,6 +99,9 @@ enum Command {
     Reject(holding::RejectArgs),
     /// Pay back a payment that you received, naming it
     Return(returning::Args),
+    /// Payments that wait, and settle together by their net sums
+    #[command(subcommand)]
+    Queue(queueing::Command),
     /// Send another bank a sealed message that moves no money, such as a recall
     Message(details::MessageArgs),
     /// Open the sealed details of a payment or a message
@@ -241,6 +245,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Redeem(args) => block_on(args.run(output)),
         Command::Currency(command) => block_on(command.run(output)),
         Command::Limit(command) => block_on(command.run(output)),
+        Command::Queue(command) => block_on(command.run(output)),
         Command::Freeze(args) => block_on(args.run(output)),
         Command::Unfreeze(target) => block_on(target.set(Freeze::default(), output)),
         Command::Feed(args) => block_on(args.run(output)),

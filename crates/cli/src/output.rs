@@ -198,6 +198,12 @@ fn operation(operation: &Operation) -> String {
                 "approves, for {seconds} s, that client {spender} pays {amount} from account {from} to {payee}"
             )
         }
+        Queue { transfer: Transfer { from, to, amount, .. }, seconds, set } => {
+            let deal = set.map(|set| format!(", in the deal {set:.8}")).unwrap_or_default();
+            format!("queues {amount} from account {from} to account {to}, for {seconds} s{deal}")
+        }
+        Unqueue { position } => format!("cancels the payment that was queued at position {position}"),
+        SettleNet { payments } => format!("settles {} queued payment(s) together", payments.len()),
         Message { from, to, .. } => format!("sends a message from account {from} to account {to}"),
     }
 }
@@ -251,6 +257,7 @@ pub fn outcome(request: &Request, outcome: &Outcome) -> String {
 pub fn transfers_in(request: &Request) -> Vec<Transfer> {
     match request.operation() {
         Operation::Transfers { transfers, .. } => transfers,
+        Operation::SettleNet { payments } => payments.iter().map(|payment| payment.transfer).collect(),
         _ => Vec::new(),
     }
 }

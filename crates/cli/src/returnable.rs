@@ -1,4 +1,4 @@
-//! How much of a payment has been returned. The ledger does not count that, so the command reads it from the log.
+//! How much of a payment has been returned. No call reads the ledger's own count, so the command reads the log.
 
 use std::cell::RefCell;
 

@@ -99,7 +99,11 @@ async fn prove(id: PaymentId, signing: &SigningArgs, session: &Session) -> Resul
     let (sender, key) = (Sender::Client(signing.client()?), signing.open_key()?);
     let send = async || {
         let proof = session.client.payment_proof(id, session.timeout).await?;
-        anyhow::Ok(Draft::new(sender, key.clone(), proof).settle(session).await?.finish().outcome().clone())
+        // A proof that is in doubt must not pass for a return that is, or sending it again would seem to complete that.
+        let settled = Draft::new(sender, key.clone(), proof).settle(session).await;
+        let settled = settled
+            .map_err(|error| anyhow!("nothing was returned, so run this again; {}", error.root_cause()))?;
+        anyhow::Ok(settled.finish().outcome().clone())
     };
     let outcome = match send().await? {
         Outcome::Pinned | Outcome::Refused(Refusal::NotProved) => send().await?,

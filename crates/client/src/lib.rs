@@ -24,15 +24,17 @@
 //! | `books`, `feed`, `outbox` | currencies and proved statements, a client's feed, and idempotency keys |
 //! | `directory`, `sealing` | the members' listings, and payments' sealed details |
 //! | `bundler` | one signature for concurrent transfers |
+//! | [`resolver`] | the search for queued payments that can settle together |
 //! | `trust` | the light client, and all verification of certificates |
 //! | `transport` | connections, streams and timers, which carry out what the policy decides |
 //! | [`policy`] | flow control, failover and retries, as a pure state machine |
 //!
-//! Without the default feature `transport` there is only the policy, which is how the simulator uses the crate.
+//! Without the default feature `transport` there are only the policy and the resolver, which is how the simulator uses the crate.
 
 #![warn(missing_docs)]
 
 pub mod policy;
+pub mod resolver;
 
 #[cfg(feature = "transport")]
 mod books;

@@ -19,7 +19,8 @@ use crate::epoch::disaster::{self, FreshKeys};
 use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
 use crate::operations::{
-    accounts, clients, details, holds, keys, listings, motions, nodes, returns, spending, stake, supply,
+    accounts, clients, details, holds, keys, listings, motions, netting, nodes, returns, spending, stake,
+    supply,
 };
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
@@ -337,6 +338,11 @@ fn perform(
         (Client(id), Reject { hold }) => holds::reject(context, id, hold),
         (Client(id), Message { from, to, .. }) => details::send_message(context, id, from, to),
 
+        (Client(id), Queue { transfer, seconds, set }) => {
+            netting::queue(context, id, &transfer, seconds, set, position)
+        }
+        (Client(id), Unqueue { position }) => netting::unqueue(context, id, position),
+        (Client(_), SettleNet { payments }) => netting::settle(context, &payments),
         (Client(id), ApprovePayment { spender, transfer, seconds }) => {
             spending::approve(context, id, spender, &transfer, seconds)
         }

@@ -27,6 +27,7 @@ pub enum Key {
     Allowance(AccountId, ClientId),
     ApprovalRule(AccountId),
     Approval(Hash),
+    Queued(Position),
 }
 
 impl Key {
@@ -35,7 +36,7 @@ impl Key {
         match self {
             Self::Pin(_) | Self::Payment(_) => (0, 9),
             Self::Allowance(..) | Self::ApprovalRule(_) => (1, 7),
-            Self::Approval(_) => (2, 7),
+            Self::Approval(_) | Self::Queued(_) => (2, 7),
         }
     }
 
@@ -166,4 +167,38 @@ pub fn set<T: BorshSerialize + BorshDeserialize>(
 
 fn expiry_in(record: &[u8; 32]) -> Time {
     Time(u64::from_le_bytes(record.as_chunks().0[0]))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use epochal_protocol::Stake;
+
+    use super::*;
+    use crate::registry::Registry;
+    use crate::state::State;
+    use crate::{MemoryPages, Rules};
+
+    #[test]
+    fn keys_that_all_collide_hinder_only_their_own_member_and_only_until_they_expire() {
+        let mut state = State::open(Arc::new(MemoryPages::new()), [], 1 << 20, Position(0));
+        let registry = Registry::new(Rules::default(), 1, Stake(1), Time(0));
+        let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
+        let collides = |key: &Key| key.slots(&[0; 7]).last() < Some(BUCKET_SLOTS * SLOT_RECORDS);
+        let keys = (0..).map(|at| Key::Queued(Position(at))).filter(|key| key.slots(&[0]).next() == Some(0));
+        let keys = Vec::from_iter(keys.filter(collides).take(7 * BUCKET_SLOTS as usize + 1));
+        let (&last, fitting) = keys.split_last().unwrap();
+        assert!(fitting.iter().all(|&key| add(context, MemberId(0), key, Time(2), key).is_ok()));
+        assert!(matches!(
+            add(context, MemberId(0), last, NEVER, ()),
+            Err(Failure::Refused(Refusal::TooMany))
+        ));
+        assert!(
+            fitting.iter().all(|&key| get::<Key>(context, MemberId(0), key).unwrap().unwrap().value == key)
+        );
+        assert!(add(context, MemberId(1), last, NEVER, ()).is_ok());
+        context.time = Time(2);
+        assert!(add(context, MemberId(0), last, NEVER, ()).is_ok());
+    }
 }

@@ -83,8 +83,16 @@ pub struct Header {
     pub motions: Table<MOTION_RECORDS>,
     /// This and what follows are zeros under protocol version 1.
     profiles: ProfileTable,
-    /// The close at which the network left protocol version 1, or 0. No return was counted before it.
-    pub returns_counted_after: Position,
+    /// The first epoch whose returns were counted, or 0 until that has closed. The close before it cannot write this,
+    /// since nodes that know only version 1 must reach its root too.
+    pub returns_counted_from: Epoch,
+}
+
+impl Header {
+    /// Under protocol version 2 or later: the first epoch that was.
+    pub fn first_counted_epoch(&self) -> Epoch {
+        if self.returns_counted_from == Epoch(0) { self.epoch } else { self.returns_counted_from }
+    }
 }
 
 /// How far the epoch's one roll call has got.
@@ -161,7 +169,7 @@ impl Registry {
             rules_revision: 0,
             motions: Table::default(),
             profiles: ProfileTable::default(),
-            returns_counted_after: Position(0),
+            returns_counted_from: Epoch(0),
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),

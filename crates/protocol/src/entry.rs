@@ -313,4 +313,9 @@ pub enum Refusal {
     /// The sender is not the account's approver, or would approve its own payment.
     #[error("the sender is not the account's approver, or would approve its own payment")]
     NotApprover,
+    /// No such payment is waiting, or it is a leg of another set.
+    #[error(
+        "no such payment is queued, for this set: it may have been settled or cancelled, or its time is up"
+    )]
+    NotQueued,
 }

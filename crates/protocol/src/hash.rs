@@ -53,6 +53,10 @@ impl Domain {
     pub const NOTE: Self = Self::named("epochal note");
     /// A payment that a second key has approved.
     pub const APPROVAL: Self = Self::named("epochal approval");
+    /// The legs of a deal.
+    pub const NET_SET: Self = Self::named("epochal net set");
+    /// A queued payment's terms.
+    pub const QUEUED: Self = Self::named("epochal queued");
     /// A validator's priority as a vote collector.
     pub const COLLECTOR: Self = Self::named("epochal collector");
     /// A voting key, for the ledger's record of past committees.

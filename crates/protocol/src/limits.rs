@@ -48,3 +48,5 @@ pub const MAX_CREDENTIALS: usize = 256;
 pub const MAX_OVERSEER_CREDENTIALS: usize = 4;
 /// The most bytes of sealed details that one request may carry.
 pub const MAX_DETAILS_BYTES: usize = 4 << 10;
+/// The most queued payments that settle together.
+pub const MAX_NETTED: usize = 512;

@@ -30,6 +30,11 @@ pub enum MovementKind {
     Withdraw,
     /// A message. No money moves.
     Message,
+    /// A netted payment reached its payee. A set's credits all come before its debits, so no line of a statement has a
+    /// balance below zero.
+    NetCredit,
+    /// A netted payment left its payer.
+    NetDebit,
 }
 
 impl MovementKind {
@@ -47,6 +52,8 @@ impl MovementKind {
             Self::Bond => "bond",
             Self::Withdraw => "withdraw",
             Self::Message => "message",
+            Self::NetCredit => "net_credit",
+            Self::NetDebit => "net_debit",
         }
     }
 }
@@ -82,8 +89,8 @@ impl Movement {
     /// By how much it changes the account's balance.
     pub fn change(&self, account: AccountId) -> i128 {
         let (payer, payee) = match self.kind {
-            MovementKind::Hold => (-1, 0),
-            MovementKind::Accept => (0, 1),
+            MovementKind::Hold | MovementKind::NetDebit => (-1, 0),
+            MovementKind::Accept | MovementKind::NetCredit => (0, 1),
             MovementKind::Reject | MovementKind::Expire => (1, 0),
             _ => (-1, 1),
         };
@@ -121,6 +128,9 @@ impl Entry {
             (_, Outcome::PartlyRefused(refused), _) if is_refused(refused) => None,
             (Operation::Transfers { transfers, .. }, Outcome::Done | Outcome::PartlyRefused(_), _) => {
                 transfers.get(index as usize).copied()
+            }
+            (Operation::SettleNet { payments }, Outcome::Done, _) => {
+                Some(payments.get(index as usize)?.transfer)
             }
             (Operation::Return { transfer, .. }, Outcome::Done, 0) => Some(transfer),
             (Operation::Accept { .. }, Outcome::Resolved(hold), 0) => Some(hold.transfer),
@@ -181,6 +191,11 @@ fn movements_of(operation: Operation, outcome: &Outcome) -> Vec<Movement> {
         }
         (Operation::Message { from, to, reference }, Outcome::Done) => {
             vec![Movement::of(Kind::Message, Transfer { from, to, amount: 0, reference })]
+        }
+        (Operation::SettleNet { payments }, Outcome::Done) => {
+            let side = |kind| payments.iter().map(move |payment| Movement::of(kind, payment.transfer));
+            let sides = side(Kind::NetCredit).chain(side(Kind::NetDebit));
+            (0..).zip(sides).map(|(index, movement)| Movement { index, ..movement }).collect()
         }
         (Operation::SetStake { account, .. }, Outcome::Moved(amount)) => {
             vec![Movement::new(Kind::Bond, Some(account), None, *amount)]

@@ -9,7 +9,7 @@ use crate::log_tree::RangeProof;
 use crate::{
     AccountId, ApiEndpoint, ApprovalRule, BlsSignature, Caps, ClientId, CounterTransfer, Currency, Details,
     EncryptionKey, Epoch, Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion,
-    PaymentId, Position, PublicKey, Reference, Signature, Stake, Transfer, VotingKey, limits,
+    PaymentId, Position, PublicKey, QueuedPayment, Reference, Signature, Stake, Transfer, VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -301,7 +301,7 @@ pub enum Operation {
     Detailed {
         /// What it adds.
         details: Box<Details>,
-        /// A lone transfer, a step of a hold, a return or a message.
+        /// A lone transfer, a step of a hold, a return, a message or a queued payment.
         #[borsh(deserialize_with = "read_bare")]
         operation: Box<Operation>,
     },
@@ -361,6 +361,25 @@ pub enum Operation {
         /// For how long the approval stands. With 0 it is withdrawn.
         seconds: u32,
     },
+    /// Leaves a payment for anyone to settle, together with others. It reserves nothing, and is named by its position.
+    Queue {
+        /// The payment.
+        transfer: Transfer,
+        /// For how long it may be settled: 1 to [`limits::MAX_HOLD_SECONDS`].
+        seconds: u32,
+        /// If it is one leg of a deal, the [`set_digest`](crate::set_digest) of all the legs. It settles only with just those.
+        set: Option<crate::Hash>,
+    },
+    /// Takes a payment out of the queue. Its sender may, and so may the owner of the account that it debits.
+    Unqueue {
+        /// The position at which it was queued.
+        position: Position,
+    },
+    /// Makes queued payments all at once, if each payer's balance covers what it pays less what it receives.
+    SettleNet {
+        /// From 1 to [`limits::MAX_NETTED`] payments.
+        payments: Vec<QueuedPayment>,
+    },
 }
 
 /// The number of [`Operation::Detailed`].
@@ -393,7 +412,9 @@ impl Operation {
         use Operation::*;
         match self {
             Transfers { transfers, .. } => transfers.len() == 1,
-            Hold { .. } | Accept { .. } | Reject { .. } | Return { .. } | Message { .. } => true,
+            Hold { .. } | Accept { .. } | Reject { .. } | Return { .. } | Message { .. } | Queue { .. } => {
+                true
+            }
             _ => false,
         }
     }
@@ -414,6 +435,9 @@ impl Operation {
             | SetTreasury { .. }
             | RequireApproval { .. }
             | ApprovePayment { .. }
+            | Queue { .. }
+            | Unqueue { .. }
+            | SettleNet { .. }
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. }) => 2,
             _ => 1,
         }
@@ -436,6 +460,9 @@ impl Operation {
             | Message { .. }
             | ProvePayment { .. }
             | ApprovePayment { .. }
+            | Queue { .. }
+            | Unqueue { .. }
+            | SettleNet { .. }
             | CloseAccount { .. } => matches!(sender, Sender::Client(_)),
             Approve(_) => matches!(sender, Sender::Governor(_)),
             Answer { .. }
@@ -463,6 +490,12 @@ impl Operation {
             Hold { transfer: Transfer { amount: 0, .. }, .. } => Some("a hold is for more than 0"),
             Hold { seconds, .. } if !(1..=limits::MAX_HOLD_SECONDS).contains(seconds) => {
                 Some("a hold lasts from 1 second to 7 days")
+            }
+            Queue { seconds, .. } if !(1..=limits::MAX_HOLD_SECONDS).contains(seconds) => {
+                Some("a payment is queued for 1 second to 7 days")
+            }
+            SettleNet { payments } if !(1..=limits::MAX_NETTED).contains(&payments.len()) => {
+                Some("a set holds from 1 to 512 payments")
             }
             Approve(Motion::SetCurrency { decimals, .. }) if *decimals > limits::MAX_DECIMALS => {
                 Some("a currency has at most 18 decimals")

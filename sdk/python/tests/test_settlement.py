@@ -83,7 +83,9 @@ def test_a_two_phase_payment_settles_through_a_handover(localnet: Localnet, clie
     assert (len(before.lines), before.closing, len(after.lines), after.closing) == (3, 0, 1, 250)
 
 
-def test_a_payment_that_was_proved_is_returned_once_with_its_reason(localnet: Localnet, client: Client) -> None:
+def test_a_payment_that_was_proved_is_returned_once_with_its_reason(
+    localnet: Localnet, client: Client
+) -> None:
     payer, (payee, account) = localnet.signer(client), new_payee(localnet, client)
     paid = epochal.PaymentId(client.submit(payer.transfer(Transfer(0, account, 500))).entry.position)
     back = epochal.Detailed(epochal.Details("AC04"), epochal.Return(Transfer(account, 0, 300), paid))

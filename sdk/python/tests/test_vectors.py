@@ -50,6 +50,7 @@ NOT_VARIANTS = (
     epochal.Account,
     operations.VotingKey,
     operations.Quota,
+    operations.QueuedPayment,
     operations.Caps,
     operations.ApprovalRule,
     operations.LogPath,

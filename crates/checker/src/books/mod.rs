@@ -9,6 +9,7 @@ mod holds;
 mod keys;
 mod mandates;
 mod payments;
+mod queue;
 mod readers;
 mod returns;
 mod state;
@@ -29,6 +30,7 @@ use holds::Holds;
 use keys::Keys;
 use mandates::Mandates;
 use payments::Payments;
+use queue::Queue;
 use readers::Readers;
 use returns::Returns;
 use state::State;
@@ -43,6 +45,7 @@ pub struct Books {
     keys: Keys,
     epochs: Epochs,
     readers: Readers,
+    queue: Queue,
     returns: Returns,
     /// All the stake that has been deposited and not withdrawn.
     staked: u128,
@@ -77,6 +80,7 @@ impl Books {
             },
             holds: Holds::default(),
             readers: Readers::default(),
+            queue: Queue::default(),
             returns: Returns::new(genesis.next_version),
             members: Members::new(&genesis.next),
             staked,
@@ -230,6 +234,19 @@ impl Books {
                     payments.reject(client, &hold, entry.time)?;
                     self.holds.resolve(hold)
                 }
+                Operation::Queue { transfer, seconds, set } => {
+                    Payments::over(&self.state).allow(client, &transfer, None)?;
+                    self.queue.add(entry, client, transfer, seconds, set);
+                    Outcome::Done
+                }
+                Operation::Unqueue { position } => self.queue.cancel(&self.state, client, position)?,
+                Operation::SettleNet { payments: set } => match self.queue.settle(&self.state, &set) {
+                    Ok(made) => {
+                        payments = made;
+                        Outcome::Done
+                    }
+                    Err((index, why)) => Outcome::BatchRefused(index, why),
+                },
                 Operation::Message { from, to, .. } => payments.message(client, from, to)?,
                 _ => Outcome::Done,
             },
@@ -296,6 +313,7 @@ impl Books {
                 }
                 self.changed.push(supply_account(index as u8));
             }
+            (Sender::Operator(_), operation, Outcome::Done) => self.queue.follow(&operation),
             (_, _, Outcome::Refused(Refusal::Late)) => return Ok(Outcome::Done),
             _ => {}
         }

@@ -204,6 +204,18 @@ impl<'a> Payments<'a> {
         self.post(&[(from, 0, 0), (to, 0, 0)]).map(|()| Outcome::Done)
     }
 
+    /// Credits all the transfers, and then debits them. A refusal comes with its transfer's index.
+    pub fn net(&mut self, transfers: &[Transfer]) -> Result<(), (u32, Refusal)> {
+        for (payer, payee) in [(0, 1), (-1, 0)] {
+            for (index, transfer) in (0..).zip(transfers) {
+                let amount = i128::from(transfer.amount);
+                self.post(&[(transfer.from, payer * amount, 0), (transfer.to, payee * amount, 0)])
+                    .map_err(|why| (index, why))?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn give_back(&mut self, hold: &Hold) {
         self.mandates().give_back(hold);
         let (Transfer { from, to, .. }, amount) = (hold.transfer, i128::from(hold.transfer.amount));
@@ -239,7 +251,12 @@ impl<'a> Payments<'a> {
         Ok(payer)
     }
 
-    fn allow(&mut self, client: ClientId, transfer: &Transfer, hold: Option<HoldId>) -> Result<(), Refusal> {
+    pub fn allow(
+        &mut self,
+        client: ClientId,
+        transfer: &Transfer,
+        hold: Option<HoldId>,
+    ) -> Result<(), Refusal> {
         let (payer, payee) = (self.authorize(client, transfer, hold)?, self.get(transfer.to)?);
         unless(payer.currency != payee.currency, CurrencyMismatch)?;
         self.may_pay(&payer).and(self.may_receive(&payee))

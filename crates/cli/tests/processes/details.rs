@@ -58,6 +58,7 @@ fn the_two_banks_and_the_overseer_read_each_kind_of_details_and_a_third_bank_rea
     cluster.fails(&format!("details {position} --key b.key"), 1, "not sealed to this key");
     fs::write(cluster.path().join("long"), [0; 4097]).unwrap();
     cluster.fails(&format!("{pay} --details long"), 1, "over 4,096 bytes");
+    cluster.fails(&format!("{pay} --details text --sequence 99"), 2, "cannot be used with");
     cluster.fails(&format!("{pay} --reason CLOSED"), 2, "like AC04");
     assert_eq!(cluster.json("balance 0")["balance"], 1_000_000);
     cluster.succeeds("audit genesis.json");

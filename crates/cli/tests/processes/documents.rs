@@ -26,13 +26,17 @@ fn the_guide_to_paying_works() {
 
 #[test]
 fn the_guide_for_banks_works() {
-    let (_folder, _localnet, printed) = follow("docs/banking.md");
+    let (folder, _localnet, printed) = follow("docs/banking.md");
+    let balance = |account| command::json(folder.path(), &format!("balance {account}"))["balance"].take();
+    assert_eq!([1, 2, 3, 4, 5, 6].map(balance), [991_100, 500_000, 0, 500_000, 993_000, 1_005_000]);
     for expected in [
         "BIC             BANKDEFFXXX",
         "<Nm>A. Payee</Nm>",
         "for the reason AC04",
         "above_daily_cap",
         "not_approved",
+        "net_debit",
+        "not_queued",
     ] {
         assert!(printed.contains(expected), "no `{expected}` in:\n{printed}");
     }

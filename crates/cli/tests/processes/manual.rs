@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The `sh` blocks of these are run whole, beside a localnet.
-const GUIDES: [&str; 5] = ["api.md", "auditing.md", "keys.md", "paying.md", "recipes.md"];
+const GUIDES: [&str; 6] = ["api.md", "auditing.md", "banking.md", "keys.md", "paying.md", "recipes.md"];
 /// The commands of this page are run by drills of its own.
 const DRILLED: &str = "disaster.md";
 /// In these, `epochal …` is the label of a hash or a file.

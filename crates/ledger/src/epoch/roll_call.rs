@@ -206,8 +206,8 @@ pub fn open_next_epoch(
     }
 
     let header = &mut registry.header;
-    if header.version == 1 && next_version > 1 {
-        header.returns_counted_after = position;
+    if header.version > 1 {
+        header.returns_counted_from = header.first_counted_epoch();
     }
     (header.epoch, header.since, header.version) = (header.epoch.next(), now, next_version);
     let called = matches!(header.roll_call, Phase::Open { next_called: true, .. });

@@ -18,9 +18,9 @@ use crate::operations::{clients, quota, spending};
 pub fn transfers_in(operation: &Operation) -> &[Transfer] {
     match operation {
         Operation::Transfers { transfers, .. } => transfers,
-        Operation::Hold { transfer, .. } | Operation::Return { transfer, .. } => {
-            std::slice::from_ref(transfer)
-        }
+        Operation::Hold { transfer, .. }
+        | Operation::Return { transfer, .. }
+        | Operation::Queue { transfer, .. } => std::slice::from_ref(transfer),
         _ => &[],
     }
 }

@@ -39,6 +39,13 @@ pub fn member(context: &mut ExecutionContext, client: ClientId) -> Result<Member
     Ok(Client::read(&context.state.get(slot)?).member)
 }
 
+/// A client's key, unless it is revoked.
+pub fn key(context: &mut ExecutionContext, client: ClientId) -> Result<Option<PublicKey>, Failure> {
+    let slot = context.registry.header.clients.slot(client.0).ok_or(Refusal::UnknownClient)?;
+    let key = PublicKey(context.state.get(slot + 1)?);
+    Ok((!Client::read(&context.state.get(slot)?).revoked).then_some(key))
+}
+
 /// What the governors have frozen of a client's member. It costs a read only while some member is frozen.
 #[inline]
 pub fn member_freeze(context: &mut ExecutionContext, client: ClientId) -> Result<Freeze, Failure> {

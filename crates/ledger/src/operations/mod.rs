@@ -10,6 +10,7 @@ pub mod holds;
 pub mod keys;
 pub mod listings;
 pub mod motions;
+pub mod netting;
 pub mod nodes;
 pub mod quota;
 pub mod returns;

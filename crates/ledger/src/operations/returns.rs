@@ -47,7 +47,7 @@ pub fn prove(
     require(accounts::read(context, paid.to)?.owner == client, Refusal::NotPayee)?;
     let (position, expires) = (entry.position, entry.time + RETURN_PERIOD);
     require(
-        position > context.registry.header.returns_counted_after && context.time < expires,
+        entry.epoch >= context.registry.header.first_counted_epoch() && context.time < expires,
         Refusal::TooOld,
     )?;
 

@@ -12,10 +12,10 @@
 mod large_blocks;
 mod recording;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_ledger::{Genesis, share_hashing_within_pool};
-use epochal_protocol::{Entry, Outcome, codec};
+use epochal_protocol::{Content, Entry, Outcome, codec};
 use recording::{History, Roots, Step};
 
 /// How many operations the first release had.
@@ -35,8 +35,13 @@ fn every_operation_gives_the_roots_of_the_first_release() {
     let mut entries = Vec::new();
     for (nth, history) in recorded().0.iter().enumerate() {
         let mut ledger = genesis_of(history).in_memory().unwrap().1;
+        let mut versions = BTreeMap::new();
         for (at, step) in history.steps.iter().enumerate() {
             let (execution, roots) = match step {
+                // The first release's ledger went on under a version that it did not know. Its nodes stopped there.
+                Step::Execute(epoch, ..) | Step::Recover(epoch, ..) if versions.get(epoch) > Some(&1) => {
+                    break;
+                }
                 Step::Execute(epoch, time, requests, roots) => {
                     (ledger.execute(*epoch, *time, requests), roots)
                 }
@@ -57,6 +62,11 @@ fn every_operation_gives_the_roots_of_the_first_release() {
                 "history {nth}, step {at}: {:?}",
                 execution.entries
             );
+            if let Some(Entry { epoch, content: Content::Close { next_version, .. }, .. }) =
+                execution.entries.last()
+            {
+                versions.insert(epoch.next(), *next_version);
+            }
             entries.extend(execution.entries);
         }
     }

@@ -99,9 +99,66 @@ fn random_request(net: &mut Net, rng: &mut SeededRng) -> Request {
     signed(&key(sender), sender, sequence, &operation)
 }
 
+/// The same for what protocol version 2 adds.
+fn random_later_request(net: &mut Net, rng: &mut SeededRng) -> Option<Request> {
+    let mut below = |end: u64| rng.random_range(0..end);
+    let (id, other, amount) = (below(5) as u32, below(5), [5, 900, 3 * BALANCE][below(3) as usize]);
+    let (own, recent) = (u64::from(id), || net.log.iter().rev().take(40));
+    let operations = || recent().filter_map(|entry| Some((entry.position, entry.request()?.0.operation())));
+    let (sender, operation) = match below(16) {
+        0 => (
+            operator(id),
+            SetEndpoints { endpoints: vec![endpoint("https://a.example", below(3_000) as usize)] },
+        ),
+        1 => (operator(id), SetCredential { credential: credential(other, AccessRole::Member) }),
+        2 => (governor(id % 3), Approve(Motion::SetOverseer { overseer: (other > 1).then(overseer) })),
+        3 => (client(id), message(own, other)),
+        4 => (operator(id), require_approval(own + 5, id, 100)),
+        5 => (
+            client(id),
+            ApprovePayment { spender: ClientId(9), transfer: transfer(own + 5, other, amount), seconds: 20 },
+        ),
+        6..9 => (client(id), Queue { transfer: transfer(own, other, amount), seconds: 300, set: None }),
+        9..11 => {
+            let queued = operations().filter_map(|(position, operation)| match operation {
+                Queue { transfer, .. } => Some(QueuedPayment { position, transfer }),
+                _ => None,
+            });
+            let payments = Vec::from_iter(queued.take(1 + below(2) as usize));
+            (client(id), (!payments.is_empty()).then_some(SettleNet { payments })?)
+        }
+        11..14 => {
+            let (position, paid) = recent().find_map(|entry| Some((entry.position, entry.payment(0)?)))?;
+            (client(paid.to.0 as u32 % 5), net.proof_of(PaymentId { position, index: 0 }))
+        }
+        _ => {
+            let shown: Entry = operations().find_map(|(_, operation)| match operation {
+                ProvePayment { entry, .. } => codec::decode(&entry).ok(),
+                _ => None,
+            })?;
+            let (paid, original) = (shown.payment(0)?, PaymentId { position: shown.position, index: 0 });
+            (
+                client(paid.to.0 as u32 % 5),
+                Return { transfer: transfer(paid.to.0, paid.from.0, paid.amount / 2), original },
+            )
+        }
+    };
+    let sequence = net.ledger.sequences(sender).unwrap()?.floor.0 + below(3);
+    Some(signed(&key(sender), sender, sequence, &operation))
+}
+
+/// Every other seed has the newest protocol version, and the rest have the first.
+fn genesis_of(seed: u64) -> Genesis {
+    Genesis { version: if seed.is_multiple_of(2) { VERSION } else { 1 }, ..genesis(&STAKES) }
+}
+
 fn random_block(net: &mut Net, rng: &mut SeededRng) -> Vec<Request> {
     net.wait([0, 0, 0, 10, 200][rng.random_range(0..5)]);
-    (0..rng.random_range(0..12)).map(|_| random_request(net, rng)).collect()
+    let mut block = Vec::from_iter((0..rng.random_range(0..12)).map(|_| random_request(net, rng)));
+    if net.ledger.committed().allowed_version() > 1 {
+        block.extend((0..2).filter_map(|_| random_later_request(net, rng)));
+    }
+    block
 }
 
 /// All the money there is in each currency.
@@ -199,11 +256,11 @@ fn copy_of(pages: &BTreeMap<PageIndex, Page>, tip: Tip) -> Ledger {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
+    #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
     fn money_is_conserved_seats_are_bonded_and_no_sequence_has_two_entries(seed: u64) {
-        let (mut net, rng) = (Net::new(&STAKES), &mut SeededRng::seed_from_u64(seed));
+        let (mut net, rng) = (Net::founded(&genesis_of(seed)), &mut SeededRng::seed_from_u64(seed));
         let (mut supplies, mut ids) = (money(&mut net.ledger), BTreeSet::new());
         let mut statements = Statements::open(&mut net);
         for _ in 0..200 {
@@ -237,13 +294,13 @@ proptest! {
 
     #[test]
     fn the_entries_alone_replay_to_the_same_ledger_head(seed: u64) {
-        let (mut net, rng) = (Net::new(&STAKES), &mut SeededRng::seed_from_u64(seed));
+        let (mut net, rng) = (Net::founded(&genesis_of(seed)), &mut SeededRng::seed_from_u64(seed));
         let mut log = Vec::new();
         for _ in 0..200 {
             let requests = random_block(&mut net, rng);
             log.extend(net.block(&requests).entries);
         }
-        let mut replay = Net::new(&STAKES).ledger;
+        let mut replay = Net::founded(&genesis_of(seed)).ledger;
         for block in log.chunk_by(|a, b| a.time == b.time) {
             let requests: Vec<_> = block.iter().filter_map(|entry| Some(entry.request()?.0.clone())).collect();
             prop_assert_eq!(replay.execute(block[0].epoch, block[0].time, &requests).unwrap().entries, block);
@@ -258,8 +315,8 @@ proptest! {
     /// Execution works in batches, whose bounds depend on skipped requests, which a replay does not have.
     #[test]
     fn a_block_gives_the_same_roots_as_its_requests_one_at_a_time(seed: u64) {
-        let (mut net, rng) = (Net::new(&STAKES), &mut SeededRng::seed_from_u64(seed));
-        let mut singly = Net::new(&STAKES).ledger;
+        let (mut net, rng) = (Net::founded(&genesis_of(seed)), &mut SeededRng::seed_from_u64(seed));
+        let mut singly = Net::founded(&genesis_of(seed)).ledger;
         for _ in 0..30 {
             let requests: Vec<_> = (0..8).flat_map(|_| random_block(&mut net, rng)).collect();
             let epoch = net.epoch;
@@ -275,8 +332,8 @@ proptest! {
 
     #[test]
     fn speculative_blocks_are_unseen_and_leave_no_trace_when_rolled_back(seed: u64) {
-        let (mut net, rng) = (Net::new(&STAKES), &mut SeededRng::seed_from_u64(seed));
-        let mut wavering = Net::new(&STAKES).ledger;
+        let (mut net, rng) = (Net::founded(&genesis_of(seed)), &mut SeededRng::seed_from_u64(seed));
+        let mut wavering = Net::founded(&genesis_of(seed)).ledger;
         for _ in 0..100 {
             let detours = rng.random_range(0..4);
             for _ in 0..detours {
@@ -298,8 +355,8 @@ proptest! {
 
     #[test]
     fn a_directory_that_follows_the_ledger_judges_as_it_does(seed: u64) {
-        let (mut net, rng) = (Net::new(&STAKES), &mut SeededRng::seed_from_u64(seed));
-        let mut followed = Net::new(&STAKES).ledger;
+        let (mut net, rng) = (Net::founded(&genesis_of(seed)), &mut SeededRng::seed_from_u64(seed));
+        let mut followed = Net::founded(&genesis_of(seed)).ledger;
         let mut directory = followed.directory().unwrap();
         for _ in 0..100 {
             let (epoch, requests) = (net.epoch, random_block(&mut net, rng));
@@ -327,9 +384,9 @@ proptest! {
 
     #[test]
     fn a_copy_of_the_pages_is_enough_to_go_on(seed: u64) {
-        let (mut net, rng) = (Net::new(&STAKES), &mut SeededRng::seed_from_u64(seed));
+        let (mut net, rng) = (Net::founded(&genesis_of(seed)), &mut SeededRng::seed_from_u64(seed));
         let mut pages = BTreeMap::new();
-        genesis(&STAKES).build::<BadGenesis>(std::iter::empty(), |index, page, _| {
+        genesis_of(seed).build::<BadGenesis>(std::iter::empty(), |index, page, _| {
             pages.insert(index, *page);
             Ok(())
         }).unwrap();

@@ -130,6 +130,9 @@ fn a_payment_that_may_have_been_returned_under_version_1_is_not_returned_again()
     net.refuses(client(1), back(old, 100), UnknownPayment);
     let new = paid(&mut net);
     net.does(client(1), net.proof_of(new));
+    (0..2).for_each(|_| net.hand_over_without(&[]));
+    net.refuses(client(1), net.proof_of(old), TooOld);
+    net.does(client(1), net.proof_of(new));
 }
 
 #[test]

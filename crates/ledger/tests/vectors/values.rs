@@ -137,6 +137,17 @@ fn of_version_2() -> Vec<(Sender, Operation)> {
         (client(1), Reject { hold: HOLD }.with(reason("AC04"))),
         (client(1), message(1, 2)),
         (client(1), payment_proof()),
+        (client(1), Queue { transfer: transfer(1, 2, 3), seconds: 60, set: None }.with(reason("A"))),
+        (
+            client(1),
+            Queue {
+                transfer: transfer(2, 1, 4),
+                seconds: 60,
+                set: Some(set_digest([transfer(2, 1, 4), transfer(1, 2, 3)])),
+            },
+        ),
+        (client(1), Unqueue { position: Position(2) }),
+        (client(1), settle_net(1)),
         (client(1), allow(5, 8, 100, 900)),
         (operator(2), SetAllowance { account: AccountId(5), client: ClientId(8), caps: None }),
         (operator(2), SetTreasury { client: Some(ClientId(8)) }),
@@ -156,6 +167,14 @@ fn reason(code: &str) -> Details {
 fn payment_proof() -> Operation {
     let proof = log_tree::RangeProof { before: vec![Hash([1; 32])], after: vec![Hash([2; 32])] };
     ProvePayment { index: 4, entry: vec![1, 2, 3], proof }
+}
+
+fn settle_net(count: u64) -> Operation {
+    SettleNet {
+        payments: (1..=count)
+            .map(|nth| QueuedPayment { position: Position(nth), transfer: transfer(nth, 3 - nth, 2 + nth) })
+            .collect(),
+    }
 }
 
 fn pay_back() -> Operation {
@@ -216,6 +235,8 @@ pub fn malformed_requests() -> Value {
         "details of 4,097 bytes": of(client(0), message(1, 2).with(sealed_to(&[1], 4_097))),
         "a reason in lower case": of(client(0), pay_back().with(reason("ac04"))),
         "a reason of five letters": of(client(0), pay_back().with(reason("FRAUD"))),
+        "a set of no payments": of(client(0), settle_net(0)),
+        "a payment queued for no time": of(client(0), Queue { transfer: transfer(1, 2, 3), seconds: 0, set: None }),
         "an empty name": name(""),
         "a name with a control character": name("a\u{85}"),
         "a name of 66 bytes": name(&"ä".repeat(33)),
@@ -244,6 +265,8 @@ pub fn entries() -> Vec<Value> {
         (client(1), Issue { to: account, amount: 250, reference }, Outcome::Done),
         (client(1), Redeem { from: account, amount: 250, reference }, Outcome::Done),
         (client(1), pay_back(), Outcome::Done),
+        (client(1), settle_net(2), Outcome::Done),
+        (client(1), settle_net(2), Outcome::BatchRefused(1, Refusal::NotQueued)),
         (client(1), payment_proof(), Outcome::Pinned),
         (client(1), pay(1, 2, 3).with(sealed_to(&[1, 2], 4)), Outcome::Done),
         (client(1), message(1, 2).with(reason("FRAD")), Outcome::Done),

@@ -30,7 +30,10 @@ impl Tally {
             }
             _ if request.transfer_count() > 0 => self.transfers += request.transfer_count() as u64,
             Outcome::Done | Outcome::Resolved(_) if matches!(request.id().sender, Sender::Client(_)) => {
-                self.transfers += (0..2).filter_map(|index| entry.payment(index)).count() as u64;
+                self.transfers += match request.operation() {
+                    epochal_protocol::Operation::SettleNet { payments } => payments.len(),
+                    _ => (0..2).filter_map(|index| entry.payment(index)).count(),
+                } as u64;
             }
             _ => {}
         }

@@ -100,3 +100,33 @@ pub(super) fn draw_on_limits(
         _ => Vec::new(),
     }
 }
+
+/// Perhaps a request that queues, cancels or settles payments between the traders' first accounts.
+pub(super) fn draw_on_queue(
+    rng: &mut Rng,
+    world: &World,
+    clerk: ClientId,
+    accounts: &[(AccountId, Account)],
+) -> Option<(Sender, Operation)> {
+    let queued = world.history.entries().iter().rev().take(RECENT).filter_map(|entry| {
+        match entry.request()?.0.operation() {
+            Operation::Queue { transfer, .. } => Some(QueuedPayment { position: entry.position, transfer }),
+            _ => None,
+        }
+    });
+    let payments = Vec::from_iter(queued.take(rng.within(1..=3) as usize));
+    let [(from, payer), (to, _)] =
+        rng.one_of([[0, 2], [2, 0], [0, 2], [2, 0], [0, 0]]).map(|nth| accounts[nth]);
+    let operation = match rng.within(0..=15) {
+        0..5 => {
+            let transfer = Transfer { from, to, amount: rng.one_of([20, 5_000]), reference: Reference::ZERO };
+            let set =
+                rng.percent(30).then(|| set_digest([transfer, Transfer { from: to, to: from, ..transfer }]));
+            Operation::Queue { transfer, seconds: rng.one_of([1, 10]), set }
+        }
+        5..9 if !payments.is_empty() => Operation::SettleNet { payments },
+        9 => Operation::Unqueue { position: payments.last()?.position },
+        _ => return None,
+    };
+    Some((Sender::Client(if rng.percent(15) { clerk } else { payer.owner }), operation))
+}

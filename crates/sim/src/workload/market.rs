@@ -107,6 +107,11 @@ impl World {
         }
         let accounts = market.accounts(self);
         if let Some((sender, operation)) =
+            banking::draw_on_queue(&mut market.banking, self, market.clerk, &accounts)
+        {
+            self.submit(sender, &market.key, &operation);
+        }
+        if let Some((sender, operation)) =
             banking::draw(&mut market.banking, self, &market.traders, &accounts)
         {
             self.submit(sender, &market.key, &operation);

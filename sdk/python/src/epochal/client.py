@@ -344,7 +344,9 @@ class AsyncClient:
             page.proof.verify(page.entries, await self._verify_fresh(page.commit_proof, seen, endpoint))
             if [entry.position for entry in page.entries] != [payment.position]:
                 raise Invalid("the page is not the one entry that was asked for")
-            return ProvePayment(payment.index, encode(page.entries[0]), LogPath(page.proof.before, page.proof.after))
+            return ProvePayment(
+                payment.index, encode(page.entries[0]), LogPath(page.proof.before, page.proof.after)
+            )
 
         return await self._ask(attempt, deadline)
 

@@ -69,6 +69,7 @@ class Refusal(enum.StrEnum):
     ABOVE_DAILY_CAP = enum.auto()
     NOT_APPROVED = enum.auto()
     NOT_APPROVER = enum.auto()
+    NOT_QUEUED = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -170,7 +171,17 @@ class Pinned(_NotDone):
 
 
 Outcome = (
-    Done | Created | Approvals | Refused | BatchRefused | PartlyRefused | Moved | Held | Resolved | Scheduled | Pinned
+    Done
+    | Created
+    | Approvals
+    | Refused
+    | BatchRefused
+    | PartlyRefused
+    | Moved
+    | Held
+    | Resolved
+    | Scheduled
+    | Pinned
 )
 """What came of a request. It is certified and final, and false if anything was refused."""
 

@@ -14,6 +14,7 @@ from .operations import (
     Reject,
     Return,
     SetStake,
+    SettleNet,
     Transfer,
     Withdraw,
 )
@@ -33,10 +34,19 @@ class Kind(enum.StrEnum):
     BOND = enum.auto()
     WITHDRAW = enum.auto()
     MESSAGE = enum.auto()
+    NET_CREDIT = enum.auto()
+    NET_DEBIT = enum.auto()
 
 
 # By what multiple of the amount the payer's balance changes, and the payee's. Other kinds have -1 and 1.
-_SIGNS = {Kind.HOLD: (-1, 0), Kind.ACCEPT: (0, 1), Kind.REJECT: (1, 0), Kind.EXPIRE: (1, 0)}
+_SIGNS = {
+    Kind.HOLD: (-1, 0),
+    Kind.ACCEPT: (0, 1),
+    Kind.REJECT: (1, 0),
+    Kind.EXPIRE: (1, 0),
+    Kind.NET_CREDIT: (0, 1),
+    Kind.NET_DEBIT: (-1, 0),
+}
 
 
 @dataclass(frozen=True)
@@ -92,6 +102,9 @@ def movements(entry: Entry) -> list[Movement]:
             return [_of(Kind.REJECT, hold.transfer, hold.id)]
         case Message(payer, payee, reference), Done():
             return [Movement(Kind.MESSAGE, payer, payee, 0, reference)]
+        case SettleNet(payments), Done():
+            sides = [(kind, each.transfer) for kind in (Kind.NET_CREDIT, Kind.NET_DEBIT) for each in payments]
+            return [_of(kind, paid, index=nth) for nth, (kind, paid) in enumerate(sides)]
         case SetStake(account=account), Moved(amount):
             return [Movement(Kind.BOND, account, None, amount)]
         case Withdraw(account), Moved(amount):

@@ -656,7 +656,7 @@ class Detailed:
 
     def __post_init__(self) -> None:
         is_lone = isinstance(self.operation, Transfers) and len(self.operation.transfers) == 1
-        is_between_two = isinstance(self.operation, Hold | Accept | Reject | Return | Message)
+        is_between_two = isinstance(self.operation, Hold | Accept | Reject | Return | Message | Queue)
         require(is_lone or is_between_two, "details go with one payment or message")
 
 
@@ -729,8 +729,45 @@ class ApprovePayment:
     seconds: U32
 
 
+@dataclass(frozen=True)
+class Queue:
+    """Leaves a payment for anyone to settle, together with others. It reserves nothing."""
+
+    transfer: Transfer
+    seconds: U32
+    set: Hash | None = None
+    """If it is one leg of a deal, the hash of all the legs, as `docs/formats.md` gives it."""
+
+    def __post_init__(self) -> None:
+        require(1 <= self.seconds <= MAX_HOLD_SECONDS, "a payment is queued for 1 second to 7 days")
+
+
+@dataclass(frozen=True)
+class Unqueue:
+    """Cancels the payment that was queued at a position."""
+
+    position: U64
+
+
+@dataclass(frozen=True)
+class QueuedPayment:
+    position: U64
+    transfer: Transfer
+
+
+@dataclass(frozen=True)
+class SettleNet:
+    """Makes queued payments all at once, if each payer's net sum is covered."""
+
+    payments: tuple[QueuedPayment, ...]
+
+    def __post_init__(self) -> None:
+        require(1 <= len(self.payments) <= 512, "a set holds from 1 to 512 payments")
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Banking = Detailed | Message | ProvePayment
+_Netting = Queue | Unqueue | SettleNet
 _Settlement = Issue | Redeem | Hold | Accept | Reject | Return | CloseAccount
 _Administration = (
     RegisterClient
@@ -745,8 +782,17 @@ _Administration = (
     | AddObserver
     | RemoveObserver
 )
-ClientOperation = Transfers | OpenAccount | _Settlement | _Banking | SetAllowance | ApprovePayment
-OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange | _Listing | SetAllowance | SetTreasury | RequireApproval
+ClientOperation = Transfers | OpenAccount | _Settlement | _Banking | SetAllowance | ApprovePayment | _Netting
+OperatorOperation = (
+    _Administration
+    | FreezeAccount
+    | SetRecoveryKey
+    | CancelKeyChange
+    | _Listing
+    | SetAllowance
+    | SetTreasury
+    | RequireApproval
+)
 RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
 NodeOperation = _Handover | VouchArchives | RequestRekey
@@ -770,4 +816,5 @@ Operation = (
     | SetTreasury
     | RequireApproval
     | ApprovePayment
+    | _Netting
 )

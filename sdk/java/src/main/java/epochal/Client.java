@@ -230,14 +230,17 @@ public final class Client implements AutoCloseable {
             Responses.LogPage page = oneEntry(endpoint, payment.position());
             page.proof().verify(page.entries(), verifyFresh(page.commitProof(), seen, endpoint));
             Entry entry = page.entries().get(0);
-            verifyThat(page.entries().size() == 1 && entry.position() == payment.position(), "the page is not the one entry that was asked for");
+            verifyThat(
+                    page.entries().size() == 1 && entry.position() == payment.position(),
+                    "the page is not the one entry that was asked for");
             var path = new Operation.LogPath(page.proof().before(), page.proof().after());
             return new Operation.ProvePayment(payment.index(), Bytes.of(Borsh.encode(entry)), path);
         });
     }
 
     private static Responses.LogPage oneEntry(Endpoint endpoint, long position) {
-        LogResponse response = endpoint.unary().getLog(GetLogRequest.newBuilder().setFrom(position).setLimit(1).build());
+        LogResponse response = endpoint.unary()
+                .getLog(GetLogRequest.newBuilder().setFrom(position).setLimit(1).build());
         Endpoint.checkProblem(response.getProblem(), response.getPosition());
         return Borsh.decode(Responses.LogPage.class, response.getPage().toByteArray());
     }

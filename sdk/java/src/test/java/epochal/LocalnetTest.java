@@ -71,14 +71,17 @@ class LocalnetTest {
     @Test
     void aPaymentThatWasProvedIsReturnedOnce() {
         Signer signer = client.signer(net.key, PAYER);
-        Entry entry = client.submit(signer.sign(Operation.transfer(Transfer.of(8, 9, 500)))).entry();
+        Entry entry = client.submit(signer.sign(Operation.transfer(Transfer.of(8, 9, 500))))
+                .entry();
         var paid = new PaymentId(entry.position(), 0);
         if (!client.submit(signer.sign(client.paymentProof(paid))).outcome().isDone()) {
             client.submit(signer.sign(client.paymentProof(paid)));
         }
         var back = new Operation.Return(Transfer.of(9, 8, 500), paid);
         assertEquals(new Outcome.Done(), client.submit(signer.sign(back)).outcome());
-        assertEquals(new Outcome.Refused(Refusal.RETURN_TOO_LARGE), client.submit(signer.sign(back)).outcome());
+        assertEquals(
+                new Outcome.Refused(Refusal.RETURN_TOO_LARGE),
+                client.submit(signer.sign(back)).outcome());
     }
 
     @Test

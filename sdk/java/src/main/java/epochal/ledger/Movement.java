@@ -39,7 +39,9 @@ public record Movement(
         EXPIRE(1, 0),
         BOND(-1, 0),
         WITHDRAW(0, 1),
-        MESSAGE(0, 0);
+        MESSAGE(0, 0),
+        NET_CREDIT(0, 1),
+        NET_DEBIT(-1, 0);
 
         private final int payerSign;
         private final int payeeSign;
@@ -95,6 +97,8 @@ public record Movement(
         } else if (operation instanceof Operation.Message message && isDone) {
             var nothing = new Transfer(message.from(), message.to(), BigInteger.ZERO, message.reference());
             return List.of(between(Kind.MESSAGE, nothing, Optional.empty(), Optional.empty()));
+        } else if (operation instanceof Operation.SettleNet set && isDone) {
+            return netted(set.payments());
         } else if (operation instanceof Operation.SetStake bond && outcome instanceof Outcome.Moved moved) {
             return List.of(oneSided(Kind.BOND, bond.account(), moved.amount(), Optional.empty()));
         } else if (operation instanceof Operation.Withdraw back && outcome instanceof Outcome.Moved moved) {
@@ -114,6 +118,17 @@ public record Movement(
                 .filter(index -> !refused.contains(index))
                 .mapToObj(index -> between(Kind.TRANSFER, transfers.get(index), Optional.empty(), Optional.empty())
                         .at(index))
+                .toList();
+    }
+
+    private static List<Movement> netted(List<Operation.QueuedPayment> payments) {
+        int count = payments.size();
+        return IntStream.range(0, 2 * count)
+                .mapToObj(index -> {
+                    Kind kind = index < count ? Kind.NET_CREDIT : Kind.NET_DEBIT;
+                    return between(kind, payments.get(index % count).transfer(), Optional.empty(), Optional.empty())
+                            .at(index);
+                })
                 .toList();
     }
 

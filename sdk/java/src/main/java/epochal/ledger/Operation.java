@@ -253,7 +253,8 @@ public sealed interface Operation {
         public Detailed {
             boolean isLone =
                     operation instanceof Transfers batch && batch.transfers().size() == 1;
-            List<Class<?>> others = List.of(Hold.class, Accept.class, Reject.class, Return.class, Message.class);
+            List<Class<?>> others =
+                    List.of(Hold.class, Accept.class, Reject.class, Return.class, Message.class, Queue.class);
             require(isLone || others.contains(operation.getClass()), "details go with one payment or message");
         }
     }
@@ -296,4 +297,33 @@ public sealed interface Operation {
     @Variant(43)
     @SentBy(Role.CLIENT)
     record ApprovePayment(int spender, Transfer transfer, int seconds) implements Operation {}
+
+    /** Leaves a payment for anyone to settle, together with others. With a set, it is one leg of that deal. */
+    @Variant(44)
+    @SentBy(Role.CLIENT)
+    record Queue(Transfer transfer, int seconds, Optional<Bytes> set) implements Operation {
+        /** Checks the duration. */
+        public Queue {
+            require(seconds >= 1 && seconds <= 604_800, "a payment is queued for 1 second to 7 days");
+        }
+    }
+
+    /** Cancels the payment that was queued at a position. */
+    @Variant(45)
+    @SentBy(Role.CLIENT)
+    record Unqueue(long position) implements Operation {}
+
+    /** Makes queued payments all at once, if each payer's net sum is covered. */
+    @Variant(46)
+    @SentBy(Role.CLIENT)
+    record SettleNet(List<QueuedPayment> payments) implements Operation {
+        /** Checks the number of payments. */
+        public SettleNet {
+            payments = List.copyOf(payments);
+            require(!payments.isEmpty() && payments.size() <= 512, "a set holds from 1 to 512 payments");
+        }
+    }
+
+    /** A payment, with the position at which it was queued. */
+    record QueuedPayment(long position, Transfer transfer) {}
 }

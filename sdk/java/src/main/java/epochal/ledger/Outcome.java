@@ -9,7 +9,10 @@ import java.util.List;
 public sealed interface Outcome {
     /** Returns whether all that was asked was done. */
     default boolean isDone() {
-        return !(this instanceof Refused || this instanceof BatchRefused || this instanceof PartlyRefused || this instanceof Pinned);
+        return !(this instanceof Refused
+                || this instanceof BatchRefused
+                || this instanceof PartlyRefused
+                || this instanceof Pinned);
     }
 
     /** All that was asked was done. */

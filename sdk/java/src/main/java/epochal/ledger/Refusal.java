@@ -58,5 +58,6 @@ public enum Refusal {
     ABOVE_PAYMENT_CAP,
     ABOVE_DAILY_CAP,
     NOT_APPROVED,
-    NOT_APPROVER
+    NOT_APPROVER,
+    NOT_QUEUED
 }

@@ -1,0 +1,92 @@
+//! Queued payments, and the sets in which they settle.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochal_protocol::Refusal::*;
+use epochal_protocol::{
+    ClientId, Entry, Hash, Operation, Outcome, Position, PublicKey, QueuedPayment, Refusal, Time, Transfer,
+    set_digest,
+};
+
+use super::payments::{Payments, unless};
+use super::state::State;
+
+struct Waiting {
+    sender: ClientId,
+    key: Option<PublicKey>,
+    transfer: Transfer,
+    set: Option<Hash>,
+    until: Time,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    waiting: BTreeMap<Position, Waiting>,
+    /// The present key of each client whose first was replaced or revoked.
+    keys: BTreeMap<ClientId, Option<PublicKey>>,
+}
+
+impl Queue {
+    /// Follows an operator's request that was done.
+    pub fn follow(&mut self, operation: &Operation) {
+        match *operation {
+            Operation::RotateClient { client, key } => self.keys.insert(client, Some(key)),
+            Operation::RevokeClient { client } => self.keys.insert(client, None),
+            _ => None,
+        };
+    }
+
+    pub fn add(
+        &mut self,
+        entry: &Entry,
+        sender: ClientId,
+        transfer: Transfer,
+        seconds: u32,
+        set: Option<Hash>,
+    ) {
+        let (key, until) = (
+            entry.request().map(|(request, _)| request.key()),
+            entry.time + Duration::from_secs(seconds.into()),
+        );
+        self.waiting.insert(entry.position, Waiting { sender, key, transfer, set, until });
+    }
+
+    pub fn cancel(&mut self, state: &State, by: ClientId, position: Position) -> Result<Outcome, Refusal> {
+        let waiting = self.waiting.get(&position).ok_or(NotQueued)?;
+        unless(
+            waiting.until <= state.now || state.member_of(by) != state.member_of(waiting.sender),
+            NotQueued,
+        )?;
+        let is_owner = state.account(waiting.transfer.from).is_some_and(|payer| payer.owner == by);
+        unless(by != waiting.sender && !is_owner, NotOwner)?;
+        self.waiting.remove(&position);
+        Ok(Outcome::Done)
+    }
+
+    /// The changes that the set makes, or the index at which it is refused, and why.
+    pub fn settle<'a>(
+        &mut self,
+        state: &'a State,
+        set: &[QueuedPayment],
+    ) -> Result<Payments<'a>, (u32, Refusal)> {
+        let transfers = Vec::from_iter(set.iter().map(|payment| payment.transfer));
+        let (digest, mut payments, mut taken) =
+            (set_digest(transfers.clone()), Payments::over(state), BTreeSet::new());
+        for (index, QueuedPayment { position, transfer }) in (0..).zip(set) {
+            state.account(transfer.from).ok_or((index, UnknownAccount))?;
+            let stands = |it: &&Waiting| {
+                it.transfer == *transfer
+                    && state.now < it.until
+                    && it.set.is_none_or(|set| set == digest)
+                    && self.keys.get(&it.sender).is_none_or(|key| *key == it.key)
+                    && taken.insert(*position)
+            };
+            let waiting = self.waiting.get(position).filter(stands).ok_or((index, NotQueued))?;
+            payments.allow(waiting.sender, transfer, None).map_err(|why| (index, why))?;
+        }
+        payments.net(&transfers)?;
+        self.waiting.retain(|position, _| !taken.contains(position));
+        Ok(payments)
+    }
+}

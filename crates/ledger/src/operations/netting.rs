@@ -1,0 +1,124 @@
+//! Queued payments, and sets of them that settle together.
+//!
+//! Each payer signs its own payment, in a request of its own. Anyone may then name a set, and the ledger only checks it. So
+//! neither the search for a set nor a second signature ever slows a block.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::state_tree::address_of;
+use epochal_protocol::{
+    Account, AccountId, ClientId, Domain, Hash, Outcome, Position, PublicKey, QueuedPayment, Refusal,
+    Transfer, set_digest,
+};
+
+use crate::context::{ExecutionContext, Failure, Verdict, require};
+use crate::notes::{self, Key, Savepoint};
+use crate::operations::{accounts, clients, spending};
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Queued {
+    sender: ClientId,
+    /// The owner of the account that it debits.
+    owner: ClientId,
+    terms: Hash,
+}
+
+/// They include the sender's key, so that replacing or revoking a stolen key also stops what the thief has queued.
+fn terms(key: Option<PublicKey>, transfer: &Transfer, set: Option<Hash>) -> Hash {
+    Domain::QUEUED.digest(&(key, transfer, set))
+}
+
+/// Queues a payment that the client could make, given the funds. `position` is that of the request's entry.
+pub fn queue(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    transfer: &Transfer,
+    seconds: u32,
+    set: Option<Hash>,
+    position: Position,
+) -> Verdict {
+    let [payer, _] = accounts::parties(context, client, transfer)?;
+    let queued = Queued {
+        sender: client,
+        owner: payer.owner,
+        terms: terms(clients::key(context, client)?, transfer, set),
+    };
+    let (member, expires) =
+        (clients::member(context, client)?, context.time + Duration::from_secs(seconds.into()));
+    notes::add(context, member, Key::Queued(position), expires, queued).map(|()| Outcome::Done)
+}
+
+pub fn unqueue(context: &mut ExecutionContext, client: ClientId, position: Position) -> Verdict {
+    let member = clients::member(context, client)?;
+    let note = notes::get::<Queued>(context, member, Key::Queued(position))?.ok_or(Refusal::NotQueued)?;
+    require([note.value.sender, note.value.owner].contains(&client), Refusal::NotOwner)?;
+    note.remove(context)?;
+    Ok(Outcome::Done)
+}
+
+/// Makes all the payments, or none.
+pub fn settle(context: &mut ExecutionContext, payments: &[QueuedPayment]) -> Verdict {
+    let opened = context.registry.accounts;
+    let named = payments.iter().flat_map(|payment| [payment.transfer.from, payment.transfer.to]);
+    context.state.prefetch(named.filter(|account| account.0 < opened).filter_map(address_of))?;
+    let savepoint = Savepoint::new(context);
+    match net(context, payments) {
+        Ok(after) => {
+            // Posting counts one more.
+            let mut post = |(id, it): (_, Account)| {
+                accounts::post(context, id, Account { postings: it.postings - 1, ..it })
+            };
+            after.into_iter().try_for_each(&mut post).map(|()| Outcome::Done)
+        }
+        Err((index, Failure::Refused(refusal))) => {
+            savepoint.restore(context)?;
+            Ok(Outcome::BatchRefused(index, refusal))
+        }
+        Err((_, damage)) => Err(damage),
+    }
+}
+
+/// Takes the payments out of the queue, and returns their accounts as they are to be. A failure comes with the index of
+/// the payment that met it.
+fn net(
+    context: &mut ExecutionContext,
+    payments: &[QueuedPayment],
+) -> Result<BTreeMap<AccountId, Account>, (u32, Failure)> {
+    let set = set_digest(payments.iter().map(|payment| payment.transfer));
+    let mut after = BTreeMap::new();
+    for (index, payment) in (0..).zip(payments) {
+        let parties = take(context, payment, set).map_err(|failure| (index, failure))?;
+        let Transfer { from, to, .. } = payment.transfer;
+        // A payment is two movements, each of which names both accounts.
+        for (id, account) in BTreeMap::from_iter([from, to].into_iter().zip(parties)) {
+            after.entry(id).or_insert(account).postings += 2;
+        }
+    }
+    for (index, &QueuedPayment { transfer: Transfer { to, amount, .. }, .. }) in (0..).zip(payments) {
+        after.insert(to, accounts::credit(after[&to], amount).map_err(|refusal| (index, refusal.into()))?);
+    }
+    for (index, &QueuedPayment { transfer: Transfer { from, amount, .. }, .. }) in (0..).zip(payments) {
+        after.insert(from, accounts::debit(after[&from], amount).map_err(|refusal| (index, refusal.into()))?);
+    }
+    Ok(after)
+}
+
+/// Takes one payment out of the queue, if its sender could still make it, and returns its two accounts.
+fn take(context: &mut ExecutionContext, payment: &QueuedPayment, set: Hash) -> Result<[Account; 2], Failure> {
+    let QueuedPayment { position, transfer } = payment;
+    let owner = accounts::read(context, transfer.from)?.owner;
+    let member = clients::member(context, owner)?;
+    let note = notes::get::<Queued>(context, member, Key::Queued(*position))?.ok_or(Refusal::NotQueued)?;
+    let Queued { sender, terms: signed, .. } = note.value;
+    let key = clients::key(context, sender)?;
+    require(
+        [None, Some(set)].into_iter().any(|set| signed == terms(key, transfer, set)),
+        Refusal::NotQueued,
+    )?;
+    let parties = accounts::parties(context, sender, transfer)?;
+    spending::count(context, sender, &parties[0], transfer)?;
+    note.remove(context)?;
+    Ok(parties)
+}
