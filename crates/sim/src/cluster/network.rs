@@ -11,6 +11,7 @@ use epochal_replica::streams::TrafficClass;
 use epochal_replica::{Event, Message, limits};
 
 use super::message_counts::MessageCounts;
+use super::resources::long_haul::LongHaul;
 use crate::world::SimEvent;
 use crate::{MachineId, Verdict, World};
 
@@ -48,6 +49,7 @@ pub(crate) struct Network {
     pub silent: BTreeSet<(MachineId, MachineId)>,
     /// The directions that are blocked in a way that breaks the connection.
     pub severed: BTreeSet<(MachineId, MachineId)>,
+    pub long_haul: LongHaul,
     pub filter: Option<Filter>,
     pub loses_overdue_lists: bool,
     sent: MessageCounts,
@@ -151,6 +153,10 @@ impl World {
             return false;
         }
         let busy_until = &mut link.busy_until[usize::from(message.class() == TrafficClass::CatchUp)];
+        let hardware = self.plan.hardware.as_ref();
+        let queued =
+            hardware.map(|hardware| network.long_haul.carry(hardware, self.now, (from, to), &message));
+        let delay = delay + queued.unwrap_or_default();
         *busy_until = (self.now + delay + self.rng.up_to(link_faults.jitter)).max(*busy_until);
         let mut arrival = *busy_until;
         let delivery = |message| SimEvent::Delivery { from, to, connection, message };

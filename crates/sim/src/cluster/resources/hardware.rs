@@ -18,6 +18,8 @@ pub struct Hardware {
     pub threads: Option<usize>,
     /// Machine `m` is at site `m % sites`.
     pub round_trips: RoundTrips,
+    /// What each host can send to each other site, in Mbit/s. With `None`, all that its own link carries.
+    pub long_haul_mbit: Option<u32>,
     /// Whether each node's configuration names its site, if the sites are apart.
     pub declares_sites: bool,
     /// The processor time that work takes.
@@ -63,6 +65,7 @@ impl Default for Hardware {
             hosts: None,
             threads: None,
             round_trips: RoundTrips::even(1, Duration::ZERO),
+            long_haul_mbit: None,
             declares_sites: true,
             costs: Costs::SMALL_STATE,
         }

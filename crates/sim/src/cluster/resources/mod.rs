@@ -20,6 +20,7 @@ mod credit;
 mod hardware;
 pub(crate) mod limits;
 mod links;
+pub(crate) mod long_haul;
 mod runtime;
 mod scheduler;
 mod stages;

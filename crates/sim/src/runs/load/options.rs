@@ -95,6 +95,9 @@ pub struct Load {
     /// What each host can receive [default: what it can send]
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
     ingress_mbit: Vec<u32>,
+    /// What each host can send to each other site [default: no limit of its own]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    long_haul_mbit: Option<u32>,
     /// What each host's disk reads and writes, in MB/s
     #[arg(long, value_delimiter = ',', default_value = "1000", value_parser = clap::value_parser!(u32).range(1..))]
     disk_mb: Vec<u32>,
@@ -168,6 +171,7 @@ impl Load {
             hosts: self.hosts.map(usize::from),
             threads: self.threads.map(usize::from),
             round_trips: self.round_trips.clone().unwrap_or_else(even),
+            long_haul_mbit: self.long_haul_mbit,
             declares_sites: !self.undeclared_sites,
             costs: Costs { message: self.message_us.map_or(costs.message, Duration::from_micros), ..costs },
         }

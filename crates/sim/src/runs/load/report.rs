@@ -39,6 +39,8 @@ pub struct Report {
     pub started_in: Duration,
     /// The messages of each kind that were sent in a second of the measured time, for each founder.
     pub messages_per_s: BTreeMap<String, f64>,
+    /// What nodes sent to those of other sites while the load was offered.
+    pub long_haul_bytes: u64,
     /// How busy each resource was.
     pub utilisation: BTreeMap<Resource, Utilisation>,
     /// How often each notable thing happened.
@@ -180,6 +182,8 @@ impl fmt::Display for Report {
             ("rude_served", stats.rude_served),
             ("handovers", self.handovers),
             ("seats", self.seats),
+            ("long_haul_mb", (self.long_haul_bytes / 1_000_000) as usize),
+            ("blocks_fetched", self.coverage.count("FetchedBlock") as usize),
             ("timeouts", self.timeouts as usize),
             ("dropped_messages", self.coverage.count("message dropped at a full link") as usize),
         ];

@@ -46,6 +46,7 @@ impl Load {
 
         let (start, blocks_before) = (world.elapsed(), world.safety_checker.blocks());
         let (timeouts_before, sent_before) = (world.coverage.count("TimedOut"), world.messages_sent());
+        let long_haul_before = world.network.long_haul.bytes;
         let (mut samples, mut script) = (Samples::default(), self.script().into_iter().peekable());
         samples.take(world);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, self.rude_rate));
@@ -68,6 +69,7 @@ impl Load {
             (count > 0).then_some((kind, count as f64 / validator_seconds))
         };
         let messages_per_s = world.messages_sent().into_iter().filter_map(rate).collect();
+        let long_haul_bytes = world.network.long_haul.bytes - long_haul_before;
 
         world.offer(0);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, 0));
@@ -91,6 +93,7 @@ impl Load {
             blocks,
             started_in,
             messages_per_s,
+            long_haul_bytes,
             timeouts: world.coverage.count("TimedOut") - timeouts_before,
             utilisation: samples.summarise(world),
             coverage: world.coverage.clone(),
