@@ -150,6 +150,7 @@ fn shard(header: &Header, payload: &Payload) -> Shard {
     let coding = Some(ErasureCoding { needed: 1, total: 2, root: tree.after().root() });
     let proof = RangeProof { before: Vec::new(), after: vec![Hash::ZERO] };
     Shard {
+        audience: epochal_replica::Audience::EVERYONE,
         proposal: NETWORK.propose(Header { coding, ..header.clone() }),
         index: 0,
         bytes: bytes.into(),
@@ -178,6 +179,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         view: View(1),
         can_lead: true,
         is_whole: true,
+        is_short_of_shards: false,
         site: None,
         rested_at: Default::default(),
         can_vote: true,

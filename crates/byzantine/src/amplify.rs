@@ -85,6 +85,12 @@ impl ByzantineNode {
         };
         let proof = RangeProof::build(0..1, total.into(), |subtree| tree.get(subtree).ok_or(())).ok()?;
         let proposal = Proposal::sign(self.committee.network(), header, self.key()?);
-        Some(Shard { proposal, index: 0, bytes: bytes.into(), proof })
+        Some(Shard {
+            proposal,
+            index: 0,
+            bytes: bytes.into(),
+            proof,
+            audience: epochal_replica::Audience::EVERYONE,
+        })
     }
 }

@@ -8,7 +8,7 @@ use epochal_consensus::{Keyring, Signed};
 use epochal_protocol::{
     Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
 };
-use epochal_replica::{Action, Call, Event, Message, Milestone, Replica, Task, TaskResult, Tuning};
+use epochal_replica::{Action, Call, Event, Message, Milestone, Replica, SiteName, Task, TaskResult, Tuning};
 
 use crate::long_chain::LongChain;
 use crate::stuff::Stuffing;
@@ -44,6 +44,7 @@ pub struct ByzantineNode {
     /// The view of its latest early block, and the height of that block's parent.
     pub(crate) early_block: Option<(Epoch, View, Height)>,
     pub(crate) signers: Signers,
+    pub(crate) first_site: Option<SiteName>,
     /// The replica's configured grace period, which `whisper` overrides while it lasts.
     grace_ms: u64,
     stuffing: Stuffing,
@@ -77,6 +78,7 @@ impl ByzantineNode {
             amplified: None,
             early_block: None,
             signers: Signers::default(),
+            first_site: None,
             grace_ms: tuning.grace_ms,
             stuffing: Stuffing::default(),
             crowder: Crowder::default(),
@@ -118,6 +120,9 @@ impl ByzantineNode {
     /// Gives the replica an event, unless a behaviour drops or delays it.
     pub fn handle(&mut self, replica: &mut Replica, now: Time, mut event: Event) {
         self.now = now;
+        if let Event::Message { message, .. } = &event {
+            self.note_site(message);
+        }
         if self.tells(Lie::Crowd)
             && let Event::Message { from, message } = &event
             && let Some(request) = self.crowder.hear(message)
@@ -216,6 +221,7 @@ impl ByzantineNode {
                     Lie::AnswerAndVanish => self.vanish(&message),
                     Lie::HideCommits => self.hide_commit(&to, &message),
                     Lie::LongChain => self.build_long_chain(&message),
+                    Lie::PackSite | Lie::InventSite => self.lie_about_site(lie, &to, &message),
                     Lie::Amplify => self.amplify(&message),
                     _ => None
                         .or_else(|| self.as_leader(lie, &to, &message))

@@ -181,7 +181,13 @@ impl ByzantineNode {
             let proof =
                 RangeProof::build(leaf..leaf + 1, TOTAL.into(), |subtree| tree.get(subtree).ok_or(()))
                     .ok()?;
-            let shard = Shard { proposal: proposal.clone(), index, bytes: shard(index).into(), proof };
+            let shard = Shard {
+                proposal: proposal.clone(),
+                index,
+                bytes: shard(index).into(),
+                proof,
+                audience: epochal_replica::Audience::EVERYONE,
+            };
             Some((to.to_vec(), Message::Shard(shard)))
         };
         (0..TOTAL).map(sending).collect()

@@ -13,6 +13,7 @@ mod lie;
 mod long_chain;
 mod retired_keys;
 mod server;
+mod site;
 mod stuff;
 mod voter;
 mod whisper;

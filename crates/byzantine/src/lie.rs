@@ -57,18 +57,22 @@ pub enum Lie {
     Stuff,
     /// With all its observers, asks everyone for blocks, history and state as fast as it can.
     Crowd,
+    /// Declares the first by name of the sites that it has heard of, and vouches only for seats that it has not seen relay.
+    PackSite,
+    /// Declares a site that no other node does.
+    InventSite,
 }
 
 impl Lie {
     /// Every behaviour.
     #[rustfmt::skip]
-    pub const ALL: [Self; 27] = {
+    pub const ALL: [Self; 29] = {
         use Lie::*;
         [
             Equivocate, Withhold, Censor, ForgeReads, CorruptChunks, StaleKeys, Slow, BadStripes, BadRequests,
             WrongStatements, WrongTimes, SilentRelay, SpoilVotes, RogueKeys, AnswerAndVanish, Flood, DropRequests,
             EarlyBlocks, LateQc, FalseConfirmations, HideCommits, FalseAge, LongChain, Amplify, Whisper,
-            Stuff, Crowd,
+            Stuff, Crowd, PackSite, InventSite,
         ]
     };
 }

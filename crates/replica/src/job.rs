@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
-    BatchVerifier, BlockRef, Header, LedgerHead, NetworkId, Payload, Position, ProvedEntries, PublicKey,
-    Receipt, Request, SeededRng, Time, Verified,
+    BatchVerifier, BlockRef, Header, LedgerHead, NetworkId, Payload, Position, ProvedEntries, Receipt,
+    Request, SeededRng, Time, Verified,
 };
 use rand::SeedableRng;
 
 use crate::CallId;
-use crate::blocks::{self, BlockBody, PayloadPart, Slot, Verdict};
+use crate::blocks::{self, BlockBody, PayloadPart, Relays, Slot, Verdict};
 use crate::execution::ReceiptBatch;
 use crate::mempool::{BatchCheck, CheckedBatch};
 use crate::sync::state::{StateSyncJob, StateSyncJobResult};
@@ -38,7 +38,7 @@ pub(crate) enum Work {
     Requests(Checker, Vec<Request>),
     Batch(BatchCheck),
     /// The requests of our own next block, and its relays.
-    Build(Slot, Vec<Request>, Vec<PublicKey>),
+    Build(Slot, Vec<Request>, Relays),
     Entries(Position, ProvedEntries, LedgerHead),
     StateSync(StateSyncJob),
 }

@@ -64,7 +64,7 @@ pub use job::{Job, JobResult, JobStep};
 pub use message::*;
 pub use peers::Activity;
 pub use replica::{Replica, Setup};
-pub use site::SiteName;
+pub use site::{Audience, SiteName};
 pub use status::*;
 pub use sync::state::{StateSyncAnswer, StateSyncMessage, StateSyncProgress, StateSyncTuning, Want};
 pub use task::*;

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
+use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, Payload, Position, Proposal,
-    ProvedEntries, Qc, Request, SignatureShare, StandIn, Time, Timeout, View, Vote,
+    ProvedEntries, Qc, Request, SeatIndex, SignatureShare, StandIn, Time, Timeout, View, Vote,
 };
 
 use crate::limits;
+use crate::site::{Audience, MAX_SITES};
 use crate::streams::TrafficClass;
 use crate::{Shard, SiteName, StateSyncMessage};
 
@@ -139,6 +141,13 @@ pub enum Message {
     StandIn(StandIn),
     /// The sender has fallen far behind. That counts if its member asks for more stake.
     Lagging,
+    /// The seats of the sender's site that it has lately seen relay, for the next leader, which cannot see that from afar.
+    Relayers {
+        /// The epoch by which the seats are numbered.
+        epoch: Epoch,
+        /// The seats.
+        seats: Vec<SeatIndex>,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -165,6 +174,8 @@ pub struct PeerStatus {
     pub site: Option<SiteName>,
     /// How far the log was committed when it last rested. Its view may be seconds old, so that vouches for no reader who knows less.
     pub rested_at: Position,
+    /// Whether that site's relays have left it short, so that it wants shards from the others too.
+    pub is_short_of_shards: bool,
 }
 
 impl Message {
@@ -176,6 +187,10 @@ impl Message {
             }
             Self::Report { certificates, .. } if certificates.len() > 3 => {
                 Err(Invalid::Shape("a report holds at most three certificates"))
+            }
+            Self::Relayers { seats, .. } if seats.len() > MAX_SEATS => Err(Invalid::Shape("too many relays")),
+            Self::Shard(Shard { audience: Audience::Outside(sites), .. }) if sites.len() > MAX_SITES => {
+                Err(Invalid::Shape("too many sites"))
             }
             _ => Ok(()),
         }
@@ -239,6 +254,7 @@ impl Message {
             | Self::Report { epoch, .. }
             | Self::FetchBlocks { epoch, .. }
             | Self::RollCall { epoch, .. }
+            | Self::Relayers { epoch, .. }
             | Self::Backlog { epoch, .. } => *epoch,
             _ => return None,
         })

@@ -395,6 +395,7 @@ impl Replica {
                 Outcome::HighQc { .. } if !self.is_ready() => {}
                 Outcome::HighQc { qc, is_own } => self.participation.on_qc(&self.cx, &qc, is_own),
                 Outcome::MayLackView(leader) => self.ping(vec![leader]),
+                Outcome::ShortOfShards => self.ping(self.peers.connected_seats(&self.cx)),
                 Outcome::Accused(evidence) => self.epoch.accuse(&self.cx, evidence, &mut self.out),
             }
         }

@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 const NAME_BYTES: usize = 32;
+/// A site counts if it has one part in so many of the stake. So there are at most this many.
+pub(crate) const MAX_SITES: usize = 10;
 
 /// A data centre or a city, within which links are short and cheap. Nodes that give the same name take each other for
 /// neighbours. It is only a hint: nothing that is valid or committed depends on it.
@@ -15,6 +17,20 @@ const NAME_BYTES: usize = 32;
 )]
 #[serde(try_from = "String", into = "String")]
 pub struct SiteName([u8; NAME_BYTES]);
+
+/// Those to whom a relay should pass a shard. It names sites, since the sender and its relays need not agree on which count.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Audience {
+    /// The nodes that declare none of these sites, and those that are short of shards.
+    Outside(Vec<SiteName>),
+    /// The nodes that declare this site.
+    Site(SiteName),
+}
+
+impl Audience {
+    /// Every node.
+    pub const EVERYONE: Self = Self::Outside(Vec::new());
+}
 
 impl SiteName {
     /// The name of a site that a test or a lab knows by its number.

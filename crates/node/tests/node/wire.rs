@@ -68,8 +68,13 @@ fn samples() -> Vec<(&'static str, Message)> {
     };
     let proposal = Proposal { header, signature };
     let proof = RangeProof { before: vec![hash(29)], after: vec![hash(30)] };
-    let shard =
-        Shard { proposal: proposal.clone(), index: 31, bytes: vec![32, 33].into(), proof: proof.clone() };
+    let shard = Shard {
+        proposal: proposal.clone(),
+        index: 31,
+        bytes: vec![32, 33].into(),
+        proof: proof.clone(),
+        audience: epochal_replica::Audience::Site("frankfurt".parse().unwrap()),
+    };
 
     let next = vec![Seat {
         member: MemberId(34),
@@ -87,6 +92,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         view,
         can_lead: true,
         is_whole: true,
+        is_short_of_shards: false,
         site: Some("frankfurt".parse().unwrap()),
         rested_at: Default::default(),
         can_vote: true,
@@ -121,6 +127,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("backlog", Message::Backlog { epoch, view }),
         ("roll_call", Message::RollCall { epoch, position: Position(9) }),
         ("lagging", Message::Lagging),
+        ("relayers", Message::Relayers { epoch, seats: vec![seat] }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),
         ("checkpoint-share", Message::CheckpointShare { digest: hash(52), share, commit_proof: qc.clone() }),

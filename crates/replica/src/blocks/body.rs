@@ -1,9 +1,10 @@
 //! The body of a leader's next block, which the ordering thread or a worker makes from its requests.
 
 use epochal_protocol::meter::{self, Usage};
-use epochal_protocol::{BlockRef, Hash, Payload, PublicKey, Request, View};
+use epochal_protocol::{BlockRef, Hash, Payload, Request, View};
 
 use super::erasure::Shards;
+use super::relays::Relays;
 
 /// The place of a block that is yet to be proposed: its view and its parent.
 pub(crate) type Slot = (View, BlockRef);
@@ -17,17 +18,16 @@ pub(crate) struct BlockBody {
     pub weight: usize,
     /// `None` if the block is sent whole to every peer.
     pub shards: Option<Shards>,
-    /// One for each shard.
-    pub relays: Vec<PublicKey>,
+    pub relays: Relays,
 }
 
 impl BlockBody {
     /// Encodes the requests, and erasure codes them if there are relays.
-    pub fn new(requests: Vec<Request>, relays: Vec<PublicKey>) -> Self {
+    pub fn new(requests: Vec<Request>, relays: Relays) -> Self {
         let payload = Payload::new(&requests);
-        let shards = (!relays.is_empty()).then(|| {
+        let shards = relays.shards_for(payload.bytes().len()).map(|total| {
             meter::note(Usage::ErasureCode(payload.bytes().len()));
-            Shards::encode(payload.bytes(), relays.len())
+            Shards::encode(payload.bytes(), total)
         });
         Self {
             hash: payload.hash(),
@@ -39,6 +39,6 @@ impl BlockBody {
     }
 
     pub fn empty() -> Self {
-        Self::new(Vec::new(), Vec::new())
+        Self::new(Vec::new(), Relays::default())
     }
 }

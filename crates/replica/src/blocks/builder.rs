@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use epochal_protocol::{PublicKey, Request, Time};
+use epochal_protocol::{Request, Time};
 
 use super::body::{BlockBody, Slot};
+use super::relays::Relays;
 use crate::job::Work;
 use crate::outbox::Outbox;
 
@@ -24,7 +25,7 @@ pub(crate) struct BlockBuilder {
     /// The latest slot that was given to a worker, and its body once that is back.
     handed_over: Option<(Slot, Option<BlockBody>)>,
     /// Until it is back: when to give up on the worker, and what to build it from.
-    fallback: Option<(Time, Vec<Request>, Vec<PublicKey>)>,
+    fallback: Option<(Time, Vec<Request>, Relays)>,
 }
 
 impl BlockBuilder {
@@ -33,7 +34,7 @@ impl BlockBuilder {
         &mut self,
         slot: Slot,
         requests: Vec<Request>,
-        relays: Vec<PublicKey>,
+        relays: Relays,
         now: Time,
         pace: Duration,
         out: &mut Outbox,
@@ -78,7 +79,9 @@ impl BlockBuilder {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{BlockId, BlockRef, Height, NetworkId, Position, SeededRng, Time, View};
+    use epochal_protocol::{
+        BlockId, BlockRef, Height, NetworkId, Position, PublicKey, SeededRng, Time, View,
+    };
     use rand::SeedableRng;
 
     use super::*;
@@ -93,7 +96,7 @@ mod tests {
     /// Builds a block of 160 KB, and returns it and whether a worker was asked to.
     fn build(builder: &mut BlockBuilder, slot: Slot, pace_ms: u64) -> (BlockBody, bool) {
         let mut out = Outbox::new(NetworkId::ZERO, SeededRng::seed_from_u64(0), Position(0), Time(0));
-        let (requests, relays) = (transfers(0, 0..4, 1000), vec![PublicKey::ZERO; 6]);
+        let (requests, relays) = (transfers(0, 0..4, 1000), Relays::for_everyone(vec![PublicKey::ZERO; 6]));
         if let Some(body) =
             builder.build(slot, requests, relays, Time(0), Duration::from_millis(pace_ms), &mut out)
         {

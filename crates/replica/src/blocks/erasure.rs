@@ -10,6 +10,7 @@ use epochal_protocol::{Domain, ErasureCoding, Header, Invalid, Payload, Proposal
 use reed_solomon_simd::rate::{RateDecoder, RateEncoder};
 
 use super::small_shards::SmallShardEngine;
+use crate::Audience;
 
 /// One erasure-coded piece of a block's payload, with all that is needed to verify it alone.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,8 @@ pub struct Shard {
     pub bytes: Bytes,
     /// Its Merkle proof under the header's root.
     pub proof: RangeProof,
+    /// To whom the recipient should pass it, if it comes from the leader.
+    pub audience: Audience,
 }
 
 impl Shard {
@@ -76,7 +79,13 @@ impl Shards {
             let subtree =
                 |subtree| Ok::<_, Infallible>(self.tree.get(subtree).expect("the whole tree is held"));
             let Ok(proof) = RangeProof::build(index..index + 1, self.shards.len() as u64, subtree);
-            Shard { proposal: proposal.clone(), index: index as u16, bytes: bytes.clone(), proof }
+            Shard {
+                proposal: proposal.clone(),
+                index: index as u16,
+                bytes: bytes.clone(),
+                proof,
+                audience: Audience::EVERYONE,
+            }
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Block dissemination: how a block gets from its leader into every validator's block tree.
 //!
-//! A small block goes straight to everyone. A large one is erasure coded, and each shard goes to one relay, which
-//! passes it to everyone. Whatever does not come by itself is fetched.
+//! A small block goes straight to everyone. A large one is erasure coded, and each shard goes to one relay in each site, which
+//! passes it to everyone there. Whatever does not come by itself is fetched.
 
 mod body;
 mod builder;
@@ -10,8 +10,10 @@ mod fetch;
 mod held;
 mod payload_part;
 mod pending;
+mod relay_duty;
 mod relays;
 mod server;
+mod shortfall;
 mod small_shards;
 
 pub(crate) use body::{BlockBody, Slot};
@@ -22,8 +24,10 @@ pub(crate) use fetch::BlockFetcher;
 pub(crate) use held::HeldBlocks;
 pub(crate) use payload_part::{PayloadPart, Verdict};
 pub(crate) use pending::{PendingBlocks, is_long_stall, replay_height, voters_may_be_full};
-pub(crate) use relays::{choose_relays, relay};
+pub(crate) use relay_duty::RelayDuty;
+pub(crate) use relays::{Choice, Relays};
 pub(crate) use server::{BlockRequest, BlockServer};
+pub(crate) use shortfall::Shortfall;
 pub(crate) use small_shards::SmallShardEngine;
 
 #[cfg(test)]

@@ -31,8 +31,6 @@ pub(crate) struct PendingBlocks {
     /// The first proposal admitted in each place above the last commit. It outlasts its block and its view, since a
     /// rival can arrive after the one was abandoned or the other has ended.
     signed: BTreeMap<(Height, View), Proposal>,
-    /// The highest block of which we have relayed a shard. We relay at most one of each.
-    relayed: Rank,
 }
 
 #[derive(Debug)]
@@ -235,22 +233,26 @@ impl PendingBlocks {
 
     /// The shard to relay, given one that came from its block's leader. It carries the proposal that we verified, since the
     /// leader could have spoiled a signature in this copy to get us banned.
-    pub fn take_relay(
-        &mut self,
+    pub fn to_relay(
+        &self,
         at: BlockRef,
         shard: Shard,
         view: View,
         tree: &BlockTree,
     ) -> Result<Option<Shard>, Invalid> {
-        let rank = shard.proposal.header.rank();
-        let Some(proposal) = self.proposal(at, tree).filter(|_| rank > self.relayed && rank.view <= view)
-        else {
+        let Some(proposal) = self.proposal(at, tree).filter(|proposal| proposal.header.view <= view) else {
             return Ok(None);
         };
         let shard = Shard { proposal: proposal.clone(), ..shard };
         shard.verify()?;
-        self.relayed = rank;
         Ok(Some(shard))
+    }
+
+    /// How many shards of a block are held and how many are needed, while they are being gathered.
+    pub fn gathered(&self, at: BlockRef) -> Option<(usize, usize)> {
+        let pending = self.blocks.get(&at)?;
+        let Body::Gathering(held) = &pending.body else { return None };
+        Some((held.len(), pending.header().coding.as_ref()?.needed.into()))
     }
 
     /// Takes the verdict on a block's payload.

@@ -1,20 +1,202 @@
-//! Whom a leader asks to pass its shards on.
+//! Whom the sender of a payload asks to pass its shards on. Nothing here knows what the payload is, or who signed it.
+//!
+//! Each site with enough seats gets every shard once, and its own relays pass them round. So a byte crosses a long link once for
+//! each site. All other peers are one more audience, whose relays are drawn from the whole committee.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochal_consensus::{Safety, ViewCertificate};
 use epochal_protocol::limits::{MAX_RELAY_BYTES, MAX_SHARDS};
-use epochal_protocol::{ErasureCoding, PublicKey, SeatIndex, SeededRng, Stake};
+use epochal_protocol::{ErasureCoding, PublicKey, Seat, SeatIndex, SeededRng, Stake};
 use rand::RngExt;
 
-use super::erasure::Shard;
-use crate::Message;
+use super::relay_duty::MAX_SHARDS_PER_RELAY;
+use crate::Audience;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::peers::sites::Site;
 use crate::peers::{ONE_SITE, Peers};
 
-/// With fewer peers than this, relays save the leader little.
+/// With fewer peers than this, relays save the sender little.
 const MIN_RELAYS: usize = 6;
+/// The relays that are wanted however small the payload, within a site and for the rest. A third of them may fail.
+const SITE_RELAYS: usize = 9;
+const REST_RELAYS: usize = 12;
+/// Within a site links are fast, and each relay costs every peer a message. So a relay there sends this many times as much.
+const WITHIN_SITE: usize = 4;
+
+/// The relays of one payload. With none, it is sent whole to every peer.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Relays {
+    audiences: Vec<(Audience, Vec<PublicKey>)>,
+    seats: usize,
+}
+
+/// What the sender knows when it chooses relays.
+pub(crate) struct Choice<'a> {
+    pub cx: &'a Context,
+    pub peers: &'a Peers,
+    /// The signers of the latest certificate, who are the quickest two thirds.
+    pub quickest: BTreeSet<SeatIndex>,
+    /// How long a peer may be silent.
+    pub timeout: Duration,
+    /// The payload has at most this many.
+    pub bytes: usize,
+    /// Whether more full payloads are waiting.
+    pub is_backlogged: bool,
+}
+
+/// Two thirds of the shards are needed, and a coding is valid only if they are short enough to relay to every seat.
+fn fewest_shards(bytes: usize, seats: usize) -> usize {
+    (3 * ErasureCoding::fewest_needed(bytes, seats)).div_ceil(2).max(MIN_RELAYS)
+}
+
+impl Relays {
+    /// One shard for each of these, to pass to everyone.
+    #[cfg(test)]
+    pub fn for_everyone(relays: Vec<PublicKey>) -> Self {
+        Self { seats: relays.len(), audiences: vec![(Audience::EVERYONE, relays)] }
+    }
+
+    /// Into how many shards a payload of this length is coded, if it is.
+    pub fn shards_for(&self, bytes: usize) -> Option<usize> {
+        let relays = self.audiences.iter().map(|(_, relays)| relays.len()).min()?;
+        Some(relays.max(fewest_shards(bytes, self.seats)))
+    }
+
+    /// Who gets the shard with this index, and for which audience. A site with few seats has several shards for each relay.
+    pub fn of_shard(&self, index: u16) -> impl Iterator<Item = (PublicKey, &Audience)> {
+        self.audiences
+            .iter()
+            .map(move |(audience, relays)| (relays[usize::from(index) % relays.len()], audience))
+    }
+}
+
+impl Choice<'_> {
+    /// No relays if the payload is small, and otherwise enough that none sends for long.
+    pub fn relays(&self, rng: &mut SeededRng) -> Relays {
+        let (mut rest, sites) = (self.peers.connected(), self.peers.sites());
+        let fewest = fewest_shards(self.bytes, self.cx.seats());
+        if self.bytes * rest.len() <= self.cx.tuning.direct_bytes || fewest > MAX_SHARDS {
+            return Relays::default();
+        }
+        let (mut audiences, mut served, proven) = (Vec::new(), Vec::new(), self.peers.proven_relays(self.cx));
+        for (site, seats) in sites.all() {
+            if let Site::Named(name) = site {
+                let audience = Audience::Site(name);
+                let listeners = rest.iter().filter(|peer| self.peers.is_in(&audience, peer)).count();
+                if let Some(relays) = self.for_site(&proven, seats, listeners, fewest, rng) {
+                    audiences.push((audience, relays));
+                    served.push(name);
+                }
+            }
+        }
+        let outside = Audience::Outside(served);
+        rest.retain(|peer| self.peers.is_in(&outside, peer));
+        if !rest.is_empty() {
+            let Some(relays) = self.for_rest(&proven, rest.len(), fewest, rng) else {
+                return Relays::default();
+            };
+            audiences.push((outside, relays));
+        }
+        Relays { audiences, seats: self.cx.seats() }
+    }
+
+    /// The fewest relays that may pass so many shards to so many listeners.
+    fn fewest_relays(&self, shards: usize, listeners: usize) -> usize {
+        let for_one_shard = ErasureCoding::shard_len(self.bytes, shards * 2 / 3) * listeners.max(1);
+        shards.div_ceil((MAX_RELAY_BYTES / for_one_shard).clamp(1, MAX_SHARDS_PER_RELAY)).max(MIN_RELAYS)
+    }
+
+    /// How many relays it takes for each to send `relay_bytes`, so many `times`.
+    fn by_load(&self, listeners: usize, times: usize) -> usize {
+        (self.bytes * listeners * 3 / 2).div_ceil(self.cx.tuning.relay_bytes.max(1).saturating_mul(times))
+    }
+
+    fn for_site(
+        &self,
+        proven: &BTreeSet<PublicKey>,
+        seats: &[SeatIndex],
+        listeners: usize,
+        shards: usize,
+        rng: &mut SeededRng,
+    ) -> Option<Vec<PublicKey>> {
+        let (fewest, by_load) = (self.fewest_relays(shards, listeners), self.by_load(listeners, WITHIN_SITE));
+        let wanted = by_load.max(shards).clamp(SITE_RELAYS, MAX_SHARDS);
+        let mut relays = self.draw(proven, seats, [fewest, by_load, wanted], rng).concat();
+        relays.truncate(wanted);
+        (relays.len() >= fewest).then_some(relays)
+    }
+
+    fn for_rest(
+        &self,
+        proven: &BTreeSet<PublicKey>,
+        listeners: usize,
+        shards: usize,
+        rng: &mut SeededRng,
+    ) -> Option<Vec<PublicKey>> {
+        let Self { cx, peers, is_backlogged, .. } = *self;
+        // In one site it is processors that a backlog waits for.
+        let is_one_site = cx.round_trip < ONE_SITE;
+        let times = if is_one_site { WITHIN_SITE * (1 + usize::from(is_backlogged)) } else { 1 };
+        let (fewest, by_load) = (self.fewest_relays(shards, listeners), self.by_load(listeners, times));
+        let wanted = by_load.max(shards).clamp(REST_RELAYS, MAX_SHARDS);
+        let seats = Vec::from_iter(cx.committee.indices());
+        let mut groups = self.draw(proven, &seats, [fewest, by_load, wanted], rng);
+        // A shard that goes by a relay near us makes one long hop to other sites, and none to ours. Two thirds are needed, so
+        // if three quarters go that way no voter waits for a second long hop. It loads our site's links, so a backlog does
+        // without. Any peer can seem near, so that is never a reason to pass over one with a record.
+        if !is_one_site && !is_backlogged {
+            let mut places = (3 * wanted).div_ceil(4);
+            for group in &mut groups {
+                let (near, far): (Vec<_>, Vec<_>) = group.iter().partition(|relay| peers.is_near(cx, relay));
+                let (favoured, spare) = near.split_at(near.len().min(places));
+                places -= favoured.len();
+                *group = [favoured, &far, spare].concat();
+            }
+        }
+        let mut relays = groups.concat();
+        relays.truncate(wanted);
+        (relays.len() >= fewest).then_some(relays)
+    }
+
+    /// Draws from the quickest of these seats, and returns the preferred and the others. A third of the `wanted` may fail. So a
+    /// sixth are taken on chance, which lets them earn a record, and the rest if possible from the `proven`.
+    ///
+    /// Seats that have just been heard from make up for a want of proven ones, or of enough for the load. If there are still too
+    /// few, any will do that answers its pings.
+    fn draw(
+        &self,
+        proven: &BTreeSet<PublicKey>,
+        seats: &[SeatIndex],
+        [fewest, by_load, wanted]: [usize; 3],
+        rng: &mut SeededRng,
+    ) -> [Vec<PublicKey>; 2] {
+        let Self { cx, peers, timeout, .. } = *self;
+        let (mut candidates, mut slower) = (Vec::new(), Vec::new());
+        for seat in seats {
+            let Seat { node_key, stake, .. } = cx.committee[*seat];
+            if peers.is_connected(&node_key) {
+                if self.quickest.contains(seat) { &mut candidates } else { &mut slower }
+                    .push((node_key, stake));
+            }
+        }
+        let wants_proven = candidates.iter().filter(|(key, _)| proven.contains(key)).count() < wanted;
+        let wants_any = candidates.len() < by_load.max(fewest);
+        // Under load, a seat that is well sends votes many times in this span.
+        candidates.extend(slower.extract_if(.., |(key, _)| {
+            (wants_any || (wants_proven && proven.contains(key)))
+                && peers.was_heard_within(key, timeout / 4, cx.now)
+        }));
+        if candidates.len() < fewest {
+            slower.retain(|(key, _)| peers.suspicion(key, cx.epoch(), cx.now, timeout).is_none());
+            candidates.extend(slower);
+        }
+        let mut preferred = draw_by_stake(&candidates, fewest.max(REST_RELAYS), rng);
+        let mut others = preferred.split_off(preferred.len().min(wanted) / 6);
+        preferred.extend(others.extract_if(.., |relay| proven.contains(relay)));
+        [preferred, others]
+    }
+}
 
 /// Draws candidates in a random order that favours stake, by sequential Poisson sampling (Ohlsson, 1998): each gets
 /// a uniform number divided by its part of the stake, and those below a threshold are taken, lowest first.
@@ -50,111 +232,71 @@ fn threshold(mut parts: Vec<f64>) -> f64 {
     threshold
 }
 
-/// The relays for a payload of at most this many bytes: none if it is small, and otherwise enough that none sends for long.
-/// `is_backlogged` says that more full blocks are waiting, and a peer may be silent for `timeout`.
-pub(crate) fn choose_relays(
-    cx: &Context,
-    safety: &Safety,
-    peers: &Peers,
-    timeout: Duration,
-    bytes: usize,
-    is_backlogged: bool,
-    rng: &mut SeededRng,
-) -> Vec<PublicKey> {
-    let everyone = bytes * peers.connected().len();
-    if everyone <= cx.tuning.direct_bytes {
-        return Vec::new();
-    }
-    // Two thirds of the shards are needed, and a block is valid only if they are short enough to relay.
-    let fewest = (3 * ErasureCoding::fewest_needed(bytes, cx.seats())).div_ceil(2).max(MIN_RELAYS);
-    // Each relay costs every peer a message. Within a site the links are fast, and it is processors that a backlog
-    // waits for.
-    let is_one_site = cx.round_trip < ONE_SITE;
-    let within_site = if is_backlogged { 8 } else { 4 };
-    let burst = cx.tuning.relay_bytes.max(1) * if is_one_site { within_site } else { 1 };
-    let by_load = (everyone * 3 / 2).div_ceil(burst);
-    let wanted = by_load.max(fewest).clamp(2 * MIN_RELAYS, MAX_SHARDS);
-
-    let alive = lately_alive(cx, safety, peers, timeout, fewest, by_load).into_iter();
-    let candidates =
-        Vec::from_iter(alive.map(|seat| (cx.committee[seat].node_key, cx.committee[seat].stake)));
-    let mut relays = draw_by_stake(&candidates, fewest.max(2 * MIN_RELAYS), rng);
-    // A third may fail. So a sixth are taken on chance, and the rest if possible on their record.
-    let mut unproven = relays.split_off(relays.len().min(wanted / 6));
-    relays.extend(unproven.extract_if(.., |relay| peers.has_relayed_lately(relay, cx.now)));
-    // A shard that goes by a relay near us makes one long hop to other sites, and none to ours. Two thirds are needed, so
-    // if three quarters go that way no voter waits for a second long hop. It loads our site's links, so a backlog does
-    // without. Any peer can seem near, so that is never a reason to pass over one with a record.
-    if !is_one_site && !is_backlogged {
-        let mut places = (3 * wanted).div_ceil(4);
-        for group in [&mut relays, &mut unproven] {
-            let (near, far): (Vec<_>, Vec<_>) = group.iter().partition(|relay| peers.is_near(cx, relay));
-            let (favoured, spare) = near.split_at(near.len().min(places));
-            places -= favoured.len();
-            *group = [favoured, &far, spare].concat();
-        }
-    }
-    relays.extend(unproven);
-    relays.truncate(wanted);
-    if relays.len() < fewest { Vec::new() } else { relays }
-}
-
-/// The connected signers of the latest certificate, who are the quickest two thirds. If the load calls for more relays
-/// than that, every seat that has just been heard from, since otherwise those two thirds would send half as much again.
-/// If there are still too few, every seat that answers its pings.
-fn lately_alive(
-    cx: &Context,
-    safety: &Safety,
-    peers: &Peers,
-    timeout: Duration,
-    fewest: usize,
-    by_load: usize,
-) -> Vec<SeatIndex> {
-    let high_qc = safety.high_qc();
-    let mut signers: Vec<_> = match safety.view_certificate() {
-        ViewCertificate::Tc(tc) if high_qc.vote_data.view <= tc.view => {
-            tc.timeouts.iter().map(|timeout| timeout.0).collect()
-        }
-        _ => high_qc.quorum.signers().collect(),
-    };
-    let key = |seat: &SeatIndex| &cx.committee[*seat].node_key;
-    if signers.len() < by_load {
-        // Under such a load, a seat that is well sends votes and shards many times in this span.
-        let is_heard = |seat: &SeatIndex| peers.was_heard_within(key(seat), timeout / 4, cx.now);
-        signers.extend(cx.committee.indices().filter(is_heard));
-        signers.sort_unstable();
-        signers.dedup();
-    }
-    signers.retain(|seat| peers.is_connected(key(seat)));
-    if signers.len() >= fewest {
-        return signers;
-    }
-    let is_up = |key| peers.is_connected(key) && peers.suspicion(key, cx.epoch(), cx.now, timeout).is_none();
-    cx.committee.indices().filter(|seat| is_up(key(seat))).collect()
-}
-
-/// Passes a shard from the `leader` on to everyone else. A valid shard is short enough to send to every seat, and
-/// observers get it as far as the same limit allows.
-pub(crate) fn relay(cx: &Context, leader: PublicKey, shard: Shard, peers: &Peers, out: &mut Outbox) {
-    let mut others = peers.connected();
-    others.retain(|peer| *peer != leader);
-    let most = MAX_RELAY_BYTES / shard.bytes.len();
-    if others.len() > most {
-        others.sort_by_key(|peer| cx.committee.seat_of(peer).is_none());
-        others.truncate(most);
-    }
-    out.send_all(others, Message::Shard(shard));
-}
-
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
     use std::ops::Range;
 
     use rand::SeedableRng;
 
     use super::*;
     use crate::testing::{Fixture, millis, node};
+
+    fn choose(fixture: &mut Fixture, bytes: usize) -> Relays {
+        let Fixture { cx, safety, peers, out, .. } = fixture;
+        let quickest = safety.high_qc().quorum.signers().collect();
+        Choice { cx, peers, quickest, timeout: millis(400), bytes, is_backlogged: false }.relays(&mut out.rng)
+    }
+
+    /// Equal seats, in sites of these sizes.
+    fn in_sites(sizes: &[usize]) -> Fixture {
+        let sites = Vec::from_iter(sizes.iter().enumerate().flat_map(|(site, &size)| vec![site; size]));
+        let mut fixture = Fixture::with_stakes(&vec![1; sites.len()]);
+        fixture.connect_all();
+        fixture.declare_sites(&sites);
+        fixture
+    }
+
+    #[test]
+    fn each_large_site_has_relays_of_its_own_and_a_small_one_is_served_with_the_rest() {
+        let mut fixture = in_sites(&[12, 12, 4]);
+        let relays = choose(&mut fixture, 100 << 10);
+        let [ours, theirs] = [0, 1].map(crate::SiteName::numbered);
+        let audiences = Vec::from_iter(relays.of_shard(0).map(|(_, audience)| audience.clone()));
+        assert_eq!(
+            audiences,
+            [Audience::Site(ours), Audience::Site(theirs), Audience::Outside(vec![ours, theirs])]
+        );
+        for (audience, relays) in &relays.audiences[..2] {
+            assert!(relays.len() == 9 && relays.iter().all(|relay| fixture.peers.is_in(audience, relay)));
+        }
+        assert_eq!(relays.shards_for(100 << 10), Some(9));
+    }
+
+    #[test]
+    fn the_largest_payload_is_relayed_within_each_site_and_no_relay_is_asked_for_more_than_it_sends() {
+        let (mut fixture, bytes) = (in_sites(&[40; 3]), epochal_protocol::limits::MAX_PAYLOAD_BYTES);
+        let relays = choose(&mut fixture, bytes);
+        let shards = relays.shards_for(bytes).unwrap();
+        assert!(shards > 40 && shards * 2 / 3 >= ErasureCoding::fewest_needed(bytes, 120));
+        let dealt = Vec::from_iter((0..shards as u16).flat_map(|index| relays.of_shard(index)));
+        assert!(dealt.iter().all(|(_, audience)| matches!(audience, Audience::Site(_))));
+        let most = (0..120).map(|seat| dealt.iter().filter(|(relay, _)| *relay == node(seat)).count()).max();
+        assert!(most.unwrap() * ErasureCoding::shard_len(bytes, shards * 2 / 3) * 39 <= MAX_RELAY_BYTES);
+    }
+
+    #[test]
+    fn another_sites_relays_are_those_that_most_of_its_stake_has_seen_at_work() {
+        let mut fixture = in_sites(&[20, 20]);
+        let (silent, working) = (20..29, 29..40);
+        for camp in [&silent, &working] {
+            let named = Vec::from_iter(camp.clone().map(SeatIndex));
+            camp.clone().for_each(|seat| fixture.peers.on_vouched(&fixture.cx, &node(seat), named.clone()));
+        }
+        for _ in 0..100 {
+            let (_, relays) = &choose(&mut fixture, 100 << 10).audiences[1];
+            assert!(silent.clone().filter(|&seat| relays.contains(&node(seat))).count() <= 1);
+        }
+    }
 
     fn draws(stakes: &[u64]) -> Vec<Vec<PublicKey>> {
         let candidates =
@@ -181,10 +323,7 @@ mod tests {
         let live = BTreeSet::from_iter((1..24).map(node).filter(|peer| *peer != silent));
         live.iter().for_each(|peer| fixture.peers.on_message(peer, fixture.cx.now));
 
-        let Fixture { cx, safety, peers, out, .. } = &mut fixture;
-        let mut relays = |bytes| {
-            BTreeSet::from_iter(choose_relays(cx, safety, peers, millis(400), bytes, false, &mut out.rng))
-        };
+        let mut relays = |bytes| BTreeSet::from_iter(choose(&mut fixture, bytes).audiences.remove(0).1);
         assert_eq!(relays(1 << 20), live);
         let light = relays(100 << 10);
         assert!(light.len() == 12 && light.is_subset(&signers));
@@ -195,7 +334,7 @@ mod tests {
     fn near_peers_that_never_relay_are_not_preferred_to_distant_ones_that_do() {
         let mut fixture = Fixture::with_stakes(&[1; 40]);
         fixture.connect_all();
-        let Fixture { cx, safety, peers, out, .. } = &mut fixture;
+        let Fixture { cx, peers, .. } = &mut fixture;
         cx.round_trip = millis(80);
         let (byzantine, near) = (1..14, 14..18);
         for seat in 1..40 {
@@ -205,7 +344,7 @@ mod tests {
             }
         }
         for _ in 0..100 {
-            let relays = choose_relays(cx, safety, peers, millis(400), 100 << 10, false, &mut out.rng);
+            let relays = choose(&mut fixture, 100 << 10).audiences.remove(0).1;
             let among =
                 |seats: &Range<u16>| seats.clone().filter(|&seat| relays.contains(&node(seat))).count();
             assert!(3 * among(&byzantine) <= relays.len(), "{} of {}", among(&byzantine), relays.len());

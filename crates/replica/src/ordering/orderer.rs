@@ -10,7 +10,7 @@ use epochal_consensus::{BlockSizeLimit, BlockTree, Counted, Safety, ViewCertific
 use epochal_ledger::Execution;
 use epochal_protocol::{
     Block, BlockId, BlockRef, Checkpoint, CommitProof, Equivocation, Evidence, Height, Invalid, LedgerHead,
-    Payload, Position, Proposal, PublicKey, Qc, Request, SeatIndex, Tc, Time, Timeout, Verified, Vote,
+    Payload, Position, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, Vote,
 };
 
 use super::carryover::Carryover;
@@ -25,7 +25,8 @@ use super::unverified::Unverified;
 use super::view_budget::ViewBudget;
 use super::voter::Voter;
 use crate::blocks::{
-    self, BlockBody, BlockBuilder, BlockFetcher, HeldBlocks, PendingBlocks, Shard, Slot, Verdict,
+    self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, PendingBlocks, RelayDuty, Shard,
+    Shortfall, Slot, Verdict,
 };
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, Fatal};
@@ -60,6 +61,8 @@ pub(crate) enum Outcome {
     HighQc { qc: Verified<Qc>, is_own: bool },
     /// This leader may not know that its view has begun, and should be pinged.
     MayLackView(PublicKey),
+    /// The relays of this node's site keep leaving it short, which every seat must hear.
+    ShortOfShards,
     /// A seat has been proved to equivocate, for the first time in this epoch.
     Accused(Box<Evidence>),
 }
@@ -76,6 +79,7 @@ pub(crate) enum Next {
 pub(crate) struct Orderer {
     epoch: EpochState,
     carryover: Carryover,
+    shortfall: Shortfall,
     /// The process is about to stop.
     has_resigned: bool,
 }
@@ -84,6 +88,7 @@ pub(crate) struct Orderer {
 struct EpochState {
     tree: BlockTree,
     pending: PendingBlocks,
+    relay_duty: RelayDuty<Rank>,
     fetcher: BlockFetcher,
     unverified: Unverified,
     voter: Voter,
@@ -111,6 +116,7 @@ impl EpochState {
         Self {
             tree,
             pending: PendingBlocks::default(),
+            relay_duty: RelayDuty::default(),
             fetcher: BlockFetcher::default(),
             unverified: Unverified::default(),
             voter: Voter::new(safety),
@@ -132,6 +138,7 @@ impl Orderer {
         Self {
             epoch: EpochState::new(cx, safety, last_commit),
             carryover: Carryover::default(),
+            shortfall: Shortfall::default(),
             has_resigned: false,
         }
     }
@@ -220,8 +227,14 @@ impl Orderer {
         is_backlogged: bool,
     ) -> Option<BlockBody> {
         let Env { cx, safety, pacemaker, peers, out, .. } = env;
-        let (weight, timeout) = (requests.iter().map(Request::weight).sum(), pacemaker.peer_timeout(cx));
-        let relays = blocks::choose_relays(cx, safety, peers, timeout, weight, is_backlogged, &mut out.rng);
+        let (bytes, timeout) = (requests.iter().map(Request::weight).sum(), pacemaker.peer_timeout(cx));
+        let quickest = match safety.view_certificate() {
+            ViewCertificate::Tc(tc) if safety.high_qc().vote_data.view <= tc.view => {
+                tc.timeouts.iter().map(|timeout| timeout.0).collect()
+            }
+            _ => safety.high_qc().quorum.signers().collect(),
+        };
+        let relays = Choice { cx, peers, quickest, timeout, bytes, is_backlogged }.relays(&mut out.rng);
         self.epoch.builder.build(slot, requests, relays, cx.now, pacemaker.timing().pace(cx), out)
     }
 
@@ -278,17 +291,33 @@ impl Orderer {
         let is_relayed = from != env.cx.leader(shard.proposal.header.view);
         if self.on_header(env, at, &shard.proposal)?
             && self.epoch.pending.on_shard(at, &shard, is_relayed, env.cx.now)?
-            && is_relayed
         {
-            env.peers.on_relayed(&from, env.cx.now);
+            if let Some((held, needed)) = self.epoch.pending.gathered(at) {
+                self.shortfall.on_shard(held, needed);
+            }
+            if is_relayed {
+                env.peers.on_relayed(&from, env.cx.now);
+            }
         }
-        if !is_relayed
-            && let Some(shard) =
-                self.epoch.pending.take_relay(at, shard, env.safety.view(), &self.epoch.tree)?
-        {
-            blocks::relay(env.cx, from, shard, env.peers, env.out);
+        let EpochState { pending, tree, relay_duty, .. } = &mut self.epoch;
+        if !is_relayed && let Some(shard) = pending.to_relay(at, shard, env.safety.view(), tree)? {
+            let (block, piece) = ((from, shard.proposal.header.rank()), (shard.index, shard.bytes.len()));
+            let to = relay_duty.take(env.cx, env.peers, block, piece, &shard.audience);
+            env.out.send_all(to, Message::Shard(shard));
         }
         Ok(())
+    }
+
+    /// At the start of a view, says how well our site's relays have served us.
+    fn report_on_relays(&mut self, env: &mut Env) {
+        let (cx, sites) = (env.cx, env.peers.sites());
+        if self.shortfall.end_view(cx.now) && cx.site.is_some() {
+            env.outcomes.push(Outcome::ShortOfShards);
+        }
+        let (next, seats) = (cx.leader(env.safety.view().next()), env.peers.relays_seen(cx));
+        if env.safety.seat().is_some() && !seats.is_empty() && sites.of(&next) != sites.of(&cx.me) {
+            env.out.send(next, Message::Relayers { epoch: cx.epoch(), seats });
+        }
     }
 
     /// Admits a header if its block is of use, and returns whether the block is now pending.
@@ -569,6 +598,7 @@ impl Orderer {
         env.outcomes.extend(send_new_view(env.cx, env.safety, env.out).map(Outcome::MayLackView));
         self.epoch.lull.on_view(env.cx.now);
         self.epoch.timeouts_sent = 0;
+        self.report_on_relays(env);
         self.epoch.collector.prune(env.safety);
         self.end_term(env);
         env.out.reached(Milestone::EnteredView(view));
@@ -760,6 +790,10 @@ impl Orderer {
     /// Shrinks an amount as much as blocks have had to shrink.
     pub fn scale(&self, full: usize) -> usize {
         self.epoch.block_size.of(full)
+    }
+
+    pub fn is_short_of_shards(&self, now: Time) -> bool {
+        self.shortfall.is_short(now)
     }
 
     pub fn is_leading(&self) -> bool {

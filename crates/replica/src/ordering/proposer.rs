@@ -11,7 +11,7 @@ use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View
 use super::slew;
 use super::timing::Timing;
 use super::view_budget::ViewBudget;
-use crate::blocks::{BlockBody, Shards, is_long_stall};
+use crate::blocks::{BlockBody, Shard, Shards, is_long_stall};
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
 use crate::peers::{MAX_ROUND_TRIP, Peers};
@@ -401,8 +401,13 @@ impl Proposer {
         }
         match shards {
             Some(shards) => {
-                for (relay, shard) in relays.into_iter().zip(shards.under(&block.proposal)) {
-                    out.send(relay, Message::Shard(shard));
+                for shard in shards.under(&block.proposal) {
+                    for (relay, audience) in relays.of_shard(shard.index) {
+                        out.send(
+                            relay,
+                            Message::Shard(Shard { audience: audience.clone(), ..shard.clone() }),
+                        );
+                    }
                 }
             }
             None => out.send_all(peers.connected(), Message::Block(block.clone())),

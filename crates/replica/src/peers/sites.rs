@@ -9,10 +9,7 @@ use std::sync::Arc;
 
 use epochal_protocol::{Committee, PublicKey, SeatIndex};
 
-use crate::SiteName;
-
-/// A site counts if it has one part in so many of the stake. So there are at most this many sites, [`Site::Rest`] included.
-const MAX_SITES: u128 = 10;
+use crate::site::{MAX_SITES, SiteName};
 
 /// A site that counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,7 +57,7 @@ impl Sites {
         self.seats.clear();
         for (name, seats) in claims {
             let site = match name {
-                Some(name) if MAX_SITES * committee.weigh(seats.iter().copied()) >= total => {
+                Some(name) if MAX_SITES as u128 * committee.weigh(seats.iter().copied()) >= total => {
                     Site::Named(*name)
                 }
                 _ => Site::Rest,
@@ -76,6 +73,11 @@ impl Sites {
     pub fn of(&self, node: &PublicKey) -> Site {
         let declared = self.declared.get(node).map(|name| Site::Named(*name));
         declared.filter(|site| self.seats.contains_key(site)).unwrap_or(Site::Rest)
+    }
+
+    /// What a node has declared, whether or not that site counts.
+    pub(super) fn declared_by(&self, node: &PublicKey) -> Option<&SiteName> {
+        self.declared.get(node)
     }
 
     /// The seats that count as one site, in order, whether or not they are connected.

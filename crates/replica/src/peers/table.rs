@@ -1,21 +1,23 @@
 //! The table of peers, and the failure detector that reads it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
-use epochal_protocol::{Committee, Epoch, MemberId, Position, PublicKey, Seat, SeededRng, Stake, Time, View};
+use epochal_protocol::{
+    Committee, Epoch, MemberId, Position, PublicKey, Seat, SeatIndex, SeededRng, Stake, Time, View,
+};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::arrivals::Arrivals;
-use super::sites::Sites;
+use super::sites::{Site, Sites};
 use super::weights::{Flow, Weights};
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Action, Message, Peer, PeerStatus, limits};
+use crate::{Action, Audience, Message, Peer, PeerStatus, limits};
 
 pub(super) const PING_PERIOD: Duration = Duration::from_millis(400);
 /// The latest unanswered pings that are remembered for each peer. Of those before them, every second is remembered for
@@ -91,6 +93,9 @@ struct PeerState {
     banned_until: Time,
     next_hint: Time,
     last_relayed: Option<Time>,
+    /// The seats that it has lately seen relaying, in order, and when and in which epoch it said so.
+    vouches_for: Option<(Epoch, Time, Vec<SeatIndex>)>,
+    is_short_of_shards: bool,
     /// When we last asked for its checkpoints, and the epoch that we were in.
     asked_for_checkpoints: Option<(Epoch, Time)>,
 }
@@ -235,6 +240,7 @@ impl Peers {
         self.update(peer, |known| known.cannot_lead = (!status.can_lead).then_some((status.epoch, now)));
         self.update(peer, |known| known.delay = Duration::from_millis(status.delay_ms.into()));
         self.update(peer, |known| known.cannot_vote = !status.can_vote);
+        self.update(peer, |known| known.is_short_of_shards = status.is_short_of_shards);
         if self.known.contains_key(peer) {
             self.sites.declare(*peer, status.site);
         }
@@ -242,6 +248,14 @@ impl Peers {
 
     pub fn on_relayed(&mut self, peer: &PublicKey, now: Time) {
         self.update(peer, |known| known.last_relayed = Some(now));
+    }
+
+    /// The peer says that it has lately seen these seats relay.
+    pub fn on_vouched(&mut self, cx: &Context, peer: &PublicKey, mut seats: Vec<SeatIndex>) {
+        seats.retain(|seat| usize::from(seat.0) < cx.seats());
+        seats.sort_unstable();
+        seats.dedup();
+        self.update(peer, |known| known.vouches_for = Some((cx.epoch(), cx.now, seats)));
     }
 
     /// Pings these peers, which count as silent from now until they send anything.
@@ -435,6 +449,52 @@ impl Peers {
 
     pub fn has_relayed_lately(&self, peer: &PublicKey, now: Time) -> bool {
         self.known.get(peer).and_then(|known| known.last_relayed).is_some_and(|at| now - at < RELAY_MEMORY)
+    }
+
+    /// The seats that have a record as relays. We see few but our own site's at work, so we also take the word of each other site:
+    /// that of most of its stake which has lately vouched for anyone.
+    pub fn proven_relays(&self, cx: &Context) -> BTreeSet<PublicKey> {
+        let mut proven = BTreeSet::new();
+        for (site, seats) in self.sites.all() {
+            let (mut witnesses, mut support) = (0, vec![0; cx.seats()]);
+            for Seat { node_key, stake, .. } in seats.iter().map(|&seat| &cx.committee[seat]) {
+                if let Some((epoch, at, named)) =
+                    self.known.get(node_key).and_then(|known| known.vouches_for.as_ref())
+                    && *epoch == cx.epoch()
+                    && cx.now - *at < RELAY_MEMORY
+                    && site != self.sites.of(&cx.me)
+                {
+                    witnesses += u128::from(stake.0);
+                    named.iter().for_each(|seat| support[usize::from(seat.0)] += u128::from(stake.0));
+                }
+            }
+            for &seat in seats {
+                let key = cx.committee[seat].node_key;
+                if 2 * support[usize::from(seat.0)] > witnesses || self.has_relayed_lately(&key, cx.now) {
+                    proven.insert(key);
+                }
+            }
+        }
+        proven
+    }
+
+    /// The seats of our own site that we have lately seen relay.
+    pub fn relays_seen(&self, cx: &Context) -> Vec<SeatIndex> {
+        let site @ Site::Named(_) = self.sites.of(&cx.me) else { return Vec::new() };
+        let seats = self.sites.seats_in(site).iter().copied();
+        seats.filter(|&seat| self.has_relayed_lately(&cx.committee[seat].node_key, cx.now)).collect()
+    }
+
+    /// Whether a shard for this audience goes to the peer.
+    pub fn is_in(&self, audience: &Audience, peer: &PublicKey) -> bool {
+        let declared = self.sites.declared_by(peer);
+        match audience {
+            Audience::Site(site) => declared == Some(site),
+            Audience::Outside(sites) => {
+                declared.is_none_or(|site| !sites.contains(site))
+                    || self.known.get(peer).is_some_and(|known| known.is_short_of_shards)
+            }
+        }
     }
 
     pub fn is_measured(&self, peer: &PublicKey) -> bool {
@@ -677,8 +737,6 @@ fn two_thirds_quantile(mut measured: Vec<(Duration, Stake)>) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use epochal_protocol::MemberId;
 
     use super::*;

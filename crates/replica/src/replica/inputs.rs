@@ -120,6 +120,7 @@ impl Replica {
             // Ordering.
             Message::Block(block) => self.order(|ordering, env| ordering.on_block(env, from, block))?,
             Message::Shard(shard) => self.order(|ordering, env| ordering.on_shard(env, from, shard))?,
+            Message::Relayers { seats, .. } => self.peers.on_vouched(&self.cx, &from, seats),
             Message::Header(proposal) => {
                 self.order(|ordering, env| ordering.on_header(env, proposal.header.reference(), &proposal))?;
             }

@@ -134,6 +134,7 @@ impl Replica {
             is_whole: self.is_whole(),
             site: self.cx.site,
             rested_at: self.ordering.rested_at(),
+            is_short_of_shards: self.ordering.is_short_of_shards(self.cx.now),
         }
     }
 

@@ -362,8 +362,10 @@ impl FaultPhase {
             }
             (Fault::Attack, Some(id)) => {
                 // A false age changes nothing without a deep backlog, and links here have no bandwidth to exhaust.
+                // Nor has any site enough seats for relays of its own.
                 let is_idle = |attack: &Attack| {
                     matches!(attack, Attack::FalseAge | Attack::Amplify | Attack::Stuff | Attack::Crowd)
+                        || matches!(attack, Attack::PackSite | Attack::InventSite)
                 };
                 let attacks = Attack::ALL.into_iter().filter(|attack| !is_idle(attack));
                 world.attack(id, rng.pick(attacks).as_slice());

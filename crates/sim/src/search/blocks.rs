@@ -173,7 +173,13 @@ impl Shards {
 
     fn under(&self, proposal: &Proposal) -> impl Iterator<Item = Message> {
         self.sent.iter().cloned().map(|(index, bytes, proof)| {
-            Message::Shard(Shard { proposal: proposal.clone(), index, bytes, proof })
+            Message::Shard(Shard {
+                proposal: proposal.clone(),
+                index,
+                bytes,
+                proof,
+                audience: epochal_replica::Audience::EVERYONE,
+            })
         })
     }
 }

@@ -14,6 +14,7 @@ const BLS_VERIFY: Duration = Duration::from_micros(1000);
 const ED25519_VERIFY: Duration = Duration::from_micros(40);
 
 /// Something that one replica did, or was given.
+#[allow(clippy::large_enum_variant, reason = "most sightings are of messages")]
 pub(super) enum Sighting {
     Sent {
         to: Vec<PublicKey>,

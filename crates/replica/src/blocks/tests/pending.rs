@@ -328,19 +328,18 @@ fn only_distinct_and_genuine_shards_count_towards_a_block() {
 }
 
 #[test]
-fn one_shard_of_a_block_is_relayed_and_only_under_the_signature_that_we_verified() {
+fn a_shard_is_relayed_only_once_its_view_has_begun_and_only_under_the_signature_that_we_verified() {
     let mut scene = Scene::new();
     let (block, shards) = scene.coded_block(2);
     assert!(scene.offer_header(&block));
-    let mut relayed_under = |shard: &Shard, view| {
-        let relayed = scene.pending.take_relay(at(&block), shard.clone(), View(view), &scene.fixture.tree);
+    let relayed_under = |shard: &Shard, view| {
+        let relayed = scene.pending.to_relay(at(&block), shard.clone(), View(view), &scene.fixture.tree);
         relayed.map(|relayed| relayed.map(|shard| shard.proposal))
     };
     let mut spoiled = shards[0].clone();
     spoiled.proposal.signature = Signature::ZERO;
     assert_eq!(relayed_under(&shards[0], 1), Ok(None));
     assert_eq!(relayed_under(&spoiled, 2), Ok(Some(block.proposal.clone())));
-    assert_eq!(relayed_under(&shards[1], 2), Ok(None));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use epochal_consensus::Signed;
 use epochal_protocol::{Block, Time};
 
 use super::fail_views_until;
-use crate::blocks::BlockBody;
+use crate::blocks::{BlockBody, Relays};
 use crate::mempool::proposal_queue::tests::transfers;
 use crate::ordering::proposer::{Content, HandoverBlock, Proposer, Supply};
 use crate::ordering::timing::Timing;
@@ -64,7 +64,7 @@ impl Scene {
     }
 
     fn propose(&mut self) -> Block {
-        self.propose_with(BlockBody::new(transfers(0, 0..1, 1), Vec::new()), None)
+        self.propose_with(BlockBody::new(transfers(0, 0..1, 1), Relays::default()), None)
     }
 
     fn certify(&mut self, block: &Block) {
@@ -145,7 +145,7 @@ fn only_a_long_term_waits_for_checks_and_only_for_those_of_its_opening() {
 /// Whether a leader that has placed 100 requests in its term, with so many `waiting` at its end, reports a backlog.
 fn reports_backlog(waiting: usize) -> bool {
     let mut scene = Scene::new();
-    scene.propose_with(BlockBody::new(transfers(0, 0..100, 1), Vec::new()), None);
+    scene.propose_with(BlockBody::new(transfers(0, 0..100, 1), Relays::default()), None);
     let mut poll = |after| {
         scene.fixture.advance(after);
         let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
@@ -182,7 +182,7 @@ fn the_first_block_after_the_close_keeps_the_pace_and_later_ones_are_a_hop_apart
     let (mut scene, closed) = (Scene::in_its_stride(), Supply { is_closed: true, ..READY });
     scene.fixture.cx.round_trip = millis(80);
     assert_eq!(scene.wait(closed), scene.wait(READY));
-    let body = BlockBody::new(transfers(0, 0..1, 1), Vec::new());
+    let body = BlockBody::new(transfers(0, 0..1, 1), Relays::default());
     assert!(scene.propose_with(body, Some(HandoverBlock::AfterClose)).header().confirm);
     assert_eq!(scene.wait(closed), Some(millis(40)));
 }
@@ -192,18 +192,22 @@ fn a_carried_payload_is_due_at_once_and_its_header_goes_to_everyone_ahead_of_the
     let mut scene = Scene::in_its_stride();
     assert_eq!(scene.wait(Supply { has_carried: true, ..READY }), Some(Duration::ZERO));
     let mut publish = |handover| {
-        scene.propose_with(BlockBody::new(transfers(0, 0..1, 1), (1..4).map(node).collect()), handover);
+        scene.propose_with(
+            BlockBody::new(transfers(0, 0..1, 1), Relays::for_everyone((1..4).map(node).collect())),
+            handover,
+        );
         let sent = scene.fixture.sent().into_iter();
         Vec::from_iter(sent.map(|(to, message)| (to.len(), matches!(message, Message::Header(_)))))
     };
-    assert_eq!(publish(Some(HandoverBlock::Carried)), [(3, true), (1, false), (1, false), (1, false)]);
-    assert_eq!(publish(None), [(1, false); 3]);
+    assert_eq!(publish(Some(HandoverBlock::Carried)), [&[(3, true)][..], &[(1, false); 6]].concat());
+    assert_eq!(publish(None), [(1, false); 6]);
 }
 
 #[test]
 fn a_carried_payload_that_is_sent_whole_has_its_header_sent_ahead_too() {
     let mut scene = Scene::in_its_stride();
-    scene.propose_with(BlockBody::new(transfers(0, 0..1, 1), Vec::new()), Some(HandoverBlock::Carried));
+    scene
+        .propose_with(BlockBody::new(transfers(0, 0..1, 1), Relays::default()), Some(HandoverBlock::Carried));
     let sent = Vec::from_iter(scene.fixture.sent().into_iter().map(|(_, message)| message));
     assert!(matches!(sent[..], [Message::Header(_), Message::Block(_)]));
 }
@@ -212,7 +216,7 @@ fn a_carried_payload_that_is_sent_whole_has_its_header_sent_ahead_too() {
 fn a_term_ends_before_it_has_more_bytes_than_validators_vote_for() {
     let (mut scene, requests, mut bytes) = (Scene::new(), transfers(0, 0..40, 1024), 0);
     loop {
-        let block = scene.propose_with(BlockBody::new(requests.clone(), Vec::new()), None);
+        let block = scene.propose_with(BlockBody::new(requests.clone(), Relays::default()), None);
         bytes += block.payload.bytes().len();
         assert!(bytes <= epochal_protocol::limits::MAX_VIEW_BYTES);
         if block.header().last {

@@ -1,0 +1,88 @@
+//! What a relay does for whoever sends it shards, and the most that a Byzantine sender can make it do.
+
+use epochal_protocol::PublicKey;
+use epochal_protocol::limits::MAX_RELAY_BYTES;
+
+use crate::Audience;
+use crate::context::Context;
+use crate::peers::Peers;
+
+/// Enough for a site with a tenth of the seats to pass on the largest payload.
+pub(super) const MAX_SHARDS_PER_RELAY: usize = 8;
+
+/// What has been relayed of one stream of payloads, whose serial numbers rise. Only the latest payload is served.
+#[derive(Debug, Default)]
+pub(crate) struct RelayDuty<Serial> {
+    latest: Serial,
+    /// Each shard's index, and whether it went to a site. The same one may go to the rest as well.
+    shards: Vec<(u16, bool)>,
+    bytes: usize,
+}
+
+impl<Serial: Ord> RelayDuty<Serial> {
+    /// To whom a shard of this index and length goes, which its payload's `origin` has sent. A valid shard is short enough to
+    /// send to every seat, and observers get it as far as the limit for one payload allows.
+    pub fn take(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        (origin, serial): (PublicKey, Serial),
+        (index, length): (u16, usize),
+        audience: &Audience,
+    ) -> Vec<PublicKey> {
+        if serial < self.latest {
+            return Vec::new();
+        }
+        if serial > self.latest {
+            *self = Self { latest: serial, shards: Vec::new(), bytes: 0 };
+        }
+        let shard = (index, matches!(audience, Audience::Site(_)));
+        if self.shards.len() == MAX_SHARDS_PER_RELAY || self.shards.contains(&shard) {
+            return Vec::new();
+        }
+        let mut others = peers.connected();
+        others.retain(|peer| *peer != origin && peers.is_in(audience, peer));
+        let most = (MAX_RELAY_BYTES - self.bytes.min(MAX_RELAY_BYTES)) / length;
+        if others.len() > most {
+            others.sort_by_key(|peer| cx.committee.seat_of(peer).is_none());
+            others.truncate(most);
+        }
+        self.shards.push(shard);
+        self.bytes += length * others.len();
+        others
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, node};
+    use crate::{PeerStatus, SiteName};
+
+    #[test]
+    fn a_shard_is_relayed_once_and_a_payload_within_the_limits_and_none_after_a_later_one() {
+        let (mut f, mut duty) = (Fixture::new(), RelayDuty::default());
+        f.connect_all();
+        let mut copies = |serial: u64, index, length| {
+            duty.take(&f.cx, &f.peers, (node(1), serial), (index, length), &Audience::EVERYONE).len()
+        };
+        assert_eq!([0, 0, 1, 2].map(|index| copies(1, index, MAX_RELAY_BYTES / 3)), [2, 0, 1, 0]);
+        assert_eq!((0..100).map(|index| copies(3, index, 2)).sum::<usize>(), 2 * MAX_SHARDS_PER_RELAY);
+        assert_eq!(copies(2, 0, 2), 0);
+    }
+
+    #[test]
+    fn a_peer_that_its_site_leaves_short_is_also_served_with_the_rest() {
+        let (mut f, mut duty, ours) =
+            (Fixture::with_stakes(&[1; 5]), RelayDuty::default(), SiteName::numbered(0));
+        f.connect_all();
+        f.declare_sites(&[0, 0, 0, 1, 1]);
+        let status = PeerStatus { site: Some(ours), is_short_of_shards: true, ..f.peer_status() };
+        f.peers.on_status(&node(2), status, f.cx.now);
+        let served = [Audience::Site(ours), Audience::Outside(vec![ours])].map(|audience| {
+            let to = duty.take(&f.cx, &f.peers, (node(4), 1), (0, 2), &audience);
+            Vec::from_iter((0..5).filter(|&seat| to.contains(&node(seat))))
+        });
+        assert_eq!(served, [[1, 2], [2, 3]]);
+    }
+}

@@ -1,0 +1,69 @@
+//! Blocks are relayed within each site, and Byzantine validators lie about sites and relay nothing.
+
+use epochal_sim::{Load, Report, Verdict};
+
+/// About the bytes of one transfer in a block.
+const TRANSFER_BYTES: f64 = 106.0;
+
+/// Thirty equal seats in three sites, whose blocks are all coded.
+fn run(flags: &str) -> Verdict<Report> {
+    let network = "--validators 30 --stakes 10 --round-trip-ms 80 --clients 200 --accounts 10000";
+    let report = Load::from_flags(&format!("{network} --tune direct_bytes=0 --warm-up 1 {flags}")).run()?;
+    assert_eq!(report.unresolved(), 0, "{report}");
+    Ok(report)
+}
+
+/// Has nine validators tell these lies from the start. None is in the first site.
+fn with_liars(lies: &[&str]) -> Verdict<Report> {
+    let liars = [1, 2, 4, 5, 7, 8, 10, 11, 13];
+    let events = lies.iter().flat_map(|lie| liars.map(|liar| format!(" --event 0,lie,{liar},{lie}")));
+    run(&format!("--rate 500 --seconds 20{}", String::from_iter(events)))
+}
+
+fn assert_ends_as_quick_as_ever(report: &Report) {
+    assert!(report.timeline[15..].iter().all(|second| second.p99_ms < 450.0), "{report}");
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_transfer_crosses_to_each_site_about_twice_and_as_quickly_as_if_it_crossed_to_each_validator() -> Verdict
+{
+    let load = "--rate 20000 --seconds 2";
+    let (declared, undeclared) = (run(load)?, run(&format!("{load} --undeclared-sites"))?);
+    let crossings = |report: &Report| report.long_haul_bytes as f64 / (40_000.0 * TRANSFER_BYTES);
+    assert!(crossings(&declared) < 6.0 && crossings(&undeclared) > 25.0, "{declared}{undeclared}");
+    assert!(declared.whole.p50_ms < undeclared.whole.p50_ms + 5.0, "{declared}{undeclared}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn silent_relays_in_other_sites_are_passed_over() -> Verdict {
+    assert_ends_as_quick_as_ever(&with_liars(&["silent-relay"])?);
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn silent_relays_that_all_declare_one_site_do_not_starve_it() -> Verdict {
+    assert_ends_as_quick_as_ever(&with_liars(&["pack-site", "silent-relay"])?);
+    Ok(())
+}
+
+/// They have more stake than the site, so their word on its relays prevails.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee() -> Verdict {
+    let liars = [1, 2, 3, 4, 6, 7, 8, 9, 11];
+    let events = ["pack-site", "silent-relay"]
+        .map(|lie| liars.map(|liar| format!(" --event 0,lie,{liar},{lie}")).concat());
+    assert_ends_as_quick_as_ever(&run(&format!("--sites 5 --rate 500 --seconds 20{}", events.concat()))?);
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn liars_that_each_invent_a_site_slow_nobody() -> Verdict {
+    assert_ends_as_quick_as_ever(&with_liars(&["invent-site"])?);
+    Ok(())
+}
