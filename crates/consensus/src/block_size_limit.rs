@@ -58,6 +58,11 @@ impl BlockSizeLimit {
         self.bytes = (self.bytes / if self.bytes == FULL { 2 } else { 4 }).max(SMALLEST);
     }
 
+    /// Undoes any shrinking, and keeps the rate.
+    pub fn restore(&mut self) {
+        self.bytes = FULL;
+    }
+
     /// Notes that so many entries were committed. A limit that had shrunk grows by a quarter.
     pub fn committed(&mut self, entries: usize, now: Time) {
         self.bytes = (self.bytes + self.bytes / 4).min(FULL);

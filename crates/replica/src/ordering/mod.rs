@@ -15,6 +15,7 @@ mod routes;
 mod slew;
 mod timing;
 mod turn_ceiling;
+mod turnover;
 mod unverified;
 mod view_budget;
 mod view_timer;

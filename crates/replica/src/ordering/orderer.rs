@@ -80,6 +80,8 @@ pub(crate) struct Orderer {
     epoch: EpochState,
     carryover: Carryover,
     shortfall: Shortfall,
+    block_size: BlockSizeLimit,
+    budget: ViewBudget,
     /// The process is about to stop.
     has_resigned: bool,
 }
@@ -94,8 +96,6 @@ struct EpochState {
     voter: Voter,
     proposer: Proposer,
     builder: BlockBuilder,
-    block_size: BlockSizeLimit,
-    budget: ViewBudget,
     collector: Collector,
     lull: Lull,
     /// How often this node has sent its timeout in the present view.
@@ -122,8 +122,6 @@ impl EpochState {
             voter: Voter::new(safety),
             proposer: Proposer::default(),
             builder: BlockBuilder::default(),
-            block_size: BlockSizeLimit::default(),
-            budget: ViewBudget::new(cx.seats()),
             collector: Collector::default(),
             lull: Lull::new(cx.now),
             timeouts_sent: 0,
@@ -139,6 +137,8 @@ impl Orderer {
             epoch: EpochState::new(cx, safety, last_commit),
             carryover: Carryover::default(),
             shortfall: Shortfall::default(),
+            block_size: BlockSizeLimit::default(),
+            budget: ViewBudget::new(cx.seats()),
             has_resigned: false,
         }
     }
@@ -146,6 +146,8 @@ impl Orderer {
     /// Starts on the epoch that `cx` now names. The payloads that missed the close are kept.
     pub fn begin_epoch(&mut self, cx: &Context, safety: &Safety) {
         self.epoch = EpochState::new(cx, safety, None);
+        self.block_size.restore();
+        self.budget.begin_epoch(cx.seats());
     }
 
     // ---- Leading: from a supply of requests to a proposal ----
@@ -161,9 +163,9 @@ impl Orderer {
         // The first block builds on the high QC's, so that has to be fetched first.
         let has_base = tree.holds(env.safety.high_qc().vote_data.block);
         if !proposer.has_term() && has_base && !self.declines_to_lead(env.pacemaker) {
-            let EpochState { proposer, tree, budget, .. } = &mut self.epoch;
+            let EpochState { proposer, tree, .. } = &mut self.epoch;
             let ends = env.pacemaker.term_ends(env.cx);
-            proposer.begin_term(env.cx, env.safety, tree, (ends, *budget), env.peers, env.out);
+            proposer.begin_term(env.cx, env.safety, tree, (ends, self.budget.for_term()), env.peers, env.out);
             env.outcomes.push(Outcome::TermBegan);
         }
     }
@@ -405,7 +407,7 @@ impl Orderer {
     // ---- Votes ----
 
     pub fn vote(&mut self, env: &mut Env) {
-        self.epoch.voter.vote(env.cx, env.safety, &self.epoch.tree, self.epoch.budget, env.out);
+        self.epoch.voter.vote(env.cx, env.safety, &self.epoch.tree, &self.budget, env.out);
     }
 
     pub fn confirm(&mut self, env: &mut Env) {
@@ -585,8 +587,8 @@ impl Orderer {
             return;
         }
         match env.safety.view_certificate() {
-            ViewCertificate::Tc(_) => self.epoch.budget.on_failed(),
-            ViewCertificate::Qc(qc) if qc.vote_data.last => self.epoch.budget.on_handed_over(),
+            ViewCertificate::Tc(_) => self.budget.on_failed(),
+            ViewCertificate::Qc(qc) if qc.vote_data.last => self.budget.on_handed_over(),
             ViewCertificate::Qc(_) => {}
         }
         let view = env.safety.view();
@@ -607,7 +609,7 @@ impl Orderer {
 
     /// Requests have waited in vain for a block, which may have been too large for the links.
     pub fn on_abandoned(&mut self) {
-        self.epoch.block_size.abandoned();
+        self.block_size.abandoned();
     }
 
     pub fn time_out(&mut self, env: &mut Env) {
@@ -752,9 +754,10 @@ impl Orderer {
 
     /// The ledger has committed by this certificate. `executions` are those of the blocks that made entries.
     pub fn on_commit(&mut self, env: &mut Env, qc: &Qc, executions: &[(Option<BlockId>, Execution)]) {
-        let EpochState { tree, voter, lull, block_size, .. } = &mut self.epoch;
+        let EpochState { tree, voter, lull, .. } = &mut self.epoch;
         let (commit, now) = (qc.vote_data.commits.expect("a commit certificate commits"), env.cx.now);
         for node in tree.path_to(commit.block).into_iter().filter_map(|at| tree.get(at)) {
+            self.budget.on_committed(&env.cx.committee, node.header());
             if node.header().last {
                 env.pacemaker.on_handed_over(env.cx, node.header().view);
             }
@@ -766,7 +769,8 @@ impl Orderer {
             env.pacemaker.on_commit(qc.vote_data.view, now);
         }
         if !executions.is_empty() {
-            block_size.committed(executions.iter().map(|(_, execution)| execution.entries.len()).sum(), now);
+            self.block_size
+                .committed(executions.iter().map(|(_, execution)| execution.entries.len()).sum(), now);
         }
     }
 
@@ -784,12 +788,12 @@ impl Orderer {
 
     /// The bytes of requests that our next block should carry.
     pub fn block_bytes(&self) -> usize {
-        self.epoch.block_size.bytes().min(self.epoch.budget.for_block())
+        self.block_size.bytes().min(self.budget.for_term().block)
     }
 
     /// Shrinks an amount as much as blocks have had to shrink.
     pub fn scale(&self, full: usize) -> usize {
-        self.epoch.block_size.of(full)
+        self.block_size.of(full)
     }
 
     pub fn is_short_of_shards(&self, now: Time) -> bool {

@@ -10,7 +10,7 @@ use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View
 
 use super::slew;
 use super::timing::Timing;
-use super::view_budget::ViewBudget;
+use super::view_budget::TermBudget;
 use crate::blocks::{BlockBody, Shard, Shards, is_long_stall};
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
@@ -62,7 +62,7 @@ struct Term {
     /// The requests in our blocks so far, and the bytes of their payloads.
     placed: usize,
     bytes: usize,
-    budget: ViewBudget,
+    budget: TermBudget,
     /// Whether we have yet to see if the term is leaving a backlog.
     is_unjudged: bool,
     /// Whether the `last` block has been proposed.
@@ -155,7 +155,7 @@ impl Term {
 
     /// Whether another payload could take the view beyond what validators vote for. The term then ends at once.
     fn is_full(&self) -> bool {
-        self.bytes + self.budget.for_block() > self.budget.for_term()
+        self.bytes + self.budget.block > self.budget.term
     }
 
     /// Whether confirming the next block is worth the pairing that it costs every validator. It always is for a block
@@ -190,7 +190,7 @@ impl Proposer {
         cx: &Context,
         safety: &Safety,
         tree: &BlockTree,
-        (ends, budget): (Time, ViewBudget),
+        (ends, budget): (Time, TermBudget),
         peers: &Peers,
         out: &mut Outbox,
     ) {

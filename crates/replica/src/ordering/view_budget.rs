@@ -5,14 +5,16 @@
 //! than it is served. So the budget halves with each failed view, and grows back with each handover.
 //!
 //! Every Byzantine seat can ask for the same blocks as that validator, and a server cannot tell them from it. So the budget of
-//! a large committee is smaller to begin with.
+//! a large committee is smaller to begin with, and follows the load only as far as twice the [`Turnover`].
 //!
 //! Byzantine leaders have under a third of the views. They can neither shrink the budget for long by failing their own,
 //! nor keep it large by handing over while honest leaders fail. It never falls to nothing: if honest leaders proposed only
 //! empty blocks, attackers could help those through, and so have the budget restored without any request being placed.
 
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_VIEW_BYTES};
+use epochal_protocol::{Committee, Header};
 
+use super::turnover::Turnover;
 use crate::limits::CARRIED_BYTES;
 
 /// What a failed view adds to the strain, and what a handover takes off. The strain rises while over 60% of views fail.
@@ -31,21 +33,44 @@ const MAX_HALVINGS: u32 = (MAX_VIEW_BYTES / LEAST).ilog2();
 const OVERSHOOT: usize = 2 * MAX_REQUEST_BYTES;
 
 /// The budget, as the certificates that opened the recent views give it. Validators that saw the same ones agree on it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(crate) struct ViewBudget {
-    unstrained: usize,
+    /// What the size of the committee allows, whatever the load.
+    base: usize,
+    turnover: Turnover,
     strain: u32,
+}
+
+/// What a leader's own term may hold.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct TermBudget {
+    pub term: usize,
+    /// What one of its blocks should hold.
+    pub block: usize,
 }
 
 impl ViewBudget {
     pub fn new(seats: usize) -> Self {
-        let unstrained = (FOR_ALL_SEATS / seats).clamp(LEAST_UNSTRAINED, MAX_VIEW_BYTES);
-        Self { unstrained, strain: 0 }
+        let base = (FOR_ALL_SEATS / seats).clamp(LEAST_UNSTRAINED, MAX_VIEW_BYTES);
+        Self { base, turnover: Turnover::default(), strain: 0 }
     }
 
-    /// A TC has ended a view.
+    /// The load goes on through a close, so the turnover is kept.
+    pub fn begin_epoch(&mut self, seats: usize) {
+        *self = Self { turnover: std::mem::take(&mut self.turnover), ..Self::new(seats) };
+    }
+
+    pub fn on_committed(&mut self, committee: &Committee, header: &Header) {
+        self.turnover.on_committed(committee, header);
+    }
+
+    /// A TC has ended a view. Voters that have restarted know of no turnover, and may be why views fail. So all forget it
+    /// before the strain begins to tell, and then agree again.
     pub fn on_failed(&mut self) {
         self.strain = (self.strain + FAILURE).min(TOLERATED + MAX_HALVINGS * FAILURE);
+        if self.strain >= TOLERATED {
+            self.turnover = Turnover::default();
+        }
     }
 
     /// A `last` QC has ended a view.
@@ -54,22 +79,19 @@ impl ViewBudget {
     }
 
     /// We vote for no block that takes its view beyond this.
-    pub fn for_votes(self) -> usize {
-        self.under(self.strain).max(LEAST)
+    pub fn for_votes(&self) -> usize {
+        self.given(self.turnover.highest_of_late(), self.strain)
     }
 
     /// What our own term may hold. It allows for voters that have counted one more failure.
-    pub fn for_term(self) -> usize {
-        self.under(self.strain + FAILURE).max(LEAST) - OVERSHOOT
+    pub fn for_term(&self) -> TermBudget {
+        let term = self.given(self.turnover.latest(), self.strain + FAILURE) - OVERSHOOT;
+        TermBudget { term, block: (term / 4).min(MAX_PAYLOAD_BYTES) }
     }
 
-    /// What one of our blocks should hold.
-    pub fn for_block(self) -> usize {
-        (self.for_term() / 4).min(MAX_PAYLOAD_BYTES)
-    }
-
-    fn under(self, strain: u32) -> usize {
-        self.unstrained >> (strain.saturating_sub(TOLERATED) / FAILURE)
+    fn given(&self, turnover: usize, strain: u32) -> usize {
+        let unstrained = (2 * turnover).clamp(self.base, MAX_VIEW_BYTES);
+        (unstrained >> (strain.saturating_sub(TOLERATED) / FAILURE)).max(LEAST)
     }
 }
 
@@ -99,8 +121,25 @@ mod tests {
     fn a_leader_stays_within_what_a_voter_allows_that_has_counted_one_more_failure() {
         for failures in 0..20 {
             let [leader, voter] = [failures, failures + 1].map(|failures| after(&"f".repeat(failures)));
-            assert!(leader.for_term() + OVERSHOOT <= voter.for_votes());
+            assert!(leader.for_term().term + OVERSHOOT <= voter.for_votes());
         }
+    }
+
+    #[test]
+    fn full_terms_raise_a_large_committees_budget_which_outlasts_a_close_and_not_four_failures() {
+        let (mut fixture, mut budget) = (crate::testing::Fixture::new(), ViewBudget::new(1024));
+        let header = fixture.block(1, fixture.tree.root(), &fixture.root_qc()).header().clone();
+        for view in (1..20).map(epochal_protocol::View) {
+            let TermBudget { term, block } = budget.for_term();
+            let payload_len = (term - block) as u32;
+            budget.on_committed(&fixture.cx.committee, &Header { view, payload_len, ..header.clone() });
+        }
+        budget.begin_epoch(1024);
+        let after_each_failure = [(); 4].map(|()| {
+            budget.on_failed();
+            budget.for_votes() >> 20
+        });
+        assert_eq!(after_each_failure, [32, 32, 32, 6]);
     }
 
     #[test]

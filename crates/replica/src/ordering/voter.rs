@@ -139,7 +139,7 @@ impl Voter {
         cx: &Context,
         safety: &Safety,
         tree: &BlockTree,
-        budget: ViewBudget,
+        budget: &ViewBudget,
     ) -> Vec<Candidate> {
         let voted = safety.last_vote().map(|vote_data| vote_data.rank());
         let settled = voted.unwrap_or_default().max(safety.high_qc().rank());
@@ -175,7 +175,7 @@ impl Voter {
         cx: &Context,
         safety: &mut Safety,
         tree: &BlockTree,
-        budget: ViewBudget,
+        budget: &ViewBudget,
         out: &mut Outbox,
     ) {
         if safety.has_timed_out() {

@@ -43,7 +43,7 @@ impl Scene {
         fixture.fail_view();
         fail_views_until(&mut fixture, true);
         let Fixture { cx, safety, tree, peers, out, .. } = &mut fixture;
-        proposer.begin_term(cx, safety, tree, (cx.now + term, ViewBudget::new(4)), peers, out);
+        proposer.begin_term(cx, safety, tree, (cx.now + term, ViewBudget::new(4).for_term()), peers, out);
         Self { fixture, proposer, timing: Timing::default() }
     }
 

@@ -9,7 +9,7 @@ use crate::testing::{Fixture, millis};
 /// Votes for what can be voted for, and returns the height of the last vote.
 fn vote(fixture: &mut Fixture) -> Option<u64> {
     let mut voter = Voter::new(&fixture.safety);
-    voter.vote(&fixture.cx, &mut fixture.safety, &fixture.tree, ViewBudget::new(4), &mut fixture.out);
+    voter.vote(&fixture.cx, &mut fixture.safety, &fixture.tree, &ViewBudget::new(4), &mut fixture.out);
     fixture.safety.last_vote().map(|voted| voted.block.height.0)
 }
 
