@@ -74,6 +74,7 @@ impl ByzantineNode {
             delay_ms: 0,
             clock: Time(0),
             is_whole: true,
+            sync_ms: 0,
             is_short_of_shards: false,
             site: None,
             rested_at: Default::default(),

@@ -142,6 +142,7 @@ impl ByzantineNode {
                     view,
                     can_lead: true,
                     is_whole: true,
+                    sync_ms: 0,
                     is_short_of_shards: false,
                     site: None,
                     rested_at: Default::default(),

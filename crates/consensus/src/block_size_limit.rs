@@ -7,7 +7,8 @@
 //! Validators that are short of CPU can take longer to verify a full block than the view timeout allows. The
 //! view fails, the next leader proposes the same backlog, and the work spent on abandoned blocks slows them
 //! further. Their timeouts adapt only when a QC forms, so this could last for ever. The limit therefore falls
-//! quickly after failed views until QCs form again, and then grows slowly enough for the timeouts to follow.
+//! quickly after failed views until QCs form again, and then doubles with each commit, as in TCP's slow start. Any slower,
+//! and a failure that size did not cause would throttle slow rounds for many seconds.
 
 use std::time::Duration;
 
@@ -63,9 +64,9 @@ impl BlockSizeLimit {
         self.bytes = FULL;
     }
 
-    /// Notes that so many entries were committed. A limit that had shrunk grows by a quarter.
+    /// Notes that so many entries were committed. A limit that had shrunk doubles.
     pub fn committed(&mut self, entries: usize, now: Time) {
-        self.bytes = (self.bytes + self.bytes / 4).min(FULL);
+        self.bytes = (2 * self.bytes).min(FULL);
         // These entries took the time since the last commit, so a large commit after a stall shows no high rate.
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
         self.rate = (self.rate * MEMORY.as_secs_f64() + entries as f64) / (MEMORY + elapsed).as_secs_f64();

@@ -166,6 +166,8 @@ pub struct PeerStatus {
     pub can_vote: bool,
     /// The longest that its disk, its workers or its executor have lately taken for one step, in milliseconds.
     pub delay_ms: u32,
+    /// How long its disk or its cosigner takes to record a vote at best, in milliseconds.
+    pub sync_ms: u16,
     /// What its clock shows.
     pub clock: Time,
     /// Whether it has made up for anything that it lost, and so counts towards the margin. Only operators act on it.

@@ -155,6 +155,7 @@ impl Fixture {
             view: self.safety.view(),
             can_lead: true,
             is_whole: true,
+            sync_ms: 0,
             is_short_of_shards: false,
             can_vote: true,
             delay_ms: 0,

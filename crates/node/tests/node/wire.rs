@@ -92,6 +92,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         view,
         can_lead: true,
         is_whole: true,
+        sync_ms: 0,
         is_short_of_shards: false,
         site: Some("frankfurt".parse().unwrap()),
         rested_at: Default::default(),

@@ -25,6 +25,7 @@ pub(crate) use lull::REST;
 pub(crate) use orderer::{Env, Next, Orderer, Outcome};
 pub(crate) use pacemaker::Pacemaker;
 pub(crate) use proposer::Supply;
+pub(crate) use timing::Recorder;
 pub(crate) use view_timer::Expiry;
 pub(crate) use voter::committed_position;
 

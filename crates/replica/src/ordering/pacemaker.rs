@@ -11,7 +11,7 @@ use epochal_protocol::{
 };
 
 use super::collector::Source;
-use super::timing::Timing;
+use super::timing::{Recorder, Timing};
 use super::view_timer::{Expiry, ViewTimer};
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -37,6 +37,13 @@ impl Pacemaker {
     /// A step that a vote waits for has ended: a check, an execution or a write.
     pub fn on_step(&mut self, began: Time, now: Time) {
         self.timing.on_step(began, now);
+    }
+
+    /// Signatures that were handed to a recorder when this `began` are on its disk.
+    pub fn on_recorded(&mut self, recorder: Recorder, began: Time, now: Time) {
+        self.on_delay(began, now);
+        self.on_step(began, now);
+        self.timing.on_recorded(recorder, now - began);
     }
 
     /// A block's check has ended, having `waited` for a worker.

@@ -21,6 +21,8 @@ use crate::{Confirm, Message};
 const LARGE_BLOCK_BYTES: usize = 192 << 10;
 /// Where large blocks follow one another fast, confirming no more often than this keeps the cost to a few percent.
 const LARGE_BLOCK_PERIOD: Duration = Duration::from_millis(50);
+/// From this round trip on, many blocks fit in a round, and a confirmation saves more than a sooner block could.
+const FAR: Duration = Duration::from_millis(30);
 /// A leader has a backlog if what is waiting would take it longer than this to place.
 const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 /// What other nodes held for a leader has reached it by this time into its term. The most distant need a round trip.
@@ -163,7 +165,8 @@ impl Term {
     fn wants_confirmation(&self, cx: &Context, timing: &Timing, content: &Content) -> bool {
         let (bytes, is_backlogged) = (content.body.weight, content.left.has_full_block);
         let is_ending = cx.now + timing.qc_latency() >= self.ends || content.handover.is_some();
-        let is_large = bytes >= LARGE_BLOCK_BYTES && cx.now - self.confirmed_at >= LARGE_BLOCK_PERIOD;
+        let is_large = (bytes >= LARGE_BLOCK_BYTES || cx.round_trip >= FAR)
+            && cx.now - self.confirmed_at >= LARGE_BLOCK_PERIOD;
         match cx.tuning.confirm {
             Confirm::Never => false,
             Confirm::Ending => is_ending,
@@ -304,8 +307,8 @@ impl Proposer {
             {
                 pace.max(cx.round_trip / 2)
             }
-            // A block that leaves just after a QC carries it at once, so the QCs set the beat. A full one cannot wait for that.
-            (true, _) if certified > term.justified || supply.has_full_block => pace,
+            // In one site a block waits to carry a QC, whose votes commit it. Across sites that is left to confirmations.
+            (true, _) if certified > term.justified || supply.has_full_block || cx.round_trip >= FAR => pace,
             (true, _) => 2 * pace,
             // An empty block would commit a little sooner, and cost as much as the one that is about to be ready.
             (false, true) if supply.is_checking => 2 * pace,

@@ -80,6 +80,7 @@ struct PeerState {
     whereabouts: Option<(Time, Epoch, View, Position)>,
     /// What it last said of its own speed, and whether it said that it cannot vote.
     delay: Duration,
+    sync: Duration,
     cannot_vote: bool,
     /// The shortest seen, which is distance without queues.
     round_trip: Option<Duration>,
@@ -239,6 +240,7 @@ impl Peers {
     pub fn on_status(&mut self, peer: &PublicKey, status: PeerStatus, now: Time) {
         self.update(peer, |known| known.cannot_lead = (!status.can_lead).then_some((status.epoch, now)));
         self.update(peer, |known| known.delay = Duration::from_millis(status.delay_ms.into()));
+        self.update(peer, |known| known.sync = Duration::from_millis(status.sync_ms.into()));
         self.update(peer, |known| known.cannot_vote = !status.can_vote);
         self.update(peer, |known| known.is_short_of_shards = status.is_short_of_shards);
         if self.known.contains_key(peer) {
@@ -553,6 +555,11 @@ impl Peers {
     /// The longest step, on a link or within a node, of the quickest quorum that is present. Ours is `own`.
     pub fn quorum_delay(&self, cx: &Context, own: Duration) -> Duration {
         self.within_a_quorum(cx, own, PeerState::longest_step)
+    }
+
+    /// The time within which the quickest quorum that is present records a vote. Ours is `own`.
+    pub fn quorum_sync(&self, cx: &Context, own: Duration) -> Duration {
+        self.within_a_quorum(cx, own, |known| known.sync)
     }
 
     /// The longest step of any peer that has a seat and is not away. One that cannot vote counts, since it may be unable

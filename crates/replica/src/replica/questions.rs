@@ -132,6 +132,7 @@ impl Replica {
             delay_ms: self.pacemaker.timing().own_delay().as_millis().try_into().unwrap_or(u32::MAX),
             clock: self.cx.now,
             is_whole: self.is_whole(),
+            sync_ms: self.pacemaker.timing().own_sync().as_millis().try_into().unwrap_or(u16::MAX),
             site: self.cx.site,
             rested_at: self.ordering.rested_at(),
             is_short_of_shards: self.ordering.is_short_of_shards(self.cx.now),

@@ -5,15 +5,14 @@ use epochal_consensus::{Progress, Signed};
 use epochal_protocol::Qc;
 
 use super::Replica;
-use crate::ordering::Orderer;
+use crate::ordering::{Orderer, Recorder};
 use crate::{Action, Message, Milestone};
 
 impl Replica {
     /// Pledges are on the node's own disk.
     pub(super) fn on_persisted(&mut self, all: Vec<Signed>) {
         let began = self.out.on_pledges_saved(all.len());
-        self.pacemaker.on_delay(began, self.cx.now);
-        self.pacemaker.on_step(began, self.cx.now);
+        self.pacemaker.on_recorded(Recorder::Disk, began, self.cx.now);
         for signed in all {
             match signed {
                 Signed::Recorded(recorded) => {
@@ -28,8 +27,7 @@ impl Replica {
     pub(super) fn on_cosigned(&mut self, answer: Answer) {
         let (progress, asked_at) = self.cosigner.on_answer(self.cx.now, answer, &mut self.safety);
         if let Some(asked_at) = asked_at {
-            self.pacemaker.on_delay(asked_at, self.cx.now);
-            self.pacemaker.on_step(asked_at, self.cx.now);
+            self.pacemaker.on_recorded(Recorder::Cosigner, asked_at, self.cx.now);
         }
         if self.peers.set_displaced(self.cosigner.is_displaced()) {
             self.choose_peers();

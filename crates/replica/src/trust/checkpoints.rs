@@ -178,6 +178,7 @@ mod tests {
             view: View(1),
             can_lead: true,
             is_whole: true,
+            sync_ms: 0,
             is_short_of_shards: false,
             site: None,
             rested_at: Default::default(),

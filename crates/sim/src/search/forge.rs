@@ -171,6 +171,7 @@ impl Forge {
                     delay_ms: u32::MAX,
                     clock: Time(0),
                     is_whole: true,
+                    sync_ms: 0,
                     is_short_of_shards: false,
                     site: None,
                     rested_at: Default::default(),

@@ -531,7 +531,6 @@ fn slow_rounds_save_a_whole_burst_in_the_end_and_with_a_large_cache_in_time() ->
 /// The limit is that of `bench/audit`. The cache keeps each block to 825 transfers.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("O31", fails_with = "a transfer waited for over 30 s")]
 fn slow_rounds_with_a_small_cache_save_a_burst_in_thirty_seconds() -> Verdict {
     let report = burst_in_slow_rounds(4)?;
     assert!(report.whole.max_ms < 30_000.0, "a transfer waited for over 30 s\n{report}");

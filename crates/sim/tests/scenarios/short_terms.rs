@@ -36,6 +36,7 @@ fn status_of(world: &World, id: MachineId, can_lead: bool) -> PeerStatus {
         delay_ms: 0,
         clock: Time::NEVER,
         is_whole: true,
+        sync_ms: 0,
         is_short_of_shards: false,
         site: None,
         rested_at: Default::default(),

@@ -5,6 +5,7 @@ mod leader_health;
 mod local_delay;
 mod own_delay;
 mod pacer;
+mod sync_time;
 mod usual_round;
 
 use std::time::Duration;
@@ -18,6 +19,8 @@ use self::leader_health::LeaderHealth;
 use self::local_delay::LocalDelay;
 use self::own_delay::OwnDelay;
 use self::pacer::{LONGEST_ROUND, Pacer};
+pub(crate) use self::sync_time::Recorder;
+use self::sync_time::SyncTime;
 use self::usual_round::UsualRound;
 use super::collector::Source;
 use super::voter::commits_entries;
@@ -39,6 +42,8 @@ pub(crate) struct Timing {
     backlogs: Backlogs,
     own_delay: OwnDelay,
     quorum_delay: Duration,
+    own_sync: SyncTime,
+    quorum_sync: Duration,
     clock_lead: Duration,
 }
 
@@ -86,6 +91,10 @@ impl Timing {
         self.own_delay.note(began, now);
     }
 
+    pub fn on_recorded(&mut self, recorder: Recorder, took: Duration) {
+        self.own_sync.note(recorder, took);
+    }
+
     /// A vote also waits for a replay or a state sync, which is under way unless the ledger `is_live`.
     pub fn on_mode(&mut self, cx: &Context, is_live: bool) {
         self.own_delay.note_behind((!is_live).then(|| cx.epoch()), cx.now);
@@ -109,6 +118,7 @@ impl Timing {
         let delay =
             if heeds_slowest { peers.slowest_delay(cx).max(own) } else { peers.quorum_delay(cx, own) };
         self.quorum_delay = if delay > LONGEST_ROUND { delay } else { Duration::ZERO };
+        self.quorum_sync = peers.quorum_sync(cx, self.own_sync());
         let lead = peers.lead_over_quorum(cx).max(peers.lead_over_all(cx).min(clock_allowance));
         let drift = Duration::from_millis(cx.tuning.clock_drift_ms);
         self.clock_lead = if lead > drift { lead - drift / 2 } else { Duration::ZERO };
@@ -117,6 +127,15 @@ impl Timing {
     /// What we tell our peers of our own speed.
     pub fn own_delay(&self) -> Duration {
         self.own_delay.get()
+    }
+
+    /// What we tell them of our disk's and our cosigner's.
+    pub fn own_sync(&self) -> Duration {
+        self.own_sync.get()
+    }
+
+    fn fixed_delay(&self, cx: &Context) -> Duration {
+        pacer::fixed_delay(cx.round_trip, self.quorum_sync)
     }
 
     /// The longest step of the quickest quorum, if that is beyond what the other measures allow for.
@@ -170,16 +189,21 @@ impl Timing {
         self.delay.at(now)
     }
 
+    /// The time between blocks while nothing queues.
+    fn beat(&self, cx: &Context) -> Duration {
+        pacer::beat(&cx.tuning, cx.seats(), self.fixed_delay(cx))
+    }
+
     /// The time between blocks, as things stand.
     pub fn pace(&self, cx: &Context) -> Duration {
-        self.pacer.pace(cx.least_pace(), cx.round_trip)
+        self.pacer.pace(self.beat(cx), self.fixed_delay(cx))
     }
 
     /// How many blocks may be in flight, depending on whether there are enough requests to fill them.
     pub fn window(&self, cx: &Context, are_full: bool) -> u64 {
-        let window = pacer::window(&cx.tuning, cx.seats(), cx.round_trip);
+        let window = pacer::window(&cx.tuning, cx.seats(), self.fixed_delay(cx));
         if are_full && cx.tuning.window.is_none() {
-            self.pacer.full_window(window, cx.round_trip)
+            self.pacer.full_window(window, self.fixed_delay(cx))
         } else {
             window
         }

@@ -19,6 +19,7 @@ const SATURATED: Duration = Duration::from_millis(160);
 const WAITS_APART: u32 = 10;
 const MOST_DELAYS: f64 = 1.5;
 const SLOWEST_PACE: Duration = Duration::from_millis(400);
+const BEATS_IN_A_ROUND: u32 = 6;
 /// It takes this many full blocks in flight to keep every stage busy.
 const FULL_BLOCKS: u64 = 6;
 /// Full blocks may queue for this long. A longer queue keeps no stage busier, and only delays their commits.
@@ -38,9 +39,17 @@ pub(crate) struct Pacer {
     starved: Duration,
 }
 
-/// A round is three hops: to the relays, to everyone, and back.
-fn travel(round_trip: Duration) -> Duration {
-    3 * round_trip / 2
+/// The part of a round that fewer blocks would not shorten. It has three hops: to the relays, to everyone, and back. A vote also
+/// waits for the `sync` that is under way, and then for its own.
+pub(super) fn fixed_delay(round_trip: Duration, sync: Duration) -> Duration {
+    3 * round_trip / 2 + 3 * sync.saturating_sub(HEALTHY)
+}
+
+/// The time between blocks while nothing queues. Where a round is long anyway, more blocks in it would save little of a
+/// transfer's wait, and each costs every validator two pairings.
+pub(super) fn beat(tuning: &Tuning, seats: usize, fixed: Duration) -> Duration {
+    let by_distance = if tuning.pace_us.is_some() { Duration::ZERO } else { fixed / BEATS_IN_A_ROUND };
+    tuning.pace(seats).max(by_distance.min(SLOWEST_PACE))
 }
 
 impl Pacer {
@@ -77,24 +86,24 @@ impl Pacer {
     }
 
     /// The time from one block to the next.
-    pub fn pace(&self, least: Duration, round_trip: Duration) -> Duration {
-        let delay = self.qc_latency.saturating_sub(travel(round_trip));
+    pub fn pace(&self, least: Duration, fixed: Duration) -> Duration {
+        let delay = self.qc_latency.saturating_sub(fixed);
         let queued = delay.mul_f64(delay.div_duration_f64(SATURATED).min(1.0));
         let starved = (WAITS_APART * self.starved).min(delay.mul_f64(MOST_DELAYS));
         least.max(queued.max(starved).min(SLOWEST_PACE))
     }
 
     /// How many blocks may be in flight while there is enough to fill them.
-    pub fn full_window(&self, window: u64, round_trip: Duration) -> u64 {
-        let delay = self.qc_latency.saturating_sub(travel(round_trip));
+    pub fn full_window(&self, window: u64, fixed: Duration) -> u64 {
+        let delay = self.qc_latency.saturating_sub(fixed);
         let room = QUEUE.div_duration_f64(delay).min(1.0);
         ((window.max(FULL_BLOCKS) as f64 * room * room) as u64).max(FEWEST_BLOCKS)
     }
 }
 
 /// As many blocks may be in flight as fit in a healthy round.
-pub(crate) fn window(tuning: &Tuning, seats: usize, round_trip: Duration) -> u64 {
-    let fitting = (HEALTHY + travel(round_trip)).as_micros() / tuning.pace(seats).as_micros().max(1);
+pub(crate) fn window(tuning: &Tuning, seats: usize, fixed: Duration) -> u64 {
+    let fitting = (HEALTHY + fixed).as_micros() / tuning.pace(seats).as_micros().max(1);
     tuning.window.unwrap_or(1 + fitting as u64).clamp(1, limits::WINDOW)
 }
 
@@ -118,13 +127,24 @@ mod tests {
     }
 
     fn pace_ms(round_ms: u64, starved_ms: u64, round_trip_ms: u64) -> u128 {
-        settled(round_ms, starved_ms).pace(LEAST, Duration::from_millis(round_trip_ms)).as_millis()
+        settled(round_ms, starved_ms)
+            .pace(LEAST, fixed_delay(Duration::from_millis(round_trip_ms), Duration::ZERO))
+            .as_millis()
     }
 
     #[test]
     fn queueing_slows_the_pace_and_distance_does_not() {
         assert_eq!([pace_ms(30, 0, 0), pace_ms(80, 0, 0), pace_ms(5000, 0, 0)], [10, 40, 400]);
         assert_eq!(pace_ms(150, 0, 80), 10);
+    }
+
+    #[test]
+    fn a_long_round_empties_the_window_unless_slow_syncs_explain_it() {
+        let window = |sync_ms| {
+            let fixed = fixed_delay(Duration::ZERO, Duration::from_millis(sync_ms));
+            settled(800, 0).full_window(window(&Tuning::default(), 4, fixed), fixed)
+        };
+        assert_eq!([window(5), window(400)], [FEWEST_BLOCKS, limits::WINDOW]);
     }
 
     #[test]
