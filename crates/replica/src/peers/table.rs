@@ -454,7 +454,8 @@ impl Peers {
     }
 
     /// The seats that have a record as relays. We see few but our own site's at work, so we also take the word of each other site:
-    /// that of most of its stake which has lately vouched for anyone.
+    /// that of most of its stake which has lately vouched for anyone. If a quarter of a site is short of shards, liars may have
+    /// taken it over, and its word must not make them relays for the rest too.
     pub fn proven_relays(&self, cx: &Context) -> BTreeSet<PublicKey> {
         let mut proven = BTreeSet::new();
         for (site, seats) in self.sites.all() {
@@ -470,9 +471,14 @@ impl Peers {
                     named.iter().for_each(|seat| support[usize::from(seat.0)] += u128::from(stake.0));
                 }
             }
+            let short =
+                seats.iter().copied().filter(|&seat| self.is_short_of_shards(&cx.committee[seat].node_key));
+            let is_believed = 4 * cx.committee.weigh(short) < cx.committee.weigh(seats.iter().copied());
             for &seat in seats {
                 let key = cx.committee[seat].node_key;
-                if 2 * support[usize::from(seat.0)] > witnesses || self.has_relayed_lately(&key, cx.now) {
+                if (is_believed && 2 * support[usize::from(seat.0)] > witnesses)
+                    || self.has_relayed_lately(&key, cx.now)
+                {
                     proven.insert(key);
                 }
             }
@@ -493,10 +499,13 @@ impl Peers {
         match audience {
             Audience::Site(site) => declared == Some(site),
             Audience::Outside(sites) => {
-                declared.is_none_or(|site| !sites.contains(site))
-                    || self.known.get(peer).is_some_and(|known| known.is_short_of_shards)
+                declared.is_none_or(|site| !sites.contains(site)) || self.is_short_of_shards(peer)
             }
         }
+    }
+
+    fn is_short_of_shards(&self, peer: &PublicKey) -> bool {
+        self.known.get(peer).is_some_and(|known| known.is_short_of_shards)
     }
 
     pub fn is_measured(&self, peer: &PublicKey) -> bool {
