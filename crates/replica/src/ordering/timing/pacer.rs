@@ -19,7 +19,8 @@ const SATURATED: Duration = Duration::from_millis(160);
 const WAITS_APART: u32 = 10;
 const MOST_DELAYS: f64 = 1.5;
 const SLOWEST_PACE: Duration = Duration::from_millis(400);
-const BEATS_IN_A_ROUND: u32 = 6;
+/// The beat is longer than the least pace by one part in so many of a round's fixed delay.
+const BEAT_DIVISOR: u32 = 15;
 /// It takes this many full blocks in flight to keep every stage busy.
 const FULL_BLOCKS: u64 = 6;
 /// Full blocks may queue for this long. A longer queue keeps no stage busier, and only delays their commits.
@@ -48,8 +49,8 @@ pub(super) fn fixed_delay(round_trip: Duration, sync: Duration) -> Duration {
 /// The time between blocks while nothing queues. Where a round is long anyway, more blocks in it would save little of a
 /// transfer's wait, and each costs every validator two pairings.
 pub(super) fn beat(tuning: &Tuning, seats: usize, fixed: Duration) -> Duration {
-    let by_distance = if tuning.pace_us.is_some() { Duration::ZERO } else { fixed / BEATS_IN_A_ROUND };
-    tuning.pace(seats).max(by_distance.min(SLOWEST_PACE))
+    let by_distance = if tuning.pace_us.is_some() { Duration::ZERO } else { fixed / BEAT_DIVISOR };
+    tuning.pace(seats) + by_distance.min(SLOWEST_PACE)
 }
 
 impl Pacer {
