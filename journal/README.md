@@ -147,6 +147,7 @@ a transfer's. The files and types that they name may have moved.
 | 1041 | [A line that may be a label is read as one, or the file is refused](1041-a-label-is-read-or-refused.md) | |
 | 1260 | [A stream and a budget for each class of traffic](1260-streams-and-budgets.md) | Supersedes 615, 860 and 864 |
 | 1261 | [A page is not asked for again while it is still arriving](1261-an-answer-that-is-still-arriving.md) | |
+| 1262 | [A budget for fetches while processors are short, and what is left of K20 and O8](1262-a-budget-for-fetches.md) | Supersedes the queues of 199 and 616 |
 
 ## Signatures, memory and operations
 

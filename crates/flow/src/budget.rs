@@ -26,10 +26,19 @@ pub struct Budget<K> {
 
 #[derive(Debug, Default)]
 struct Account {
-    /// When its bucket will be full again.
-    full: Time,
+    /// What its bucket lacked at that time.
+    spent: u64,
+    at: Time,
     /// What it alone has earned, less what it has spent of all earnings.
     balance: i64,
+}
+
+impl Account {
+    /// What its bucket lacks now.
+    fn spent(&self, now: Time, bytes_per_second: u64) -> u64 {
+        let refill = (now - self.at).as_micros() * u128::from(bytes_per_second) / 1_000_000;
+        self.spent.saturating_sub(refill.try_into().unwrap_or(u64::MAX))
+    }
 }
 
 impl<K: Ord> Budget<K> {
@@ -39,7 +48,7 @@ impl<K: Ord> Budget<K> {
         Self { burst, bytes_per_second, earned: 0, next_halving: Time(0), accounts: BTreeMap::new() }
     }
 
-    /// Changes the rate for what is paid from now on.
+    /// Changes the rate, also for what has yet to be given back.
     pub fn set_rate(&mut self, bytes_per_second: usize) {
         self.bytes_per_second = bytes_per_second as u64;
     }
@@ -59,16 +68,18 @@ impl<K: Ord> Budget<K> {
     /// Takes so many bytes, or else says when to try again. A bucket that is not in debt pays for any amount.
     pub fn pay(&mut self, now: Time, payer: K, bytes: usize) -> Result<(), Time> {
         self.fade(now);
-        let micros_for = |bytes: u64| 1_000_000 * bytes / self.bytes_per_second;
         let account = self.accounts.entry(payer).or_default();
         let covered = (self.earned + account.balance).clamp(0, bytes as i64);
         let rest = bytes as u64 - covered as u64;
-        let out_of_debt = Time(account.full.0.saturating_sub(micros_for(self.burst)));
-        if rest > 0 && out_of_debt > now {
-            return Err(out_of_debt);
+        let spent = account.spent(now, self.bytes_per_second);
+        if rest > 0 {
+            if spent > self.burst {
+                let micros = (1_000_000 * (account.spent - self.burst)).div_ceil(self.bytes_per_second);
+                return Err(account.at + Duration::from_micros(micros));
+            }
+            (account.spent, account.at) = (spent + rest, now);
         }
         account.balance -= covered;
-        account.full = account.full.max(now) + Duration::from_micros(micros_for(rest));
         Ok(())
     }
 
@@ -79,7 +90,7 @@ impl<K: Ord> Budget<K> {
             self.earned /= 2;
             self.accounts.retain(|_, account| {
                 account.balance /= 2;
-                account.full > now || account.balance != 0
+                account.spent(now, self.bytes_per_second) > 0 || account.balance != 0
             });
         }
     }

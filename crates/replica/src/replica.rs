@@ -558,7 +558,7 @@ impl Replica {
         if !committed.executions.is_empty() {
             self.out.reached(Milestone::Committed(self.catch_up.position()));
         }
-        self.serving.on_committed(self.cx.now, &committed);
+        self.serving.on_committed(&self.cx, &committed);
         let governs = committed.executions.iter().any(|(_, execution)| execution.governs);
         self.out.store(Task::Commit(committed));
         self.out.wake();
@@ -891,12 +891,6 @@ impl Replica {
     }
 
     fn serve_fetches(&mut self) {
-        let waited = self.pacemaker.timing().processor_wait(self.cx.now);
-        for (from, fetch) in self.serving.release(&self.cx, waited, self.catch_up.position(), &mut self.out) {
-            if let Err(invalid) = self.dispatch(from, fetch) {
-                self.ban(from, invalid);
-            }
-        }
         self.serving.serve_log(&self.cx, &self.safety, self.ordering.blocks(), &mut self.out);
     }
 }

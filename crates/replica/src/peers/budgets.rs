@@ -27,7 +27,7 @@ const BACKLOG_BYTES: usize = 32 << 20;
 
 /// Whose budget a peer draws on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Payer {
+pub(crate) enum Payer {
     /// A node that may come to vote. No other key can spend what it has.
     Node(PublicKey),
     /// All the observers of one member.
@@ -95,7 +95,7 @@ impl Budgets {
         &mut self.by_class[class as usize]
     }
 
-    fn payer(&self, peers: &Peers, peer: &PublicKey) -> Payer {
+    pub fn payer(&self, peers: &Peers, peer: &PublicKey) -> Payer {
         if self.observers.contains(peer) {
             Payer::Observers(peers.flow(peer).key)
         } else {

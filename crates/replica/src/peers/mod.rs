@@ -9,7 +9,7 @@ mod stand_ins;
 mod table;
 mod weights;
 
-pub(crate) use budgets::Budgets;
+pub(crate) use budgets::{Budgets, Payer};
 pub use participation::Activity;
 pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;

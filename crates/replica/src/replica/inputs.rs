@@ -81,18 +81,21 @@ impl Replica {
             }
             _ if message.can_be_false() && self.peers.is_banned(&from, self.cx.now) => {}
             _ => {
-                if let Err(invalid) = self.dispatch_or_defer(from, message) {
+                if let Err(invalid) = self.dispatch_or_refuse(from, message) {
                     self.ban(from, invalid);
                 }
             }
         }
     }
 
-    fn dispatch_or_defer(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
+    fn dispatch_or_refuse(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
         message.check_length()?;
         let waited = self.pacemaker.timing().processor_wait(self.cx.now);
-        let kept = self.serving.defer(&self.cx, waited, &self.peers, from, message);
-        kept.map_or(Ok(()), |message| self.dispatch(from, message))
+        let sender = (from, self.budgets.payer(&self.peers, &from));
+        if self.serving.refuses(&self.cx, waited, sender, &message, &mut self.out) {
+            return Ok(());
+        }
+        self.dispatch(from, message)
     }
 
     pub(super) fn ban(&mut self, peer: PublicKey, invalid: Invalid) {
@@ -103,7 +106,7 @@ impl Replica {
         self.peers.ban_kin(&self.cx, &peer);
     }
 
-    pub(super) fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
+    fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
         let (now, flow) = (self.cx.now, || self.peers.flow(&from));
         match message {
             // Requests.
@@ -254,14 +257,12 @@ impl Replica {
                 self.on_read(requester, receipt.map(Response::Receipt))
             }
             TaskResult::Entries { requester, from, under, proved, bytes_read } => match requester {
-                Requester::Peer(peer) => self.serving.on_entries_read(
-                    self.cx.now,
-                    peer,
-                    (from, under),
-                    proved,
-                    bytes_read,
-                    &mut self.out,
-                ),
+                Requester::Peer(peer) => {
+                    let (now, out) = (self.cx.now, &mut self.out);
+                    let bytes =
+                        self.serving.on_entries_read(now, peer, (from, under), proved, bytes_read, out);
+                    self.serving.on_read(now, self.budgets.payer(&self.peers, &peer), bytes as u64);
+                }
                 Requester::Client { call_id, commit_proof } => {
                     let page = proved
                         .zip(commit_proof)
@@ -304,7 +305,9 @@ impl Replica {
                 Err(damage) => self.repair(&damage),
             },
             StateSyncResult::Effects { requester, run, bytes_read } => {
-                server.on_effects_read(now, run, bytes_read, requester).emit(&mut self.out)
+                let payer = self.budgets.payer(&self.peers, &requester.peer);
+                server.on_effects_read(now, run, bytes_read, requester).emit(&mut self.out);
+                self.serving.on_read(now, payer, bytes_read);
             }
             result => self.catch_up.on_state_stored(now, result),
         }

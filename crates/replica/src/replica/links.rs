@@ -41,9 +41,8 @@ impl Replica {
 
     pub(super) fn choose_peers(&mut self) {
         let members = self.catch_up.executor().map(|executor| executor.committed().members());
-        let observers = Vec::from_iter(members.into_iter().flatten().map(|member| member.observers));
-        self.budgets.set_members(self.cx.seats(), observers.iter().flatten().copied());
-        self.serving.set_observers(observers.into_iter().flatten());
+        let observers = members.into_iter().flatten().flat_map(|member| member.observers);
+        self.budgets.set_members(self.cx.seats(), observers);
         let contacts = self.catch_up.executor().map(|executor| executor.committed().contacts());
         let mut contacts = contacts.unwrap_or_else(|| self.trust.leavers(&self.cx));
         // Nobody dials a waiting key, so two stand-ins would never meet.

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 
 use epochal_flow::{FairQueue, RateLimiter};
 use epochal_protocol::{Epoch, Position, PublicKey, Time};
-use epochal_storage::Committed;
 
 use super::serving_rate::{FLOOR_MIB_PER_SECOND, ServingRate};
 use crate::outbox::Outbox;
@@ -66,10 +65,9 @@ impl HistoryServer {
         }
     }
 
-    /// The log has grown by these blocks.
-    pub fn on_committed(&mut self, now: Time, committed: &Committed) {
-        let bytes = committed.executions.iter().map(|(_, execution)| limits::bytes_of(&execution.entries));
-        self.rate.on_committed(now, bytes.sum());
+    /// The log has grown by so many bytes.
+    pub fn on_committed(&mut self, now: Time, bytes: usize) {
+        self.rate.on_committed(now, bytes);
     }
 
     /// Queues a request, unless it is waiting already. A peer that has too many waiting loses its oldest, which it

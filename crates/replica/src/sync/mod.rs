@@ -10,7 +10,6 @@
 
 mod backfill;
 mod catch_up;
-mod deferred;
 mod gap_fill;
 mod headroom;
 mod history_server;
@@ -18,6 +17,7 @@ mod mode;
 mod range_fetch;
 mod replay;
 mod serving;
+mod serving_budget;
 mod serving_rate;
 mod startup;
 pub(crate) mod state;

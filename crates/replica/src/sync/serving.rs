@@ -8,19 +8,19 @@ use std::time::Duration;
 use epochal_consensus::Safety;
 use epochal_protocol::{BlockRef, CertifiedCheckpoint, Epoch, Position, ProvedEntries, PublicKey, Qc, Time};
 
-use super::deferred::{Asker, DeferredFetches};
 use super::history_server::{HistoryRequest, HistoryServer};
+use super::serving_budget::{ServingBudget, parts};
 use super::state::StateSyncServer;
 use crate::blocks::{BlockRequest, BlockServer, HeldBlocks};
 use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::outbox::Outbox;
-use crate::peers::{Flow, Peers};
-use crate::{Committed, Message, StateSyncMessage, limits};
+use crate::peers::{Flow, Payer, Peers};
+use crate::{Committed, Message, StateSyncAnswer, StateSyncMessage, limits};
 
 /// Owns peers' fetches until they are answered.
 pub(crate) struct Serving {
-    deferred: DeferredFetches,
+    budget: ServingBudget,
     block_server: BlockServer,
     history_server: HistoryServer,
     state_server: StateSyncServer,
@@ -29,7 +29,7 @@ pub(crate) struct Serving {
 impl Serving {
     pub fn new(cx: &Context) -> Self {
         Self {
-            deferred: DeferredFetches::default(),
+            budget: ServingBudget::default(),
             block_server: BlockServer::default(),
             history_server: HistoryServer::new(cx.tuning.serve_history_mib_per_second),
             state_server: StateSyncServer::new(&cx.tuning.copy),
@@ -44,57 +44,47 @@ impl Serving {
     }
 
     /// The log has grown, and history is served in proportion.
-    pub fn on_committed(&mut self, now: Time, committed: &Committed) {
-        self.history_server.on_committed(now, committed);
+    pub fn on_committed(&mut self, cx: &Context, committed: &Committed) {
+        let bytes =
+            committed.executions.iter().map(|(_, execution)| limits::bytes_of(&execution.entries)).sum();
+        self.history_server.on_committed(cx.now, bytes);
+        self.budget.on_committed(cx.now, parts(cx), bytes);
     }
 
-    pub fn set_observers(&mut self, observers: impl Iterator<Item = PublicKey>) {
-        self.deferred.set_observers(observers);
-    }
+    // ---- The budget for fetches ----
 
-    // ---- Fetches that can wait for a processor ----
-
-    /// Keeps such a fetch while jobs have `waited` for one. Any other message is handed back.
-    pub fn defer(
+    /// Whether the message is a fetch that its `payer` cannot afford while jobs have `waited` for a processor. Its sender will
+    /// turn to another server.
+    pub fn refuses(
         &mut self,
         cx: &Context,
         waited: Duration,
-        peers: &Peers,
-        from: PublicKey,
-        message: Message,
-    ) -> Option<Message> {
-        let Some(asker) = self.patient_asker(cx, &from, &message) else { return Some(message) };
-        self.deferred.defer(cx.now, waited, asker, peers.flow(&from), from, message)
-    }
-
-    /// Who is asking, if this is a fetch that can wait.
-    fn patient_asker(&self, cx: &Context, peer: &PublicKey, message: &Message) -> Option<Asker> {
+        (peer, payer): (PublicKey, Payer),
+        message: &Message,
+        out: &mut Outbox,
+    ) -> bool {
         let seat_can_wait = match message {
             Message::FetchCheckpoints { .. } => false,
-            Message::FetchBlocks { newest, count, .. } => self.block_server.has_sent(peer, *newest, *count),
+            Message::FetchBlocks { newest, count, .. } => self.block_server.has_sent(&peer, *newest, *count),
             Message::FetchEntries { .. } | Message::StateSync(StateSyncMessage::Ask { .. }) => true,
-            _ => return None,
+            _ => return false,
         };
-        match cx.committee.seat_of(peer) {
-            Some(_) => seat_can_wait.then_some(Asker::Seat),
-            None => self.deferred.is_observer(peer).then_some(Asker::Observer),
+        // A newcomer cannot wait, since it must keep up to answer the roll call.
+        let can_wait =
+            matches!(payer, Payer::Observers(_)) || (seat_can_wait && cx.committee.seat_of(&peer).is_some());
+        let is_refused = can_wait && !self.budget.admits(cx.now, parts(cx), waited, payer);
+        if is_refused && let Message::StateSync(StateSyncMessage::Ask { id, .. }) = *message {
+            out.send(
+                peer,
+                Message::StateSync(StateSyncMessage::Answer { id, answer: StateSyncAnswer::NotNow }),
+            );
         }
+        is_refused
     }
 
-    /// The fetches whose turn has come, unless their epoch has passed. The ledger stands at `position`.
-    pub fn release(
-        &mut self,
-        cx: &Context,
-        waited: Duration,
-        position: Position,
-        out: &mut Outbox,
-    ) -> Vec<(PublicKey, Message)> {
-        self.deferred.observe(cx.now, position);
-        let released = std::iter::from_fn(|| self.deferred.release(cx.now, waited));
-        let current = released.filter(|(_, fetch)| fetch.epoch().is_none_or(|epoch| epoch == cx.epoch()));
-        let current = current.collect();
-        out.wake_at(self.deferred.deadline(cx.now, waited));
-        current
+    /// A read for this payer has cost so many bytes.
+    pub fn on_read(&mut self, now: Time, payer: Payer, bytes: u64) {
+        self.budget.on_served(now, payer, bytes as usize);
     }
 
     // ---- Blocks, checkpoints and entries ----
@@ -163,6 +153,7 @@ impl Serving {
         self.history_server.poll(cx.now, out);
     }
 
+    /// Sends the page, and returns what it cost in bytes.
     pub fn on_entries_read(
         &mut self,
         now: Time,
@@ -171,10 +162,11 @@ impl Serving {
         proved: Option<ProvedEntries>,
         bytes_read: u64,
         out: &mut Outbox,
-    ) {
+    ) -> usize {
         let bytes = borsh::object_length(&proved).unwrap_or(0).max(bytes_read as usize);
         self.history_server.finished(now, peer, bytes);
         out.send(peer, Message::Entries { from, under, proved });
+        bytes
     }
 
     pub fn on_checkpoints_read(

@@ -61,7 +61,9 @@ fn a_validator_that_was_paused_holds_up_no_link_for_what_came_meanwhile() -> Ver
     world.pause(2, seconds(120));
     burden(&mut world, &[0, 1], 4);
     world.run_for(seconds(120))?;
-    saves_all(&mut world)
+    saves_all(&mut world)?;
+    assert_eq!(world.coverage.count("link left unread for other traffic"), 0);
+    Ok(())
 }
 
 /// One validator is down and two have backlogs, while the last reads nothing for 50 s. It matters who leads, so each has its turn as the last.
@@ -77,7 +79,7 @@ fn reads_backlogs_late(hold_up: fn(&mut World, MachineId) -> Verdict) -> Verdict
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_for_backlogs_that_came_meanwhile() -> Verdict {
+fn a_validator_that_was_paused_holds_up_no_votes_for_backlogs_that_came_meanwhile() -> Verdict {
     reads_backlogs_late(|world, id| {
         world.pause(id, seconds(50));
         world.run_for(seconds(50))
@@ -87,7 +89,7 @@ fn nor_for_backlogs_that_came_meanwhile() -> Verdict {
 /// Both ends run, but all that is sent arrives at once, as it can behind a proxy.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_does_a_validator_whose_links_stood_still() -> Verdict {
+fn a_validator_whose_links_stood_still_holds_up_no_votes() -> Verdict {
     reads_backlogs_late(stop_links)
 }
 
@@ -102,7 +104,7 @@ fn stop_links(world: &mut World, id: MachineId) -> Verdict {
 /// They share a bucket, and the link of one is up to date while those of the others still deliver.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_does_it_hold_up_a_members_observers() -> Verdict {
+fn a_validator_whose_links_stood_still_goes_on_hearing_a_members_observers() -> Verdict {
     let mut world = running("--round-trip-ms 80")?;
     let observers = add_observers(&mut world)?;
     let [up, _] = begin_outage(&mut world);
@@ -113,7 +115,7 @@ fn nor_does_it_hold_up_a_members_observers() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn the_overdue_lists_of_a_members_observers_keep_within_their_allowance_through_an_outage() -> Verdict {
+fn the_overdue_lists_of_a_members_observers_keep_within_their_budget_through_an_outage() -> Verdict {
     let mut world = running("--round-trip-ms 80")?;
     let observers = add_observers(&mut world)?;
     begin_outage(&mut world);
@@ -121,12 +123,14 @@ fn the_overdue_lists_of_a_members_observers_keep_within_their_allowance_through_
         let request = world.sign_ballast_among(1 << 63);
         world.submit_ballast(request, observer);
     }
-    world.run_for(seconds(90))
+    world.run_for(seconds(90))?;
+    assert_eq!(world.coverage.count("link left unread for other traffic"), 0);
+    Ok(())
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn so_do_their_backlogs() -> Verdict {
+fn the_backlogs_of_all_a_members_observers_are_saved_on_their_one_budget() -> Verdict {
     let mut world = running("--round-trip-ms 200")?;
     let observers = add_observers(&mut world)?;
     burden(&mut world, &observers, 40);
@@ -148,7 +152,7 @@ fn a_clock_that_leaps_does_not_make_its_node_overdraw() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_do_restarts_in_an_outage() -> Verdict {
+fn restarts_in_an_outage_get_no_votes_held_up() -> Verdict {
     for nth in 0..2 {
         let mut world = running("--round-trip-ms 80")?;
         let [up, dead] = begin_outage(&mut world);
@@ -167,7 +171,7 @@ fn nor_do_restarts_in_an_outage() -> Verdict {
 /// Each start brings full buckets, and a new backlog to spend them on.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_do_restarts_in_quick_succession_while_the_others_commit() -> Verdict {
+fn quick_restarts_while_the_others_commit_get_no_votes_held_up() -> Verdict {
     let mut world = running("--round-trip-ms 80")?;
     for _ in 0..30 {
         world.crash(0, Crash::Kill);

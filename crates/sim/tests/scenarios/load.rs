@@ -327,11 +327,10 @@ fn nor_does_a_crowd() -> Verdict {
     is_prompt_on_a_slow_host(800, &["crowd"])
 }
 
-/// Seats are served at the full rate while the log stands still, since a quorum may be waiting for one.
+/// The log stands still in a lull, but empty blocks commit, so no quorum is waiting for a seat.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20", fails_with = "a transfer waited for over 5 s")]
-fn nor_does_a_crowd_that_has_the_host_to_itself_in_a_lull() -> Verdict {
+fn a_crowd_that_has_the_host_to_itself_in_a_lull_holds_no_transfer_for_five_seconds() -> Verdict {
     let host =
         "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 800 --tune direct_bytes=1048576";
     let report =
@@ -390,8 +389,7 @@ fn a_seat_that_no_quorum_needs_catches_up_under_a_heavy_load() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20", fails_with = "waited 15s in vain until it votes")]
-fn so_it_does_beside_a_crowd() -> Verdict {
+fn a_seat_that_no_quorum_needs_catches_up_beside_a_crowd() -> Verdict {
     catches_up_under_a_heavy_load(&["crowd"])
 }
 

@@ -296,14 +296,10 @@ impl Sources {
 mod tests {
     use epochal_protocol::SecretKey;
 
-    use epochal_ledger::Held;
-    use epochal_protocol::Position;
-
     use super::*;
-    use crate::peers::{Flow, MEAN_WEIGHT, member};
-    use crate::sync::deferred::{Asker, DeferredFetches};
+    use crate::peers::Payer;
+    use crate::sync::serving_budget::ServingBudget;
     use crate::sync::state::limits::BACKOFF_BUSY;
-    use crate::{Message, StateSyncMessage, Want};
 
     const CHUNK: Subject = Subject::Chunk(ChunkIndex::FIRST);
     const FAR: Duration = Duration::from_millis(80);
@@ -347,50 +343,31 @@ mod tests {
         }
     }
 
-    /// An answer that comes after its request has expired is of no use, so a server that answers only those starves its client.
+    /// Four servers have a sixth of the stake each. The other 49 seats serve nothing, and ask for all that they can.
     #[test]
     fn a_crowd_at_starved_servers_leaves_a_small_seat_some_of_the_state() {
         const OWN: PublicKey = PublicKey([200; 32]);
         const STARVED: Duration = Duration::from_secs(1);
-        let ask = |id, want| Message::StateSync(StateSyncMessage::Ask { id, at_least: Position(0), want });
-        let chunk = || Want::Chunk(ChunkIndex::FIRST, Held::default());
-        let small = Flow { weight: MEAN_WEIGHT / 4, ..member(200) };
+        const PARTS: usize = 6;
         let mut servers =
-            BTreeMap::from_iter((100..104).map(|key| (PublicKey([key; 32]), DeferredFetches::default())));
+            BTreeMap::from_iter((100..104).map(|key| (PublicKey([key; 32]), ServingBudget::default())));
         let (mut sources, mut chunks) = (Sources::new(OWN, Time(0)), [0; 10]);
         servers.keys().for_each(|server| sources.connected(*server));
         for tenth in 0..6000 {
             let now = Time(100_000 * (tenth + 1));
             sources.expire(now);
-            while let Some((server, id)) = sources.ask(now, Subject::Chunk(ChunkIndex::FIRST)) {
-                servers.get_mut(&server).unwrap().defer(
-                    now,
-                    STARVED,
-                    Asker::Seat,
-                    small,
-                    OWN,
-                    ask(id, chunk()),
-                );
+            for server in servers.values_mut() {
+                server.on_committed(now, PARTS, 0);
+                for liar in (0..49).flat_map(|liar| [liar; 2]) {
+                    server.admits(now, PARTS, STARVED, Payer::Node(PublicKey([liar; 32])));
+                }
             }
-            for (key, server) in &mut servers {
-                server.observe(now, Position(tenth + 1));
-                for (liar, id) in (0..49).flat_map(|liar| [(liar, 0), (liar, 1)]) {
-                    server.defer(
-                        now,
-                        STARVED,
-                        Asker::Seat,
-                        member(liar),
-                        PublicKey([liar; 32]),
-                        ask(id, chunk()),
-                    );
-                }
-                if let Some((OWN, Message::StateSync(StateSyncMessage::Ask { id, .. }))) =
-                    server.release(now, STARVED)
-                    && sources.answered(now, *key, id, true).is_some()
-                {
-                    sources.close(now, id, Duration::ZERO);
-                    chunks[tenth as usize / 600] += 1;
-                }
+            while let Some((server, id)) = sources.ask(now, CHUNK) {
+                let is_served =
+                    servers.get_mut(&server).unwrap().admits(now, PARTS, STARVED, Payer::Node(OWN));
+                sources.answered(now, server, id, is_served).unwrap();
+                sources.close(now, id, if is_served { Duration::ZERO } else { BACKOFF_BUSY });
+                chunks[tenth as usize / 600] += usize::from(is_served);
             }
         }
         assert!(chunks[1..].iter().all(|&count| count >= 4 * servers.len()), "in each minute: {chunks:?}");
