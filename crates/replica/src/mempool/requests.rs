@@ -3,7 +3,6 @@
 //! [`Requests`] knows nothing of views or certificates. It is told who leads, is asked for a block's worth, and hears
 //! what has been executed and committed. No request is dropped silently: its call gets a receipt or a [`Refusal`].
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochal_ledger::{Execution, Skip};
@@ -23,17 +22,12 @@ use crate::outbox::Outbox;
 use crate::peers::{Flow, FlowKey};
 use crate::{CallError, CallId, ConnectionId, Message};
 
-/// A forger can thus spoil few of a leader's terms. Its overdue list is still heard.
-const FORGERS_WAIT: Duration = Duration::from_secs(600);
-
 /// Owns every request that this node has taken and that has no entry yet.
 #[derive(Default)]
 pub(crate) struct Requests {
     mempool: Mempool,
     forwarder: Forwarder,
     proposal_queue: ProposalQueue,
-    /// The peers that have forwarded forgeries, and until when nothing that they forward is queued.
-    forgers: BTreeMap<PublicKey, Time>,
     overdue_sender: OverdueSender,
     overdue: OverdueRequests,
 }
@@ -232,17 +226,8 @@ impl Requests {
 
     // ---- The leader's queue: from peers into a block ----
 
-    pub fn on_forward(
-        &mut self,
-        now: Time,
-        from: (PublicKey, Flow),
-        requests: Payload,
-        light: usize,
-        out: &mut Outbox,
-    ) {
-        if self.forgers.get(&from.0).is_none_or(|until| *until <= now) {
-            self.proposal_queue.push(from, requests, light, now, &mut out.secrets);
-        }
+    pub fn on_forward(&mut self, now: Time, flow: Flow, requests: Payload, light: usize, out: &mut Outbox) {
+        self.proposal_queue.push(flow, requests, light, now, &mut out.secrets);
     }
 
     pub fn on_overdue_list(
@@ -288,14 +273,8 @@ impl Requests {
         self.proposal_queue.expire(now, out);
     }
 
-    /// One forgery makes a worker check its whole job singly, and no honest node forwards one. So the forger is shut out.
-    pub fn on_batch_checked(&mut self, now: Time, batch: CheckedBatch) {
-        for peer in self.proposal_queue.on_batch_checked(batch) {
-            self.forgers.retain(|_, until| *until > now);
-            if self.forgers.insert(peer, now + FORGERS_WAIT).is_none() {
-                tracing::warn!(?peer, "a peer forwarded a request with a false signature");
-            }
-        }
+    pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
+        self.proposal_queue.on_batch_checked(batch);
     }
 
     /// Has the overdue requests checked that others have listed with us.
@@ -400,7 +379,7 @@ impl Requests {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::BTreeSet;
 
     use epochal_protocol::{NetworkId, Operation, View};
 

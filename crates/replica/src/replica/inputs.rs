@@ -111,7 +111,7 @@ impl Replica {
         match message {
             // Requests.
             Message::Forward { requests, light } => {
-                self.requests.on_forward(now, (from, flow()), requests, light as usize, &mut self.out)
+                self.requests.on_forward(now, flow(), requests, light as usize, &mut self.out)
             }
             Message::Overdue(list) => {
                 if !list.requests().is_empty() {
@@ -240,7 +240,7 @@ impl Replica {
                     self.refuse(refusal);
                 }
             }
-            Finding::Batch(batch) => self.requests.on_batch_checked(now, batch),
+            Finding::Batch(batch) => self.requests.on_batch_checked(batch),
             Finding::Built(slot, body) => self.ordering.on_built(slot, body),
             Finding::Entries(from, page) => {
                 self.catch_up.on_entries_verified(&self.cx, from, page, &mut self.peers)

@@ -3,15 +3,14 @@
 //! A client may send one request through several peers, and a peer sends again what seems to be overdue. Each copy in
 //! a block would cost every validator a signature check.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{BatchVerifier, NetworkId, PublicKey, Request, SeededRng, Time, Verified};
+use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, Time, Verified};
 
 use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
 use crate::mempool::name::{Name, name};
-use crate::peers::FlowKey;
 
 /// The names of the requests that have been verified for one term. The jobs of that term share it, and the ordering
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
@@ -51,9 +50,7 @@ pub(crate) struct BatchCheck {
 #[derive(Debug)]
 pub(crate) struct CheckedBatch {
     pub(super) requests: Vec<Request>,
-    /// The peers that forwarded a false signature. An honest one forwards only what it has verified.
-    pub(super) forgers: BTreeSet<(PublicKey, FlowKey)>,
-    /// The total weight of the requests.
+    /// Their total weight.
     pub(super) bytes: usize,
     /// How many requests its job was given.
     pub(super) given: usize,
@@ -75,12 +72,7 @@ impl BatchCheck {
         let unseen = self.requests().filter(is_wanted).cloned().collect();
         drop(names);
 
-        let verdicts = Request::verify_each_with(unseen, network, verifier, rng);
-        let forged = BTreeSet::from_iter(verdicts.iter().filter_map(|it| Some(it.as_ref().err()?.bytes())));
-        let has_forgery = |slice: &&Slice| slice.requests().iter().any(|it| forged.contains(it.bytes()));
-        let forgers = self.slices.iter().filter(has_forgery).map(|slice| slice.from).collect();
-
-        let verified = verdicts.into_iter().flatten();
+        let verified = Request::verify_each_with(unseen, network, verifier, rng).into_iter().flatten();
         let mut names = self.names.lock();
         let fresh =
             Vec::from_iter(verified.map(Verified::into_inner).filter(|request| names.insert(name(request))));
@@ -88,14 +80,7 @@ impl BatchCheck {
 
         let bytes = fresh.iter().map(Request::weight).sum();
         let given = self.requests().count();
-        CheckedBatch {
-            requests: Request::copy_all(&fresh),
-            forgers,
-            bytes,
-            given,
-            due: self.due,
-            names: self.names,
-        }
+        CheckedBatch { requests: Request::copy_all(&fresh), bytes, given, due: self.due, names: self.names }
     }
 
     pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {

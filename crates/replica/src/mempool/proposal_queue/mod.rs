@@ -15,7 +15,7 @@ use std::time::Duration;
 use epochal_ledger::Directory;
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::meter::{self, Usage};
-use epochal_protocol::{Payload, PublicKey, Request, SeededRng, Time, Verified};
+use epochal_protocol::{Payload, Request, SeededRng, Time, Verified};
 use rand::Rng;
 
 use self::check::VerifiedNames;
@@ -82,14 +82,7 @@ pub(crate) struct ProposalQueue {
 
 impl ProposalQueue {
     /// Queues what a peer has forwarded, under its member's flow. The first `light` go ahead of the rest of that flow.
-    pub fn push(
-        &mut self,
-        (from, flow): (PublicKey, Flow),
-        batch: Payload,
-        light: usize,
-        now: Time,
-        secrets: &mut SeededRng,
-    ) {
+    pub fn push(&mut self, flow: Flow, batch: Payload, light: usize, now: Time, secrets: &mut SeededRng) {
         self.since = Some(now);
         for request in batch.requests().iter().filter(|request| request.is_costly()) {
             let waiting = self.costly.entry(flow.key).or_default();
@@ -101,7 +94,7 @@ impl ProposalQueue {
             self.next_due = now;
         }
         if !batch.requests().iter().all(Request::is_costly) {
-            self.unchecked.push((from, flow), batch.into_requests(), light, now, secrets);
+            self.unchecked.push(flow, batch.into_requests(), light, now, secrets);
         }
     }
 
@@ -201,8 +194,7 @@ impl ProposalQueue {
     }
 
     /// Takes the result of a job of [`Self::check_signatures`]. It is dropped if the queue has been cleared since.
-    /// Returns the peers that forwarded forgeries, whose other batches are dropped unchecked.
-    pub fn on_batch_checked(&mut self, batch: CheckedBatch) -> BTreeSet<PublicKey> {
+    pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
         self.jobs -= 1;
         if self.names.as_ref().is_some_and(|names| batch.is_from(names)) {
             let job = self.running_due.iter().position(|&due| due == batch.due);
@@ -215,8 +207,6 @@ impl ProposalQueue {
                 self.ready_due.push((batch.due, self.ready.len()));
             }
         }
-        batch.forgers.iter().for_each(|&forger| self.unchecked.drop_all_of(forger));
-        batch.forgers.into_iter().map(|(peer, _)| peer).collect()
     }
 
     /// Takes the result of a job of [`Self::check_costly`].

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_flow::FairQueue;
-use epochal_protocol::{PublicKey, Request, SeededRng, Time};
+use epochal_protocol::{Request, SeededRng, Time};
 use rand::Rng;
 
 use super::secret_seed::SecretSeed;
@@ -30,8 +30,6 @@ pub(super) struct Slice {
     batch: Arc<[Request]>,
     range: Range<usize>,
     came: Time,
-    /// The peer that forwarded it, and that peer's member.
-    pub from: (PublicKey, FlowKey),
 }
 
 impl Slice {
@@ -50,7 +48,7 @@ impl Slice {
         }
         let range = self.range.start..self.range.start + taken;
         self.range.start = range.end;
-        (Self { batch: self.batch.clone(), range, came: self.came, from: self.from }, bytes)
+        (Self { batch: self.batch.clone(), range, came: self.came }, bytes)
     }
 }
 
@@ -88,7 +86,7 @@ impl Unchecked {
     /// the most for its weight loses its newest batches.
     pub fn push(
         &mut self,
-        (from, flow): (PublicKey, Flow),
+        flow: Flow,
         batch: Arc<[Request]>,
         light: usize,
         now: Time,
@@ -102,20 +100,10 @@ impl Unchecked {
         for (range, is_light) in [(0..light, true), (light..batch.len(), false)] {
             if !range.is_empty() {
                 self.requests += range.len();
-                let slice = Slice { batch: batch.clone(), range, came: now, from: (from, flow.key.1) };
+                let slice = Slice { batch: batch.clone(), range, came: now };
                 let dropped = self.queue.push_or_pass(flow, slice, size, is_light);
                 self.requests -= dropped.iter().map(|slice| slice.range.len()).sum::<usize>();
             }
-        }
-    }
-
-    /// Drops one peer's batches, and leaves those of its member's other keys.
-    pub fn drop_all_of(&mut self, peer @ (_, member): (PublicKey, FlowKey)) {
-        let Some(order) = &self.order else { return };
-        while let Some(slice) =
-            self.queue.remove((order.hash_one(member), member), |slice| slice.from == peer)
-        {
-            self.requests -= slice.range.len();
         }
     }
 
