@@ -60,24 +60,6 @@ pub(crate) fn sort_by_key<T: Send>(items: &mut [T], key: impl Fn(&T) -> u64 + Sy
     }
 }
 
-/// Borrows the items at these places all at once, so that parts can change them side by side.
-///
-/// # Panics
-/// If a place is out of range, or is given twice.
-pub(crate) fn borrow_each<T>(items: &mut [T], places: impl Iterator<Item = u32>) -> Vec<&mut T> {
-    let mut ascending =
-        Vec::from_iter(places.zip(0..).map(|(place, nth): (_, u64)| u64::from(place) << 32 | nth));
-    ascending.sort_unstable();
-    let mut borrowed = Vec::from_iter(ascending.iter().map(|_| None));
-    let (mut rest, mut passed) = (items.iter_mut(), 0);
-    for key in ascending {
-        let (place, nth) = ((key >> 32) as usize, key as u32 as usize);
-        borrowed[nth] = rest.nth(place.checked_sub(passed).expect("each place is given once"));
-        passed = place + 1;
-    }
-    borrowed.into_iter().map(|item| item.expect("each place is in range")).collect()
-}
-
 /// Groups consecutive items into parts that each weigh at least `least`, except perhaps the last.
 pub(crate) fn parts<T>(
     items: impl Iterator<Item = T>,
@@ -99,12 +81,6 @@ pub(crate) fn parts<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn items_are_borrowed_in_the_order_asked_for() {
-        let mut items = ['a', 'b', 'c', 'd'];
-        assert_eq!(borrow_each(&mut items, [3, 0, 2].into_iter()), [&mut 'd', &mut 'a', &mut 'c']);
-    }
 
     #[test]
     fn a_part_ends_once_it_is_heavy_enough() {

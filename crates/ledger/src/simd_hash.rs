@@ -20,15 +20,55 @@ const KEYED_HASH: u8 = 16;
 /// How many entries are encoded and hashed together. Their encodings stay in the first-level cache.
 const ENTRIES_AT_ONCE: usize = 64;
 
-/// The hash of each input, which must be a whole number of BLAKE3 blocks.
-pub(crate) fn hash_each<const N: usize>(domain: Domain, inputs: &[&[u8; N]]) -> Vec<Node> {
-    compress_each(domain, inputs, CHUNK_END | ROOT)
+/// The most lanes that any processor has.
+pub(crate) const LANES: usize = 16;
+
+/// Replaces `hashes` with the hash of each input, which must be a whole number of BLAKE3 blocks.
+#[inline]
+pub(crate) fn hash_each_into<'a, const N: usize>(
+    domain: Domain,
+    mut inputs: impl Iterator<Item = &'a [u8; N]>,
+    hashes: &mut Vec<Node>,
+) {
+    const { assert!(N <= blake3::CHUNK_LEN && N.is_multiple_of(BLOCK_LEN)) };
+    let (platform, key) = (Platform::detect(), words_from_le_bytes_32(domain.key()));
+    hashes.clear();
+    hashes.reserve(inputs.size_hint().0.next_multiple_of(LANES));
+    while let Some(first) = inputs.next() {
+        let mut lanes = [first; LANES];
+        let used = 1 + lanes[1..].iter_mut().zip(&mut inputs).map(|(lane, input)| *lane = input).count();
+        // Idle lanes cost nothing, whereas a remainder would be hashed in several narrow steps.
+        let padded = if used == 1 { 1 } else { used.next_multiple_of(platform.simd_degree()).min(LANES) };
+        let done = hashes.len();
+        hashes.extend_from_slice(&[Node::default(); LANES]);
+        let (output, last) = (hashes[done..].as_flattened_mut(), CHUNK_END | ROOT);
+        platform.hash_many(
+            &lanes[..padded],
+            &key,
+            0,
+            IncrementCounter::No,
+            KEYED_HASH,
+            CHUNK_START,
+            last,
+            output,
+        );
+        hashes.truncate(done + used);
+    }
+}
+
+/// Like [`hash_each_into`], into a new vector.
+pub(crate) fn hash_each<'a, const N: usize>(
+    domain: Domain,
+    inputs: impl Iterator<Item = &'a [u8; N]>,
+) -> Vec<Node> {
+    let mut hashes = Vec::new();
+    hash_each_into(domain, inputs, &mut hashes);
+    hashes
 }
 
 /// The level of a tree above `nodes`: one parent for each pair of neighbours.
 pub(crate) fn join_pairs(domain: Domain, nodes: &[Node]) -> Vec<Node> {
-    let pairs: Vec<&[u8; 64]> = nodes.as_flattened().as_chunks().0.iter().collect();
-    hash_each(domain, &pairs)
+    hash_each(domain, nodes.as_flattened().as_chunks::<BLOCK_LEN>().0.iter())
 }
 
 /// The [`Entry::hash`] of each entry.

@@ -4,85 +4,54 @@
 //! *delta-only*: the cache keeps only their changed records, and applies them when the page is next read from
 //! the file. The cache's size therefore does not limit how many pages can be dirty.
 
-use std::ops::{Index, IndexMut};
-
+use bytemuck::{Pod, Zeroable};
 use epochal_protocol::Position;
-use epochal_protocol::state_tree::{LEAF_BYTES, Record};
+use epochal_protocol::state_tree::Record;
 use prefetch_index::prefetch_index;
 use rustc_hash::FxHashMap;
 
+use super::arena::Arena;
 use super::changes::{Changes, Which};
-use super::hashing::Node;
-use super::page::{LEAVES_PER_PAGE, Page, PageIndex, RECORDS_PER_PAGE};
-use crate::parallel;
-
-const CACHE_LINE: usize = 64;
+use super::frame::{CACHE_LINE, Frame};
+use super::page::PageIndex;
 
 /// Pinned pages leave this many places free, so that pages which are read ahead last until they are used.
 const MIN_SPARE: usize = 512;
 /// The overhead of a delta-only page: its entry in a hash table that is half full.
 const DELTA_ONLY_BYTES: usize = 2 * size_of::<(PageIndex, DeltaOnly)>();
-/// What the allocator spends on keeping track of a frame, and the page's share of the hints.
-const BOOKKEEPING_BYTES: usize = 160;
-
-type Leaves = [Node; LEAVES_PER_PAGE];
+/// A page's share of the hash table and of the hints.
+const BOOKKEEPING_BYTES: usize = 32;
 
 /// An index into the cache. A pinned page stays in its slot until the next [`Cache::shrink`], after which the
 /// slot is only a hint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Slot(u32);
 
-/// A page with the hashes of its leaves, so that a write rehashes one leaf and not eight. The two are boxed
-/// separately because each is a power of two in size, and the allocator would round a joint box up by nearly
-/// a fifth.
-pub(super) struct Frame {
-    pub bytes: Box<Page>,
-    pub leaves: Box<Leaves>,
-}
-
-impl Frame {
-    pub fn new(bytes: &Page, leaves: &Leaves) -> Self {
-        Self { bytes: Box::new(*bytes), leaves: Box::new(*leaves) }
-    }
-
-    pub fn record(&self, address: u64) -> &Record {
-        &self.bytes.as_chunks().0[(address % RECORDS_PER_PAGE) as usize]
-    }
-
-    /// Starts to bring in all that rehashing one leaf will read.
-    pub fn prefetch_leaf(&self, leaf: usize) {
-        let leaf = &self.bytes.as_chunks::<LEAF_BYTES>().0[leaf];
-        for bytes in [&leaf[..], self.leaves.as_flattened()] {
-            (0..bytes.len())
-                .step_by(CACHE_LINE)
-                .chain([bytes.len() - 1])
-                .for_each(|at| prefetch_index(bytes, at));
-        }
-    }
-
-    fn record_mut(&mut self, address: u64) -> &mut Record {
-        &mut self.bytes.as_chunks_mut().0[(address % RECORDS_PER_PAGE) as usize]
-    }
-}
-
-/// Why a page cannot simply be dropped, or had better not be.
-#[derive(Default)]
+/// Why a page cannot simply be dropped, or had better not be. Its flags are bytes, so that an arena can hold it.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
 struct PinState {
+    /// If the page is dirty, the position just before the first of its changes.
+    dirty_after: u64,
     pins: u32,
-    /// If the file lacks committed changes to the page, the position just before the first of them.
-    dirty_after: Option<Position>,
+    /// Whether the file lacks committed changes to the page.
+    is_dirty: u8,
     /// Whether the page has been used since the clock hand last passed it.
-    used: bool,
+    used: u8,
+    padding: [u8; 2],
 }
 
-/// It fills one of the processor's cache lines, so that one prefetch brings all that a read or a write needs.
-#[repr(align(64))]
-pub(super) struct Cached {
-    pub frame: Frame,
+/// What is known of a cached page. It fills one of the processor's cache lines.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Cached {
     pin_state: PinState,
     /// All that has been written since the page last had no pin.
     written: Which,
-    page: PageIndex,
+    /// All that the block numbered `block` has written.
+    written_in_block: Which,
+    block: u64,
+    page: u64,
 }
 
 const _: () = assert!(size_of::<Cached>() == CACHE_LINE);
@@ -94,7 +63,11 @@ struct DeltaOnly {
 }
 
 pub(super) struct Cache {
-    slots: Vec<Cached>,
+    slots: Arena<Cached>,
+    /// One for each slot.
+    frames: Arena<Frame>,
+    /// How many blocks have ended or been abandoned.
+    block: u64,
     by_page: FxHashMap<PageIndex, Slot>,
     /// Where each page probably is, by the low bits of its index. The table is several times smaller than `by_page` and
     /// can be prefetched. A hint is checked against its slot, so a stale one costs only time.
@@ -109,13 +82,24 @@ pub(super) struct Cache {
 }
 
 impl Cache {
-    pub const BYTES_PER_PAGE: usize = size_of::<(Page, Leaves, Cached)>() + BOOKKEEPING_BYTES;
+    pub const BYTES_PER_PAGE: usize = size_of::<(Frame, Cached)>() + BOOKKEEPING_BYTES;
 
     pub fn new(bytes: usize) -> Self {
         let capacity = (bytes / Self::BYTES_PER_PAGE).max(1);
-        let (slots, by_page, delta_only) = Default::default();
+        let (slots, frames, by_page, delta_only) = Default::default();
         let hints = vec![Slot::default()];
-        Self { slots, by_page, hints, capacity, pinned: 0, hand: 0, delta_only, delta_only_bytes: 0 }
+        Self {
+            slots,
+            frames,
+            block: 0,
+            by_page,
+            hints,
+            capacity,
+            pinned: 0,
+            hand: 0,
+            delta_only,
+            delta_only_bytes: 0,
+        }
     }
 
     pub fn capacity(&self) -> usize {
@@ -146,33 +130,45 @@ impl Cache {
     pub fn find(&mut self, page: PageIndex) -> Option<Slot> {
         let (slot, hint) = (self.peek(page)?, self.hint_of(page));
         self.hints[hint] = slot;
-        self[slot].pin_state.used = true;
+        self.slots[slot.0].pin_state.used = 1;
         Some(slot)
     }
 
     /// [`Self::peek`], which is quicker if the page is still where it `was`.
     #[inline]
     pub fn follow(&self, page: PageIndex, was: Slot) -> Option<Slot> {
-        let is_there = self.slots.get(was.0 as usize).is_some_and(|cached| cached.page == page);
+        let is_there = self.slots.get(was.0).is_some_and(|cached| cached.page == page.0);
         if is_there { Some(was) } else { self.by_page.get(&page).copied() }
     }
 
-    /// Starts to bring in what [`Self::peek`] will read for these pages.
-    pub fn prefetch_pages(&self, pages: impl Iterator<Item = PageIndex> + Clone) {
-        let hints = pages.map(|page| self.hint_of(page));
-        hints.clone().for_each(|hint| prefetch_index(&self.hints, hint));
-        hints.for_each(|hint| self.prefetch_slot(self.hints[hint]));
+    /// Starts to bring in a page's hint.
+    #[inline]
+    pub fn prefetch_hint(&self, page: PageIndex) {
+        prefetch_index(&self.hints, self.hint_of(page));
+    }
+
+    /// Starts to bring in a record and its slot, if its page is where the hint says.
+    #[inline]
+    pub fn prefetch_record(&self, address: u64) {
+        let slot = self.hints[self.hint_of(PageIndex::of(address))];
+        self.prefetch_slot(slot);
+        self.frames.get(slot.0).inspect(|frame| prefetch_index(frame.record(address), 0));
     }
 
     /// Starts to bring in a slot, which need not exist.
+    #[inline]
     pub fn prefetch_slot(&self, slot: Slot) {
-        prefetch_index(&self.slots, slot.0 as usize);
+        self.slots.get(slot.0).inspect(|&cached| prefetch_index(std::slice::from_ref(cached), 0));
+    }
+
+    #[inline]
+    pub fn frame(&self, slot: Slot) -> &Frame {
+        &self.frames[slot.0]
     }
 
     /// The frames in these slots, which must all differ.
-    pub fn frames_mut(&mut self, slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = &mut Frame> {
-        let cached = parallel::borrow_each(&mut self.slots, slots.map(|slot| slot.0));
-        cached.into_iter().map(|cached| &mut cached.frame)
+    pub fn frames_mut(&mut self, slots: impl Iterator<Item = Slot>) -> Vec<&mut Frame> {
+        self.frames.borrow_each(slots.map(|slot| slot.0))
     }
 
     /// The delta of a delta-only page.
@@ -181,24 +177,28 @@ impl Cache {
     }
 
     /// Caches a page. If it was delta-only, its [`Self::changes`] must have been applied to the frame.
-    pub fn insert(&mut self, page: PageIndex, frame: Frame) -> Slot {
+    pub fn insert(&mut self, page: PageIndex, frame: &Frame) {
         let delta_only =
             self.take_delta_only(page).map(|DeltaOnly { pin_state, changes }| (pin_state, changes.which()));
         let ((pin_state, written), len) = (delta_only.unwrap_or_default(), self.slots.len());
-        let cached = Cached { frame, pin_state: PinState { used: true, ..pin_state }, written, page };
-        let is_pinned = cached.pin_state.pins > 0;
+        let cached = Cached {
+            pin_state: PinState { used: 1, ..pin_state },
+            written,
+            page: page.0,
+            ..Cached::zeroed()
+        };
         let slot = if len >= self.capacity && len - self.pinned >= self.spare() {
             let slot = self.victim(false);
-            let evicted = std::mem::replace(&mut self[slot], cached);
-            self.by_page.remove(&evicted.page);
+            let evicted = std::mem::replace(&mut self.slots[slot.0], cached);
+            self.by_page.remove(&PageIndex(evicted.page));
+            self.frames[slot.0] = *frame;
             slot
         } else {
-            self.slots.push(cached);
-            Slot(len.try_into().expect("a cache is smaller than 16 TiB"))
+            self.frames.push(frame);
+            Slot(self.slots.push(&cached))
         };
-        self.pinned += usize::from(is_pinned);
+        self.pinned += usize::from(pin_state.pins > 0);
         self.note_place(page, slot);
-        slot
     }
 
     fn note_place(&mut self, page: PageIndex, slot: Slot) {
@@ -218,39 +218,73 @@ impl Cache {
         index as usize & (self.hints.len() - 1)
     }
 
-    /// Writes a record and returns its old value. The write holds a pin on the page.
+    /// Writes a record. If this block has not written it before, returns its old value and takes a pin on the page.
     #[inline]
-    pub fn write(&mut self, slot: Slot, address: u64, record: Record) -> Record {
-        self.pinned += usize::from(self[slot].pin_state.pins == 0);
-        let cached = &mut self[slot];
+    pub fn write(&mut self, slot: Slot, address: u64, record: Record) -> Option<Record> {
+        let old = std::mem::replace(self.frames[slot.0].record_mut(address), record);
+        let cached = &mut self.slots[slot.0];
+        if cached.block != self.block {
+            (cached.block, cached.written_in_block) = (self.block, Which::default());
+        }
+        if !cached.written_in_block.insert(address) {
+            return None;
+        }
+        self.pinned += usize::from(cached.pin_state.pins == 0);
         cached.pin_state.pins += 1;
         cached.written.insert(address);
-        std::mem::replace(cached.frame.record_mut(address), record)
+        Some(old)
+    }
+
+    /// Later writes belong to another block.
+    pub fn end_block(&mut self) {
+        self.block += 1;
     }
 
     /// Undoes a write, and releases its pin.
     pub fn unwrite(&mut self, was: Slot, address: u64, old: Record) {
         let page = PageIndex::of(address);
         match self.follow(page, was) {
-            Some(slot) => *self[slot].frame.record_mut(address) = old,
+            Some(slot) => *self.frames[slot.0].record_mut(address) = old,
             None => self.delta_only_mut(page).changes.set(address, old),
         }
         self.unpin(page, was);
     }
 
-    /// The position after which the file lacks committed changes to a pinned page.
-    pub fn dirty_after(&mut self, page: PageIndex, was: Slot) -> &mut Option<Position> {
-        match self.follow(page, was) {
-            Some(slot) => &mut self[slot].pin_state.dirty_after,
-            None => &mut self.delta_only_mut(page).pin_state.dirty_after,
+    /// Commits a write that came after this position, and says whether its page was clean until now. A dirty page holds one
+    /// pin of its own, which takes the place of the write's.
+    #[inline]
+    pub fn commit_write(&mut self, page: PageIndex, was: Slot, after: Position) -> bool {
+        let pin_state = self.pin_state_mut(page, was);
+        let was_clean = pin_state.is_dirty == 0;
+        if was_clean {
+            (pin_state.is_dirty, pin_state.dirty_after) = (1, after.0);
+        } else {
+            pin_state.pins -= 1;
+        }
+        was_clean
+    }
+
+    /// Marks a dirty page as clean, and returns the position after which it had changed. It keeps its pin.
+    pub fn clean(&mut self, page: PageIndex, was: Slot) -> Position {
+        let pin_state = self.pin_state_mut(page, was);
+        assert_eq!(std::mem::take(&mut pin_state.is_dirty), 1, "the page is dirty");
+        Position(pin_state.dirty_after)
+    }
+
+    #[inline]
+    fn pin_state_mut(&mut self, pinned: PageIndex, was: Slot) -> &mut PinState {
+        match self.follow(pinned, was) {
+            Some(slot) => &mut self.slots[slot.0].pin_state,
+            None => &mut self.delta_only_mut(pinned).pin_state,
         }
     }
 
     pub fn unpin(&mut self, page: PageIndex, was: Slot) {
         if let Some(slot) = self.follow(page, was) {
-            self[slot].pin_state.pins -= 1;
-            if self[slot].pin_state.pins == 0 {
-                self[slot].written = Which::default();
+            let cached = &mut self.slots[slot.0];
+            cached.pin_state.pins -= 1;
+            if cached.pin_state.pins == 0 {
+                cached.written = Which::default();
                 self.pinned -= 1;
             }
         } else {
@@ -266,14 +300,17 @@ impl Cache {
     /// already have every write, because a delta-only page is checked against the tree when it is reloaded.
     pub fn shrink(&mut self) {
         while self.pinned > self.capacity - self.spare() {
-            let Cached { frame, pin_state, written, page, .. } = self.evict(true);
-            let changes = Changes::of(&frame.bytes, written);
+            let slot = self.victim(true);
+            let Cached { pin_state, written, page, .. } = self.slots[slot.0];
+            let changes = Changes::of(&self.frame(slot).bytes, written);
+            self.evict(slot);
             self.pinned -= 1;
             self.delta_only_bytes += DELTA_ONLY_BYTES + changes.bytes();
-            self.delta_only.insert(page, DeltaOnly { pin_state, changes });
+            self.delta_only.insert(PageIndex(page), DeltaOnly { pin_state, changes });
         }
         while self.slots.len() > self.capacity {
-            self.evict(false);
+            let slot = self.victim(false);
+            self.evict(slot);
         }
     }
 
@@ -293,14 +330,13 @@ impl Cache {
             .inspect(|delta_only| self.delta_only_bytes -= DELTA_ONLY_BYTES + delta_only.changes.bytes())
     }
 
-    fn evict(&mut self, is_pinned: bool) -> Cached {
-        let slot = self.victim(is_pinned);
-        let evicted = self.slots.swap_remove(slot.0 as usize);
-        self.by_page.remove(&evicted.page);
-        if let Some(moved) = self.slots.get(slot.0 as usize) {
-            self.note_place(moved.page, slot);
+    fn evict(&mut self, slot: Slot) {
+        self.by_page.remove(&PageIndex(self.slots[slot.0].page));
+        self.slots.swap_remove(slot.0);
+        self.frames.swap_remove(slot.0);
+        if let Some(moved) = self.slots.get(slot.0) {
+            self.note_place(PageIndex(moved.page), slot);
         }
-        evicted
     }
 
     /// Advances the clock hand to a pinned or unpinned page that was not used recently. The cache must hold
@@ -308,23 +344,10 @@ impl Cache {
     fn victim(&mut self, is_pinned: bool) -> Slot {
         loop {
             self.hand = (self.hand + 1) % self.slots.len();
-            let cached = &mut self.slots[self.hand];
-            if (cached.pin_state.pins > 0) == is_pinned && !std::mem::take(&mut cached.pin_state.used) {
+            let cached = &mut self.slots[self.hand as u32];
+            if (cached.pin_state.pins > 0) == is_pinned && std::mem::take(&mut cached.pin_state.used) == 0 {
                 return Slot(self.hand as u32);
             }
         }
-    }
-}
-
-impl Index<Slot> for Cache {
-    type Output = Cached;
-    fn index(&self, slot: Slot) -> &Cached {
-        &self.slots[slot.0 as usize]
-    }
-}
-
-impl IndexMut<Slot> for Cache {
-    fn index_mut(&mut self, slot: Slot) -> &mut Cached {
-        &mut self.slots[slot.0 as usize]
     }
 }

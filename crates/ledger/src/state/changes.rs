@@ -1,17 +1,23 @@
 //! A page's delta: the records in which it may differ from the file. A typical delta takes about a thirtieth
 //! of the page's memory.
 
+use bytemuck::{Pod, Zeroable};
 use epochal_protocol::state_tree::Record;
 
 use super::page::{Page, RECORDS_PER_PAGE};
 
 /// A bitmap of a page's records.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(transparent)]
 pub(super) struct Which(u128);
 
 impl Which {
-    pub fn insert(&mut self, address: u64) {
+    /// Returns whether the record is new to it.
+    #[inline]
+    pub fn insert(&mut self, address: u64) -> bool {
+        let before = self.0;
         self.0 |= 1 << (address % RECORDS_PER_PAGE);
+        self.0 != before
     }
 
     /// The indexes of the set bits, in ascending order.

@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
+use rustc_hash::FxHashMap;
 
 use super::State;
-use super::cache::Frame;
 use super::changes::Changes;
-use super::hashing::{Node, hash_leaves};
-use super::page::{Damage, PAGE_BYTES, PageIndex, PageSource, join_pages};
+use super::frame::Frame;
+use super::hashing::Node;
+use super::page::{Damage, PAGE_BYTES, PageIndex, PageSource};
 
 /// Pages in one fetch: enough to keep a disk busy, and few enough that a block's are shared among threads.
 const FETCH_PAGES: usize = 128;
@@ -29,7 +30,37 @@ pub struct PageFetch {
 
 /// Pages that have been read and hashed, but not yet compared with the tree.
 #[derive(Default)]
-pub struct FetchedPages(pub(super) Vec<(PageIndex, Frame, Node)>);
+pub struct FetchedPages {
+    pages: Vec<PageIndex>,
+    frames: Vec<Frame>,
+    hashes: Vec<Node>,
+}
+
+impl FetchedPages {
+    pub(super) fn iter(&self) -> impl Iterator<Item = (PageIndex, &Frame, Node)> {
+        self.pages
+            .iter()
+            .zip(&self.frames)
+            .zip(&self.hashes)
+            .map(|((&page, frame), &hash)| (page, frame, hash))
+    }
+}
+
+/// Fetched pages that wait outside the cache until they are used.
+#[derive(Default)]
+pub(super) struct Offered {
+    fetches: Vec<FetchedPages>,
+    /// Each page's fetch, and its place in that.
+    places: FxHashMap<PageIndex, (usize, usize)>,
+}
+
+impl Offered {
+    /// A page and its hash, if it was offered and has not been taken.
+    pub fn take(&mut self, page: PageIndex) -> Option<(&Frame, Node)> {
+        let (fetch, nth) = self.places.remove(&page)?;
+        Some((&self.fetches[fetch].frames[nth], self.fetches[fetch].hashes[nth]))
+    }
+}
 
 impl PageFetch {
     /// How many pages it reads.
@@ -48,10 +79,8 @@ impl PageFetch {
         for (at, changes) in &self.deltas {
             changes.apply(&mut contents[*at]);
         }
-        let leaves = hash_leaves(contents.iter().flat_map(|page| page.as_chunks().0));
-        let frames = contents.iter().zip(leaves.as_chunks().0).map(|(page, leaves)| Frame::new(page, leaves));
-        let hashed = self.pages.iter().zip(frames).zip(join_pages(&leaves));
-        Ok(FetchedPages(hashed.map(|((&page, frame), hash)| (page, frame, hash)).collect()))
+        let (frames, hashes) = Frame::of_each(&contents);
+        Ok(FetchedPages { pages: self.pages.clone(), frames, hashes })
     }
 }
 
@@ -88,8 +117,7 @@ impl State {
 
     /// Caches the pages of such a step, as far as there is still free room.
     pub fn warm(&mut self, fetched: FetchedPages) -> Result<(), Damage> {
-        let missing =
-            fetched.0.iter().map(|&(page, ..)| page).filter(|&page| self.cache.peek(page).is_none());
+        let missing = fetched.pages.iter().copied().filter(|&page| self.cache.peek(page).is_none());
         let missing: Vec<_> = missing.take(self.free_room()).collect();
         self.offer([fetched]);
         self.load(&missing)
@@ -102,9 +130,12 @@ impl State {
     /// Offers pages that are about to be used. They wait outside the cache, which could evict them too soon, and
     /// take the place of any that were offered before.
     pub fn offer(&mut self, fetched: impl IntoIterator<Item = FetchedPages>) {
-        self.offered.clear();
-        let pages = fetched.into_iter().flat_map(|fetched| fetched.0);
-        self.offered.extend(pages.map(|(page, frame, hash)| (page, (frame, hash))));
+        let Offered { fetches, places } = &mut self.offered;
+        *fetches = Vec::from_iter(fetched);
+        places.clear();
+        for (fetch, fetched) in fetches.iter().enumerate() {
+            places.extend(fetched.pages.iter().enumerate().map(|(nth, &page)| (page, (fetch, nth))));
+        }
     }
 
     pub(super) fn fetch_of(&self, pages: &[PageIndex]) -> PageFetch {
@@ -122,6 +153,6 @@ impl std::fmt::Debug for PageFetch {
 
 impl std::fmt::Debug for FetchedPages {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("FetchedPages").field(&self.0.len()).finish()
+        f.debug_tuple("FetchedPages").field(&self.pages.len()).finish()
     }
 }

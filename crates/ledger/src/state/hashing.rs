@@ -11,7 +11,7 @@ use crate::simd_hash::{self, hash_each};
 pub(super) type Leaf = [u8; LEAF_BYTES];
 
 pub(super) fn hash_leaves<'a>(leaves: impl IntoIterator<Item = &'a Leaf>) -> Vec<Node> {
-    hash_each(Domain::STATE_LEAF, &leaves.into_iter().collect::<Vec<_>>())
+    hash_each(Domain::STATE_LEAF, leaves.into_iter())
 }
 
 /// The level above: one parent for each pair of neighbours.

@@ -4,16 +4,19 @@
 //! each speculative block keeps an undo log of the values that it replaced. A roll-back applies that log, and a
 //! read of the committed state looks through it.
 
+mod arena;
 mod cache;
 mod changes;
 mod chunk;
 mod effects;
 mod fetch;
+mod frame;
 mod hashing;
 mod memory;
 mod page;
 mod page_set;
 mod prover;
+mod subtrees;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -25,25 +28,26 @@ use std::sync::Arc;
 
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, LeafProof, Record};
 use epochal_protocol::{Hash, Position, Time};
-use prefetch_index::prefetch_index;
-use rustc_hash::FxHashMap;
 
-use cache::{Cache, Frame, Slot};
+use cache::{Cache, Slot};
 pub use changes::Changes;
 pub use chunk::{
     CHUNK_BYTES, CHUNK_DEPTH, Chunk, ChunkIndex, DraftChunk, Held, PAGES_PER_CHUNK, ProvedChunk,
 };
 pub use effects::Effects;
 use effects::EffectsWriter;
+use fetch::Offered;
 pub use fetch::{FetchedPages, PageFetch};
-use hashing::{Node, hash_leaves};
+use frame::Frame;
+use hashing::Node;
 pub use memory::MemoryPages;
 pub use page::{
     Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash, page_hashes,
     zero_page_hash,
 };
-use page::{LEAVES_PER_PAGE, join_pages, leaf_in_page};
+use page::{LEAVES_PER_PAGE, leaf_in_page};
 use prover::Prover;
+use subtrees::Changed;
 use tree::Tree;
 pub use tree::{RootBuilder, state_root};
 pub use write_back::{Flush, Flushed, Update};
@@ -53,11 +57,9 @@ use crate::parallel;
 
 /// Pages that are read from the source in one call.
 const READ_BATCH: usize = 256;
-/// How many pages are hashed together: few enough to stay in the processor's caches between passes.
-const STRIDE: usize = 64;
 /// How far ahead a loop prefetches: about as many misses as a core can have under way.
 const AHEAD: usize = 24;
-/// How many written records one thread takes at a time.
+/// How many written records one thread takes at a time. Their pages stay in the processor's caches between passes.
 const PART: usize = 256;
 /// A block may change this many pages however small the cache is. With fewer, verifying the block's
 /// certificate would cost more than reading its pages.
@@ -78,8 +80,8 @@ pub struct State {
     tree: Tree,
     cache: Cache,
     /// Pages that another thread has read, with their hashes. A miss looks here before it reads the source.
-    offered: FxHashMap<PageIndex, (Frame, Node)>,
-    /// What the block being executed has replaced, in the order of its writes.
+    offered: Offered,
+    /// What the block being executed has replaced, in the order of its first write to each record.
     open: Vec<Replaced>,
     /// What each speculative block replaced, by ascending address. The oldest block is first.
     layers: VecDeque<Vec<Replaced>>,
@@ -111,7 +113,7 @@ impl State {
             source,
             tree: Tree::new(page_hashes),
             cache: Cache::new(cache_bytes),
-            offered: FxHashMap::default(),
+            offered: Offered::default(),
             open: Vec::new(),
             layers: VecDeque::new(),
             written_hashes: PageHashes::default(),
@@ -125,7 +127,7 @@ impl State {
     #[inline]
     pub fn get(&mut self, address: u64) -> Result<Record, Damage> {
         let slot = self.slot_of(address)?;
-        Ok(*self.cache[slot].frame.record(address))
+        Ok(*self.cache.frame(slot).record(address))
     }
 
     /// Reads consecutive records as [`Self::get`] does, but looks each page up only once.
@@ -133,7 +135,7 @@ impl State {
         while !into.is_empty() {
             let slot = self.slot_of(address)?;
             let rest_of_page =
-                &self.cache[slot].frame.bytes.as_chunks().0[(address % RECORDS_PER_PAGE) as usize..];
+                &self.cache.frame(slot).bytes.as_chunks().0[(address % RECORDS_PER_PAGE) as usize..];
             let len = into.len().min(rest_of_page.len());
             into[..len].copy_from_slice(&rest_of_page[..len]);
             (address, into) = (address + len as u64, &mut into[len..]);
@@ -145,8 +147,9 @@ impl State {
     #[inline]
     pub fn put(&mut self, address: u64, record: Record) -> Result<(), Damage> {
         let slot = self.slot_of(address)?;
-        let old = self.cache.write(slot, address, record);
-        self.open.push(Replaced { address, slot, old });
+        if let Some(old) = self.cache.write(slot, address, record) {
+            self.open.push(Replaced { address, slot, old });
+        }
         Ok(())
     }
 
@@ -154,14 +157,10 @@ impl State {
     /// successive calls of [`Self::get`] would wait for each in turn.
     pub fn prefetch(&mut self, addresses: impl IntoIterator<Item = u64>) -> Result<(), Damage> {
         let addresses = Vec::from_iter(addresses.into_iter().filter(|&address| address < 2 * FIRST_ACCOUNT));
-        self.cache.prefetch_pages(addresses.iter().map(|&address| PageIndex::of(address)));
-        let mut missing = Vec::new();
-        for address in addresses {
-            match self.cache.peek(PageIndex::of(address)) {
-                Some(slot) => prefetch_index(self.cache[slot].frame.record(address), 0),
-                None => missing.push(PageIndex::of(address)),
-            }
-        }
+        let pages = addresses.iter().map(|&address| PageIndex::of(address));
+        pages.clone().for_each(|page| self.cache.prefetch_hint(page));
+        addresses.iter().for_each(|&address| self.cache.prefetch_record(address));
+        let mut missing = Vec::from_iter(pages.filter(|&page| self.cache.peek(page).is_none()));
         missing.truncate(self.cache.capacity() / 2);
         missing.sort_unstable();
         missing.dedup();
@@ -172,17 +171,15 @@ impl State {
     /// root.
     pub fn end_block(&mut self) -> (Effects, Hash) {
         let mut layer = std::mem::take(&mut self.open);
-        // The sort is stable, so the first of each address has the value from before the block.
+        self.cache.end_block();
         parallel::sort_by_key(&mut layer, |replaced| replaced.address);
-        layer.dedup_by(|later, first| {
-            let repeats = later.address == first.address;
-            repeats.then(|| self.cache.unpin(page_of(later), later.slot)).is_some()
-        });
 
         let by_page = Vec::from_iter(layer.chunk_by(|a, b| a.slot == b.slot));
         let pages = Vec::from_iter(by_page.iter().map(|writes| page_of(&writes[0]).0));
         let frames = self.cache.frames_mut(by_page.iter().map(|writes| writes[0].slot));
-        let parts = parallel::parts(frames.zip(by_page.iter().copied()), PART, |(_, writes)| writes.len());
+        let parts = parallel::parts(frames.into_iter().zip(by_page.iter().copied()), PART, |(_, writes)| {
+            writes.len()
+        });
         let (mut effects, mut hashes) =
             (EffectsWriter::with_room_for(layer.len()), Vec::with_capacity(by_page.len()));
         for (part_effects, part_hashes) in parallel::map(parts, hash_written_pages) {
@@ -206,6 +203,7 @@ impl State {
     /// Undoes the writes of a block that will not be ended.
     pub fn abandon_block(&mut self) {
         let open = std::mem::take(&mut self.open);
+        self.cache.end_block();
         self.restore(&open);
         self.shrink();
     }
@@ -215,8 +213,11 @@ impl State {
         self.abandon_block();
         let layer = self.layers.pop_back().expect("a block is speculative");
         self.restore(&layer);
-        let cached = |r: &Replaced| Some((self.cache.follow(page_of(r), r.slot)?, leaf_in_page(r.address)));
-        self.rehash_leaves(layer.iter().filter_map(cached).collect());
+        let by_page = layer.chunk_by(|a, b| page_of(a) == page_of(b));
+        let cached = by_page
+            .filter_map(|writes| Some((self.cache.follow(page_of(&writes[0]), writes[0].slot)?, writes)));
+        let (slots, writes): (Vec<_>, Vec<_>) = cached.unzip();
+        rehash(&mut self.cache.frames_mut(slots.into_iter()), &writes);
         self.tree.roll_back();
     }
 
@@ -227,13 +228,8 @@ impl State {
         for (nth, &Replaced { address, slot, .. }) in layer.iter().enumerate() {
             layer.get(nth + AHEAD).inspect(|later| self.cache.prefetch_slot(later.slot));
             let page = PageIndex::of(address);
-            match self.cache.dirty_after(page, slot) {
-                Some(_) => self.cache.unpin(page, slot),
-                // The write's pin becomes the dirty page's.
-                clean => {
-                    *clean = Some(self.position);
-                    self.write_back.mark(page, self.position);
-                }
+            if self.cache.commit_write(page, slot, self.position) {
+                self.write_back.mark(page, self.position);
             }
         }
         self.tree.commit();
@@ -281,7 +277,7 @@ impl State {
         let prove = |&address: &u64| {
             let (slot, first) = (self.slot_of(address)?, address - address % RECORDS_PER_PAGE);
             let replaced = self.speculative_in(first..first + RECORDS_PER_PAGE).map(|r| (r.address, r.old));
-            Ok(prover.prove(address, &self.cache[slot].frame, replaced, &self.tree))
+            Ok(prover.prove(address, self.cache.frame(slot), replaced, &self.tree))
         };
         addresses.iter().map(prove).collect()
     }
@@ -312,7 +308,7 @@ impl State {
             self.write_back.due(now, hurry, if omits_contents { MAX_BATCH_OF_HASHES } else { MAX_BATCH })
         {
             let slot = self.cache.peek(page).unwrap_or_default();
-            self.write_back.cleaned(self.cache.dirty_after(page, slot).take().expect("the page is dirty"));
+            self.write_back.cleaned(self.cache.clean(page, slot));
             let update = if omits_contents {
                 Update::Effects
             } else if let Some(changes) = self.committed_changes(page) {
@@ -383,17 +379,15 @@ impl State {
         self.shrink();
         let mut unread = Vec::new();
         for &page in pages {
-            match self.offered.remove(&page) {
-                Some((frame, hash)) if hash == self.tree.latest(0, page.0) => {
-                    _ = self.cache.insert(page, frame)
-                }
+            match self.offered.take(page) {
+                Some((frame, hash)) if hash == self.tree.latest(0, page.0) => self.cache.insert(page, frame),
                 _ => unread.push(page),
             }
         }
         if unread.is_empty() {
             return Ok(());
         }
-        for (page, frame, hash) in self.fetch_of(&unread).read()?.0 {
+        for (page, frame, hash) in self.fetch_of(&unread).read()?.iter() {
             if hash != self.tree.latest(0, page.0) {
                 return Err(Damage::in_page(page));
             }
@@ -407,15 +401,6 @@ impl State {
     fn shrink(&mut self) {
         if self.open.is_empty() {
             self.cache.shrink();
-        }
-    }
-
-    fn rehash_leaves(&mut self, mut leaves: Vec<(Slot, usize)>) {
-        leaves.dedup();
-        let contents = leaves.iter().map(|&(slot, leaf)| &self.cache[slot].frame.bytes.as_chunks().0[leaf]);
-        let hashes: Vec<Node> = hash_leaves(contents);
-        for ((slot, leaf), hash) in leaves.into_iter().zip(hashes) {
-            self.cache[slot].frame.leaves[leaf] = hash;
         }
     }
 
@@ -434,7 +419,7 @@ impl State {
     }
 
     fn committed_page(&self, page: PageIndex, slot: Slot) -> Page {
-        let mut bytes = *self.cache[slot].frame.bytes;
+        let mut bytes = self.cache.frame(slot).bytes;
         self.rewind(page.0 * RECORDS_PER_PAGE, &mut bytes);
         bytes
     }
@@ -456,35 +441,27 @@ impl State {
 }
 
 /// Rehashes the leaves that were written in some ascending pages. Returns the effects, and each page's new hash.
-fn hash_written_pages(mut pages: Vec<(&mut Frame, &[Replaced])>) -> (EffectsWriter, Vec<Node>) {
-    fn leaves_of(writes: &[Replaced]) -> impl Iterator<Item = usize> {
-        let by_leaf = writes.chunk_by(|a, b| leaf_in_page(a.address) == leaf_in_page(b.address));
-        by_leaf.map(|writes| leaf_in_page(writes[0].address))
-    }
-
-    let mut effects = EffectsWriter::with_room_for(pages.iter().map(|(_, writes)| writes.len()).sum());
-    let mut hashes = Vec::with_capacity(pages.len());
-    let mut leaves = Vec::with_capacity(pages.len().min(STRIDE) * LEAVES_PER_PAGE);
-    for stride in pages.chunks_mut(STRIDE) {
-        let mut written = Vec::with_capacity(2 * stride.len());
-        for (frame, writes) in &*stride {
-            for leaf in leaves_of(writes) {
-                frame.prefetch_leaf(leaf);
-                written.push(&frame.bytes.as_chunks().0[leaf]);
-            }
-        }
-        let mut rehashed = hash_leaves(written).into_iter();
-        leaves.clear();
-        for (frame, writes) in stride {
-            leaves_of(writes).zip(&mut rehashed).for_each(|(leaf, hash)| frame.leaves[leaf] = hash);
-            writes
-                .iter()
-                .for_each(|write| effects.note(write.address, &write.old, frame.record(write.address)));
-            leaves.extend_from_slice(&frame.leaves[..]);
-        }
-        hashes.extend(join_pages(&leaves));
+fn hash_written_pages(pages: Vec<(&mut Frame, &[Replaced])>) -> (EffectsWriter, Vec<Node>) {
+    let (mut frames, writes): (Vec<_>, Vec<_>) = pages.into_iter().unzip();
+    let hashes = rehash(&mut frames, &writes);
+    let mut effects = EffectsWriter::with_room_for(writes.iter().map(|writes| writes.len()).sum());
+    for (frame, writes) in frames.iter().zip(writes) {
+        writes.iter().for_each(|write| effects.note(write.address, &write.old, frame.record(write.address)));
     }
     (effects, hashes)
+}
+
+/// Brings each frame's hashes up to date with its ascending writes, and returns each page's hash.
+fn rehash(frames: &mut [&mut Frame], writes: &[&[Replaced]]) -> Vec<Node> {
+    let mut indexes = Vec::with_capacity(writes.iter().map(|writes| writes.len()).sum());
+    for (nth, writes) in writes.iter().enumerate() {
+        indexes
+            .extend(writes.iter().map(|write| (nth * LEAVES_PER_PAGE + leaf_in_page(write.address)) as u64));
+    }
+    indexes.dedup();
+    let mut changed = Changed { indexes, nodes: Vec::new() };
+    Frame::rehash(frames, &mut changed);
+    changed.nodes
 }
 
 fn page_of(replaced: &Replaced) -> PageIndex {

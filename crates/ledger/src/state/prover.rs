@@ -4,7 +4,7 @@
 use epochal_protocol::Hash;
 use epochal_protocol::state_tree::{DEPTH, LeafProof, RECORDS_PER_LEAF, Record};
 
-use super::cache::Frame;
+use super::frame::Frame;
 use super::hashing::{Leaf, Node, hash_leaves, join_pairs};
 use super::page::{LEVELS_IN_PAGE, PAGE_DEPTH, PageIndex, leaf_in_page};
 use super::tree::Tree;
@@ -51,7 +51,7 @@ impl Prover {
         changed.sort_unstable();
         changed.dedup();
         let contents: Vec<_> = changed.iter().map(|&leaf| self.committed_leaf(frame, leaf)).collect();
-        self.inside[0] = frame.leaves.to_vec();
+        self.inside[0] = frame.leaf_hashes().to_vec();
         for (leaf, hash) in changed.into_iter().zip(hash_leaves(&contents)) {
             self.inside[0][leaf] = hash;
         }
@@ -65,7 +65,7 @@ impl Prover {
     }
 
     fn committed_leaf(&self, frame: &Frame, leaf: usize) -> Leaf {
-        let mut bytes: Leaf = frame.bytes.as_chunks().0[leaf];
+        let mut bytes = *frame.leaf(leaf);
         for &(address, old) in self.replaced.iter().filter(|(address, _)| leaf_in_page(*address) == leaf) {
             bytes.as_chunks_mut().0[(address % RECORDS_PER_LEAF) as usize] = old;
         }

@@ -1,74 +1,73 @@
 //! The Merkle tree from the pages' hashes up to the root, all in memory.
+//!
+//! It is cut into *tiles*, which are subtrees of seven levels. One look-up finds all seven, and a thread can rehash a tile
+//! without waiting for any other. A tile over nothing but zeros takes no memory.
 
 use std::collections::VecDeque;
 
 use epochal_protocol::Hash;
-use prefetch_index::prefetch_index;
 use rustc_hash::FxHashMap;
 
-use super::hashing::{Node, empty, join_pairs};
+use super::arena::Arena;
+use super::hashing::{Node, empty};
 use super::page::{LEVELS_IN_PAGE, PAGE_DEPTH, PageIndex};
+use super::subtrees::{self, Changed};
 use crate::parallel;
 
-/// Neighbouring nodes that are allocated together. A run of them over nothing but zeros takes no memory.
-const RUN: u64 = 128;
-/// Pages that go into the tree at once while it is built.
-const BUILD_BATCH: usize = 1 << 14;
+const TILE_LEVELS: usize = 7;
+/// While the tree is built, so many tiles are hashed together. They are then still in the processor's caches.
+const BUILD_BATCH: usize = 32;
+
+type Tile = [Node; (2 << TILE_LEVELS) - 2];
 
 /// Level 0 holds the pages' hashes, and level [`PAGE_DEPTH`] the root.
 pub(super) struct Tree {
-    levels: Vec<Level>,
+    tiles: Arena<Tile>,
+    /// The lowest is first.
+    tiers: Vec<Tier>,
+    root: Node,
     /// For each speculative update, oldest first.
     undo: VecDeque<Undo>,
     /// How many pages are not zero, as of the newest update.
     pages: u64,
 }
 
-/// Aligned, so that a node and its sibling share a cache line.
-#[repr(align(64))]
-struct Run([Node; RUN as usize]);
-
-struct Level {
-    /// Boxed, or growing the vector would copy gigabytes.
-    runs: Vec<Box<Run>>,
-    /// Where each run is among those.
+/// The tiles that lie side by side at one height.
+struct Tier {
+    lowest_level: usize,
+    /// How many levels it has, which is fewer than a tile has room for in the highest.
+    levels: usize,
+    /// Where each tile is in the arena, by the index of its root.
     places: FxHashMap<u64, u32>,
-    empty: Node,
+    empty: Box<Tile>,
 }
 
-/// New values for some nodes of one run, by ascending index.
-struct RunUpdate<'a> {
-    run: &'a mut Run,
-    indexes: &'a [u64],
-    nodes: &'a [Node],
+/// What an update replaced.
+struct Undo {
+    /// For each level, the nodes by ascending index, in the parts in which they were hashed. No part is empty.
+    levels: Vec<Vec<Replaced>>,
+    root: Node,
+    pages: u64,
 }
 
-/// For each level, the nodes that an update replaced, by ascending index.
-struct Undo(Vec<Vec<(u64, Node)>>);
+type Replaced = Vec<(u64, Node)>;
 
 impl Tree {
     /// Pages must ascend. Absent ones are zero.
     pub fn new(page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>) -> Self {
-        let level = |level| Level {
-            runs: Vec::new(),
-            places: FxHashMap::default(),
-            empty: empty(LEVELS_IN_PAGE + level),
-        };
-        let mut tree =
-            Self { levels: (0..=PAGE_DEPTH).map(level).collect(), undo: VecDeque::new(), pages: 0 };
-        let zero = tree.levels[0].empty;
-        let mut pages = page_hashes.into_iter().filter(|(_, hash)| hash.0 != zero).peekable();
-        while pages.peek().is_some() {
-            let (indexes, hashes) = pages.by_ref().take(BUILD_BATCH).map(|(at, hash)| (at.0, hash.0)).unzip();
-            tree.update(indexes, hashes);
-            tree.commit();
-        }
-        tree
+        let mut tiers = Vec::from_iter((0..PAGE_DEPTH).step_by(TILE_LEVELS).map(Tier::new));
+        let (mut tiles, mut pages, zero) = (Arena::default(), 0, empty(LEVELS_IN_PAGE));
+        let occupied =
+            page_hashes.into_iter().map(|(page, hash)| (page.0, hash.0)).filter(|page| page.1 != zero);
+        let lowest = tiers[0].build(&mut tiles, occupied.inspect(|_| pages += 1));
+        let top = tiers[1..].iter_mut().fold(lowest, |roots, tier| tier.build(&mut tiles, roots.into_iter()));
+        let root = top.first().map_or(empty(LEVELS_IN_PAGE + PAGE_DEPTH), |&(_, root)| root);
+        Self { tiles, tiers, root, undo: VecDeque::new(), pages }
     }
 
-    /// How many pages lie in runs that have been written to. It is about the size of the state, and at least that.
+    /// How many pages lie under tiles that have been written to. It is about the size of the state, and at least that.
     pub fn allocated_pages(&self) -> u64 {
-        self.levels[0].runs.len() as u64 * RUN
+        (self.tiers[0].places.len() as u64) << TILE_LEVELS
     }
 
     /// How many pages are not zero.
@@ -78,7 +77,8 @@ impl Tree {
 
     /// The pages from `from` on that are not zero, ascending.
     pub fn occupied(&self, from: PageIndex) -> impl Iterator<Item = PageIndex> {
-        let is_zero = |level: usize, page: u64| self.latest(level, page >> level) == self.levels[level].empty;
+        let is_zero =
+            |level: usize, page: u64| self.latest(level, page >> level) == empty(LEVELS_IN_PAGE + level);
         let mut page = from.0;
         std::iter::from_fn(move || {
             while page < PageIndex::END.0 && is_zero(0, page) {
@@ -92,17 +92,18 @@ impl Tree {
 
     /// The node as of the newest update.
     pub fn latest(&self, level: usize, index: u64) -> Node {
-        let level = &self.levels[level];
-        let place = level.places.get(&(index / RUN));
-        place.map_or(level.empty, |&place| level.runs[place as usize].0[(index % RUN) as usize])
+        if level == PAGE_DEPTH {
+            return self.root;
+        }
+        let tier = &self.tiers[level / TILE_LEVELS];
+        let depth = tier.depth_of(level);
+        let tile = tier.places.get(&(index >> depth)).map_or(&*tier.empty, |&place| &self.tiles[place]);
+        tile[subtrees::place(depth, index)]
     }
 
     /// The node as it was before every speculative update.
     pub fn committed(&self, level: usize, index: u64) -> Node {
-        let replaced = self.undo.iter().find_map(|undo| {
-            let nodes = &undo.0[level];
-            nodes.binary_search_by_key(&index, |node| node.0).ok().map(|found| nodes[found].1)
-        });
+        let replaced = self.undo.iter().find_map(|undo| undo.find(level, index));
         replaced.unwrap_or_else(|| self.latest(level, index))
     }
 
@@ -111,33 +112,35 @@ impl Tree {
         (level..PAGE_DEPTH).map(move |above| Hash(self.committed(above, (index >> (above - level)) ^ 1)))
     }
 
-    /// Speculatively gives these ascending pages new hashes. It works a level at a time, so that both the
-    /// cache misses and the hashes of one level overlap.
+    /// Speculatively gives these ascending pages new hashes.
     pub fn update(&mut self, mut indexes: Vec<u64>, mut nodes: Vec<Node>) {
-        let (zero, mut undo) = (self.levels[0].empty, Vec::with_capacity(self.levels.len()));
-        self.pages += nodes.iter().filter(|&&hash| hash != zero).count() as u64;
-        for level in &mut self.levels {
-            let replaced;
-            (replaced, nodes) = level.update(&indexes, &nodes);
-            undo.push(replaced);
-            indexes.iter_mut().for_each(|index| *index /= 2);
-            indexes.dedup();
+        let mut undo = Undo { levels: vec![Vec::new(); PAGE_DEPTH], root: self.root, pages: self.pages };
+        for (tier, undo) in self.tiers.iter_mut().zip(undo.levels.chunks_mut(TILE_LEVELS)) {
+            let parts = tier.update(&mut self.tiles, &indexes, &nodes);
+            indexes.clear();
+            nodes.clear();
+            for part in parts {
+                undo.iter_mut().zip(part.replaced).for_each(|(level, replaced)| level.push(replaced));
+                indexes.extend(part.roots.indexes);
+                nodes.extend(part.roots.nodes);
+                if tier.lowest_level == 0 {
+                    self.pages = self.pages.strict_add_signed(part.growth);
+                }
+            }
         }
-        self.pages -= undo[0].iter().filter(|(_, hash)| *hash != zero).count() as u64;
-        self.undo.push_back(Undo(undo));
+        self.root = nodes.pop().unwrap_or(self.root);
+        self.undo.push_back(undo);
     }
 
     /// Undoes the newest speculative update.
     pub fn roll_back(&mut self) {
-        let Undo(undo) = self.undo.pop_back().expect("an update is speculative");
-        let zero = self.levels[0].empty;
-        for &(page, hash) in &undo[0] {
-            self.pages = self.pages + u64::from(hash != zero) - u64::from(self.latest(0, page) != zero);
-        }
-        for (level, replaced) in self.levels.iter_mut().zip(undo) {
-            for (index, node) in replaced {
-                let place = level.place_of(index);
-                level.runs[place as usize].0[(index % RUN) as usize] = node;
+        let undo = self.undo.pop_back().expect("an update is speculative");
+        (self.root, self.pages) = (undo.root, undo.pages);
+        for (level, parts) in undo.levels.into_iter().enumerate() {
+            let tier = &self.tiers[level / TILE_LEVELS];
+            let depth = tier.depth_of(level);
+            for (index, node) in parts.into_iter().flatten() {
+                self.tiles[tier.places[&(index >> depth)]][subtrees::place(depth, index)] = node;
             }
         }
     }
@@ -148,54 +151,110 @@ impl Tree {
     }
 }
 
-impl Level {
-    /// Sets the nodes at these ascending indexes. Returns those that they replaced, and their parents' new hashes.
-    fn update(&mut self, indexes: &[u64], mut nodes: &[Node]) -> (Vec<(u64, Node)>, Vec<Node>) {
-        let by_run = || indexes.chunk_by(|a, b| a / RUN == b / RUN);
-        let places = Vec::from_iter(by_run().map(|indexes| self.place_of(indexes[0])));
-        let runs = parallel::borrow_each(&mut self.runs, places.into_iter());
-        let updates = runs.into_iter().zip(by_run()).map(|(run, indexes)| {
-            let nodes = nodes.split_off(..indexes.len()).expect("there is a node for each index");
-            RunUpdate { run, indexes, nodes }
-        });
-        let parts = parallel::parts(updates, parallel::MIN_PART, |update| update.indexes.len());
-        let mut results = parallel::map(parts, update_runs).into_iter();
-        let (mut replaced, mut parents) = results.next().unwrap_or_default();
-        replaced.reserve_exact(indexes.len() - replaced.len());
-        for (more_replaced, more_parents) in results {
-            replaced.extend(more_replaced);
-            parents.extend(more_parents);
-        }
-        (replaced, parents)
-    }
-
-    /// The place of the run that holds this node. The run is allocated if it was all zeros.
-    fn place_of(&mut self, index: u64) -> u32 {
-        *self.places.entry(index / RUN).or_insert_with(|| {
-            self.runs.push(Box::new(Run([self.empty; RUN as usize])));
-            u32::try_from(self.runs.len() - 1).expect("a state has fewer than 2^39 pages")
-        })
+impl Undo {
+    fn find(&self, level: usize, index: u64) -> Option<Node> {
+        let Some(parts) = self.levels.get(level) else { return Some(self.root) };
+        let part = parts[..parts.partition_point(|part| part[0].0 <= index)].last()?;
+        part.binary_search_by_key(&index, |node| node.0).ok().map(|found| part[found].1)
     }
 }
 
-/// One thread's part of [`Level::update`].
-fn update_runs(updates: Vec<RunUpdate>) -> (Vec<(u64, Node)>, Vec<Node>) {
-    let count = updates.iter().map(|update| update.indexes.len()).sum();
-    for RunUpdate { run, indexes, .. } in &updates {
-        indexes.iter().for_each(|index| prefetch_index(run.0.as_slice(), (index % RUN) as usize));
-    }
-    let (mut replaced, mut pairs) = (Vec::with_capacity(count), Vec::with_capacity(2 * count));
-    for RunUpdate { run, indexes, nodes } in updates {
-        let mut new = nodes.iter();
-        for family in indexes.chunk_by(|a, b| a / 2 == b / 2) {
-            let pair: &mut [Node; 2] = &mut run.0.as_chunks_mut().0[(family[0] % RUN / 2) as usize];
-            for (&index, node) in family.iter().zip(&mut new) {
-                replaced.push((index, std::mem::replace(&mut pair[(index % 2) as usize], *node)));
-            }
-            pairs.extend_from_slice(pair);
+/// What one thread made of some neighbouring tiles.
+struct UpdatedPart {
+    /// For each of the tier's levels, from the lowest.
+    replaced: Vec<Replaced>,
+    /// The tiles' new roots, by their indexes in the tree.
+    roots: Changed,
+    /// How many more nodes of the lowest level are not empty.
+    growth: i64,
+}
+
+impl Tier {
+    fn new(lowest_level: usize) -> Self {
+        let levels = TILE_LEVELS.min(PAGE_DEPTH - lowest_level);
+        let mut tile = Box::new([Node::default(); _]);
+        for depth in 1..=levels {
+            tile[subtrees::place(depth, 0)..].fill(empty(LEVELS_IN_PAGE + lowest_level + levels - depth));
         }
+        Self { lowest_level, levels, places: FxHashMap::default(), empty: tile }
     }
-    (replaced, join_pairs(&pairs))
+
+    /// How far a level of the tree is below the roots of this tier's tiles.
+    fn depth_of(&self, level: usize) -> usize {
+        self.lowest_level + self.levels - level
+    }
+
+    /// The place of the tile under this root. The tile is allocated if it was all zeros.
+    fn place_of(&mut self, tiles: &mut Arena<Tile>, root: u64) -> u32 {
+        *self.places.entry(root).or_insert_with(|| tiles.push(&self.empty))
+    }
+
+    /// Fills an empty tier from the ascending nodes of its lowest level, and returns its tiles' roots.
+    fn build(
+        &mut self,
+        tiles: &mut Arena<Tile>,
+        nodes: impl Iterator<Item = (u64, Node)>,
+    ) -> Vec<(u64, Node)> {
+        let (levels, mut batch, mut roots) = (self.levels, Vec::<(u64, u32)>::new(), Vec::new());
+        let mut complete = |tiles: &mut Arena<Tile>, batch: &mut Vec<(u64, u32)>| {
+            let hashes = subtrees::complete(&mut tiles.borrow_each(batch.iter().map(|tile| tile.1)), levels);
+            roots.extend(batch.drain(..).map(|tile| tile.0).zip(hashes));
+        };
+        nodes.for_each(|(index, node)| {
+            let root = index >> levels;
+            if batch.last().is_none_or(|last| last.0 != root) {
+                if batch.len() == BUILD_BATCH {
+                    complete(tiles, &mut batch);
+                }
+                batch.push((root, self.place_of(tiles, root)));
+            }
+            tiles[batch[batch.len() - 1].1][subtrees::place(levels, index)] = node;
+        });
+        complete(tiles, &mut batch);
+        roots
+    }
+
+    /// Sets the nodes at these ascending indexes of its lowest level.
+    fn update(&mut self, tiles: &mut Arena<Tile>, indexes: &[u64], mut nodes: &[Node]) -> Vec<UpdatedPart> {
+        let (levels, zero) = (self.levels, empty(LEVELS_IN_PAGE + self.lowest_level));
+        let by_tile = Vec::from_iter(indexes.chunk_by(|a, b| a >> levels == b >> levels));
+        let places = Vec::from_iter(by_tile.iter().map(|indexes| self.place_of(tiles, indexes[0] >> levels)));
+        let updates =
+            tiles.borrow_each(places.into_iter()).into_iter().zip(by_tile).map(|(tile, indexes)| {
+                (tile, indexes, nodes.split_off(..indexes.len()).expect("there is a node for each index"))
+            });
+        let parts = parallel::parts(updates, parallel::MIN_PART, |(_, indexes, _)| indexes.len());
+        parallel::map(parts, |part| update_tiles(part, levels, zero))
+    }
+}
+
+/// One thread's part of [`Tier::update`]. `zero` is an empty node of the lowest level.
+fn update_tiles(updates: Vec<(&mut Tile, &[u64], &[Node])>, levels: usize, zero: Node) -> UpdatedPart {
+    let within = |index: u64, depth: usize| index & ((1 << depth) - 1);
+    let roots = Vec::from_iter(updates.iter().map(|(_, indexes, _)| indexes[0] >> levels));
+    let count = updates.iter().map(|(_, indexes, _)| indexes.len()).sum();
+    let mut changed = Changed { indexes: Vec::with_capacity(count), nodes: Vec::with_capacity(count) };
+    let mut tiles = Vec::with_capacity(updates.len());
+    for (nth, (tile, indexes, nodes)) in (0..).zip(updates) {
+        indexes.iter().for_each(|&index| subtrees::prefetch_path(tile, levels, index));
+        changed.indexes.extend(indexes.iter().map(|&index| nth << levels | within(index, levels)));
+        changed.nodes.extend_from_slice(nodes);
+        tiles.push(tile);
+    }
+    let emptied = changed.nodes.iter().filter(|&&node| node == zero).count();
+    let replaced = Vec::from_iter((1..=levels).rev().map(|depth| {
+        let mut replaced = Vec::with_capacity(changed.nodes.len());
+        changed.climb(&mut tiles, depth, |index, old| {
+            replaced.push((roots[(index >> depth) as usize] << depth | within(index, depth), *old));
+        });
+        replaced
+    }));
+    let filled = replaced[0].iter().filter(|(_, node)| *node == zero).count();
+    UpdatedPart {
+        replaced,
+        roots: Changed { indexes: roots, ..changed },
+        growth: filled as i64 - emptied as i64,
+    }
 }
 
 /// The root of the state that has these ascending pages, and zeros elsewhere.
