@@ -3,14 +3,17 @@
 //! No rule reads a feed, so a block's entries are added at its end. They are added one by one, so the state is the same
 //! however a replay divides them.
 
+use std::ops::Range;
+
 use epochal_protocol::state_tree::Record;
-use epochal_protocol::{AccountId, ClientId, Item, LIST_RECORDS, List, ListId, Slot};
+use epochal_protocol::{AccountId, ClientId, Domain, Hash, Item, LIST_RECORDS, List, ListId, Slot};
 
 use crate::context::ExecutionContext;
 use crate::layout::Records;
 use crate::parallel;
 use crate::postings::Posting;
 use crate::registry::Registry;
+use crate::simd_hash::{Digests, Node, hash_each_into};
 use crate::state::Damage;
 
 type ListRecords = [Record; LIST_RECORDS as usize];
@@ -38,31 +41,66 @@ pub fn extend_feeds(context: &mut ExecutionContext) -> Result<(), Damage> {
     addresses.iter().zip(&mut before).try_for_each(|(&at, records)| context.state.get_run(at, records))?;
 
     let feeds = addresses.into_iter().zip(&before).zip(by_owner);
-    let writes =
-        parallel::map(parallel::parts(feeds, parallel::MIN_PART, |(_, named)| named.len()), |part| {
-            let mut writes = Vec::with_capacity(3 * part.len());
-            for ((address, before), named) in part {
-                writes.extend(changes(
-                    address,
-                    before,
-                    &extend(List::from_records(before), named).to_records(),
-                ));
-            }
-            writes
-        });
-    writes.into_iter().flatten().try_for_each(|(address, record)| context.state.put(address, record))
+    let feeds = feeds.map(|((address, before), postings)| Feed { address, before, postings });
+    let parts = parallel::parts(feeds, parallel::MIN_PART, |feed| feed.postings.len());
+    let writes = parallel::map(parts, |feeds| extend(&feeds));
+    writes.iter().flatten().try_for_each(|&(address, record)| context.state.put(address, record))
 }
 
-fn extend(mut feed: List, named: &[Posting]) -> List {
-    let mut item = Item { key: 0, accounts: Vec::new() };
-    for entry in named.chunk_by(|a, b| a.position == b.position) {
-        item.key = entry[0].position.0;
-        item.accounts.splice(.., entry.iter().map(|posting| posting.account));
-        item.accounts.sort_unstable();
-        item.accounts.dedup();
-        feed.push(&item, |_, _, _| ());
+/// A client's feed, and the block's postings to that client's accounts.
+struct Feed<'a> {
+    address: u64,
+    before: &'a ListRecords,
+    postings: &'a [Posting],
+}
+
+/// The writes that add their postings to some feeds. Each link of a chain needs the one before, so a round takes one item
+/// of every feed, and hashes those together.
+fn extend(feeds: &[Feed]) -> Vec<(u64, Record)> {
+    let (digests, items) = digest_items(feeds);
+    let mut lists = Vec::from_iter(feeds.iter().map(|feed| List::from_records(feed.before)));
+    let mut growing = Vec::from_iter(lists.iter_mut().zip(items));
+    let (mut pairs, mut links) = (Vec::new(), Vec::new());
+    while !growing.is_empty() {
+        pairs.clear();
+        pairs.extend(growing.iter().map(|(list, items)| [list.lowest_chain().0, digests[items.start]]));
+        hash_each_into(
+            Domain::LIST_NODE,
+            pairs.as_flattened().as_flattened().as_chunks::<64>().0.iter(),
+            &mut links,
+        );
+        for ((list, items), link) in growing.iter_mut().zip(&links) {
+            list.push_linked(Hash(*link), |_, _, _| ());
+            items.start += 1;
+        }
+        growing.retain(|(_, items)| !items.is_empty());
     }
-    feed
+    let mut writes = Vec::with_capacity(3 * feeds.len());
+    for (feed, list) in feeds.iter().zip(&lists) {
+        changes(feed.address, feed.before, &list.to_records()).for_each(|write| writes.push(write));
+    }
+    writes
+}
+
+/// The digests of the feeds' new items, and which of them belong to each feed.
+fn digest_items(feeds: &[Feed]) -> (Vec<Node>, Vec<Range<usize>>) {
+    let most = feeds.iter().map(|feed| feed.postings.len()).sum();
+    let mut digests = Digests::with_capacity(Domain::LIST_ITEM, most);
+    let (mut item, mut count) = (Item { key: 0, accounts: Vec::new() }, 0);
+    let items = Vec::from_iter(feeds.iter().map(|feed| {
+        let first = count;
+        for entry in feed.postings.chunk_by(|a, b| a.position == b.position) {
+            item.key = entry[0].position.0;
+            item.accounts.clear();
+            item.accounts.extend(entry.iter().map(|posting| posting.account));
+            item.accounts.sort_unstable();
+            item.accounts.dedup();
+            digests.push(&item);
+            count += 1;
+        }
+        first..count
+    }));
+    (digests.finish(), items)
 }
 
 fn address_of(registry: &Registry, id: ListId) -> Result<u64, Damage> {

@@ -89,15 +89,30 @@ impl List {
 
     /// Appends an item. Each new link is given to `keep`, with its chain's level and its index in that chain.
     pub fn push(&mut self, item: &Item, mut keep: impl FnMut(u8, u64, Link)) {
-        self.len += 1;
-        let (mut input, mut len) = (item.digest(), self.len);
-        for (level, chain) in (0..).zip(&mut self.chains) {
-            keep(level, len - 1, Link { before: *chain, input });
-            *chain = Domain::LIST_NODE.join(chain, &input);
+        let link = Link { before: self.lowest_chain(), input: item.digest() };
+        keep(0, self.len, link);
+        self.push_linked(Domain::LIST_NODE.join(&link.before, &link.input), keep);
+    }
+
+    /// The value of the chain that takes in the items.
+    #[inline]
+    pub fn lowest_chain(&self) -> Hash {
+        self.chains[0]
+    }
+
+    /// Does the rest of [`Self::push`], for a caller that has computed the lowest chain's next value itself.
+    #[inline]
+    pub fn push_linked(&mut self, lowest_chain: Hash, mut keep: impl FnMut(u8, u64, Link)) {
+        (self.len, self.chains[0]) = (self.len + 1, lowest_chain);
+        let (mut input, mut len) = (lowest_chain, self.len);
+        for (level, chain) in (1..).zip(&mut self.chains[1..]) {
             if !len.is_multiple_of(STRIDE) {
                 break;
             }
-            (input, len) = (*chain, len / STRIDE);
+            len /= STRIDE;
+            keep(level, len - 1, Link { before: *chain, input });
+            *chain = Domain::LIST_NODE.join(chain, &input);
+            input = *chain;
         }
     }
 
