@@ -9,6 +9,8 @@ use super::{PAGE_BYTES, PageIndex};
 
 const WORDS_PER_RECORD: u64 = 4;
 const WORDS_PER_PAGE: u64 = PAGE_BYTES as u64 / 8;
+const MAX_VARINT_BYTES: usize = 10;
+const CONTINUATION_BITS: u64 = u64::from_le_bytes([0x80; 8]);
 
 /// A block's changes to the state, which serve as its redo log and are sent in state sync.
 ///
@@ -24,10 +26,11 @@ pub(super) struct EffectsWriter {
 
 impl EffectsWriter {
     pub fn with_room_for(records: usize) -> Self {
-        Self { bytes: Vec::with_capacity(10 * records), next_word: 0 }
+        Self { bytes: Vec::with_capacity(24 * records), next_word: 0 }
     }
 
     /// Addresses must ascend.
+    #[inline]
     pub fn note(&mut self, address: u64, old: &Record, new: &Record) {
         let words = old.as_chunks::<8>().0.iter().zip(new.as_chunks::<8>().0);
         for (word, (old, new)) in (address * WORDS_PER_RECORD..).zip(words) {
@@ -48,9 +51,14 @@ impl EffectsWriter {
         }
     }
 
+    #[inline]
     fn push(&mut self, word: u64, value: [u8; 8]) {
-        write_varint(&mut self.bytes, word - self.next_word);
-        write_varint(&mut self.bytes, u64::from_le_bytes(value));
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; 2 * MAX_VARINT_BYTES]);
+        let room = &mut self.bytes[start..];
+        let skip = write_varint(room, word - self.next_word);
+        let length = skip + write_varint(&mut room[skip..], u64::from_le_bytes(value));
+        self.bytes.truncate(start + length);
         self.next_word = word + 1;
     }
 
@@ -140,12 +148,19 @@ impl Reader<'_> {
     }
 }
 
-fn write_varint(bytes: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        bytes.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    bytes.push(value as u8);
+/// Returns the varint's length, and may overwrite the bytes after it. Lengths are unpredictable, so it has no branch on them.
+#[inline]
+fn write_varint(room: &mut [u8], value: u64) -> usize {
+    let length = (value | 1).ilog2() / 7 + 1;
+    // Spread the low 56 bits over eight bytes, by halves, quarters and eighths.
+    let halves = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
+    let quarters = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
+    let eighths = quarters & 0x007f_007f_007f_007f | (quarters & 0x3f80_3f80_3f80_3f80) << 1;
+    let continued = CONTINUATION_BITS & !u64::MAX.unbounded_shl(8 * (length - 1));
+    room[..8].copy_from_slice(&(eighths | continued).to_le_bytes());
+    // The top bit is both the ninth byte's continuation bit and the value of the tenth.
+    room[8..MAX_VARINT_BYTES].copy_from_slice(&[(value >> 56) as u8, (value >> 63) as u8]);
+    length as usize
 }
 
 #[cfg(test)]
@@ -164,6 +179,20 @@ mod tests {
         let effects = writer.finish();
         let decoded: Effects = decode(&encode(&effects)).unwrap();
         assert_eq!(decoded.words().collect::<Vec<_>>(), [(PageIndex(1), 40, [0xff; 8])]);
+    }
+
+    #[test]
+    fn a_value_of_any_width_is_written_in_its_shortest_form() {
+        for value in
+            (0..64).flat_map(|bits| [1 << bits, (1 << bits) - 1, u64::MAX, 0x9e37_79b9_7f4a_7c15 >> bits])
+        {
+            let mut room = [0; MAX_VARINT_BYTES];
+            let length = write_varint(&mut room, value);
+            for bytes in [&room[..length], &room[..]] {
+                let mut reader = Reader { rest: bytes, next: 0 };
+                assert_eq!((reader.varint(), reader.rest.len()), (Some(value), bytes.len() - length));
+            }
+        }
     }
 
     #[test]

@@ -94,6 +94,7 @@ pub struct State {
 }
 
 /// A record's value before a speculative write. Each holds a pin on its page.
+#[derive(Clone, Copy)]
 struct Replaced {
     address: u64,
     slot: Slot,
