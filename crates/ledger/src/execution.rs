@@ -3,14 +3,15 @@
 //! Only an entry changes the state. Replaying the entries alone, grouped by their time, therefore gives the
 //! same result, and a node that catches up needs neither the empty blocks nor the requests that were skipped.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_protocol::log_tree::{Frontier, NewNodes};
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{Record, address_of};
 use epochal_protocol::{
-    Content, Domain, Entry, Epoch, KeyRole, LedgerHead, Operation, Outcome, Position, Refusal, Request,
-    RequestId, Sender,
+    ClientId, Content, Domain, Entry, Epoch, KeyRole, LedgerHead, Operation, Outcome, Position, Refusal,
+    Request, RequestId, Sender, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict};
@@ -26,7 +27,7 @@ use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
 use crate::{lists, parallel, simd_hash};
 
-/// How many requests have their records prefetched together: enough to keep a disk busy, and few enough that
+/// How many requests, or transfers, have their records prefetched together: enough to keep a disk busy, and few enough that
 /// the records are still in the processor's caches when they are used.
 const STRIDE: usize = 256;
 
@@ -53,8 +54,43 @@ pub struct Execution {
 /// A request that gets an entry. It has used its sequence, and has yet to be performed.
 struct Admitted<'a> {
     request: &'a Request,
-    operation: Operation,
-    pass: Pass,
+    /// Which of its batch's transfers it spells out.
+    transfers: Range<usize>,
+    action: Action,
+}
+
+/// What an admitted request does. An [`Operation`] is large, so the most common one does without.
+enum Action {
+    Transfers { client: ClientId, all_or_nothing: bool },
+    Accusation(Box<evidence::Charge>),
+    Other(Box<Operation>),
+}
+
+/// Requests whose accounts are prefetched together.
+#[derive(Default)]
+struct Batch<'a> {
+    admitted: Vec<Admitted<'a>>,
+    transfers: Vec<Transfer>,
+}
+
+impl<'a> Batch<'a> {
+    #[inline]
+    fn push(&mut self, request: &'a Request, pass: Pass) {
+        let first = self.transfers.len();
+        let action = match (pass, request.id().sender, request.plain_transfers()) {
+            (Pass::Accusation(charge), ..) => Action::Accusation(Box::new(charge)),
+            (_, Sender::Client(client), Some((all_or_nothing, transfers))) => {
+                self.transfers.extend(transfers);
+                Action::Transfers { client, all_or_nothing }
+            }
+            _ => {
+                let operation = Box::new(request.operation());
+                self.transfers.extend_from_slice(accounts::transfers_in(&operation));
+                Action::Other(operation)
+            }
+        };
+        self.admitted.push(Admitted { request, transfers: first..self.transfers.len(), action });
+    }
 }
 
 /// A block that is being executed.
@@ -90,10 +126,11 @@ impl<'a> Run<'a> {
             self.pass_time()?;
             self.move_roll_call()?;
         }
+        let mut batch = Batch::default();
         (0..)
             .step_by(STRIDE)
             .zip(requests.chunks(STRIDE))
-            .try_for_each(|(first, stride)| self.stride(first, stride))?;
+            .try_for_each(|(first, stride)| self.stride(first, stride, &mut batch))?;
         lists::extend_feeds(&mut self.context)
     }
 
@@ -130,16 +167,20 @@ impl<'a> Run<'a> {
     /// - Other senders' operations can affect whether a later request is eligible, so each is performed at once.
     /// - A hold can take from the heap, and so can a sequence that borrows a ring. Their order decides their
     ///   addresses, so all earlier requests are performed before a ring is borrowed.
-    fn stride(&mut self, first: u32, requests: &[Request]) -> Result<(), Damage> {
+    fn stride<'r>(
+        &mut self,
+        first: u32,
+        requests: &'r [Request],
+        batch: &mut Batch<'r>,
+    ) -> Result<(), Damage> {
         let registry = &self.context.registry;
         let windows = requests.iter().filter_map(|request| registry.window_of(request.id().sender));
         self.context.state.prefetch(windows)?;
 
-        let mut admitted = Vec::with_capacity(requests.len());
         for (index, request) in (first..).zip(requests) {
             let mut eligibility = self.judge(request)?;
             if eligibility.as_ref().is_ok_and(|pass| pass.borrows_ring(request.id().sequence)) {
-                self.enter_all(&mut admitted)?;
+                self.enter_all(batch)?;
                 eligibility = self.judge(request)?;
             }
             let pass = match eligibility {
@@ -152,12 +193,12 @@ impl<'a> Run<'a> {
             if let Pass::Sequenced(slot, record) = pass {
                 spend(&mut self.context, request.id(), slot, record)?;
             }
-            admitted.push(Admitted { request, operation: request.operation(), pass });
-            if !matches!(request.id().sender, Sender::Client(_)) {
-                self.enter_all(&mut admitted)?;
+            batch.push(request, pass);
+            if batch.transfers.len() >= STRIDE || !matches!(request.id().sender, Sender::Client(_)) {
+                self.enter_all(batch)?;
             }
         }
-        self.enter_all(&mut admitted)
+        self.enter_all(batch)
     }
 
     fn judge(&mut self, request: &Request) -> Result<Result<Pass, Skip>, Damage> {
@@ -191,21 +232,27 @@ impl<'a> Run<'a> {
     }
 
     /// Performs the requests in order, after prefetching their accounts together so that the reads overlap.
-    fn enter_all(&mut self, admitted: &mut Vec<Admitted>) -> Result<(), Damage> {
-        let transfers = admitted.iter().flat_map(|admitted| accounts::transfers_in(&admitted.operation));
+    fn enter_all(&mut self, batch: &mut Batch) -> Result<(), Damage> {
         let opened = self.context.registry.accounts;
-        let accounts = transfers.flat_map(|transfer| [transfer.from, transfer.to]);
+        let accounts = batch.transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
         self.context.state.prefetch(accounts.filter(|account| account.0 < opened).filter_map(address_of))?;
-        admitted.drain(..).try_for_each(|admitted| self.enter(admitted))
+        for Admitted { request, transfers, action } in batch.admitted.drain(..) {
+            self.enter(request, &batch.transfers[transfers], action)?;
+        }
+        batch.transfers.clear();
+        Ok(())
     }
 
-    fn enter(&mut self, Admitted { request, operation, pass }: Admitted) -> Result<(), Damage> {
+    fn enter(&mut self, request: &Request, transfers: &[Transfer], action: Action) -> Result<(), Damage> {
         let id = request.id();
         let is_late = request.deadline().is_some_and(|deadline| self.context.time >= deadline);
-        let verdict = match pass {
-            Pass::Accusation(charge) => evidence::press(self.context.edit(), charge),
+        let verdict = match action {
+            Action::Accusation(charge) => evidence::press(self.context.edit(), *charge),
             _ if is_late => Err(Refusal::Late.into()),
-            _ => self.perform(request, operation),
+            Action::Transfers { client, all_or_nothing } => {
+                accounts::transfer(&mut self.context, client, transfers, all_or_nothing)
+            }
+            Action::Other(operation) => self.perform(request, *operation),
         };
         let outcome = match verdict {
             Ok(outcome) => outcome,
@@ -269,6 +316,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    #[inline]
     fn append(&mut self, content: Content) {
         let entry =
             Entry { position: self.next_position(), epoch: self.epoch, time: self.context.time, content };

@@ -37,6 +37,7 @@ impl Postings {
 
     /// Gives the open postings to their entry. A client checks its feed against the entries' movements, so the two
     /// must name the same accounts.
+    #[inline]
     pub fn close(&mut self, entry: &Entry) {
         debug_assert!(self.open_accounts_are_named_by(entry), "{entry:?} does not state its postings");
         let posting = |(owner, account)| Posting { owner, position: entry.position, account };

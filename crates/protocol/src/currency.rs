@@ -11,6 +11,7 @@ pub struct Currency([u8; 4]);
 
 impl Currency {
     /// The currency with this code, or `None` if the code is malformed.
+    #[inline]
     pub fn new(code: [u8; 4]) -> Option<Self> {
         let letters = code.strip_suffix(&[0]).unwrap_or(&code);
         letters.iter().all(|c| c.is_ascii_uppercase() || c.is_ascii_digit()).then_some(Self(code))

@@ -70,11 +70,13 @@ pub enum Sibling {
 
 impl List {
     /// Reads what [`Self::to_records`] gives.
+    #[inline]
     pub fn from_records([len, chains @ ..]: &[Record; LIST_RECORDS as usize]) -> Self {
         Self { len: u64::from_le_bytes(len.as_chunks().0[0]), chains: chains.map(Hash) }
     }
 
     /// Its records in the state.
+    #[inline]
     pub fn to_records(&self) -> [Record; LIST_RECORDS as usize] {
         let mut records = [Record::default(); _];
         records[0][..8].copy_from_slice(&self.len.to_le_bytes());

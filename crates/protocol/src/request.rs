@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, Malformed};
 use crate::{
     BatchVerifier, Details, NetworkId, Operation, PublicKey, SecretKey, SeededRng, Sender, Sequence,
-    Signature, SignedMessage, SigningDomain, Time, Verified, compact, limits,
+    Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, compact, limits,
 };
 
 /// Names a request. The log holds at most one entry for each, except where the sender is a node.
@@ -175,6 +175,7 @@ impl Request {
     }
 
     /// The key that claims to have signed. The ledger checks that it is the sender's.
+    #[inline]
     pub fn key(&self) -> PublicKey {
         PublicKey(*self.bytes.first_chunk().expect("parsed"))
     }
@@ -202,7 +203,21 @@ impl Request {
         self.transfer_count as usize
     }
 
+    /// The fields of an [`Operation::Transfers`] that has no details, read in place: `all_or_nothing`, and the transfers.
+    #[inline]
+    pub fn plain_transfers(&self) -> Option<(bool, impl Iterator<Item = Transfer>)> {
+        if self.transfer_count == 0 || self.has_details {
+            return None;
+        }
+        let operation = &self.body()[..self.body().len() - usize::from(self.trailer_len)];
+        let (head, transfers) = operation.split_at(operation.len() - self.transfer_count() * Transfer::BYTES);
+        // Only the transfers' count lies between them and the flag.
+        let all_or_nothing = head[head.len() - size_of::<u32>() - 1] == 1;
+        Some((all_or_nothing, transfers.as_chunks().0.iter().map(Transfer::from_bytes)))
+    }
+
     /// The time from which the ledger refuses the request as late, if it has one.
+    #[inline]
     pub fn deadline(&self) -> Option<Time> {
         let body = self.body();
         body[body.len() - usize::from(self.trailer_len)..]
@@ -275,6 +290,7 @@ impl Request {
         requests.into_iter().map(verify).collect()
     }
 
+    #[inline]
     fn body(&self) -> &[u8] {
         &self.bytes[KEY..self.bytes.len() - SIGNATURE]
     }

@@ -63,12 +63,14 @@ pub struct Segments<'a>(pub u64, pub &'a [u64]);
 
 impl Segments<'_> {
     /// The segment that holds a slot, and the slot's place in it.
+    #[inline]
     pub fn locate(index: u64) -> (usize, u64) {
         let segment = (index / FIRST_SEGMENT + 1).ilog2();
         (segment as usize, index + FIRST_SEGMENT - (FIRST_SEGMENT << segment))
     }
 
     /// The address of an element of `width` records, in an array that follows `skip` records for each slot of its segment.
+    #[inline]
     fn address(self, index: u32, skip: u64, width: u64) -> Option<u64> {
         let (segment, place) = (u64::from(index) < self.0).then(|| Self::locate(index.into()))?;
         self.1.get(segment)?.checked_add((FIRST_SEGMENT << segment) * skip + place * width)
@@ -77,6 +79,7 @@ impl Segments<'_> {
 
 impl Slot {
     /// Its address, given the tables of clients, members and governors. A node or an unknown sender has none.
+    #[inline]
     pub fn address(self, [clients, members, governors]: [Segments; 3]) -> Option<u64> {
         let lists = |id: ClientId| clients.address(id.0, CLIENT_RECORDS, 2 * LIST_RECORDS);
         match self {

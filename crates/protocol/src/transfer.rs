@@ -24,6 +24,19 @@ pub struct Transfer {
     pub reference: Reference,
 }
 
+impl Transfer {
+    /// The length of its encoding.
+    pub(crate) const BYTES: usize = 40;
+
+    /// Decodes it. Any bytes of that length are a transfer.
+    #[inline]
+    pub(crate) fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        let word = |nth: usize| u64::from_le_bytes(bytes.as_chunks().0[nth]);
+        let reference = Reference(*bytes.last_chunk().expect("it is longer"));
+        Self { from: AccountId(word(0)), to: AccountId(word(1)), amount: word(2), reference }
+    }
+}
+
 /// Where the log has a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PaymentId {

@@ -138,7 +138,12 @@ impl Cache {
     #[inline]
     pub fn follow(&self, page: PageIndex, was: Slot) -> Option<Slot> {
         let is_there = self.slots.get(was.0).is_some_and(|cached| cached.page == page.0);
-        if is_there { Some(was) } else { self.by_page.get(&page).copied() }
+        if is_there { Some(was) } else { self.look_up(page) }
+    }
+
+    #[inline(never)]
+    fn look_up(&self, page: PageIndex) -> Option<Slot> {
+        self.by_page.get(&page).copied()
     }
 
     /// Starts to bring in a page's hint.

@@ -81,6 +81,8 @@ pub struct State {
     cache: Cache,
     /// Pages that another thread has read, with their hashes. A miss looks here before it reads the source.
     offered: Offered,
+    /// The buffer of [`Self::prefetch`].
+    prefetched: Vec<u64>,
     /// What the block being executed has replaced, in the order of its first write to each record.
     open: Vec<Replaced>,
     /// What each speculative block replaced, by ascending address. The oldest block is first.
@@ -115,6 +117,7 @@ impl State {
             tree: Tree::new(page_hashes),
             cache: Cache::new(cache_bytes),
             offered: Offered::default(),
+            prefetched: Vec::new(),
             open: Vec::new(),
             layers: VecDeque::new(),
             written_hashes: PageHashes::default(),
@@ -157,11 +160,14 @@ impl State {
     /// Loads records that are about to be used. Their disk reads and cache misses overlap here, whereas
     /// successive calls of [`Self::get`] would wait for each in turn.
     pub fn prefetch(&mut self, addresses: impl IntoIterator<Item = u64>) -> Result<(), Damage> {
-        let addresses = Vec::from_iter(addresses.into_iter().filter(|&address| address < 2 * FIRST_ACCOUNT));
+        let (given, mut addresses) = (addresses.into_iter(), std::mem::take(&mut self.prefetched));
+        addresses.clear();
+        given.filter(|&address| address < 2 * FIRST_ACCOUNT).for_each(|address| addresses.push(address));
         let pages = addresses.iter().map(|&address| PageIndex::of(address));
         pages.clone().for_each(|page| self.cache.prefetch_hint(page));
         addresses.iter().for_each(|&address| self.cache.prefetch_record(address));
         let mut missing = Vec::from_iter(pages.filter(|&page| self.cache.peek(page).is_none()));
+        self.prefetched = addresses;
         missing.truncate(self.cache.capacity() / 2);
         missing.sort_unstable();
         missing.dedup();
