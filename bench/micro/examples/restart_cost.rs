@@ -82,7 +82,8 @@ fn make(home: &Path, pages: u64) -> Result<()> {
         if blocks_left < JOURNALED_BLOCKS {
             let mut written = Vec::from_iter(last.effects.words().map(|(page, ..)| page.0));
             written.dedup();
-            last.page_hashes = written.into_iter().filter(|page| accounts.contains(page)).map(hashed).collect();
+            last.page_hashes =
+                written.into_iter().filter(|page| accounts.contains(page)).map(hashed).collect();
         }
         let commit = Task::Commit(Committed { executions: vec![(None, last.clone())], commit_proof: None });
         store.run::<u64>(Lane::Log, vec![commit], drop)?;
@@ -110,7 +111,8 @@ fn effects(rng: &mut SeededRng, accounts: &Range<u64>) -> Effects {
     }
     words.sort_unstable_by_key(|word| word.0);
     words.dedup_by_key(|word| word.0);
-    let placed = |(word, value): (u64, u64)| (PageIndex(word / 512), word as usize % 512 * 8, value.to_le_bytes());
+    let placed =
+        |(word, value): (u64, u64)| (PageIndex(word / 512), word as usize % 512 * 8, value.to_le_bytes());
     Effects::from_words(words.into_iter().map(placed))
 }
 

@@ -82,7 +82,7 @@ impl Effects {
     /// Encodes words as [`Self::words`] gives them. They must strictly ascend.
     pub fn from_words(words: impl IntoIterator<Item = (PageIndex, usize, [u8; 8])>) -> Self {
         let words = words.into_iter();
-        let mut writer = EffectsWriter::with_room_for(words.size_hint().0);
+        let mut writer = EffectsWriter::with_room_for(1 + words.size_hint().0 / 3);
         for (page, offset, value) in words {
             writer.push(page.0 * WORDS_PER_PAGE + offset as u64 / 8, value);
         }
@@ -90,6 +90,7 @@ impl Effects {
     }
 
     /// Each word's page, byte offset in that page, and new value, ascending.
+    #[inline]
     pub fn words(&self) -> impl Iterator<Item = (PageIndex, usize, [u8; 8])> {
         let mut reader = Reader { rest: &self.0, next: 0 };
         std::iter::from_fn(move || reader.word()).map(|(word, value)| {
@@ -128,30 +129,51 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    #[inline(always)]
     fn word(&mut self) -> Option<(u64, u64)> {
         let word = self.next.checked_add(self.varint()?)?;
         self.next = word.checked_add(1).filter(|&next| next <= PageIndex::END.0 * WORDS_PER_PAGE)?;
         Some((word, self.varint()?))
     }
 
-    /// Accepts only the shortest form.
+    /// Accepts only the shortest form. It undoes the steps of [`write_varint`].
+    #[inline(always)]
     fn varint(&mut self) -> Option<u64> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = *self.rest.split_off_first()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return (shift == 0 || (byte != 0 && value >> shift == byte.into())).then_some(value);
-            }
+        if let [byte @ ..0x80, rest @ ..] = self.rest {
+            self.rest = rest;
+            return Some((*byte).into());
         }
-        None
+        let bytes =
+            self.rest.first_chunk().map_or_else(|| padded(self.rest), |bytes| u128::from_le_bytes(*bytes));
+        let (low, ninth, tenth) = (bytes as u64, (bytes >> 64) as u8, (bytes >> 72) as u8);
+        let continued = (!low & CONTINUATION_BITS).trailing_zeros() / 8;
+        let ninth = if continued == 8 { ninth } else { 0 };
+        let length = continued + 1 + u32::from(ninth >> 7);
+
+        let eighths = low & !CONTINUATION_BITS & !u64::MAX.unbounded_shl(8 * length);
+        let quarters = eighths & 0x007f_007f_007f_007f | (eighths & 0x7f00_7f00_7f00_7f00) >> 1;
+        let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
+        let value = halves & 0x0fff_ffff | (halves & 0x0fff_ffff_0000_0000) >> 4 | u64::from(ninth) << 56;
+        self.rest = self.rest.get(length as usize..)?;
+        ((length == varint_length(value)) & ((ninth < 0x80) | (tenth == 1))).then_some(value)
     }
+}
+
+/// The last few bytes of the effects, as a little-endian number.
+#[cold]
+fn padded(bytes: &[u8]) -> u128 {
+    bytes.iter().rev().fold(0, |high, &byte| high << 8 | u128::from(byte))
+}
+
+#[inline]
+fn varint_length(value: u64) -> u32 {
+    (value | 1).ilog2() / 7 + 1
 }
 
 /// Returns the varint's length, and may overwrite the bytes after it. Lengths are unpredictable, so it has no branch on them.
 #[inline]
 fn write_varint(room: &mut [u8], value: u64) -> usize {
-    let length = (value | 1).ilog2() / 7 + 1;
+    let length = varint_length(value);
     // Spread the low 56 bits over eight bytes, by halves, quarters and eighths.
     let halves = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
     let quarters = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
@@ -191,6 +213,23 @@ mod tests {
             for bytes in [&room[..length], &room[..]] {
                 let mut reader = Reader { rest: bytes, next: 0 };
                 assert_eq!((reader.varint(), reader.rest.len()), (Some(value), bytes.len() - length));
+            }
+        }
+    }
+
+    #[test]
+    fn only_what_the_writer_would_write_is_read() {
+        let edges = [0, 1, 2, 0x7f, 0x80, 0x81, 0xff];
+        for (filler, fillers) in [0x80, 0xff].into_iter().flat_map(|filler| (0..11).map(move |n| (filler, n)))
+        {
+            for ending in edges.into_iter().flat_map(|a| edges.map(|b| [a, b])) {
+                let bytes = [vec![filler; fillers], ending.to_vec()].concat();
+                let length = bytes.iter().position(|&byte| byte < 0x80).map_or(0, |last| last + 1);
+                let plain =
+                    bytes[..length].iter().rev().fold(0, |high, &byte| high << 7 | u128::from(byte & 0x7f));
+                let is_shortest = length == 1 || (length > 1 && bytes[length - 1] != 0);
+                let expected = u64::try_from(plain).ok().filter(|_| is_shortest);
+                assert_eq!(Reader { rest: &bytes, next: 0 }.varint(), expected, "{bytes:x?}");
             }
         }
     }

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zeroize::Zeroizing;
 
 use crate::error::Result;
-use crate::{DiskFile, StoreError};
+use crate::{Advice, DiskFile, StoreError};
 
 /// The votes in format 1 signed no checkpoint, so none of its certificates would verify.
 const FORMAT: u32 = 2;
@@ -19,6 +19,8 @@ const FORMAT: u32 = 2;
 pub const HEADER_BYTES: usize = 32;
 /// Where the part of the header that the checksum covers begins.
 const CHECKED_FROM: usize = 16;
+/// Where the header has the body's length.
+const LENGTH: std::ops::Range<usize> = 24..28;
 /// A greater length may be corrupt, so it is checked against the file's size before memory is allocated for it.
 const PLAUSIBLE_BYTES: u32 = 1 << 20;
 /// No file is this long. An offset can come from an archive that lies, and no sum with it may overflow.
@@ -53,7 +55,7 @@ impl Frames {
             .expect("encoding into memory cannot fail");
         let frame = &mut self.bytes[start..];
         let length = u32::try_from(frame.len() - HEADER_BYTES).expect("nothing stored approaches 4 GiB");
-        frame[24..28].copy_from_slice(&length.to_le_bytes());
+        frame[LENGTH].copy_from_slice(&length.to_le_bytes());
         let checksum = checksum(frame, self.marker, offset);
         frame[8..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
         offset
@@ -148,6 +150,23 @@ impl Frame {
     pub fn end(&self) -> u64 {
         self.offset + self.bytes.len() as u64
     }
+}
+
+/// Prefetches the frames at these offsets, and nothing between them. It waits for their headers, which give their lengths.
+pub fn announce(file: &dyn DiskFile, offsets: &[u64]) -> Result<()> {
+    let headers = offsets
+        .iter()
+        .filter(|&&offset| offset <= MAX_OFFSET)
+        .map(|&offset| offset..offset + HEADER_BYTES as u64);
+    file.advise(Advice::Scattered);
+    headers.clone().for_each(|header| file.advise(Advice::Soon(header)));
+    for header in headers {
+        let mut length = [0; _];
+        file.read_at(header.start + LENGTH.start as u64, &mut length)?;
+        let length = u32::from_le_bytes(length).min(PLAUSIBLE_BYTES);
+        file.advise(Advice::Soon(header.start..header.end + u64::from(length)));
+    }
+    Ok(())
 }
 
 /// The value in the frame at `offset`, or `None` if it is damaged.

@@ -8,23 +8,21 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 
-use epochal_ledger::{Effects, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
+use epochal_ledger::{CHUNK_BYTES, Effects, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
 use epochal_protocol::Position;
 use parking_lot::Mutex;
 
-use crate::Options;
+use crate::state::latest::{Latest, keep_latest};
 use crate::state::parallel;
 use crate::state::watermarks::{BANDS, band_of};
 
 const CHUNK_PAGES: u64 = PAGES_PER_CHUNK as u64;
 const GROUP_PAGES: u64 = 8;
 const GROUPS_PER_CHUNK: usize = (CHUNK_PAGES / GROUP_PAGES) as usize;
-/// Recovery sorts effects in batches, so that each group is encoded once for many words. Sorting takes about four times a
-/// batch's bytes. The cache is empty as yet, so a batch has a fraction of its size, within these bounds.
-const BATCH_BYTES: (usize, usize) = (16 << 20, 40 << 20);
-const CACHE_BYTES_PER_BATCH_BYTE: usize = 32;
-/// In a very long redo, a batch is this fraction of all that came before it.
-const BATCH_FRACTION: usize = 16;
+/// Recovery decodes effects in batches of so many bytes, which take about three times that once decoded.
+const BATCH_BYTES: usize = 32 << 20;
+/// How many addresses a thread remembers as it decodes, so that it can drop most words that were overwritten.
+const RECENT_WORDS: usize = 65_521;
 
 /// A page, an offset in it, and the value there.
 pub type Word = (PageIndex, usize, [u8; 8]);
@@ -33,6 +31,8 @@ pub type Word = (PageIndex, usize, [u8; 8]);
 type Placed = (u64, [u8; 8]);
 /// The groups of each chunk that has any dirty word.
 type Band = BTreeMap<u64, Box<[Effects; GROUPS_PER_CHUNK]>>;
+/// The words that recovery has found so far, for each band and by chunk.
+type Gathered = [Mutex<Latest<[u8; 8], { CHUNK_BYTES as u64 }>>; BANDS];
 
 /// The dirty words. Any thread may read them, but only the background lane changes them. Each band has its own lock, so
 /// the page readers seldom wait.
@@ -60,56 +60,71 @@ fn words_of(groups: &[Effects; GROUPS_PER_CHUNK]) -> impl Iterator<Item = Word> 
     groups.iter().flat_map(Effects::words)
 }
 
+/// Adds the words of the next effects that the file `lacks`. The threads first share out the effects, and then the bands.
+fn gather(
+    batch: &[(Position, Effects)],
+    lacks: &(impl Fn(PageIndex, Position) -> bool + Sync),
+    threads: usize,
+    gathered: &Gathered,
+) {
+    let shares = batch.chunks(batch.len().div_ceil(threads.max(1)).max(1));
+    // For each share and each band, the newest word is first.
+    let mut dealt = vec![<[Vec<Placed>; BANDS]>::default(); shares.len()];
+    let Ok(()) = parallel::for_each::<_, Infallible>(threads, shares.zip(&mut dealt), |(share, bands)| {
+        let mut recent = vec![u64::MAX; RECENT_WORDS];
+        for (until, effects) in share.iter().rev() {
+            for word in effects.words() {
+                let (place, value) = placed(word);
+                if lacks(word.0, *until)
+                    && std::mem::replace(&mut recent[place as usize % RECENT_WORDS], place) != place
+                {
+                    bands[band_of(word.0)].push((place, value));
+                }
+            }
+        }
+        Ok(())
+    });
+    let Ok(()) = parallel::for_each::<_, Infallible>(threads, 0..BANDS, |band| {
+        let (mut latest, words) =
+            (gathered[band].lock(), dealt.iter().flat_map(|bands| bands[band].iter().rev()));
+        words.for_each(|&(place, value)| latest.set(place, value));
+        Ok(())
+    });
+}
+
 impl DirtyWords {
     /// Makes dirty exactly the words that the file `lacks`. `read` must show its argument the effects in order, each with
     /// the position at which it ends.
     pub fn recall<R>(
         &self,
         lacks: impl Fn(PageIndex, Position) -> bool + Sync,
-        options: &Options,
+        threads: usize,
         read: impl FnOnce(&mut dyn FnMut(Position, &Effects)) -> R,
     ) -> R {
         self.clear();
-        let threads = options.redo_threads.max(1);
-        let least_bytes =
-            (options.cache_bytes / CACHE_BYTES_PER_BATCH_BYTE).clamp(BATCH_BYTES.0, BATCH_BYTES.1);
         let read_batches = |send: &dyn Fn(Vec<(Position, Effects)>)| {
-            let (mut batch, mut bytes, mut sent_bytes) = (Vec::new(), 0, 0);
+            let (mut batch, mut bytes) = (Vec::new(), 0);
             let outcome = read(&mut |until, effects| {
                 batch.push((until, effects.clone()));
                 bytes += effects.bytes();
-                if bytes - sent_bytes >= least_bytes.max(sent_bytes / BATCH_FRACTION) {
-                    sent_bytes = bytes;
+                if bytes >= BATCH_BYTES {
+                    bytes = 0;
                     send(std::mem::take(&mut batch));
                 }
             });
             send(batch);
             outcome
         };
-        parallel::pipe(threads, read_batches, |batch| self.set_lacking(&batch, &lacks, threads))
-    }
-
-    /// The threads first share out the effects, and then the bands.
-    fn set_lacking(
-        &self,
-        batch: &[(Position, Effects)],
-        lacks: &(impl Fn(PageIndex, Position) -> bool + Sync),
-        threads: usize,
-    ) {
-        let shares = batch.chunks(batch.len().div_ceil(threads).max(1));
-        let mut dealt = vec![<[Vec<Placed>; BANDS]>::default(); shares.len()];
-        let Ok(()) =
-            parallel::for_each::<_, Infallible>(threads, shares.zip(&mut dealt), |(share, bands)| {
-                for (until, effects) in share {
-                    let lacking = effects.words().filter(|&(page, ..)| lacks(page, *until));
-                    lacking.for_each(|word| bands[band_of(word.0)].push(placed(word)));
-                }
-                Ok(())
-            });
-        let Ok(()) = parallel::for_each::<_, Infallible>(threads, 0..BANDS, |band| {
-            self.set(Vec::from_iter(dealt.iter().map(|bands| &bands[band][..])).concat());
+        // A group is encoded only once, when all its words are known.
+        let gathered = Gathered::default();
+        let outcome =
+            parallel::pipe(threads, read_batches, |batch| gather(&batch, &lacks, threads, &gathered));
+        let chunks = gathered.into_iter().flat_map(|band| band.into_inner().into_buckets());
+        let Ok(()) = parallel::for_each::<_, Infallible>(threads, chunks, |chunk| {
+            self.set(Vec::from_iter(chunk.into_latest()));
             Ok(())
         });
+        outcome
     }
 
     /// Sets the words of some effects, oldest first. Says how many were clean before, and how many were not.
@@ -123,8 +138,7 @@ impl DirtyWords {
 
     /// Sets words, of which later ones replace earlier ones. Says how many were clean before.
     fn set(&self, mut words: Vec<Placed>) -> usize {
-        words.sort_by_key(|&(place, _)| place);
-        words.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
+        keep_latest(&mut words);
         let (mut merged, mut fresh) = (Vec::new(), words.len());
         for new in words.chunk_by(|a, b| word(a).0.0 / GROUP_PAGES == word(b).0.0 / GROUP_PAGES) {
             let (page, ..) = word(&new[0]);

@@ -10,13 +10,9 @@ use crate::disk::sorted_table;
 use crate::error::Result;
 use crate::file_names::SegmentName;
 use crate::log::index::IndexHead;
-use crate::log::record::LogRecord;
-use crate::state::sync_effects;
+use crate::log::record::{LogRecord, Step};
+use crate::state::{parallel, sync_effects};
 use crate::{Advice, Disk, DiskFile, StoreError};
-
-/// About how large a commit is, by itself and for each entry. A wrong guess costs only time.
-const COMMIT_BYTES: u64 = 2048;
-const BYTES_PER_ENTRY: u64 = 16;
 
 /// A segment that may hold effects.
 pub struct LogSegment {
@@ -34,33 +30,31 @@ pub fn between(
     disk: &dyn Disk,
     segments: &[LogSegment],
     Range { start: mut done, end: until }: Range<Position>,
+    threads: usize,
     mut visit: impl FnMut(Position, &Effects) -> Result<()>,
 ) -> Result<bool> {
     if let Some((span, effects)) = sync_effects::load(disk, done)?.filter(|(span, _)| span.end <= until) {
-        if done < span.start && !from_log(disk, segments, done..span.start, &mut visit)? {
+        if done < span.start && !from_log(disk, segments, done..span.start, threads, &mut visit)? {
             return Ok(false);
         }
         effects.iter().try_for_each(|effects| visit(span.end, effects))?;
         done = span.end;
     }
-    from_log(disk, segments, done..until, visit)
+    from_log(disk, segments, done..until, threads, visit)
 }
 
 fn from_log(
     disk: &dyn Disk,
     segments: &[LogSegment],
     Range { start: mut done, end: until }: Range<Position>,
+    threads: usize,
     mut visit: impl FnMut(Position, &Effects) -> Result<()>,
 ) -> Result<bool> {
-    let mut follow = |frame: Frame, done: &mut Position| {
-        if !LogRecord::is_block(&frame)
-            && let Some(LogRecord::Commit(_, steps)) = frame.decode()
-        {
-            for step in steps {
-                if step.after <= *done && *done < step.until && step.until <= until {
-                    visit(step.until, &step.effects)?;
-                    *done = step.until;
-                }
+    let mut follow = |steps: Vec<Step>, done: &mut Position| {
+        for step in steps {
+            if step.after <= *done && *done < step.until && step.until <= until {
+                visit(step.until, &step.effects)?;
+                *done = step.until;
             }
         }
         Ok(())
@@ -71,11 +65,12 @@ fn from_log(
             continue;
         }
         let Some(file) = disk.open(&segment.name.to_string())? else { continue };
-        for offset in announce_commits(disk, segment, &*file, done)? {
-            Frame::read(&*file, offset)?.map_or(Ok(()), |frame| follow(frame, &mut done))?;
-        }
+        let offsets = commits_after(disk, segment, done)?;
+        read_commits(&*file, &offsets, threads)?
+            .into_iter()
+            .try_for_each(|steps| follow(steps, &mut done))?;
         if done < end {
-            frame::scan(&*file, segment.name.marker, |frame| follow(frame, &mut done))?;
+            frame::scan(&*file, segment.name.marker, |frame| follow(steps_in(&frame), &mut done))?;
         }
         // The newest is about to be searched for the requests that clients send again.
         if done < until {
@@ -85,13 +80,33 @@ fn from_log(
     Ok(done == until)
 }
 
-/// Prefetches the commits that go beyond `done`, and gives their offsets. Gives none if there is no sound index.
-fn announce_commits(
-    disk: &dyn Disk,
-    segment: &LogSegment,
-    file: &dyn DiskFile,
-    done: Position,
-) -> Result<Vec<u64>> {
+/// The steps of a commit. Any other frame has none.
+fn steps_in(frame: &Frame) -> Vec<Step> {
+    if !LogRecord::is_block(frame)
+        && let Some(LogRecord::Commit(_, steps)) = frame.decode()
+    {
+        steps
+    } else {
+        Vec::new()
+    }
+}
+
+/// The steps of the intact commits at these offsets, in order. Decoding checks every effect, so threads share it.
+fn read_commits(file: &dyn DiskFile, offsets: &[u64], threads: usize) -> Result<Vec<Vec<Step>>> {
+    let shares = offsets.chunks(offsets.len().div_ceil(threads.max(1)).max(1));
+    let mut steps = Vec::from_iter(shares.clone().map(|_| Vec::new()));
+    parallel::for_each(shares.len(), shares.zip(&mut steps), |(offsets, steps)| -> Result<()> {
+        frame::announce(file, offsets)?;
+        for &offset in offsets {
+            steps.extend(Frame::read(file, offset)?.iter().flat_map(steps_in));
+        }
+        Ok(())
+    })?;
+    Ok(steps)
+}
+
+/// The offsets of the commits that go beyond `done`. Gives none if there is no sound index.
+fn commits_after(disk: &dyn Disk, segment: &LogSegment, done: Position) -> Result<Vec<u64>> {
     let index = segment.index.as_ref().map(|name| disk.open(name)).transpose()?.flatten();
     let read = |index: &dyn DiskFile| sorted_table::read_head::<IndexHead>(index)?.records.rows::<u64>(index);
     let records = match index.as_deref().map(read) {
@@ -100,12 +115,5 @@ fn announce_commits(
     };
     let ends = records.iter().skip(1).map(|&(first, _)| first).chain([segment.until.0]);
     let wanted = records.iter().zip(ends).filter(|&(_, end)| done.0 < end);
-    file.advise(Advice::Scattered);
-    let announce = |(&(first, offset), end): (&(u64, u64), u64)| {
-        file.advise(Advice::Soon(
-            offset..offset + COMMIT_BYTES + end.saturating_sub(first) * BYTES_PER_ENTRY,
-        ));
-        offset
-    };
-    Ok(wanted.map(announce).collect())
+    Ok(wanted.map(|(&(_, offset), _)| offset).collect())
 }

@@ -10,12 +10,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{PAGES_PER_CHUNK, PageIndex};
+use epochal_ledger::PageIndex;
 use epochal_protocol::{Hash, Position};
-use rustc_hash::FxHashMap;
 
 use crate::disk::frame::{Frame, Frames};
 use crate::error::Result;
+use crate::state::latest::{Latest, keep_latest};
 use crate::state::pages::Pages;
 use crate::state::parallel;
 use crate::{Advice, Disk, DiskFile};
@@ -26,7 +26,8 @@ const PREFIX: &str = "state.hashes-";
 const BATCHES_PER_FILE: usize = 64;
 /// Bounds what a power loss takes from the journal, and so the pages that the next start reads.
 const BATCHES_PER_SYNC: usize = 8;
-const CHUNK_PAGES: u64 = PAGES_PER_CHUNK as u64;
+/// So many neighbouring pages have a megabyte of hashes.
+const RESTORED_AT_ONCE: u64 = 1 << 15;
 
 /// Two positions, and the pages that changed between them, ascending, with their hashes at the second.
 type Batch = (Position, Position, Vec<(PageIndex, Hash)>);
@@ -98,9 +99,7 @@ impl HashJournal {
         if waiting.len() <= *batch_hashes {
             return Ok(());
         }
-        // The sort is stable, so the last of each page is its latest.
-        waiting.sort_by_key(|&(page, _)| page);
-        waiting.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
+        keep_latest(waiting);
         let (file, frames, batches) = match &mut *open {
             Some(open) => open,
             none => {
@@ -135,7 +134,7 @@ impl HashJournal {
         threads: usize,
     ) -> Result<Position> {
         let Range { start: mut done, end } = span;
-        let mut latest = FxHashMap::<u64, Box<[Option<Hash>; PAGES_PER_CHUNK]>>::default();
+        let mut latest = Latest::<Hash, RESTORED_AT_ONCE>::default();
         let open = |&first: &Position| disk.open(&name(first)).transpose();
         let files: Vec<_> =
             self.files[self.spent(done)..].iter().filter_map(open).collect::<Result<_, _>>()?;
@@ -147,26 +146,14 @@ impl HashJournal {
             for (after, until, hashes) in read.into_iter().flatten() {
                 if after <= done && done < until && until <= end {
                     done = until;
-                    for same_chunk in hashes.chunk_by(|a, b| a.0.0 / CHUNK_PAGES == b.0.0 / CHUNK_PAGES) {
-                        let chunk = latest.entry(same_chunk[0].0.0 / CHUNK_PAGES);
-                        let chunk = chunk.or_insert_with(|| Box::new([None; PAGES_PER_CHUNK]));
-                        for &(page, hash) in same_chunk {
-                            chunk[(page.0 % CHUNK_PAGES) as usize] = Some(hash);
-                        }
-                    }
+                    hashes.into_iter().for_each(|(page, hash)| latest.set(page.0, hash));
                 }
             }
         }
-        let mut latest = Vec::from_iter(latest);
-        latest.sort_unstable_by_key(|&(chunk, _)| chunk);
-        // So many chunks have a megabyte of hashes.
-        parallel::for_each(threads, latest.chunks(128), |chunks| {
-            let hashes = chunks.iter().flat_map(|(chunk, hashes)| {
-                (chunk * CHUNK_PAGES..)
-                    .zip(&hashes[..])
-                    .filter_map(|(page, hash)| Some((PageIndex(page), (*hash)?)))
-            });
-            pages.write_hashes(&Vec::from_iter(hashes))
+        parallel::for_each(threads, latest.into_buckets().into_iter(), |bucket| {
+            pages.write_hashes(&Vec::from_iter(
+                bucket.into_latest().map(|(page, hash)| (PageIndex(page), hash)),
+            ))
         })?;
         Ok(done)
     }

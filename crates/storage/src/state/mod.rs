@@ -13,6 +13,7 @@ mod dirty_words;
 pub mod effects;
 pub mod file;
 pub mod hash_journal;
+mod latest;
 pub mod pages;
 mod parallel;
 mod patches;

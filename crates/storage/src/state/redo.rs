@@ -67,13 +67,13 @@ impl Redo<'_> {
         span: Range<Position>,
         visit: impl FnMut(Position, &Effects) -> Result<()>,
     ) -> Result<bool> {
-        effects::between(self.dir.disk(), self.segments, span, visit)
+        effects::between(self.dir.disk(), self.segments, span, self.dir.options().redo_threads, visit)
     }
 
     /// Makes dirty the words that the file lacks, and says whether the log had them all.
     fn recall_words(&self, pages: &Pages) -> Result<bool> {
         let lacks = |page, until| self.marks.lacks(page, until);
-        pages.dirty.recall(lacks, self.dir.options(), |show| {
+        pages.dirty.recall(lacks, self.dir.options().redo_threads, |show| {
             self.each_effect(self.marks.oldest()..self.position(), |until, effects| {
                 show(until, effects);
                 Ok(())

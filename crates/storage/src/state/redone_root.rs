@@ -32,7 +32,7 @@ pub fn redone_root(
     let mut wanted = PageIndex(0)..PageIndex::END;
     while !wanted.is_empty() {
         let mut patches = Patches::default();
-        let whole = effects::between(disk, segments, span.clone(), |_, effects| {
+        let whole = effects::between(disk, segments, span.clone(), 1, |_, effects| {
             patches.add_where(effects, |page| wanted.contains(&page));
             while patches.bytes() > max_bytes
                 && let Some(forgotten) = patches.forget_upper_half()

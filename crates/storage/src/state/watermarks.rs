@@ -8,6 +8,7 @@ use epochal_protocol::Position;
 pub const BANDS: usize = 32;
 
 /// The band to which a page belongs.
+#[inline]
 pub fn band_of(page: PageIndex) -> usize {
     (page.0 / PAGES_PER_CHUNK as u64) as usize % BANDS
 }
@@ -33,6 +34,7 @@ impl Watermarks {
     }
 
     /// Whether the page may lack effects that end at `until`.
+    #[inline]
     pub fn lacks(&self, page: PageIndex, until: Position) -> bool {
         self.bands[band_of(page)] < until
     }
