@@ -55,7 +55,7 @@ fn measure(ledger: &mut Ledger, blocks: &[Vec<Request>]) {
             execution.entries.iter().filter_map(Entry::request).filter(|(_, outcome)| outcome.is_done());
         assert_eq!(done.count(), requests.len());
     }
-    let count = blocks.iter().map(Vec::len).sum::<usize>() as f64;
+    let count = blocks.iter().flatten().map(Request::transfer_count).sum::<usize>() as f64;
     let [clock, used] =
         [began.elapsed(), processor_time() - used_before].map(|spent| 1e6 * spent.as_secs_f64() / count);
     println!(

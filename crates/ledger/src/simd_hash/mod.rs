@@ -3,6 +3,7 @@
 //! This uses an interface that `blake3` does not document, so the version is pinned, and the tests compare every
 //! kind of result with the plain `keyed_hash`.
 
+mod lanes;
 mod uneven;
 
 use blake3::platform::{Platform, words_from_le_bytes_32};
@@ -10,20 +11,12 @@ use blake3::{BLOCK_LEN, IncrementCounter};
 use borsh::BorshSerialize;
 use epochal_protocol::{Domain, Entry};
 
-/// A hash as bare bytes, so that two neighbours in a slice are their parent's input.
-pub(crate) type Node = [u8; 32];
-
-// BLAKE3's flags, from table 3 of its specification.
-const CHUNK_START: u8 = 1;
-const CHUNK_END: u8 = 2;
-const ROOT: u8 = 8;
-const KEYED_HASH: u8 = 16;
+use lanes::{CHUNK_END, CHUNK_START, KEYED_HASH, ROOT};
+pub(crate) use lanes::{LANES, Node};
 
 /// Values are encoded and hashed in groups of these sizes at most, so that their encodings stay in the first-level cache.
 const VALUES_AT_ONCE: usize = 128;
 const BYTES_AT_ONCE: usize = 28 << 10;
-/// The most lanes that any processor has.
-pub(crate) const LANES: usize = 16;
 
 /// Replaces `hashes` with the hash of each input, which must be a whole number of BLAKE3 blocks.
 #[inline]

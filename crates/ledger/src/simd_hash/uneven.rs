@@ -11,7 +11,7 @@ use epochal_protocol::Domain;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 
-use super::{CHUNK_END, CHUNK_START, KEYED_HASH, LANES, Node, ROOT};
+use super::lanes::{CHUNK_END, CHUNK_START, KEYED_HASH, LANES, Node, ROOT};
 
 const IV: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
 const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
