@@ -340,3 +340,33 @@ impl std::fmt::Debug for Request {
         write!(f, "{}#{}", self.id.sender, self.id.sequence)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{AccountId, ClientId, Reference};
+
+    #[test]
+    fn transfers_that_are_read_in_place_are_those_that_were_signed_whatever_follows_them() {
+        let id = RequestId { sender: Sender::Client(ClientId(1)), sequence: Sequence(1) };
+        let request = |body: &[u8]| Request::assemble(PublicKey::ZERO, body, Signature::ZERO).unwrap();
+        let transfer = |n: u64| Transfer {
+            from: AccountId(n),
+            to: AccountId(!n),
+            amount: n << 40,
+            reference: Reference([n as u8; _]),
+        };
+        for (all_or_nothing, count) in [(false, 1), (true, 1), (false, 257), (true, 1024)] {
+            let signed =
+                Operation::Transfers { all_or_nothing, transfers: (1..=count).map(transfer).collect() };
+            let [bare, dated] = [None, Some(Time(1))].map(|deadline| Request::body_of(id, &signed, deadline));
+            for request in [bare, dated, Request::body_with_nonce(id, &signed, Time(1), [1; _])]
+                .map(|body| request(&body))
+            {
+                let (all_or_nothing, transfers) = request.plain_transfers().unwrap();
+                assert_eq!(Operation::Transfers { all_or_nothing, transfers: transfers.collect() }, signed);
+            }
+        }
+        assert!(request(&Request::body_of(id, &Operation::Void, None)).plain_transfers().is_none());
+    }
+}
