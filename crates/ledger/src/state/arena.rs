@@ -4,7 +4,7 @@
 //! hardly overlap. The allocator is kept from using huge pages (journal 043), so the state's large arrays bypass it.
 
 use std::marker::PhantomData;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 use bytemuck::Pod;
 use memmap2::MmapMut;
@@ -54,13 +54,19 @@ impl<T: Pod> Arena<T> {
 
     /// Adds an item, and returns its place.
     pub fn push(&mut self, item: &T) -> u32 {
-        if self.len == self.segments.len() * Self::PER_SEGMENT {
-            self.segments.push(Segment::new(self.segments.is_empty()));
-        }
-        let place = u32::try_from(self.len).expect("an arena has fewer than 2^32 items");
-        self.len += 1;
+        let place = self.grow(1).start;
         self[place] = *item;
         place
+    }
+
+    /// Adds items of any value, and returns their places. It touches no memory, so threads can share that cost.
+    pub fn grow(&mut self, count: usize) -> Range<u32> {
+        self.len += count;
+        while self.len > self.segments.len() * Self::PER_SEGMENT {
+            self.segments.push(Segment::new(self.segments.is_empty()));
+        }
+        let end = u32::try_from(self.len).expect("an arena has fewer than 2^32 items");
+        end - count as u32..end
     }
 
     /// Puts the last item in the place of this one.

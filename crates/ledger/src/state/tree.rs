@@ -15,8 +15,10 @@ use super::subtrees::{self, Changed};
 use crate::parallel;
 
 const TILE_LEVELS: usize = 7;
-/// While the tree is built, so many tiles are hashed together. They are then still in the processor's caches.
-const BUILD_BATCH: usize = 32;
+/// While the tree is built, so many pages go into it at once.
+const BUILD_BATCH: usize = 1 << 18;
+/// One thread fills so many tiles, which is about a huge page of them.
+const BUILD_PART: usize = 256;
 
 type Tile = [Node; (2 << TILE_LEVELS) - 2];
 
@@ -50,7 +52,9 @@ struct Undo {
     pages: u64,
 }
 
-type Replaced = Vec<(u64, Node)>;
+/// A node, after its index in its level.
+type Placed = (u64, Node);
+type Replaced = Vec<Placed>;
 
 impl Tree {
     /// Pages must ascend. Absent ones are zero.
@@ -193,25 +197,35 @@ impl Tier {
     fn build(
         &mut self,
         tiles: &mut Arena<Tile>,
-        nodes: impl Iterator<Item = (u64, Node)>,
-    ) -> Vec<(u64, Node)> {
-        let (levels, mut batch, mut roots) = (self.levels, Vec::<(u64, u32)>::new(), Vec::new());
-        let mut complete = |tiles: &mut Arena<Tile>, batch: &mut Vec<(u64, u32)>| {
-            let hashes = subtrees::complete(&mut tiles.borrow_each(batch.iter().map(|tile| tile.1)), levels);
-            roots.extend(batch.drain(..).map(|tile| tile.0).zip(hashes));
-        };
-        nodes.for_each(|(index, node)| {
-            let root = index >> levels;
-            if batch.last().is_none_or(|last| last.0 != root) {
-                if batch.len() == BUILD_BATCH {
-                    complete(tiles, &mut batch);
-                }
-                batch.push((root, self.place_of(tiles, root)));
-            }
-            tiles[batch[batch.len() - 1].1][subtrees::place(levels, index)] = node;
-        });
-        complete(tiles, &mut batch);
-        roots
+        nodes: impl Iterator<Item = Placed>,
+    ) -> Vec<Placed> {
+        let (levels, mut nodes, mut batch, mut roots) = (self.levels, nodes.peekable(), Vec::new(), Vec::new());
+        loop {
+            batch.clear();
+            nodes.by_ref().take(BUILD_BATCH).for_each(|node| batch.push(node));
+            let Some(&(last, _)) = batch.last() else { return roots };
+            // No tile is divided between two batches.
+            batch.extend(std::iter::from_fn(|| nodes.next_if(|next| next.0 >> levels == last >> levels)));
+
+            let by_tile = Vec::from_iter(batch.chunk_by(|a, b| a.0 >> levels == b.0 >> levels));
+            let (indexes, places) = (by_tile.iter().map(|nodes| nodes[0].0 >> levels), tiles.grow(by_tile.len()));
+            self.places.extend(indexes.clone().zip(places.clone()));
+            let new = tiles.borrow_each(places).into_iter().zip(by_tile.iter().copied());
+            let parts = parallel::parts(new, BUILD_PART, |_| 1);
+            let hashes = parallel::map(parts, |part| self.fill(part));
+            roots.extend(indexes.zip(hashes.into_iter().flatten()));
+        }
+    }
+
+    /// Fills new tiles from the nodes of their lowest level, and returns their roots.
+    fn fill(&self, new: Vec<(&mut Tile, &[Placed])>) -> Vec<Node> {
+        let mut tiles = Vec::with_capacity(new.len());
+        for (tile, nodes) in new {
+            *tile = *self.empty;
+            nodes.iter().for_each(|&(index, node)| tile[subtrees::place(self.levels, index)] = node);
+            tiles.push(tile);
+        }
+        subtrees::complete(&mut tiles, self.levels)
     }
 
     /// Sets the nodes at these ascending indexes of its lowest level.
@@ -284,5 +298,21 @@ impl RootBuilder {
     /// The root over the pages that have been set.
     pub fn root(&self) -> Hash {
         Hash(self.0.latest(PAGE_DEPTH, 0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::Domain;
+
+    use super::*;
+
+    #[test]
+    fn a_tree_that_is_built_in_several_batches_has_the_root_that_updates_give() {
+        let pages = (3..BUILD_BATCH as u64 + 500).chain([1 << 27, PageIndex::END.0 - 1]);
+        let hashes = pages.map(|page| (PageIndex(page), Domain::STATE_LEAF.hash(&page.to_le_bytes())));
+        let mut updated = RootBuilder::default();
+        updated.set(hashes.clone());
+        assert_eq!(state_root(hashes), updated.root());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::mpsc;
 
+use epochal_ledger::share_hashing_within_pool;
 use parking_lot::Mutex;
 
 /// Visits each item once, and stops at the first error. With one thread it starts none, and keeps the order.
@@ -30,6 +31,12 @@ pub fn join<A: Send, B>(threads: usize, first: impl Fn() -> A + Sync, second: im
         let second = second();
         (other.map_or_else(&first, |other| other.join().expect("a thread panicked")), second)
     })
+}
+
+/// Runs a job in which a ledger may share its hashing among the threads.
+pub fn with_hashing_threads<R: Send>(threads: usize, job: impl FnOnce() -> R + Send) -> R {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| share_hashing_within_pool());
+    if threads > 1 && let Ok(pool) = pool.build() { pool.install(job) } else { job() }
 }
 
 /// Passes each item that `produce` sends to `consume`, in order. Unless there is only one thread, the next item is made
