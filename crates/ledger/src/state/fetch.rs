@@ -7,12 +7,10 @@
 use std::sync::Arc;
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
-use rustc_hash::FxHashMap;
 
 use super::State;
 use super::changes::Changes;
-use super::frame::Frame;
-use super::hashing::Node;
+use super::fetched::FetchedPages;
 use super::page::{Damage, PAGE_BYTES, PageIndex, PageSource};
 
 /// Pages in one fetch: enough to keep a disk busy, and few enough that a block's are shared among threads.
@@ -26,40 +24,6 @@ pub struct PageFetch {
     pages: Vec<PageIndex>,
     /// For each page that is delta-only, its place in `pages` and its delta.
     deltas: Vec<(usize, Changes)>,
-}
-
-/// Pages that have been read and hashed, but not yet compared with the tree.
-#[derive(Default)]
-pub struct FetchedPages {
-    pages: Vec<PageIndex>,
-    frames: Vec<Frame>,
-    hashes: Vec<Node>,
-}
-
-impl FetchedPages {
-    pub(super) fn iter(&self) -> impl Iterator<Item = (PageIndex, &Frame, Node)> {
-        self.pages
-            .iter()
-            .zip(&self.frames)
-            .zip(&self.hashes)
-            .map(|((&page, frame), &hash)| (page, frame, hash))
-    }
-}
-
-/// Fetched pages that wait outside the cache until they are used.
-#[derive(Default)]
-pub(super) struct Offered {
-    fetches: Vec<FetchedPages>,
-    /// Each page's fetch, and its place in that.
-    places: FxHashMap<PageIndex, (usize, usize)>,
-}
-
-impl Offered {
-    /// A page and its hash, if it was offered and has not been taken.
-    pub fn take(&mut self, page: PageIndex) -> Option<(&Frame, Node)> {
-        let (fetch, nth) = self.places.remove(&page)?;
-        Some((&self.fetches[fetch].frames[nth], self.fetches[fetch].hashes[nth]))
-    }
 }
 
 impl PageFetch {
@@ -79,8 +43,7 @@ impl PageFetch {
         for (at, changes) in &self.deltas {
             changes.apply(&mut contents[*at]);
         }
-        let (frames, hashes) = Frame::of_each(&contents);
-        Ok(FetchedPages { pages: self.pages.clone(), frames, hashes })
+        Ok(FetchedPages::hash(self.pages.clone(), &contents))
     }
 }
 
@@ -117,7 +80,7 @@ impl State {
 
     /// Caches the pages of such a step, as far as there is still free room.
     pub fn warm(&mut self, fetched: FetchedPages) -> Result<(), Damage> {
-        let missing = fetched.pages.iter().copied().filter(|&page| self.cache.peek(page).is_none());
+        let missing = fetched.iter().map(|(page, ..)| page).filter(|&page| self.cache.peek(page).is_none());
         let missing: Vec<_> = missing.take(self.free_room()).collect();
         self.offer([fetched]);
         self.load(&missing)
@@ -130,12 +93,7 @@ impl State {
     /// Offers pages that are about to be used. They wait outside the cache, which could evict them too soon, and
     /// take the place of any that were offered before.
     pub fn offer(&mut self, fetched: impl IntoIterator<Item = FetchedPages>) {
-        let Offered { fetches, places } = &mut self.offered;
-        *fetches = Vec::from_iter(fetched);
-        places.clear();
-        for (fetch, fetched) in fetches.iter().enumerate() {
-            places.extend(fetched.pages.iter().enumerate().map(|(nth, &page)| (page, (fetch, nth))));
-        }
+        self.offered.replace(fetched);
     }
 
     pub(super) fn fetch_of(&self, pages: &[PageIndex]) -> PageFetch {
@@ -148,11 +106,5 @@ impl State {
 impl std::fmt::Debug for PageFetch {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("PageFetch").field(&self.pages.len()).finish()
-    }
-}
-
-impl std::fmt::Debug for FetchedPages {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("FetchedPages").field(&self.pages.len()).finish()
     }
 }

@@ -194,12 +194,9 @@ impl Tier {
     }
 
     /// Fills an empty tier from the ascending nodes of its lowest level, and returns its tiles' roots.
-    fn build(
-        &mut self,
-        tiles: &mut Arena<Tile>,
-        nodes: impl Iterator<Item = Placed>,
-    ) -> Vec<Placed> {
-        let (levels, mut nodes, mut batch, mut roots) = (self.levels, nodes.peekable(), Vec::new(), Vec::new());
+    fn build(&mut self, tiles: &mut Arena<Tile>, nodes: impl Iterator<Item = Placed>) -> Vec<Placed> {
+        let (levels, mut nodes, mut batch, mut roots) =
+            (self.levels, nodes.peekable(), Vec::new(), Vec::new());
         loop {
             batch.clear();
             nodes.by_ref().take(BUILD_BATCH).for_each(|node| batch.push(node));
@@ -208,7 +205,8 @@ impl Tier {
             batch.extend(std::iter::from_fn(|| nodes.next_if(|next| next.0 >> levels == last >> levels)));
 
             let by_tile = Vec::from_iter(batch.chunk_by(|a, b| a.0 >> levels == b.0 >> levels));
-            let (indexes, places) = (by_tile.iter().map(|nodes| nodes[0].0 >> levels), tiles.grow(by_tile.len()));
+            let (indexes, places) =
+                (by_tile.iter().map(|nodes| nodes[0].0 >> levels), tiles.grow(by_tile.len()));
             self.places.extend(indexes.clone().zip(places.clone()));
             let new = tiles.borrow_each(places).into_iter().zip(by_tile.iter().copied());
             let parts = parallel::parts(new, BUILD_PART, |_| 1);

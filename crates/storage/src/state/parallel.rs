@@ -35,8 +35,15 @@ pub fn join<A: Send, B>(threads: usize, first: impl Fn() -> A + Sync, second: im
 
 /// Runs a job in which a ledger may share its hashing among the threads.
 pub fn with_hashing_threads<R: Send>(threads: usize, job: impl FnOnce() -> R + Send) -> R {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| share_hashing_within_pool());
-    if threads > 1 && let Ok(pool) = pool.build() { pool.install(job) } else { job() }
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| share_hashing_within_pool());
+    if threads > 1
+        && let Ok(pool) = pool.build()
+    {
+        pool.install(job)
+    } else {
+        job()
+    }
 }
 
 /// Passes each item that `produce` sends to `consume`, in order. Unless there is only one thread, the next item is made

@@ -102,7 +102,9 @@ impl Redo<'_> {
     fn open(&self, StateFile { pages, .. }: &StateFile) -> Result<Option<Ledger>> {
         let mut failure = Ok(());
         let cache_bytes = self.dir.options().cache_bytes;
-        let ledger = parallel::with_hashing_threads(self.dir.options().redo_threads, || Ledger::open(pages.clone(), pages.hashes(&mut failure), self.tip.clone(), cache_bytes));
+        let ledger = parallel::with_hashing_threads(self.dir.options().redo_threads, || {
+            Ledger::open(pages.clone(), pages.hashes(&mut failure), self.tip.clone(), cache_bytes)
+        });
         failure.map(|()| ledger.ok())
     }
 }
