@@ -31,8 +31,7 @@ pub fn add_account(context: &mut ExecutionContext, owner: ClientId, id: AccountI
 /// Adds each of the block's entries to the feeds of the clients whose accounts it names.
 pub fn extend_feeds(context: &mut ExecutionContext) -> Result<(), Damage> {
     let mut named = context.postings.take();
-    // The sort is stable, so each owner's postings stay in the order of the log.
-    radsort::sort_by_key(&mut named, |posting| posting.owner.0);
+    parallel::sort_by_key(&mut named, |posting| posting.owner.0.into());
 
     let by_owner = Vec::from_iter(named.chunk_by(|a, b| a.owner == b.owner));
     let addresses = by_owner.iter().map(|named| address_of(&context.registry, ListId::Feed(named[0].owner)));

@@ -51,6 +51,23 @@ pub(crate) fn join<A, B: Send>(
     (first, second.expect("a scope waits for what it spawned"))
 }
 
+/// A stable sort. It sorts integers that each hold a key and its item's place, which is several times as fast as moving
+/// the items about.
+pub(crate) fn sort_by_key<T: Copy>(items: &mut Vec<T>, key: impl Fn(&T) -> u64) {
+    let (place_bits, mut all_keys) = (items.len().next_power_of_two().ilog2(), 0_u64);
+    let keys = items.iter().map(&key).inspect(|key| all_keys |= key);
+    let mut packed = Vec::from_iter(keys.enumerate().map(|(place, key)| key << place_bits | place as u64));
+    if all_keys.leading_zeros() < place_bits {
+        return items.sort_by_key(key);
+    }
+    if items.len() > 16 * MIN_PART && is_shared() {
+        packed.par_sort_unstable();
+    } else {
+        packed.sort_unstable();
+    }
+    *items = packed.into_iter().map(|packed| items[packed as usize & ((1 << place_bits) - 1)]).collect();
+}
+
 /// Groups consecutive items into parts that each weigh at least `least`, except perhaps the last.
 pub(crate) fn parts<T>(
     items: impl Iterator<Item = T>,
@@ -72,6 +89,17 @@ pub(crate) fn parts<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_sort_is_stable_however_wide_the_keys_are() {
+        for (len, shift) in [(0, 0), (1, 61), (64, 0), (64, 55), (64, 56), (65, 55), (100, 61)] {
+            let mut items = Vec::from_iter((0..len).map(|nth: u64| ((nth * 5 % 8) << shift, nth)));
+            let mut expected = items.clone();
+            expected.sort_unstable();
+            sort_by_key(&mut items, |item| item.0);
+            assert_eq!(items, expected);
+        }
+    }
 
     #[test]
     fn a_part_ends_once_it_is_heavy_enough() {

@@ -98,6 +98,7 @@ pub struct State {
 }
 
 /// A record's value before a speculative write. Each holds a pin on its page.
+#[derive(Clone, Copy)]
 struct Replaced {
     address: u64,
     slot: Slot,
@@ -180,7 +181,7 @@ impl State {
     pub fn end_block(&mut self) -> (Effects, Hash) {
         let mut layer = std::mem::take(&mut self.open);
         self.cache.end_block();
-        radsort::sort_by_key(&mut layer, |replaced| replaced.address);
+        parallel::sort_by_key(&mut layer, |replaced| replaced.address);
 
         let by_page = Vec::from_iter(layer.chunk_by(|a, b| a.slot == b.slot));
         let pages = Vec::from_iter(by_page.iter().map(|writes| page_of(&writes[0]).0));
