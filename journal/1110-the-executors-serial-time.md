@@ -1,7 +1,7 @@
 # 1110. The executor's serial time
 
 **Status.** In effect, but for d1100dc2 and 19d350e8, which gained nothing. The work waited until S55, S56 and H49 were fixed, so the commits named
-below are the originals, under a merge that takes none of their changes.
+below are the originals, under a merge that takes none of their changes. [Journal 1220](1220-the-ledger-near-its-floor.md) takes the next steps.
 
 **Problem.** The executor's own thread bounds a validator on any number of cores. With 64 million accounts it took 2.2 µs for a transfer on a
 quiet machine, and the aim is 0.5. A profile showed that most of this was waiting for memory. `extend_feeds` read every account a second time

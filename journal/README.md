@@ -18,7 +18,8 @@ a transfer's. The files and types that they name may have moved.
 | 074 | [Parts that own their state](074-parts-that-own-their-state.md) | Continued in [1000](1000-subsystems.md) |
 | 1000 | [Subsystems between the replica and its parts](1000-subsystems.md) | |
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
-| 1110 | [The executor's serial time](1110-the-executors-serial-time.md) | |
+| 1110 | [The executor's serial time](1110-the-executors-serial-time.md) | Continued in [1220](1220-the-ledger-near-its-floor.md) |
+| 1220 | [The ledger near its floor](1220-the-ledger-near-its-floor.md) | |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
 ## Consensus, and spreading blocks
@@ -91,7 +92,8 @@ a transfer's. The files and types that they name may have moved.
 | 044 | [A page that the file lacks may leave the cache](044-shedding-pages.md) | |
 | 065 | [Reading pages ahead of execution](065-pages-ahead-of-execution.md) | Continued in [092](092-what-bounded-a-cold-state.md) |
 | 092 | [What bounded a cold state](092-what-bounded-a-cold-state.md) | |
-| 093 | [A start that reads no page](093-a-start-that-reads-no-page.md) | |
+| 093 | [A start that reads no page](093-a-start-that-reads-no-page.md) | Continued in [1221](1221-a-large-state-and-its-start.md) |
+| 1221 | [A state of 40 GB, and the start of 400 GB](1221-a-large-state-and-its-start.md) | |
 | 052 | [A quota on each member's state, and an end to the heap](052-state-quotas.md) | |
 | 021 | [Statements, audits, and trying the documents](021-statements-and-audits.md) | Revised by [073](073-proving-a-statement.md) |
 | 071 | [Currencies, deadlines and freezes, at little cost to the plain transfer](071-a-ledger-for-settlement.md) | |
@@ -634,6 +636,7 @@ then dropped is named, with its commit, in its own entry.
 | 090 | da46abc | Terms of a second |
 | 092 | c85a19c | Changed words in sorted vectors |
 | 093 | 1511c5e | A start that read every changed page |
+| 1220 | b1d705b7 | A radix sort of a block's writes |
 | 102 | e9d8345 | Hashing on the executor's thread alone |
 | 103 | 2fcea91 | Replaying for any missing block |
 | 104 | f379427 | Five ninths of the relays near the leader |
