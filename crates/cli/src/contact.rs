@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use epochal_client::Options;
 use epochal_node::{Credential, Home};
-use epochal_protocol::{Audience, Hash};
+use epochal_protocol::{AccessKey, ApiCertificate, ApiEndpoint, Audience, Hash, PublicKey};
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -34,6 +36,17 @@ impl Endpoint {
         let read = |path: PathBuf| fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
         let pem = config.api_tls.map(|tls| home.path().join(tls.certificate)).map(read).transpose()?;
         Ok(Some(Self { url, certificates: pem.as_deref().map(certificates_in) }))
+    }
+
+    /// As the directory lists it.
+    pub fn listed(&self) -> Result<ApiEndpoint> {
+        let certificates =
+            CertificateDer::pem_slice_iter(self.certificates.as_deref().unwrap_or_default().as_bytes());
+        let certificates = certificates.map(|der| der.map(|der| ApiCertificate { der: der.to_vec() }));
+        let certificates = certificates
+            .collect::<Result<_, _>>()
+            .with_context(|| format!("a certificate for {} is damaged", self.url))?;
+        Ok(ApiEndpoint { url: self.url.clone(), certificates })
     }
 }
 
@@ -73,9 +86,17 @@ pub fn certificates_in(pem: &[u8]) -> String {
 
 /// The digest of the credential that a home's profile uses, which other banks list. A localnet has none.
 pub fn own_token_digest(home: &Home) -> Result<Option<Hash>> {
+    Ok(own_token(home)?.map(|token| Credential::digest(token.trim())))
+}
+
+/// The public half of that credential, which the ledger lists.
+pub fn own_credential(home: &Home) -> Result<Option<PublicKey>> {
+    Ok(own_token(home)?.and_then(|token| AccessKey::parse(token.trim())).map(|key| key.0.public()))
+}
+
+fn own_token(home: &Home) -> Result<Option<String>> {
     let path = home.path().join(OWN_TOKEN);
-    let token = path.exists().then(|| files::read_text(&path)).transpose()?;
-    Ok(token.map(|token| Credential::digest(token.trim())))
+    path.exists().then(|| files::read_text(&path)).transpose()
 }
 
 /// Writes the profile in a home. Its first endpoint should be the home's own, which is the one that `status` asks.

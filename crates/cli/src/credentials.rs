@@ -8,10 +8,10 @@ use epochal_node::{Credential, Grant, Home, bank_credential_name};
 use epochal_protocol::{Hash, MemberId, PublicKey, Time};
 use serde_json::json;
 
-use crate::files;
 use crate::output::Output;
 use crate::profile::NetworkArgs;
 use crate::values::parse_deadline;
+use crate::{files, publishing};
 
 /// How long a running node is given to apply an edit. It takes two seconds, unless it is still starting.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -50,10 +50,20 @@ impl Args {
             listed = home.config()?.credentials.get(name).copied();
             if self.revoke {
                 set(home, name, None, output)?;
+                output.remark("If the ledger lists it too, it is let in until you run `epochal member revoke-credential`.");
                 return output.show(json!({ "name": name }), format!("Revoked {name:?}."));
             }
         }
         let grant = self.grant(listed)?;
+        if let Some(path) = &self.out {
+            let key = publishing::key_in(path)?;
+            output.remark(format_args!(
+                "To let it in at every bank, run `epochal member add-credential {key}`."
+            ));
+        }
+        if listed.is_some_and(|old| old.digest != grant.digest) {
+            output.remark("If the ledger lists the old one, that is let in until you run `epochal member revoke-credential`.");
+        }
         let text = match &home {
             Some(home) => {
                 set(home, name, Some(grant), output)?;

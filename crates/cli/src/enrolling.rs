@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use epochal_client::SigningKey;
 use epochal_keys::Location;
 use epochal_protocol::{AccountId, ClientId, MemberId, Operation, Outcome, Sender, Stake};
 
-use crate::output::Output;
+use crate::output::{self, Output};
 use crate::profile::{NetworkArgs, Profile};
 use crate::sending::{Draft, Settled};
 use crate::session::Session;
-use crate::{files, keygen};
+use crate::{files, keygen, publishing};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -62,8 +63,39 @@ impl Args {
         while !self.is_prepared(session, member, account).await? {
             tokio::time::sleep(POLL_PERIOD).await;
         }
+        self.publish(session, &operator_key, output).await?;
         let ask = Draft::new(operator, operator_key, Operation::SetStake { stake: self.stake, account });
         ask.settle(session).await
+    }
+
+    /// Lists the member's endpoint and its credential, unless it has listed an endpoint already.
+    async fn publish(&self, session: &Session, key: &SigningKey, output: Output) -> Result<()> {
+        if session.client.network().light_client().latest().next_version < 2 {
+            return Ok(());
+        }
+        let directory = session.client.directory(session.timeout).await?;
+        if directory.member(self.member).is_some_and(|listing| !listing.endpoints.is_empty()) {
+            return Ok(());
+        }
+        let profile = self.network.profile_path().map(|path| Profile::read(&path)).transpose()?;
+        let operations = publishing::of_own_node(&profile.unwrap_or_default())?;
+        if operations.is_empty() {
+            output.remark("Clients will not find your node until you run `epochal validator set-endpoints`.");
+        }
+        for operation in operations {
+            let receipt = Draft::new(Sender::Operator(self.member), key.clone(), operation)
+                .settle(session)
+                .await?
+                .finish();
+            let (request, outcome) = receipt.entry.request().expect("a receipt is a request's");
+            ensure!(
+                outcome.is_done(),
+                "the ledger refused this, with {outcome:?}: {}",
+                output::summary(request)
+            );
+            output.remark(format_args!("Done: {}", output::summary(request)));
+        }
+        Ok(())
     }
 
     /// Whether the money is there, and the node that answers is the member's own and is ready. A seat that its node

@@ -31,6 +31,7 @@ mod pairing;
 mod paying;
 mod payroll;
 mod profile;
+mod publishing;
 mod queueing;
 mod reading;
 mod receipt;

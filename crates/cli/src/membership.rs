@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use epochal_protocol::{
-    AccountId, ClientId, EncryptionKey, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake,
+    AccountId, ClientId, EncryptionKey, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake, Time,
 };
 
 use crate::output::Output;
 use crate::sending::SigningArgs;
-use crate::{enrolling, keygen};
+use crate::values::parse_deadline;
+use crate::{enrolling, keygen, publishing};
 
 /// Signed with the member's operator key, unless a command says otherwise.
 #[derive(clap::Subcommand)]
@@ -47,6 +48,23 @@ pub enum MemberCommand {
         /// At most one for each currency
         #[arg(value_name = "ACCOUNT", value_parser = AccountId::parse)]
         accounts: Vec<AccountId>,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Let a credential in at every bank's nodes. It can read the whole ledger
+    AddCredential {
+        /// The file that `epochal credential` wrote, or the public key that it printed
+        credential: String,
+        /// From when it is refused: a duration such as 90days, or a date
+        #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
+        expires: Option<Time>,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Take a credential off the ledger. A node whose config lists it too still lets it in
+    RevokeCredential {
+        /// Its file, or its public key
+        credential: String,
         #[command(flatten)]
         signing: SigningArgs,
     },
@@ -95,6 +113,12 @@ impl MemberCommand {
             }
             Self::SetSettlementAccounts { accounts, signing } => {
                 (Operation::SetSettlementAccounts { accounts }, signing)
+            }
+            Self::AddCredential { credential, expires, signing } => {
+                (publishing::set_credential(publishing::credential_key(&credential)?, expires), signing)
+            }
+            Self::RevokeCredential { credential, signing } => {
+                (Operation::RevokeCredential { key: publishing::credential_key(&credential)? }, signing)
             }
             Self::RotateOperatorKey { public_key: OfferedKey { key, proof }, signing } => {
                 (Operation::RotateOperatorKey { key, proof }, signing)
@@ -149,6 +173,13 @@ pub enum ValidatorCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Change where clients reach the member's nodes, or the certificates that they accept there, at once
+    SetEndpoints {
+        #[command(flatten)]
+        listed: publishing::EndpointArgs,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// Replace the validator's node key; from the next close, if it has a seat
     RotateNodeKey {
         /// The whole line that `epochal keygen --for node:MEMBER` printed
@@ -179,6 +210,7 @@ impl ValidatorCommand {
             Self::Leave { signing } => (Operation::Leave, signing),
             Self::Withdraw { to, signing } => (Operation::Withdraw { account: to }, signing),
             Self::SetAddress { address, signing } => (Operation::SetAddress { address }, signing),
+            Self::SetEndpoints { listed, signing } => (listed.operation()?, signing),
             Self::RotateNodeKey { public_key: OfferedKey { key, proof }, signing } => {
                 (Operation::RotateNodeKey { key, proof }, signing)
             }

@@ -14,7 +14,7 @@ use crate::{files, owner};
 pub const FILE_NAME: &str = "epochal.toml";
 /// Where a profile is looked for, in order, before the node's home.
 const FOLDERS: [&str; 2] = [".", "localnet"];
-const USUAL_HOME: &str = "/var/lib/epochal";
+pub const USUAL_HOME: &str = "/var/lib/epochal";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
@@ -23,7 +23,7 @@ pub struct NetworkArgs {
     /// A file with these options [default: epochal.toml here, in localnet/, or in $EPOCHAL_HOME or /var/lib/epochal]
     #[arg(long, env = "EPOCHAL_PROFILE", value_name = "FILE")]
     profile: Option<PathBuf>,
-    /// A node's client API, as http://host:port or https://host:port. Give several: the first is preferred
+    /// A node's client API, as http://host:port or https://host:port. Give several: the first is preferred. No other node is asked
     #[arg(long = "endpoint", visible_alias = "peer", value_name = "URL", value_delimiter = ',')]
     endpoints: Vec<String>,
     /// The digest of a checkpoint, from a source that you trust. It is used in place of the trust file
@@ -48,6 +48,8 @@ pub struct NetworkArgs {
 #[serde(default, deny_unknown_fields)]
 pub struct Profile {
     pub endpoints: Vec<String>,
+    /// Whether to use the committee's endpoints too, as the ledger lists them. It is true unless it is given.
+    pub follow_committee: Option<bool>,
     /// Where trust starts. A trust file must list it, or hold its checkpoint.
     pub digest: Option<Hash>,
     /// Whether that digest was given for this command, and so is fetched if the trust file does not hold it.
@@ -93,7 +95,7 @@ impl NetworkArgs {
             None => Profile::default(),
         };
         if !self.endpoints.is_empty() {
-            profile.endpoints = self.endpoints.clone();
+            (profile.endpoints, profile.follow_committee) = (self.endpoints.clone(), Some(false));
         }
         if self.digest.is_some() {
             (profile.digest, profile.unused_trust_file) = (self.digest, profile.trust_file.take());

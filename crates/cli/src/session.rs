@@ -59,10 +59,14 @@ impl Session {
         let beside = profile.trust_file.as_ref().or(profile.unused_trust_file.as_ref());
         let seen_file = beside.map(|trust_file| SeenFile::beside(trust_file, network.id()));
         let seen = seen_file.as_ref().map(SeenFile::read).transpose();
+        let client = match profile.follow_committee {
+            Some(false) => client_of_just(endpoints, network, options),
+            _ => Client::new(network, endpoints, options),
+        };
         let mut session = Self {
             seen_file,
             unread_position: None,
-            client: Client::new(network, endpoints, options),
+            client,
             timeout,
             profile: profile.path,
             trust_file: profile.trust_file,
@@ -84,7 +88,7 @@ impl Session {
         options: Options,
         timeout: Duration,
     ) -> Self {
-        let client = Client::new(Network::new(light_client), endpoints, options);
+        let client = client_of_just(endpoints, Network::new(light_client), options);
         Self {
             client,
             timeout,
@@ -213,7 +217,7 @@ async fn obey(
         return Ok(Network::new(given));
     }
     let network = Network::new(saved);
-    let client = Client::new(network.clone(), endpoints.to_vec(), options.clone());
+    let client = client_of_just(endpoints.to_vec(), network.clone(), options.clone());
     let is_ancestor = epoch < network.light_client().pinned().epoch()
         && client
             .checkpoints(epoch, timeout)
@@ -225,6 +229,13 @@ async fn obey(
         "the trust file follows a history that this digest rules out; replace it with `epochal trust renew DIGEST`"
     );
     Ok(network)
+}
+
+/// A client that does not follow the committee.
+pub fn client_of_just(endpoints: Vec<String>, network: Network, options: Options) -> Client {
+    let client = Client::new(network, Vec::new(), options);
+    client.set_endpoints(endpoints);
+    client
 }
 
 /// A node has runtimes of its own, so none is started until a command needs it.

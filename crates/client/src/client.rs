@@ -11,6 +11,7 @@ use epochal_protocol::{
     Position, Posting, ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
 };
 use futures_util::FutureExt;
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::paging::{Page, Readers, Subject, is_scant};
@@ -24,6 +25,7 @@ use crate::transport::pool::Pool;
 use crate::transport::reads::Read;
 use crate::transport::submissions::Submission;
 use crate::transport::unary;
+use crate::trust::address_book::Subscriber;
 use crate::trust::cross_check;
 use crate::trust::seen::{Seen, SeenFile, SeenWriter};
 use crate::trust::verifier::Verifier;
@@ -44,6 +46,20 @@ struct Shared {
     submissions: Arc<Pipeline<Submission>>,
     reads: Arc<Pipeline<Read>>,
     readers: Readers,
+    /// The address book tells it of the committee's endpoints for as long as it is held.
+    subscriber: Mutex<Option<Arc<dyn Subscriber>>>,
+}
+
+/// What must know of a client's endpoints.
+struct Routes(Arc<Pool>, Arc<Pipeline<Submission>>, Arc<Pipeline<Read>>);
+
+impl Subscriber for Routes {
+    fn follow(&self, endpoints: Vec<Arc<Endpoint>>) {
+        let Self(pool, submissions, reads) = self;
+        pool.set_followed(endpoints);
+        submissions.follow_pool();
+        reads.follow_pool();
+    }
 }
 
 /// A page of an account's statement. Each transfer is proved; that none is left out is one node's word.
@@ -60,24 +76,42 @@ pub struct Lines {
 }
 
 impl Client {
-    /// Endpoints are `http://host:port` or `https://host:port`.
+    /// Endpoints are `http://host:port` or `https://host:port`, and the first should be your own bank's.
+    ///
+    /// The client follows the committee: it also uses the endpoints that the ledger lists, unless its token is a plain one.
     pub fn new(network: Network, endpoints: Vec<String>, options: Options) -> Self {
+        let follows_committee = !options.is_plain() && !endpoints.is_empty();
         let pool = Arc::new(Pool::new(options));
         let verifier = Arc::new(Verifier::new(network, pool.clone()));
         let submissions = Pipeline::new(verifier.clone(), pool.clone());
         let reads = Pipeline::new(verifier.clone(), pool.clone());
-        let client =
-            Self(Arc::new(Shared { verifier, pool, submissions, reads, readers: Readers::default() }));
-        client.set_endpoints(endpoints);
+        let client = Self(Arc::new(Shared {
+            verifier,
+            pool,
+            submissions,
+            reads,
+            readers: Readers::default(),
+            subscriber: Mutex::default(),
+        }));
+        client.connect_to(endpoints, follows_committee);
         client
     }
 
-    /// Calls in progress use the new list from their next attempt.
+    /// Uses just these endpoints, and no longer follows the committee. Calls in progress use them from their next attempt.
     pub fn set_endpoints(&self, endpoints: Vec<String>) {
-        self.0.pool.set_endpoints(endpoints.into_iter().map(|url| self.network().endpoint(url)).collect());
-        self.0.verifier.follow_pool();
-        self.0.submissions.follow_pool();
-        self.0.reads.follow_pool();
+        self.connect_to(endpoints, false);
+    }
+
+    fn connect_to(&self, endpoints: Vec<String>, follows_committee: bool) {
+        let Shared { verifier, pool, submissions, reads, subscriber, .. } = &*self.0;
+        let mut subscriber = subscriber.lock();
+        let routes = subscriber.insert(Arc::new(Routes(pool.clone(), submissions.clone(), reads.clone())));
+        pool.set_endpoints(endpoints.into_iter().map(|url| self.network().endpoint(url)).collect());
+        verifier.follow_pool(follows_committee);
+        match verifier.address_book() {
+            Some(book) => book.subscribe(routes),
+            None => routes.follow(Vec::new()),
+        }
     }
 
     /// The trust under which it verifies.
@@ -103,8 +137,14 @@ impl Client {
 
     /// From now on no answer is returned unless this client's trust matches the latest renewal of that file's trust file.
     /// Calls fail with [`Error::Renewed`] meanwhile. It is for a program that saves its position itself.
+    ///
+    /// The client also keeps the committee's endpoints beside that file, and starts from those that are there.
     pub fn obey_renewals(&self, file: &SeenFile) {
-        self.0.verifier.fence.get_or_init(|| file.fence());
+        let fence = self.0.verifier.fence.get_or_init(|| file.fence());
+        if let Some(book) = self.0.verifier.address_book() {
+            book.keep_beside(fence.trust_file());
+            book.announce(self.network().current().latest());
+        }
     }
 
     /// Begins a call, unless a renewal has fenced this client off. A call that is made of others needs this too, since a
@@ -463,6 +503,7 @@ impl Client {
                 submissions: submissions.clone(),
                 reads: reads.clone(),
                 readers: Readers::default(),
+                subscriber: Mutex::default(),
             };
             Self(Arc::new(shared))
         };

@@ -56,6 +56,8 @@ pub const COMMIT_PROOFS: usize = 512;
 pub const POLL_WIDTH: usize = 7;
 pub const POLL_GAP: Duration = ms(5_000);
 pub const POLL_GRACE: Duration = ms(200);
+/// How long a poll waits for the directory, which is then read in the background.
+pub const DIRECTORY_WAIT: Duration = ms(1_000);
 /// Nothing is believed on a poll that began longer ago than this.
 pub const POLL_STALE: Duration = ms(30_000);
 /// The epochs by which one call follows checkpoints back from those that are trusted.

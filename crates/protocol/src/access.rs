@@ -7,16 +7,22 @@ use std::fmt;
 
 use zeroize::Zeroizing;
 
-use crate::{NetworkId, PublicKey, SecretKey, Signature, SignedMessage, SigningDomain};
+use crate::{MemberId, NetworkId, PublicKey, SecretKey, Signature, SignedMessage, SigningDomain};
 
 const CREDENTIAL_PREFIX: &str = "epochal-credential-";
 const TOKEN_PREFIX: &str = "epochal-token-";
 
-/// The endpoint at which a token or a certificate is good: `host:port`, in lower case.
+/// Where a token or a certificate is good: at one `host:port`, in lower case, or at one member's nodes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Audience(String);
 
 impl Audience {
+    /// That of any endpoint which a member lists in the directory. A member can list another's address, with its own
+    /// certificate. A token that named the address would then be good at the other's node.
+    pub fn of_member(network: NetworkId, member: MemberId) -> Self {
+        Self(format!("member {member} of {network}"))
+    }
+
     /// That of an `http://` or `https://` URL. A URL that parsers could read in two ways, such as one with a user's name,
     /// has none.
     pub fn of(url: &str) -> Option<Self> {

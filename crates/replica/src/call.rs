@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_flow::FairLevel;
-use epochal_ledger::Skip;
+use epochal_ledger::{Skip, Snapshot};
 use epochal_protocol::{
     AccountId, Balance, CertifiedCheckpoint, CommitProof, DirectoryPage, Epoch, FreezeProof, LogPage,
     MemberId, Position, Receipt, Request, RequestId, Slot, SlotProof,
@@ -105,6 +105,8 @@ pub enum Call {
     OwnStatus,
     /// The oldest position as of which this node may answer, for the account index. It is refused whenever a balance would be.
     Floor,
+    /// The committed ledger without its accounts, however old, for the node's own use.
+    Snapshot,
 }
 
 /// The one reply to a [`Call`].
@@ -142,6 +144,8 @@ pub enum Response {
     Status(Box<Status>),
     /// For [`Call::Floor`].
     Floor(Position),
+    /// For [`Call::Snapshot`].
+    Snapshot(Box<Snapshot>),
 }
 
 impl Response {
@@ -153,7 +157,7 @@ impl Response {
             | Self::Slot(SlotProof { commit_proof, .. })
             | Self::Log(LogPage { commit_proof, .. }) => Some(commit_proof),
             Self::Directory(page) => Some(&page.commit_proof),
-            Self::Checkpoints { .. } | Self::Status(_) | Self::Floor(_) => None,
+            Self::Checkpoints { .. } | Self::Status(_) | Self::Floor(_) | Self::Snapshot(_) => None,
         }
     }
 }

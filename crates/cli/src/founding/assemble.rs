@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use epochal_input::Amount;
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisCurrency, Rules};
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisCurrency, GenesisListing, Rules};
 use epochal_protocol::{Currency, MemberId, OfferedKey, Quota, Stake};
 use humantime::parse_duration;
 
@@ -112,11 +112,13 @@ pub struct AssembleArgs {
 }
 
 impl AssembleArgs {
-    /// The founders, with the ceilings given here, and their clients. Each founder writes its own file, so a ceiling there is refused.
-    fn read_founders(&self) -> Result<(Vec<Founder>, Vec<GenesisClient>)> {
-        let (mut founders, mut clients) = (Vec::new(), Vec::new());
+    /// The founders, with the ceilings given here, their clients and their listings. Each founder writes its own file, so a ceiling there is refused.
+    fn read_founders(&self) -> Result<(Vec<Founder>, Vec<GenesisClient>, Vec<GenesisListing>)> {
+        let (mut founders, mut clients, mut listings) = (Vec::new(), Vec::new(), Vec::new());
         for (member, path) in (0..).map(MemberId).zip(&self.founders) {
-            let FounderFile { founder, client_key, .. } = files::read_json(path)?;
+            let file: FounderFile = files::read_json(path)?;
+            listings.push(file.listing(member)?);
+            let FounderFile { founder, client_key, .. } = file;
             clients.extend(client_key.map(|key| GenesisClient { member, key }));
             ensure!(founder.ceiling.is_none(), "{} sets its own ceiling; use --ceiling", path.display());
             founders.push(founder);
@@ -127,7 +129,7 @@ impl AssembleArgs {
                 .with_context(|| format!("--ceiling names member {member}, which is no founder"))?
                 .ceiling = Some(ceiling);
         }
-        Ok((founders, clients))
+        Ok((founders, clients, listings))
     }
 
     fn opening_accounts(&self) -> Result<Vec<AccountRun>> {
@@ -141,7 +143,7 @@ impl AssembleArgs {
     }
 
     pub fn run(self, output: Output) -> Result<()> {
-        let (founders, clients) = self.read_founders()?;
+        let (founders, clients, listings) = self.read_founders()?;
         let accounts = self.opening_accounts()?;
         let mut genesis = Genesis {
             name: self.name,
@@ -176,6 +178,7 @@ impl AssembleArgs {
             clients: [clients, self.clients].concat(),
             accounts,
         };
+        genesis.directory.members = listings;
         if let Some(export) = &self.export {
             export.opening()?.fill(&mut genesis)?;
         }

@@ -3,9 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use epochal_ledger::Founder;
+use epochal_ledger::{Founder, GenesisListing};
 use epochal_node::{Home, write_founding_key};
-use epochal_protocol::{BlsSignature, Hash, OfferedKey, PublicKey, Stake, VotingSecret, is_address, is_name};
+use epochal_protocol::{
+    AccessRole, BlsSignature, Hash, ListedCredential, MemberId, OfferedKey, PublicKey, Stake, VotingSecret,
+    is_address, is_name,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::contact::{self, Endpoint};
@@ -18,7 +21,7 @@ pub const OWN_FILE: &str = "founder.json";
 
 const COSIGNER_HELP: &str = "The pairing file from `epochal cosigner init`. That cosigner must be running";
 
-/// What a founder hands over. Only `founder` and `client_key` go into the genesis, and so into its digest.
+/// What a founder hands over. All but `token_digest` goes into the genesis, and so into its digest.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FounderFile {
@@ -26,8 +29,20 @@ pub struct FounderFile {
     pub client_key: Option<PublicKey>,
     /// Where its client API is, for the other founders' profiles.
     pub endpoint: Option<Endpoint>,
-    /// The token of its own profile, for the other founders to list.
+    /// The credential of its own profile, for the other founders to list if the genesis does not.
     pub token_digest: Option<Hash>,
+    /// The public half of that credential. A file of the first release has none.
+    pub credential: Option<PublicKey>,
+}
+
+impl FounderFile {
+    /// What the genesis lists for it, as this member.
+    pub fn listing(&self, member: MemberId) -> Result<GenesisListing> {
+        let endpoints = self.endpoint.iter().map(Endpoint::listed).collect::<Result<_>>()?;
+        let credential = |key| ListedCredential { key, role: AccessRole::Member, expires: None };
+        let credentials = Vec::from_iter(self.credential.map(credential));
+        Ok(GenesisListing { member, endpoints, credentials, ..Default::default() })
+    }
 }
 
 #[derive(clap::Args)]
@@ -71,7 +86,8 @@ impl FounderArgs {
         })?;
         let founder = founder(name, address, stake, operator_key.key, node_key.public(), &voting);
         let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
-        let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest };
+        let credential = contact::own_credential(&home)?;
+        let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest, credential };
         files::Json::FOUNDER.write(&self.home.join(OWN_FILE), &file)?;
         files::Json::FOUNDER.write(&self.out, &file)?;
         output.show(file, format!("Hand over {}. It holds no secrets.", self.out.display()))

@@ -115,6 +115,13 @@ impl Summary {
                 "member {member:<3} {name}, at {address}, with stake {stake} and ceiling {ceiling}"
             ));
             lines.push(format!("           operator key {operator_key}"));
+            for listing in self.genesis.directory.members.iter().filter(|it| it.member.0 as usize == member) {
+                lines.extend(
+                    listing.endpoints.iter().map(|it| format!("           serves clients at {}", it.url)),
+                );
+                lines
+                    .extend(listing.credentials.iter().map(|it| format!("           credential {}", it.key)));
+            }
         }
         lines.push(format!("governors  {}, of whom {governor_threshold} decide", governors.len()));
         lines.extend(

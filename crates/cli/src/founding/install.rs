@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use epochal_ledger::{Founder, Genesis};
+use epochal_ledger::{Founder, Genesis, GenesisListing};
 use epochal_node::{Home, read_founding_key};
 use epochal_protocol::{ClientId, Hash, MemberId};
 
@@ -97,7 +97,18 @@ fn read_founder(path: &Path, genesis: &Genesis) -> Result<FounderFile> {
          its opening balances; have the genesis assembled again",
         path.display()
     );
+    let (due, listed) = (file.listing(MemberId(member as u32))?, listing_of(genesis, &file.founder));
+    ensure!(
+        listed.is_none_or(|it| (&it.endpoints, &it.credentials) == (&due.endpoints, &due.credentials)),
+        "this genesis lists other endpoints or credentials for member {member} than {} does; have it assembled again",
+        path.display()
+    );
     Ok(file)
+}
+
+fn listing_of<'a>(genesis: &'a Genesis, founder: &Founder) -> Option<&'a GenesisListing> {
+    let member = genesis.founders.iter().position(|each| each.node_key == founder.node_key)?;
+    genesis.directory.members.iter().find(|listing| listing.member.0 as usize == member)
 }
 
 /// Lets the other founders' tokens in, and writes a profile that fails over to their nodes.
@@ -111,7 +122,9 @@ fn connect(
     let (own_key, is_localnet) = (home.node_key()?.public(), home.config()?.localnet);
     let mut endpoints = Vec::from_iter(Endpoint::of(home)?);
     for file in founders.into_iter().filter(|file| file.founder.node_key != own_key) {
-        if let Some(digest) = file.token_digest.filter(|_| !is_localnet) {
+        // A line in the config would keep the credential valid after its bank had revoked it on the ledger.
+        let is_listed = listing_of(genesis, &file.founder).is_some_and(|it| !it.credentials.is_empty());
+        if let Some(digest) = file.token_digest.filter(|_| !is_localnet && !is_listed) {
             let member =
                 genesis.founders.iter().position(|founder| founder.node_key == file.founder.node_key);
             let member = member.map(|member| MemberId(member as u32));

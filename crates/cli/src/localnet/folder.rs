@@ -10,7 +10,7 @@ use epochal_ledger::{
     AccountRun, Genesis, GenesisClient, GenesisCurrency, GenesisDirectory, GenesisListing, Rules,
 };
 use epochal_node::{Config, CosignerHome, Home, Statements, write_key};
-use epochal_protocol::{ClientId, MemberId, PublicKey, Stake};
+use epochal_protocol::{ApiEndpoint, ClientId, MemberId, PublicKey, Stake};
 
 use crate::profile::{self, Profile};
 use crate::{files, founding, keygen};
@@ -134,6 +134,7 @@ impl Folder {
             listings.push(GenesisListing {
                 member: MemberId(nth as u32),
                 encryption_key,
+                endpoints: vec![ApiEndpoint { url: format!("http://{api}"), certificates: Vec::new() }],
                 ..Default::default()
             });
         }

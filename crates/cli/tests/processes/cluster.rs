@@ -207,11 +207,11 @@ impl Cluster {
         format!("--localnet --peer-listen {} --api-listen {}", self.address(node), self.api_address(node))
     }
 
-    /// Points the profile at these nodes.
+    /// Points the profile at these nodes alone.
     pub fn use_nodes(&self, nodes: impl IntoIterator<Item = usize>) {
         let endpoints: Vec<_> = nodes.into_iter().map(|n| self.endpoint(n)).collect();
         let profile = format!(
-            "endpoints = {endpoints:?}\ndigest = '{}'\nminor_units = true\nclient = 0\nkey = 'client-0.key'",
+            "endpoints = {endpoints:?}\ndigest = '{}'\nfollow_committee = false\nminor_units = true\nclient = 0\nkey = 'client-0.key'",
             self.genesis
         );
         fs::write(self.path().join("epochal.toml"), profile).unwrap();
@@ -359,11 +359,13 @@ impl Cluster {
             .collect()
     }
 
-    /// A client of those nodes that trusts nothing but genesis.
+    /// A client of those nodes alone, which trusts nothing but genesis.
     pub fn client(&self, nodes: impl IntoIterator<Item = usize>) -> Client {
         let endpoints: Vec<_> = nodes.into_iter().map(|n| self.endpoint(n)).collect();
         let discover = || self.runtime.block_on(Network::discover(self.genesis, &endpoints)).ok();
-        Client::new(eventually("genesis is served", discover), endpoints, Options::default())
+        let client = Client::new(eventually("genesis is served", discover), Vec::new(), Options::default());
+        client.set_endpoints(endpoints);
+        client
     }
 
     /// For client 1, from its first sequence.

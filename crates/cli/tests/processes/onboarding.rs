@@ -2,6 +2,8 @@
 //!
 //! The banks only copy public files to one another. Nothing is edited, and no node is restarted.
 
+mod committee;
+
 use std::cell::Cell;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -30,12 +32,7 @@ struct Banks<'a> {
 }
 
 pub fn found_and_join(manual: &Manual) {
-    let (folder, host) = (TempDir::new().unwrap(), own_address());
-    for bank in FOUNDERS.into_iter().chain([NEWCOMER]) {
-        fs::create_dir(folder.path().join(bank.to_string())).unwrap();
-    }
-    let mut banks =
-        Banks { nodes: Vec::new(), cosigners: Vec::new(), manual, folder, host, commands: Cell::new(0) };
+    let mut banks = Banks::new(manual);
     banks.found();
     assert_eq!(banks.commands.take(), 24);
     banks.join();
@@ -52,7 +49,7 @@ pub fn found_and_join(manual: &Manual) {
         assert!(ask("account list").contains(account) && ask("feed").contains(account));
     }
 
-    banks.list_one_another_by_member();
+    banks.list_only_the_invited_by_hand();
     banks.cannot_pass_for_one_another();
 
     // Each profile fails over to the other banks' nodes.
@@ -77,7 +74,15 @@ pub fn set_up_cosigner(
     child
 }
 
-impl Banks<'_> {
+impl<'a> Banks<'a> {
+    fn new(manual: &'a Manual) -> Self {
+        let (folder, host) = (TempDir::new().unwrap(), own_address());
+        for bank in FOUNDERS.into_iter().chain([NEWCOMER]) {
+            fs::create_dir(folder.path().join(bank.to_string())).unwrap();
+        }
+        Self { nodes: Vec::new(), cosigners: Vec::new(), manual, folder, host, commands: Cell::new(0) }
+    }
+
     fn found(&mut self) {
         for bank in FOUNDERS {
             self.set_up_cosigner(bank);
@@ -143,10 +148,10 @@ impl Banks<'_> {
         assert!(again.contains(account), "a rerun opened another account: {again}");
     }
 
-    fn list_one_another_by_member(&self) {
+    fn list_only_the_invited_by_hand(&self) {
         let config = epochal_node::Home::at(self.folder.path().join("c/home")).config().unwrap();
         let members = config.credentials.values().map(|grant| grant.member.map(|member| member.0));
-        assert_eq!(Vec::from_iter(members), [Some(0), Some(1), Some(3), Some(4), None]);
+        assert_eq!(Vec::from_iter(members), [Some(4), None]);
     }
 
     /// Bank b is Byzantine. It leaves a's node with b's certificate, which names the same host.

@@ -34,6 +34,7 @@ fn every_command_that_the_documents_show_works() {
     banks.found();
     banks.join();
     banks.add_an_observer();
+    banks.publish_endpoints_and_credentials();
     banks.replace_a_disk();
     banks.replace_the_cosigner();
     banks.replace_each_key();
@@ -133,6 +134,15 @@ impl Banks {
         self.start_empty(OBSERVER, "");
         self.awaits(OBSERVER, "observing, ready");
         self.stop(OBSERVER);
+    }
+
+    fn publish_endpoints_and_credentials(&self) {
+        let as_a = ("…", "--as 0 --key operator.key");
+        self.step("credential service", &[]);
+        self.step("member add-credential service", &[as_a]);
+        self.step("member revoke-credential service", &[as_a]);
+        self.step("validator set-endpoints https", &[as_a]);
+        self.step("validator set-endpoints --home", &[("DIR", "node-0"), as_a]);
     }
 
     fn replace_a_disk(&mut self) {

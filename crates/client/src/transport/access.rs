@@ -28,6 +28,16 @@ impl Options {
         self.token.as_deref().map(|token| token.trim_start_matches('\u{feff}').trim())
     }
 
+    /// Whether the token is a plain one, which only the first endpoint gets.
+    pub(crate) fn is_plain(&self) -> bool {
+        self.secret().is_some_and(|secret| !AccessKey::is_meant_by(secret))
+    }
+
+    /// The credential, if the token is one.
+    pub fn credential(&self) -> Option<AccessKey> {
+        AccessKey::parse(self.secret()?)
+    }
+
     /// The token that the credential signs for this endpoint, or else the plain token.
     pub fn token_for(&self, url: &str) -> Result<Option<String>, &'static str> {
         let Some(secret) = self.secret().filter(|secret| AccessKey::is_meant_by(secret)) else {

@@ -13,7 +13,7 @@ use crate::policy::Validator;
 use crate::transport::access::Access;
 use crate::transport::attempt::AttemptError;
 use crate::transport::auth::{Api, Bearer};
-use crate::transport::endpoint::Endpoint;
+use crate::transport::endpoint::{Endpoint, Listed};
 use crate::{Error, Rejection, limits};
 
 /// An HTTP/2 connection, which all of a client's streams and unary calls to that validator share.
@@ -27,7 +27,7 @@ impl Connection {
         let url = &endpoint.url;
         let api = match access.options.check_certificates() {
             Err(why) => Err(format!("cannot use the file of certificates: {why}")),
-            Ok(()) => prepare(url, access).map_err(|why| {
+            Ok(()) => prepare(&endpoint, access).map_err(|why| {
                 format!("cannot use `{url}`: {why}; write http://host:port or https://host:port")
             }),
         };
@@ -36,7 +36,11 @@ impl Connection {
     }
 
     pub fn api(&self) -> Result<Api, AttemptError> {
-        self.api.clone().map_err(AttemptError::Final)
+        self.api.clone().map_err(|error| match self.endpoint.listed {
+            // A member can list anything, and that must fail no call.
+            Some(_) => AttemptError::Broken(error.to_string()),
+            None => AttemptError::Final(error),
+        })
     }
 
     /// A page of checkpoints, unverified, and the epoch that the validator says it is in.
@@ -81,21 +85,39 @@ impl Connection {
     }
 }
 
-fn prepare(url: &str, access: &Access) -> Result<Api, Box<dyn std::error::Error>> {
+fn tls_for(endpoint: &Endpoint, access: &Access) -> ClientTlsConfig {
+    let tls = ClientTlsConfig::new();
+    match &endpoint.listed {
+        Some(Listed { certificates, .. }) if certificates.is_empty() => tls.with_native_roots(),
+        Some(Listed { certificates, .. }) => {
+            let mut accepted = rustls::RootCertStore::empty();
+            accepted.add_parsable_certificates(certificates.iter().map(|each| each.der[..].into()));
+            tls.trust_anchors(accepted.roots)
+        }
+        None => match access.options.certificates_for(&endpoint.url) {
+            Some(pem) => tls.ca_certificate(Certificate::from_pem(pem)),
+            None => tls.with_native_roots(),
+        },
+    }
+}
+
+fn prepare(endpoint: &Endpoint, access: &Access) -> Result<Api, Box<dyn std::error::Error>> {
+    let url = &endpoint.url;
     let target = Channel::from_shared(url.to_owned())?
         .connect_timeout(limits::CONNECT_TIMEOUT)
         .http2_keep_alive_interval(limits::KEEP_ALIVE)
         .keep_alive_timeout(limits::KEEP_ALIVE);
-    let target = match (target.uri().scheme_str(), access.options.certificates_for(url)) {
-        (Some("http"), _) => target,
-        (Some("https"), Some(pem)) => {
-            target.tls_config(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))?
-        }
-        (Some("https"), None) => target.tls_config(ClientTlsConfig::new().with_native_roots())?,
+    let target = match target.uri().scheme_str() {
+        Some("http") => target,
+        Some("https") => target.tls_config(tls_for(endpoint, access))?,
         _ => return Err("it has no known scheme".into()),
     };
+    let token = match &endpoint.listed {
+        Some(listed) => access.options.credential().map(|key| key.token_for(&listed.audience).to_string()),
+        None => access.token_for(url)?,
+    };
     let mut token: Option<AsciiMetadataValue> =
-        access.token_for(url)?.map(|token| format!("Bearer {token}").parse()).transpose()?;
+        token.map(|token| format!("Bearer {token}").parse()).transpose()?;
     token.iter_mut().for_each(|token| token.set_sensitive(true));
     let api = LedgerClient::with_interceptor(target.connect_lazy(), Bearer(token));
     Ok(api.max_decoding_message_size(limits::MAX_ANSWER_BYTES))

@@ -3,11 +3,23 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use epochal_protocol::{ApiCertificate, Audience};
+
 use crate::policy::{Health, Validator};
+
+/// What goes with an endpoint that a member has listed, in place of what the client's options say.
+#[derive(Debug, PartialEq)]
+pub struct Listed {
+    /// That member, at whose nodes alone the token is good.
+    pub audience: Audience,
+    /// The only certificates to accept. With none, the system's authorities decide.
+    pub certificates: Vec<ApiCertificate>,
+}
 
 #[derive(Debug)]
 pub struct Endpoint {
     pub url: String,
+    pub listed: Option<Listed>,
     /// Held while its checkpoints are fetched. Each endpoint has its own, so a Byzantine one can stall only itself.
     pub fetching: tokio::sync::Mutex<()>,
     /// Held while a fork is looked for among its checkpoints. It can make that last for hours, and again in every poll.
@@ -21,6 +33,7 @@ impl Endpoint {
     pub fn new(url: String) -> Self {
         Self {
             url,
+            listed: None,
             fetching: tokio::sync::Mutex::default(),
             walking: tokio::sync::Mutex::default(),
             caught_up_at: 0.into(),

@@ -23,7 +23,10 @@ pub struct Pool {
 
 #[derive(Default)]
 struct State {
+    /// Those that the client was given.
     endpoints: Vec<Arc<Endpoint>>,
+    /// Those of the committee that it was not given. They come last.
+    followed: Vec<Arc<Endpoint>>,
     open: Vec<Weak<Connection>>,
     home: Option<Arc<Connection>>,
     /// The most recently used is last.
@@ -41,6 +44,7 @@ impl Pool {
         self.keep(connection.clone());
         let state = State {
             endpoints: vec![endpoint.clone()],
+            followed: Vec::new(),
             open: vec![Arc::downgrade(&connection)],
             home: Some(connection),
             spare: VecDeque::new(),
@@ -53,7 +57,16 @@ impl Pool {
     }
 
     pub fn endpoints(&self) -> Vec<Arc<Endpoint>> {
+        let state = self.state.lock();
+        [&state.endpoints[..], &state.followed].concat()
+    }
+
+    pub fn given(&self) -> Vec<Arc<Endpoint>> {
         self.state.lock().endpoints.clone()
+    }
+
+    pub fn set_followed(&self, followed: Vec<Arc<Endpoint>>) {
+        self.state.lock().followed = followed;
     }
 
     /// The first stays first.

@@ -27,18 +27,20 @@ pub async fn call<T, F>(
 where
     F: Future<Output = Result<T, AttemptError>>,
 {
-    let (expiry, endpoints) = (clock::expiry(clock::now(), deadline), pool.endpoints());
-    if endpoints.is_empty() {
+    let expiry = clock::expiry(clock::now(), deadline);
+    if pool.endpoints().is_empty() {
         return Err(Error::Usage("no endpoints were given".into()));
     }
     let mut policy = Policy::new(Kind::Unary, Arc::default(), clock::seed());
-    policy.set_validators(endpoints.clone());
     let tag = policy.push(clock::now(), 1);
 
     let (mut attempts, mut diagnosis, mut sends) = (FuturesUnordered::new(), Diagnosis::default(), 0);
     let mut handles: Vec<(Arc<Endpoint>, AbortHandle)> = Vec::new();
     let mut rejections = Rejections::default();
     while Instant::now() < expiry {
+        // The client may learn meanwhile where the committee has gone.
+        let endpoints = pool.endpoints();
+        policy.set_validators(endpoints.clone());
         while let Some(action) = policy.poll(clock::now()) {
             match action {
                 Action::Send(endpoint, _) => {

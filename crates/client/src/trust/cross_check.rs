@@ -11,7 +11,7 @@ use epochal_protocol::{
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::policy::{Fault, Validator};
 use crate::transport::access::Access;
@@ -20,20 +20,28 @@ use crate::transport::clock;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::trust::network::Ancestor;
-use crate::trust::polls::{CheckpointPoller, enough_of};
 use crate::{Network, Rejection, limits};
 
-/// Ends when most of the endpoints have answered and caught up, or all have answered or failed. A forger may well be the
+/// What came of asking some endpoints for their checkpoints.
+#[derive(Default)]
+pub struct Heard {
+    /// Whether any answered.
+    pub any: bool,
+    /// Those that say that they have caught up, the fastest first.
+    pub caught_up: Vec<Arc<Endpoint>>,
+    /// Those that rejected the token.
+    pub rejecting: Vec<Arc<Endpoint>>,
+}
+
+/// Ends when those that have caught up `suffice`, or all have answered or failed. A forger may well be the
 /// fastest, so the first answer shows nothing. But a liar may be as slow as it likes, so once most have ended the
 /// rest get only the time of one call. The slowest are compared in the background.
-///
-/// Returns whether enough have caught up for answers to be believed, unless nobody answered or not all were asked.
-pub async fn poll(
+pub async fn ask(
     network: &Network,
-    polls: &CheckpointPoller,
     asked: Vec<Arc<Endpoint>>,
     access: &Access,
-) -> Option<bool> {
+    suffice: impl Fn(&[Arc<Endpoint>]) -> bool,
+) -> Heard {
     let (began, count) = (crate::now(), asked.len());
     let compare = |endpoint| {
         let (network, connection) = (network.clone(), Connection::new(endpoint, access));
@@ -50,36 +58,29 @@ pub async fn poll(
         })
     };
     let mut comparisons: FuturesUnordered<_> = asked.into_iter().map(compare).collect();
-    let (mut answered, mut caught_up, mut rejecting, mut patience) = (false, 0, Vec::new(), None);
-    while caught_up <= count / 2
+    let (mut heard, mut patience) = (Heard::default(), None);
+    while !suffice(&heard.caught_up)
         && let Some(compared) = match patience {
             Some(end) => timeout_at(end, comparisons.next()).await.unwrap_or_default(),
             None => comparisons.next().await,
         }
     {
         match compared {
-            Ok((Ok(is_caught_up), _)) => {
-                (answered, caught_up) = (true, caught_up + usize::from(is_caught_up))
+            Ok((Ok(is_caught_up), endpoint)) => {
+                heard.any = true;
+                heard.caught_up.extend(is_caught_up.then_some(endpoint));
             }
-            Ok((Err(AttemptError::Rejected(Rejection::Token, _)), endpoint)) => rejecting.push(endpoint),
+            Ok((Err(AttemptError::Rejected(Rejection::Token, _)), endpoint)) => {
+                heard.rejecting.push(endpoint)
+            }
             _ => {}
         }
-        if answered && 2 * comparisons.len() < count {
+        if heard.any && 2 * comparisons.len() < count {
             patience.get_or_insert(Instant::now() + limits::BACKGROUND_TIMEOUT);
         }
     }
-    if count < polls.endpoints.len() {
-        return None;
-    }
     let _ = timeout(limits::POLL_GRACE, comparisons.count()).await;
-    polls.set_rejecting(&rejecting);
-    let is_enough = caught_up >= enough_of(count - rejecting.len());
-    if !is_enough {
-        // The next poll may follow at once.
-        sleep(limits::POLL_GRACE).await;
-    }
-    polls.ended(began, is_enough);
-    answered.then_some(is_enough)
+    heard
 }
 
 /// Whether the log that this ledger head certifies is the beginning of the validator's own. An honest validator's is true

@@ -24,6 +24,7 @@ use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::transport::pool::Pool;
+use crate::trust::address_book::AddressBook;
 use crate::trust::polls::CheckpointPoller;
 use crate::{Error, limits};
 
@@ -159,18 +160,27 @@ impl Network {
         self.0.ancestors.lock()
     }
 
-    /// The poller that all the clients with this pool's endpoints and token share.
-    pub(crate) fn polls_of(&self, pool: &Pool) -> Arc<CheckpointPoller> {
-        let (mut endpoints, token) = (pool.endpoints(), &pool.access().options.token);
+    /// The poller that all the clients with this pool's endpoints and token share. Those that follow the committee must also have
+    /// the same first endpoint and certificates.
+    pub(crate) fn polls_of(&self, pool: &Pool, follows: bool) -> Arc<CheckpointPoller> {
+        let (given, options, network) = (pool.given(), &pool.access().options, self.id());
+        let (mut endpoints, token) = (given.clone(), &options.token);
+        let is_own = |book: &Arc<AddressBook>| {
+            book.given.first().map(Arc::as_ptr) == given.first().map(Arc::as_ptr)
+                && book.options.ca_pem == options.ca_pem
+        };
         endpoints.sort_by_key(Arc::as_ptr);
         let mut all = self.0.polls.lock();
         all.retain(|polls| polls.strong_count() > 0);
         let is_same = |polls: &Arc<CheckpointPoller>| {
             polls.token == *token
+                && polls.book.is_some() == follows
+                && polls.book.as_ref().is_none_or(is_own)
                 && polls.endpoints.iter().map(Arc::as_ptr).eq(endpoints.iter().map(Arc::as_ptr))
         };
         all.iter().filter_map(Weak::upgrade).find(is_same).unwrap_or_else(|| {
-            let polls = Arc::new(CheckpointPoller::new(endpoints, token.clone()));
+            let book = follows.then(|| AddressBook::new(network, given.clone(), options.clone()));
+            let polls = Arc::new(CheckpointPoller::new(endpoints, token.clone(), book));
             all.push(Arc::downgrade(&polls));
             polls
         })

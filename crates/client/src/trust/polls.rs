@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use epochal_protocol::Time;
+use epochal_protocol::{Epoch, Position, Time};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::limits;
 use crate::policy::Validator;
 use crate::transport::endpoint::Endpoint;
+use crate::trust::address_book::AddressBook;
 
 /// How many of so many endpoints must vouch for an answer: half of them, and never one alone unless it is the only one. A
 /// minority can then neither deceive a client nor stop it.
@@ -24,6 +25,10 @@ pub struct CheckpointPoller {
     pub endpoints: Vec<Arc<Endpoint>>,
     /// The token decides which of them will talk to a client.
     pub token: Option<String>,
+    /// Where the committee is, if its clients follow that.
+    pub book: Option<Arc<AddressBook>>,
+    /// The ledger head under which the directory was last proved.
+    pub directory_head: Mutex<(Epoch, Position)>,
     /// Those that did not reject it in the last poll of all.
     usable: Mutex<Vec<Arc<Endpoint>>>,
     origin: Instant,
@@ -39,11 +44,13 @@ pub struct CheckpointPoller {
 
 impl CheckpointPoller {
     /// What these endpoints said in the polls of other lists counts.
-    pub fn new(endpoints: Vec<Arc<Endpoint>>, token: Option<String>) -> Self {
+    pub fn new(endpoints: Vec<Arc<Endpoint>>, token: Option<String>, book: Option<AddressBook>) -> Self {
         let polls = Self {
             usable: endpoints.clone().into(),
             endpoints,
             token,
+            book: book.map(Arc::new),
+            directory_head: Mutex::default(),
             origin: Instant::now(),
             due: 0.into(),
             begun: 0.into(),

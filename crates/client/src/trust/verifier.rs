@@ -13,8 +13,10 @@ use tokio::time::{Instant, timeout};
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::pool::Pool;
+use crate::trust::address_book::AddressBook;
 use crate::trust::cross_check;
 use crate::trust::fence::{Fence, Fenced};
+use crate::trust::following::Poll;
 use crate::trust::polls::{CheckpointPoller, enough_of};
 use crate::trust::seen::{Seen, SeenWriter};
 use crate::{Error, Network, Stage, limits, now};
@@ -37,7 +39,7 @@ pub struct Verifier {
 
 impl Verifier {
     pub fn new(network: Network, pool: Arc<Pool>) -> Self {
-        let polls = network.polls_of(&pool).into();
+        let polls = network.polls_of(&pool, false).into();
         Self {
             network,
             pool,
@@ -51,9 +53,14 @@ impl Verifier {
     }
 
     /// Call it when the pool's endpoints have changed.
-    pub fn follow_pool(&self) {
+    pub fn follow_pool(&self, follows_committee: bool) {
         let mut polls = self.polls.write();
-        *polls = self.network.polls_of(&self.pool);
+        *polls = self.network.polls_of(&self.pool, follows_committee);
+    }
+
+    /// Where the committee is, if the client follows it.
+    pub fn address_book(&self) -> Option<Arc<AddressBook>> {
+        self.polls.read().book.clone()
     }
 
     /// Begins a call, unless a renewal has fenced this client off. Returns the epoch of the oldest checkpoint under which the
@@ -192,14 +199,23 @@ impl Verifier {
     pub fn poll_if_due(&self) {
         let polls = self.polls.read();
         if let Some(asked) = polls.claim(Instant::now()) {
-            let (network, polls, access) = (self.network.clone(), polls.clone(), self.pool.access().clone());
-            tokio::spawn(async move { cross_check::poll(&network, &polls, asked, &access).await });
+            tokio::spawn(self.poll(polls.clone()).run(asked));
         }
     }
 
-    /// Polls every endpoint now, with the result of [`cross_check::poll`].
+    /// Polls every endpoint now, with the result of [`Poll::run`].
     pub async fn poll_all(&self) -> Option<bool> {
         let polls = self.polls.read().clone();
-        cross_check::poll(&self.network, &polls, polls.endpoints.clone(), self.pool.access()).await
+        Box::pin(self.poll(polls.clone()).run(polls.endpoints.clone())).await
+    }
+
+    fn poll(&self, polls: Arc<CheckpointPoller>) -> Poll {
+        let Seen { epoch, position } = self.verified();
+        Poll {
+            network: self.network.clone(),
+            polls,
+            access: self.pool.access().clone(),
+            seen: (epoch, position),
+        }
     }
 }

@@ -1,10 +1,12 @@
 //! Who may call the API, and how much each may hold. On a localnet anyone may call; elsewhere it takes TLS and a token.
 //!
+//! The config and the ledger both list credentials, and the config decides of one that is in both.
+//!
 //! The tokens and the certificate can be replaced while the node runs. A token that stays keeps its budgets and its
 //! connections. One that is revoked, has expired or is a removed member's loses its connections, so that an open stream
 //! cannot outlive it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -22,6 +24,7 @@ use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
 use super::budget::{Budget, Charge, Resource};
+use super::ledger_credentials::{self, Share};
 use super::members::{Members, Standing, Tie};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
@@ -31,7 +34,8 @@ use crate::{ApiTls, Config, Credential, Error, Grant, Home, Result, limits};
 const NO_CREDENTIAL: &str =
     "this node serves only callers with a credential; send `Authorization: Bearer TOKEN`";
 const UNKNOWN_CREDENTIAL: &str =
-    "this node does not know that token; ask its operator to list the credential";
+    "this node does not know that token; have your bank list the credential on the ledger";
+const UNREAD_LEDGER: &str = "this node has yet to read its ledger, which may list that token; retry";
 const UNKNOWN_MEMBER: &str = "this node has yet to find that token's member on its ledger; retry, or ask its operator to check `member` in config.toml";
 const KEY_AS_TOKEN: &str = "that is a credential's secret key, so have it replaced; send the token that `epochal token` makes from it";
 
@@ -55,6 +59,9 @@ struct Current {
     validity: Option<RangeInclusive<i64>>,
     /// By the digest of the credential.
     credentials: BTreeMap<Hash, Listing>,
+    /// The same for those that the ledger lists, and the budgets that they share.
+    on_ledger: BTreeMap<Hash, Listing>,
+    shares: BTreeMap<Share, Arc<Budgets>>,
     members: Members,
     /// If anyone may call, they all count as this one credential.
     anyone: Option<Arc<Budgets>>,
@@ -67,13 +74,23 @@ struct Listing {
     grant: Grant,
     /// One for each of its names that says whose it is.
     ties: Vec<Tie>,
+    /// Whose budgets it uses, if the ledger lists it.
+    share: Option<Share>,
     /// Absent while the token is refused.
     budgets: Option<Arc<Budgets>>,
-    /// The digest of the last signed token that was verified, so that a call costs no signature.
-    verified: Mutex<Option<Hash>>,
+    /// The digests of the last two signed tokens that were verified, so that a call costs no signature. Its holders may show
+    /// one for this node's address, and one for its member.
+    verified: Mutex<[Option<Hash>; 2]>,
 }
 
 impl Listing {
+    fn revoke(self) {
+        if let Some(budgets) = self.budgets {
+            tracing::info!(credential = self.name, "revoked a credential");
+            _ = budgets.ended.set(());
+        }
+    }
+
     fn standing(&self, members: &Members) -> Standing {
         self.ties.iter().map(|tie| members.standing(tie)).max().unwrap_or(Standing::Untied)
     }
@@ -101,7 +118,7 @@ pub struct Budgets {
     /// Memory for calls, in bytes.
     pub memory: Budget,
     /// Credit for calls on the replica.
-    pub credit: Groups,
+    pub credit: Arc<Groups>,
     /// Set when the credential is revoked or expires, or its member is removed.
     pub ended: SetOnce<()>,
 }
@@ -119,6 +136,13 @@ impl Drop for ConnectionGuard {
 }
 
 impl Budgets {
+    /// The same budgets for another credential, which ends by itself.
+    fn shared(&self) -> Arc<Self> {
+        let (connections, memory, credit) =
+            (self.connections.clone(), self.memory.clone(), self.credit.clone());
+        Arc::new(Self { connections, memory, credit, ended: SetOnce::new() })
+    }
+
     /// Counts a new connection. Returns `None` if the credential has all the connections that it may.
     pub fn guard(&self, connections: &Gauge) -> Option<ConnectionGuard> {
         let charge = self.connections.charge(1)?;
@@ -182,25 +206,23 @@ impl Auth {
                 name: name.clone(),
                 grant: *grant,
                 ties: Vec::new(),
+                share: None,
                 budgets: old.get_mut(&grant.digest).and_then(|listing| listing.budgets.take()),
                 verified: Mutex::default(),
             });
             listing.grant.expires = listing.grant.expires.zip(grant.expires).map(|(a, b)| a.max(b));
             listing.ties.extend(Tie::of(name, grant));
         }
-        for Listing { name, budgets, .. } in old.into_values() {
-            if let Some(budgets) = budgets {
-                tracing::info!(credential = name, "revoked a credential");
-                _ = budgets.ended.set(());
-            }
-        }
+        old.into_values().for_each(Listing::revoke);
 
         if self.started_open && grants.is_empty() {
             current.anyone.get_or_insert_with(|| self.new_budgets(&mut current.issued));
         } else if let Some(anyone) = current.anyone.take() {
             _ = anyone.ended.set(());
         } else if grants.is_empty() {
-            tracing::warn!("config.toml lists no `credentials`, so the client API will refuse every call");
+            tracing::warn!(
+                "config.toml lists no `credentials`, so the client API takes only those on the ledger"
+            );
         }
         self.review(current, now);
     }
@@ -222,7 +244,7 @@ impl Auth {
                 self.set_members(&members);
             }
             // A node that is catching up should know the members by the time that it answers.
-            let is_urgent = !ties.is_empty() && status.is_none_or(|status| !status.serving);
+            let is_urgent = self.anyone().is_none() && status.is_none_or(|status| !status.serving);
             tokio::time::sleep(limits::RELOAD_PERIOD / if is_urgent { 10 } else { 1 }).await;
         }
     }
@@ -233,7 +255,16 @@ impl Auth {
         }
         let current = &mut *self.current.write();
         let before = std::mem::replace(&mut current.members, members.clone());
+        self.set_ledger_credentials(current);
         self.review(current, SystemTime::now());
+        let is_elsewhere = |it: &Members| {
+            !it.listed_at.is_empty() && !it.listed_at.iter().any(|listed| self.audiences.contains(listed))
+        };
+        if is_elsewhere(members) && !is_elsewhere(&before) {
+            tracing::warn!(
+                "the ledger does not list this node's `api_url`, so clients cannot find it; run `epochal validator set-endpoints`"
+            );
+        }
         let names = |standing| {
             let listings =
                 current.credentials.values().filter(|listing| listing.standing(members) == standing);
@@ -253,11 +284,37 @@ impl Auth {
         }
     }
 
+    fn set_ledger_credentials(&self, current: &mut Current) {
+        let mut old = std::mem::take(&mut current.on_ledger);
+        let mut old_shares = std::mem::take(&mut current.shares);
+        for (key, grant, share) in ledger_credentials::grants(&current.members) {
+            // One that stays keeps its share, so that no other member can end its connections.
+            let listing = old.remove(&grant.digest).unwrap_or_else(|| Listing {
+                name: key.to_string(),
+                grant,
+                ties: Vec::new(),
+                share: Some(share),
+                budgets: None,
+                verified: Mutex::default(),
+            });
+            if let Some(share) = &listing.share {
+                let budgets =
+                    || old_shares.remove(share).unwrap_or_else(|| self.new_budgets(&mut current.issued));
+                current.shares.entry(share.clone()).or_insert_with(budgets);
+            }
+            current.on_ledger.insert(grant.digest, Listing { grant, ..listing });
+        }
+        old.into_values().for_each(Listing::revoke);
+    }
+
     /// Gives budgets to just those credentials that are valid now.
     fn review(&self, current: &mut Current, now: SystemTime) {
-        for listing in current.credentials.values_mut() {
+        for listing in current.credentials.values_mut().chain(current.on_ledger.values_mut()) {
             if listing.refusal(&current.members, now).is_none() {
-                listing.budgets.get_or_insert_with(|| self.new_budgets(&mut current.issued));
+                listing.budgets.get_or_insert_with(|| match &listing.share {
+                    Some(share) => current.shares[share].shared(),
+                    None => self.new_budgets(&mut current.issued),
+                });
             } else if let Some(budgets) = listing.budgets.take() {
                 if listing.grant.has_expired(now) {
                     tracing::warn!(credential = listing.name, "a credential has expired");
@@ -271,11 +328,17 @@ impl Auth {
     fn new_budgets(&self, issued: &mut u32) -> Arc<Budgets> {
         *issued += 1;
         let (connections, memory) = (self.connections.budget(), self.memory.budget());
-        Arc::new(Budgets { connections, memory, credit: Groups::new(*issued), ended: SetOnce::new() })
+        Arc::new(Budgets { connections, memory, credit: Groups::new(*issued).into(), ended: SetOnce::new() })
     }
 
     fn divide(&self, current: &Current) {
-        let holders = current.credentials.values().filter(|listing| listing.budgets.is_some()).count().max(1);
+        let is_valid = |listing: &Listing| listing.budgets.is_some();
+        let on_ledger = current.on_ledger.iter().filter(|(digest, listing)| {
+            current.anyone.is_none() && is_valid(listing) && !current.credentials.contains_key(digest)
+        });
+        let shares = BTreeSet::from_iter(on_ledger.map(|(_, listing)| &listing.share));
+        let holders =
+            (current.credentials.values().filter(|listing| is_valid(listing)).count() + shares.len()).max(1);
         self.connections.divide(holders);
         self.memory.divide(holders);
     }
@@ -290,10 +353,11 @@ impl Auth {
         self.current.read().validity.as_ref().map(|validity| *validity.end())
     }
 
-    /// The earliest expiry among the tokens that are still valid.
+    /// The earliest expiry among the valid credentials that this node's bank has listed.
     pub fn first_credential_expiry(&self) -> Option<SystemTime> {
         let current = self.current.read();
-        let valid = current.credentials.values().filter(|listing| listing.budgets.is_some());
+        let own = current.on_ledger.values().filter(|listing| matches!(listing.share, Some(Share::Own(_))));
+        let valid = current.credentials.values().chain(own).filter(|listing| listing.budgets.is_some());
         valid.filter_map(|listing| listing.grant.expires).min()
     }
 
@@ -314,17 +378,24 @@ impl Auth {
         let (shown, signed) = (Credential::digest(token), AccessToken::parse(token));
         let digest = signed.as_ref().map_or(shown, |signed| Credential::digest_of_key(signed.key));
         let current = self.current.read();
+        // Until the node has read its ledger, it knows neither the credentials there nor its own member.
+        let may_be_good = signed.is_some() && current.members.credentials.is_none();
+        let refuse =
+            |why| if may_be_good { Status::unavailable(UNREAD_LEDGER) } else { Status::unauthenticated(why) };
+        let listing = current.credentials.get(&digest).or_else(|| current.on_ledger.get(&digest));
         let listing @ Listing { budgets, verified, .. } =
-            current.credentials.get(&digest).ok_or_else(|| Status::unauthenticated(UNKNOWN_CREDENTIAL))?;
+            listing.ok_or_else(|| refuse(UNKNOWN_CREDENTIAL))?;
         if let Some(signed) = signed
-            && *verified.lock() != Some(shown)
+            && !verified.lock().contains(&Some(shown))
         {
-            if !self.audiences.iter().any(|audience| signed.is_for(audience)) {
-                return Err(Status::unauthenticated(
+            let of_member = current.members.own.as_ref().map(|(_, audience)| audience);
+            if !self.audiences.iter().chain(of_member).any(|audience| signed.is_for(audience)) {
+                return Err(refuse(
                     "that token was made for another endpoint; call this node by its `api_url`, or one of its `api_aliases`",
                 ));
             }
-            *verified.lock() = Some(shown);
+            let mut verified = verified.lock();
+            *verified = [Some(shown), verified[0]];
         }
         match listing.refusal(&current.members, SystemTime::now()) {
             Some(refusal) => Err(refusal),

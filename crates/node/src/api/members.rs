@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_ledger::MemberStatus;
-use epochal_protocol::{Epoch, MemberId, PublicKey};
+use epochal_protocol::{Audience, Epoch, ListedCredential, MemberId, PublicKey};
 use epochal_replica::{Call, Response, Role, Status};
 
 use crate::Grant;
@@ -53,6 +53,12 @@ pub(super) enum Standing {
 pub(super) struct Members {
     /// The names of those that were removed or evicted, and have no seat. A node never shuts out its own member.
     pub expelled: BTreeMap<MemberId, String>,
+    /// The member whose validator or observer this node is, and the audience of tokens for that member's listed endpoints.
+    pub own: Option<(MemberId, Audience)>,
+    /// The credentials that the ledger lists, each with its member unless it is the overseer's. `None` until it has been read.
+    pub credentials: Option<Vec<(Option<MemberId>, ListedCredential)>>,
+    /// Where the directory says that this validator's member serves clients.
+    pub listed_at: Vec<Audience>,
     admitted: BTreeSet<MemberId>,
     /// By the first digits of each node key that has been seen. A key keeps the member that it was first seen with.
     by_node_key: BTreeMap<String, MemberId>,
@@ -87,6 +93,12 @@ impl Members {
         if status.members.is_empty() || (is_far_behind && self.admitted.is_empty()) {
             return;
         }
+        if let Ok(Response::Snapshot(ledger)) = caller.ask(Call::Snapshot).await.answer {
+            self.credentials = Some(ledger.credentials());
+            let listed =
+                status.member.and_then(|own| ledger.listing(own)).into_iter().flat_map(|it| &it.endpoints);
+            self.listed_at = listed.filter_map(|endpoint| Audience::of(&endpoint.url)).collect();
+        }
         let is_expelled = |it: &&MemberStatus| (it.removed || it.evicted) && it.stake.is_none();
         let expelled = status.members.iter().filter(is_expelled).filter(|it| Some(it.id) != status.member);
         self.expelled = expelled.map(|member| (member.id, member.name.clone())).collect();
@@ -94,6 +106,9 @@ impl Members {
             self.admitted.insert(member.id);
             for key in [&member.node_key].into_iter().chain(&member.next_node_key).chain(&member.observers) {
                 self.note(*key, member.id);
+                if *key == status.node_key {
+                    self.own = Some((member.id, Audience::of_member(status.network, member.id)));
+                }
             }
         }
         let is_open = |members: &Self, tie: &Tie| matches!(tie, Tie::NodeKey(digits) if !members.by_node_key.contains_key(digits));

@@ -13,6 +13,7 @@ mod guests;
 mod index_methods;
 mod json;
 mod json_mapping;
+mod ledger_credentials;
 mod members;
 mod metering;
 mod methods;

@@ -145,6 +145,11 @@ impl Reads {
         let min_position = match open.call {
             Call::Status => return Routed::Status { is_fresh: gate.is_open() },
             Call::OwnStatus => return Routed::Status { is_fresh: !gate.is_shut() },
+            Call::Snapshot => {
+                let snapshot =
+                    executor.map(|executor| Response::Snapshot(executor.committed().clone().into()));
+                return Routed::Reply(snapshot.ok_or_else(|| gate.why_not()));
+            }
             Call::Checkpoints { from } => return self.read_checkpoints(cx, call_id, connection, from, gate),
             Call::Balance { min_position, .. } => min_position,
             Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
