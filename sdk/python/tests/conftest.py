@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -130,7 +130,8 @@ def run_localnet(tmp_path_factory: pytest.TempPathFactory, epoch_length: str) ->
         try:
             wait_until(lambda: process.poll() is not None or (folder / "epochal.trust").exists(), "genesis")
             assert process.poll() is None, "the localnet did not start"
-            profile = epochal.Profile.read(folder / "epochal.toml")
+            # Many tests put a liar between the client and the network, which it must not get around.
+            profile = replace(epochal.Profile.read(folder / "epochal.toml"), follow_committee=False)
             with epochal.Client(profile) as client:
                 # It makes a first transfer itself.
                 wait_until(lambda: client.receipt(epochal.Sender.client(0), 0, 120), "the first transfer")

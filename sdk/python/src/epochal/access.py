@@ -26,13 +26,25 @@ def audience(url: str) -> str | None:
     return f"{parts[2]}:{port}" if port < 1 << 16 else None
 
 
-def token_for(url: str, secret: str | None, *, is_first: bool) -> str | None:
-    """The token that a credential signs for this endpoint. A plain token goes to the first endpoint only."""
-    # With what an editor may put around it, a credential would pass for a plain token, and be sent.
-    secret = secret and secret.lstrip("\ufeff").strip()
-    if not (secret and secret.startswith(_CREDENTIAL)):
+def _trimmed(secret: str | None) -> str | None:
+    """With what an editor may put around it, a credential would pass for a plain token, and be sent."""
+    return secret and secret.lstrip("\ufeff").strip()
+
+
+def is_plain_token(secret: str | None) -> bool:
+    secret = _trimmed(secret)
+    return bool(secret and not secret.startswith(_CREDENTIAL))
+
+
+def token_for(url: str, secret: str | None, *, is_first: bool, member: str | None = None) -> str | None:
+    """The token that a credential signs for this endpoint. A plain token goes to the first endpoint only.
+
+    For an endpoint from the directory, give the audience of the `member` that listed it.
+    """
+    secret = _trimmed(secret)
+    if not secret or is_plain_token(secret):
         return secret if is_first else None
-    seed, named = secret.removeprefix(_CREDENTIAL), audience(url) or ""
+    seed, named = secret.removeprefix(_CREDENTIAL), member or audience(url) or ""
     require(re.fullmatch("[0-9a-fA-F]{64}", seed), "the credential is damaged")
     require(named, f"{url} is not like https://host:port")
     key = ExpandedKey.from_seed(bytes.fromhex(seed))
@@ -46,13 +58,17 @@ def tls_for(urls: list[str], ca_file: Path | None) -> list[ssl.SSLContext]:
         accepted = [None if content is None else certificates_for(url, content) for url in urls]
         # With no data, `ssl` would fall back on the system's authorities.
         require("" not in accepted, "it has no certificate for one of the endpoints")
-        contexts = {pem: ssl.create_default_context(cadata=pem) for pem in set(accepted)}
+        contexts = {pem: accepting(pem) for pem in set(accepted)}
     except (Malformed, ssl.SSLError) as error:
         raise Malformed(f"cannot use {ca_file}: {error}") from None
-    for context in contexts.values():
-        # As in the other SDKs, a certificate that is listed is trusted, whether or not it is a root.
-        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     return [contexts[pem] for pem in accepted]
+
+
+def accepting(pem: str | None) -> ssl.SSLContext:
+    context = ssl.create_default_context(cadata=pem)
+    # As in the other SDKs, a certificate that is listed is trusted, whether or not it is a root.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    return context
 
 
 def certificates_for(url: str, content: bytes) -> str | None:

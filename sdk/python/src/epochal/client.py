@@ -11,7 +11,8 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hash
 from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from .access import tls_for, token_for
+from .access import is_plain_token, tls_for, token_for
+from .address_book import AddressBook
 from .certificates import LedgerHead
 from .codec import decode, encode, require
 from .cross_check import CrossCheck
@@ -171,7 +172,11 @@ class AsyncClient:
             await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
             raise
         disk = SeenFile(fence.trust_file, light_client, fence) if fence else None
-        return cls(endpoints, CrossCheck(light_client, endpoints, fence), disk)
+        book = None
+        if profile.follow_committee and not is_plain_token(profile.token):
+            book = AddressBook(light_client.network, endpoints, profile, fence.trust_file if fence else None)
+            book.announce(light_client.latest)
+        return cls(book.in_use if book else endpoints, CrossCheck(light_client, endpoints, fence, book), disk)
 
     @_fenced
     async def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
@@ -598,6 +603,8 @@ class AsyncClient:
     def _keep_trust_fresh(self) -> None:
         # Nothing is sent once trust has failed, since no answer could be verified.
         self.light_client.check()
+        own = Seen(self._verified_epoch, self._verified)
+        self._cross_check.furthest = max(self._cross_check.furthest, own, self._shared)
         self._cross_check.poll_if_due()
 
     async def _read_on(self, what: Hashable, start: int, attempt: Attempt[T], deadline: float) -> T:

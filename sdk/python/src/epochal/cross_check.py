@@ -6,28 +6,39 @@ import contextlib
 import itertools
 import math
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from . import limits
+from .address_book import AddressBook
 from .certificates import CertifiedCheckpoint, LedgerHead
 from .codec import decode
 from .endpoint import Endpoint, Problem, unbase64
-from .errors import Invalid, OutcomeUnknown
+from .errors import EpochalError, Invalid, OutcomeUnknown
 from .fence import BehindRenewal, Fence
 from .proofs import CommitProof, LogPage, RangeProof
 from .retry_loop import ATTEMPT_ERRORS, LIES
+from .seen import Seen
 from .trust import Behind, Conflict, Diverges, Expired, LightClient
 
 
 class CrossCheck:
-    def __init__(self, light_client: LightClient, endpoints: Sequence[Endpoint], fence: Fence | None) -> None:
-        self.light_client, self._fence = light_client, fence
+    def __init__(
+        self,
+        light_client: LightClient,
+        endpoints: Sequence[Endpoint],
+        fence: Fence | None,
+        book: AddressBook | None,
+    ) -> None:
+        self.light_client, self._fence, self._book = light_client, fence, book
+        self.furthest = Seen()
+        """The furthest ledger head that the client has verified. It takes no older directory."""
+        self._updating: asyncio.Task[None] | None = None
         self._catching_up = asyncio.Lock()
         self._endpoints, self._turns = endpoints, itertools.cycle(endpoints)
         self._rejecting: set[Endpoint] = set()
         self._poll: asyncio.Task[None] | None = None
         self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
-        self._due = -math.inf
+        self._due, self._began = -math.inf, 0.0
         self._heard_since = -math.inf
         """When the last poll that found enough began, by the system's clock, which runs in a suspension."""
         self._has_failed = False
@@ -147,36 +158,81 @@ class CrossCheck:
                 await self._update_or_find_fork(page, sender)
 
     async def close(self) -> None:
-        tasks = [task for task in (self._poll, *self._comparisons.values()) if task]
+        tasks = [task for task in (self._poll, self._updating, *self._comparisons.values()) if task]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        if self._book:
+            await asyncio.gather(*(endpoint.close() for endpoint in self._book.listed))
 
     async def _run_poll(self) -> None:
         """Ends when most have answered and caught up, or all have ended: a forger may be the fastest.
 
         Between the polls of all, a few are asked in turn, to hear of a close sooner.
         """
-        began, count, answers = time.time(), len(self._endpoints), 0
+        self._began, count = time.time(), len(self._endpoints)
         width = min(count, limits.POLL_WIDTH) if self._is_fresh(limits.POLL_STALE / 2) else count
-        for endpoint in itertools.islice(self._turns, width):
-            if endpoint not in self._comparisons or self._comparisons[endpoint].done():
-                self._comparisons[endpoint] = asyncio.create_task(self._try_to_compare(endpoint))
+        running = self._start_comparing(itertools.islice(self._turns, width))
         if width < count:
             return
-        running = list(self._comparisons.values())
-        for answered in asyncio.as_completed(running):
-            answers += await answered
-            if answers > count // 2:
-                await asyncio.wait(running, timeout=limits.POLL_GRACE)
-                break
-        if answers >= self._enough:
-            self._heard_since, self._has_failed = began, False
+        caught_up = await _await_caught_up(running, lambda some: len(some) > count // 2)
+        is_enough = len(caught_up) >= self._enough
+        if book := self._book:
+            is_enough = is_enough or await self._turn_to_committee(book, caught_up)
+            if is_enough and (self._updating is None or self._updating.done()):
+                # A program may end after one call, so that waits a little for what the next run will need.
+                self._updating = asyncio.create_task(self._update_book(book, caught_up))
+                await asyncio.wait([self._updating], timeout=limits.DIRECTORY_WAIT)
+            book.announce(self.light_client.latest)
+        if is_enough:
+            self._heard_since, self._has_failed = self._began, False
         else:
             await asyncio.sleep(limits.POLL_GRACE)  # The next poll may follow at once.
             self._has_failed = True
             if not self._is_fresh():
                 self._due = -math.inf
+
+    def _start_comparing(self, endpoints: Iterable[Endpoint]) -> dict[asyncio.Task[bool], Endpoint]:
+        self._comparisons = {each: task for each, task in self._comparisons.items() if not task.done()}
+        running = {}
+        for endpoint in endpoints:
+            if endpoint not in self._comparisons:
+                self._comparisons[endpoint] = asyncio.create_task(self._try_to_compare(endpoint))
+            running[self._comparisons[endpoint]] = endpoint
+        return running
+
+    async def _turn_to_committee(self, book: AddressBook, caught_up: list[Endpoint]) -> bool:
+        """Returns whether enough of the committee has caught up, and adds those that have.
+
+        A directory that nobody has vouched for may be forged with retired keys, and list the forger under
+        every member's name. So such a one is the last resort, and only the client's own bank may give it.
+        """
+
+        def is_enough(more: list[Endpoint]) -> bool:
+            return book.are_enough({*caught_up, *more}, self.light_client.latest)
+
+        known, own_bank = book.listed, self._endpoints[0]
+        caught_up += await _await_caught_up(self._start_comparing(known), is_enough)
+        if not is_enough([]) and own_bank in caught_up and await self._read_directory(book, own_bank):
+            caught_up += await _await_caught_up(self._start_comparing(book.listed - known), is_enough)
+        return is_enough([])
+
+    async def _update_book(self, book: AddressBook, sources: list[Endpoint]) -> None:
+        for source in sources:
+            if await self._read_directory(book, source):
+                break
+        book.announce(self.light_client.latest)
+        await asyncio.to_thread(book.save)
+
+    async def _read_directory(self, book: AddressBook, source: Endpoint) -> bool:
+        # A position of an epoch that has closed may be forged, and every answer is later than its true ones.
+        min_position = self.furthest.position if self.furthest.epoch > self.light_client.latest.epoch else 0
+        try:
+            head = await book.read(source, min_position, self._verify)
+        except (EpochalError, TimeoutError):
+            return False
+        self.furthest = max(self.furthest, Seen(head.epoch, head.position))
+        return True
 
     async def _try_to_compare(self, endpoint: Endpoint) -> bool:
         is_rejected = False
@@ -196,7 +252,7 @@ class CrossCheck:
 
     async def _compare(self, endpoint: Endpoint) -> bool:
         """Returns whether the validator says that it has caught up."""
-        ours = self.light_client.latest.epoch
+        ours, began = self.light_client.latest.epoch, self._began
         page, theirs, is_caught_up = await endpoint.latest_checkpoints(ours)
         if not page:
             # It is behind us, or else we were led down a rival history that is longer than the true one.
@@ -207,6 +263,8 @@ class CrossCheck:
             if not ours < following < theirs:
                 break
             page, _ = await endpoint.checkpoints(following)
+        if is_caught_up:
+            endpoint.caught_up_at = began
         return is_caught_up
 
     async def _update_or_find_fork(self, page: list[CertifiedCheckpoint], sender: Endpoint) -> None:
@@ -236,6 +294,19 @@ class CrossCheck:
                     # If the record of renewals cannot be read, every call says so.
                     with contextlib.suppress(OutcomeUnknown):
                         self.light_client.merge(self._fence.trust_file, self._fence)
+
+
+async def _await_caught_up(
+    running: dict[asyncio.Task[bool], Endpoint], suffice: Callable[[list[Endpoint]], bool]
+) -> list[Endpoint]:
+    """Those that have caught up, the fastest first. Once they suffice, the rest get only a moment."""
+    waiting, caught_up = set(running), list[Endpoint]()
+    while waiting and not suffice(caught_up):
+        done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        caught_up += (running[task] for task in done if task.result())
+    if waiting:
+        await asyncio.wait(waiting, timeout=limits.POLL_GRACE)
+    return caught_up
 
 
 async def _holds_log(endpoint: Endpoint, head: LedgerHead) -> bool:

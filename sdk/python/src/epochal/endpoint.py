@@ -37,6 +37,8 @@ class Problem(EpochalError):
 class Endpoint:
     def __init__(self, url: str, token: str | None, tls: ssl.SSLContext) -> None:
         self.url = url
+        self.caught_up_at = 0.0
+        """When it last said that it had caught up."""
         self._ejected_until = 0.0
         self._attempts: set[asyncio.Task[Any]] = set()
         self._turns = asyncio.Semaphore(limits.MAX_CONNECTIONS)

@@ -44,6 +44,8 @@ POLL_WIDTH, POLL_GAP = 7, 5.0
 POLL_GRACE = 0.2
 """How long the rest are awaited once most have answered."""
 POLL_TIMEOUT = 3.0
+DIRECTORY_WAIT = 1.0
+"""How long a poll waits for the directory, which is then read in the background."""
 POLL_STALE = 30.0
 """Nothing is believed on a poll that began longer ago than this."""
 

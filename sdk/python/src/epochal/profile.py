@@ -12,7 +12,7 @@ from .text import read_text
 @dataclass(frozen=True)
 class Profile:
     endpoints: Sequence[str]
-    """Validators' client APIs, as `https://host:port`. The first is preferred."""
+    """Validators' client APIs, as `https://host:port`. The first is preferred: name your own bank's."""
     digest: str | None = None
     """A checkpoint's digest, from a source you trust. Trust starts there, and a trust file must agree."""
     trust_file: Path | None = None
@@ -27,6 +27,8 @@ class Profile:
     client: int | None = None
     """With `key`, who pays. The clients here do not use them."""
     key: Path | None = None
+    follow_committee: bool = True
+    """Whether to use the endpoints that the ledger lists too. They are kept beside the trust file."""
 
     @classmethod
     def read(cls, path: str | PathLike[str]) -> "Profile":
@@ -46,4 +48,5 @@ class Profile:
             ca_file=file("ca_file"),
             client=settings.get("client"),
             key=file("key"),
+            follow_committee=settings.get("follow_committee", True),
         )

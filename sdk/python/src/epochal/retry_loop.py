@@ -152,7 +152,7 @@ class RetryLoop(Generic[T]):
         """One validator's word is not enough, unless there is no other to ask."""
         count = len(self._declined)
         if self._another_may_differ():
-            return count == len(self._endpoints)
+            return all(each in self._declined for each in self._endpoints)
         return count >= min(limits.REFUSALS, len(self._endpoints)) or (count > 1 and self._others_failed())
 
     def _another_may_differ(self) -> bool:
@@ -160,4 +160,4 @@ class RetryLoop(Generic[T]):
         return any(problem.code in _OF_ONE_ENDPOINT for problem in self._declined.values())
 
     def _others_failed(self) -> bool:
-        return len(self._declined) + len(self._failed) == len(self._endpoints)
+        return all(each in self._declined or each in self._failed for each in self._endpoints)

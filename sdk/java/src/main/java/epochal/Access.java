@@ -4,6 +4,7 @@ import static epochal.MalformedException.require;
 
 import epochal.codec.Bytes;
 import epochal.codec.Domains;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -30,10 +31,26 @@ final class Access {
         if (secret == null || !secret.startsWith(CREDENTIAL)) {
             return isFirst ? secret : null;
         }
-        String digits = secret.substring(CREDENTIAL.length());
         String audience = audience(url);
-        require(digits.matches("[0-9a-fA-F]{64}"), "the credential is damaged");
         require(audience != null, url + " is not like https://host:port");
+        return signedToken(audience, secret);
+    }
+
+    static boolean isPlainToken(String secret) {
+        return secret != null && !secret.startsWith(CREDENTIAL);
+    }
+
+    /** Returns an endpoint's scheme and audience alone. */
+    static URI address(String url) {
+        String audience = audience(url);
+        require(audience != null, url + " is not like https://host:port");
+        return URI.create(url.substring(0, url.indexOf(':')).toLowerCase(Locale.ROOT) + "://" + audience + "/");
+    }
+
+    /** Returns the token that a credential signs for an audience. */
+    static String signedToken(String audience, String credential) {
+        String digits = credential.substring(CREDENTIAL.length());
+        require(digits.matches("[0-9a-fA-F]{64}"), "the credential is damaged");
         HexFormat hex = HexFormat.of();
         byte[] seed = hex.parseHex(digits);
         byte[] framed = Domains.frame(Bytes.of(new byte[32]), "token", audience.getBytes(StandardCharsets.US_ASCII));

@@ -13,6 +13,7 @@ import epochal.ledger.Operation;
 import epochal.ledger.PaymentId;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
+import epochal.transport.AddressBook;
 import epochal.transport.Endpoint;
 import epochal.transport.Fence;
 import epochal.transport.Readers;
@@ -83,10 +84,14 @@ public final class Client implements AutoCloseable {
     private final Readers readers = new Readers();
     private final Submissions submissions;
 
-    Client(List<Endpoint> endpoints, LightClient lightClient, Fence fence, Duration timeout) {
-        this.endpoints = endpoints;
+    /** It is null unless the client follows the committee. */
+    private final AddressBook book;
+
+    Client(List<Endpoint> given, AddressBook book, LightClient lightClient, Fence fence, Duration timeout) {
+        this.book = book;
+        endpoints = book == null ? given : book.inUse();
         network = lightClient.pinned().network();
-        verifier = new Verifier(lightClient, endpoints, fence);
+        verifier = new Verifier(lightClient, given, fence, book);
         reads = new Reads(endpoints, timeout, verifier::check);
         submissions = new Submissions(endpoints, verifier, timeout);
     }
@@ -498,6 +503,9 @@ public final class Client implements AutoCloseable {
     public void close() {
         submissions.close();
         endpoints.forEach(Endpoint::close);
+        if (book != null) {
+            book.close();
+        }
     }
 
     /** Verifies a record's leaf, and those of the governors' freeze, under a trusted head. */

@@ -3,6 +3,7 @@ package epochal;
 import static epochal.MalformedException.require;
 
 import epochal.codec.Bytes;
+import epochal.transport.AddressBook;
 import epochal.transport.Endpoint;
 import epochal.transport.Fence;
 import epochal.transport.Reads;
@@ -15,11 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 
 /** A client's settings. It needs endpoints, and a digest or a trust file that exists. */
 public final class ClientBuilder {
@@ -28,17 +29,15 @@ public final class ClientBuilder {
     private Path trustFile;
     private String token;
     private Path caFile;
+    private boolean followsCommittee = true;
     private Duration timeout = Duration.ofSeconds(30);
 
     ClientBuilder() {}
 
-    /** Adds validators, as {@code https://host:port}. Name those of several banks. The first is preferred. */
+    /** Adds validators, as {@code https://host:port}. Name your own bank's, which is preferred, and then others'. */
     public ClientBuilder endpoints(String... urls) {
         for (String url : urls) {
-            String audience = Access.audience(url);
-            require(audience != null, url + " is not like https://host:port");
-            String scheme = url.substring(0, url.indexOf(':')).toLowerCase(Locale.ROOT);
-            addresses.add(URI.create(scheme + "://" + audience + "/"));
+            addresses.add(Access.address(url));
         }
         return this;
     }
@@ -73,6 +72,12 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** Sets whether to use the endpoints that the ledger lists too, as it does by default. They are kept beside the trust file. */
+    public ClientBuilder followCommittee(boolean follows) {
+        followsCommittee = follows;
+        return this;
+    }
+
     /** Sets how long a call may take, retries included. It is 30 seconds by default. */
     public ClientBuilder timeout(Duration timeout) {
         this.timeout = timeout;
@@ -82,21 +87,27 @@ public final class ClientBuilder {
     /** Loads the trust file and holds the digest against it, or else fetches the checkpoint that has the digest. */
     public Client connect() throws IOException {
         require(!addresses.isEmpty(), "a client needs endpoints");
-        var endpoints = new ArrayList<Endpoint>();
+        var given = new LinkedHashMap<URI, Endpoint>();
         try {
             byte[] certificates = caFile == null ? null : Files.readAllBytes(caFile);
+            Function<URI, String> accepted =
+                    address -> certificates == null ? null : Access.certificatesFor(address.toString(), certificates);
             for (URI address : addresses) {
-                String url = address.toString();
-                String accepted = certificates == null ? null : Access.certificatesFor(url, certificates);
-                endpoints.add(new Endpoint(address, Access.tokenFor(url, token, endpoints.isEmpty()), accepted));
+                String shown = Access.tokenFor(address.toString(), token, given.isEmpty());
+                given.put(address, new Endpoint(address, shown, accepted.apply(address)));
             }
+            List<Endpoint> endpoints = List.copyOf(given.values());
             Path file = trustFile == null ? null : TrustFiles.resolve(trustFile);
             Fence fence = file == null ? null : new Fence(file);
             LightClient lightClient = lightClient(endpoints, file, fence);
             lightClient.check();
-            return new Client(endpoints, lightClient, fence, timeout);
+            var connector = new ListedEndpoints(lightClient.pinned().network(), given, accepted, token);
+            AddressBook book = followsCommittee && !Access.isPlainToken(token)
+                    ? new AddressBook(lightClient.latest(), endpoints, connector, fence)
+                    : null;
+            return new Client(endpoints, book, lightClient, fence, timeout);
         } catch (IOException | RuntimeException e) {
-            endpoints.forEach(Endpoint::close);
+            given.values().forEach(Endpoint::close);
             throw e;
         }
     }

@@ -63,7 +63,11 @@ final class Localnet {
 
     /** Starts another, whose epoch outlasts the tests, so that no close retires an old proof. */
     static Localnet steady() throws Exception {
-        return new Localnet("1h", 7900);
+        return steady(7900);
+    }
+
+    static Localnet steady(int port) throws Exception {
+        return new Localnet("1h", port);
     }
 
     /** Runs a program that must succeed, and returns what it printed. */
@@ -82,9 +86,13 @@ final class Localnet {
         return folder.resolve("localnet").resolve(name);
     }
 
-    /** Starts from the digest of genesis, so that the client has every checkpoint to verify. */
+    /** Starts from the digest of genesis, so that the client has every checkpoint to verify. It uses no other endpoints. */
     ClientBuilder through(String... urls) {
-        return Client.builder().endpoints(urls).digest(digest).timeout(PATIENCE);
+        return Client.builder()
+                .endpoints(urls)
+                .followCommittee(false)
+                .digest(digest)
+                .timeout(PATIENCE);
     }
 
     /** Connects a client that cannot read from before the last test's end. */

@@ -5,17 +5,18 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /** Counts the validators that decline one call. One's word is not enough, unless there is no other to ask. */
 final class Declines {
-    private final int validators;
+    private final IntSupplier inUse;
     private final long seen;
     private final Map<Integer, AttemptError> declined = new TreeMap<>();
     private final BitSet failed = new BitSet(0);
 
     /** {@code seen} is the highest position that the client had verified when the call began. */
-    Declines(int validators, long seen) {
-        this.validators = validators;
+    Declines(IntSupplier inUse, long seen) {
+        this.inUse = inUse;
         this.seen = seen;
     }
 
@@ -38,10 +39,11 @@ final class Declines {
 
     private boolean isEnough() {
         int count = declined.size();
+        int validators = inUse.getAsInt();
         if (declined.values().stream().anyMatch(AttemptError::isOfOneValidator)) {
-            return count == validators;
+            return count >= validators;
         }
-        boolean othersFailed = count + failed.cardinality() == validators;
+        boolean othersFailed = count + failed.cardinality() >= validators;
         return count >= Math.min(Limits.DECLINES, validators) || (count > 1 && othersFailed);
     }
 }

@@ -67,7 +67,7 @@ final class Dispatcher {
 
     private static final class Lane {
         final int validator;
-        final Health health;
+        Health health;
         /** All that the validator has not answered, and which therefore uses credit. */
         final Map<Long, Flight> unanswered = new HashMap<>();
         /** Those of them that have not ended or moved elsewhere, oldest first. */
@@ -107,7 +107,9 @@ final class Dispatcher {
         }
 
         boolean mayTake(Submission submission) {
-            return !unanswered.containsKey(submission.tag) && !submission.declines.includes(validator);
+            return health.isInUse
+                    && !unanswered.containsKey(submission.tag)
+                    && !submission.declines.includes(validator);
         }
     }
 
@@ -129,9 +131,26 @@ final class Dispatcher {
     private double deviation;
 
     Dispatcher(List<Health> validators, Output output, Random random) {
-        validators.forEach(health -> lanes.add(new Lane(lanes.size(), health)));
         this.output = output;
         this.random = random;
+        setValidators(validators, 0);
+    }
+
+    /** Takes in a list that may have grown, or in which a validator may have moved. What that one had is sent again. */
+    void setValidators(List<Health> validators, long now) {
+        for (Lane lane : lanes) {
+            Health health = validators.get(lane.validator);
+            if (lane.health != health) {
+                lane.failures = 0;
+                onFailure(lane.validator, AttemptError.unnamed("it has moved", 0), now);
+                lane.health = health;
+            }
+        }
+        validators.stream().skip(lanes.size()).forEach(health -> lanes.add(new Lane(lanes.size(), health)));
+    }
+
+    private int lanesInUse() {
+        return (int) lanes.stream().filter(lane -> lane.health.isInUse).count();
     }
 
     /** Returns the units of credit that a request takes. */
@@ -141,7 +160,7 @@ final class Dispatcher {
 
     /** Queues a submission, and returns its tag. Tags count from 0. */
     long submit(Request request, long seen, long deadline) {
-        var submission = new Submission(nextTag++, request, deadline, new Declines(lanes.size(), seen));
+        var submission = new Submission(nextTag++, request, deadline, new Declines(this::lanesInUse, seen));
         open.put(submission.tag, submission);
         queue.put(submission.tag, submission);
         deadlines.add(submission);
@@ -242,6 +261,7 @@ final class Dispatcher {
         }
         // A validator that grants no credit although nothing is awaited from it must not keep others from being used.
         List<Lane> usable = lanes.stream()
+                .filter(lane -> lane.health.isInUse)
                 .filter(lane -> lane.reopenAt <= now && (lane.hasRoom() || !lane.awaited.isEmpty()))
                 .toList();
         List<Lane> inUse = healthiest(usable, now).limit(Limits.MAX_SPREAD).toList();

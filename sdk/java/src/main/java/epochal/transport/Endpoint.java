@@ -7,11 +7,13 @@ import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.trust.CertifiedCheckpoint;
 import epochal.trust.Checkpoint;
+import epochal.trust.DirectoryPage;
 import epochal.trust.LedgerHead;
 import epochal.trust.RangeProof;
 import epochal.trust.Responses;
 import epochal.v1.Epochal.CheckpointsResponse;
 import epochal.v1.Epochal.GetCheckpointsRequest;
+import epochal.v1.Epochal.GetDirectoryRequest;
 import epochal.v1.Epochal.GetLogRequest;
 import epochal.v1.Epochal.Problem;
 import epochal.v1.LedgerGrpc;
@@ -40,6 +42,8 @@ public final class Endpoint implements AutoCloseable {
     record Checkpoints(List<CertifiedCheckpoint> page, long epoch, boolean isCaughtUp) {}
 
     final Health health = new Health();
+    /** When the last poll began in which it had caught up. */
+    volatile long caughtUpAt;
 
     private final URI address;
     private final ManagedChannel channel;
@@ -105,6 +109,16 @@ public final class Endpoint implements AutoCloseable {
             page.add(certified);
         }
         return new Checkpoints(page, response.getEpoch(), response.getCaughtUp());
+    }
+
+    DirectoryPage directory(int fromMember, long minPosition) {
+        var call = GetDirectoryRequest.newBuilder()
+                .setFromMember(fromMember)
+                .setMinPosition(minPosition)
+                .build();
+        return Borsh.decode(
+                DirectoryPage.class,
+                unary(Limits.POLL_TIMEOUT).getDirectory(call).getPage().toByteArray());
     }
 
     /** Returns whether the head's log is the beginning of this validator's, which is true even if it missed a close. */

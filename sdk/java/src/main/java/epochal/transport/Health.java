@@ -4,6 +4,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Whether others are preferred to one validator for now, which Envoy calls outlier ejection. */
 final class Health {
+    /** It is false for the endpoint of a member that no longer has a seat, which gets no calls. */
+    volatile boolean isInUse = true;
+
     private final AtomicLong ejectedUntil = new AtomicLong();
 
     void eject(long now, long millis) {

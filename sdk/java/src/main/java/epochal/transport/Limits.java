@@ -72,6 +72,8 @@ final class Limits {
     static final long POLL_GRACE = 200;
     /** How long a page of checkpoints may take. */
     static final long POLL_TIMEOUT = 3_000;
+    /** How long a poll waits for the directory, which is then read in the background. */
+    static final long DIRECTORY_WAIT = 1_000;
     /** Nothing is believed on a poll that began longer ago than this. */
     static final long POLL_STALE = 30_000;
 

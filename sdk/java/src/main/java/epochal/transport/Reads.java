@@ -59,7 +59,7 @@ public final class Reads {
     public void tryOthers(Endpoint source, Consumer<Endpoint> attempt) {
         // Closing the context cancels the attempts that are still running.
         try (var context = Context.ROOT.withCancellation()) {
-            var attempts = endpoints.stream()
+            var attempts = endpoints().stream()
                     .filter(endpoint -> endpoint != source)
                     .map(endpoint -> CompletableFuture.runAsync(
                             context.wrap(() -> attempt.accept(endpoint)), Scheduling.WORKERS))
@@ -75,7 +75,7 @@ public final class Reads {
     /** Makes a call at each validator alone, all at once, and returns the first result, unless all throw. */
     public <T> Optional<T> fromAny(Function<Reads, T> call) {
         var ended = new ExecutorCompletionService<T>(Scheduling.WORKERS);
-        List<Future<T>> calls = endpoints.stream()
+        List<Future<T>> calls = endpoints().stream()
                 .map(endpoint -> ended.submit(() -> call.apply(new Reads(List.of(endpoint), timeout, guard))))
                 .toList();
         try {
@@ -96,7 +96,7 @@ public final class Reads {
     }
 
     List<Endpoint> endpoints() {
-        return endpoints;
+        return endpoints.stream().filter(endpoint -> endpoint.health.isInUse).toList();
     }
 
     /**
@@ -158,7 +158,7 @@ public final class Reads {
         try {
             return ask(seen, endpoint -> {
                 Page<T> page = attempt.apply(endpoint);
-                if (page.isScant && endpoints.size() > 1) {
+                if (page.isScant && endpoints().size() > 1) {
                     scant.set(page);
                     throw AttemptError.unnamed("its page is scant", 0);
                 }
@@ -192,7 +192,7 @@ public final class Reads {
     public <T> List<T> survey(long seen, Function<Endpoint, T> attempt) {
         var first = ask(seen, endpoint -> Map.entry(endpoint, attempt.apply(endpoint)));
         long now = Scheduling.now();
-        List<CompletableFuture<T>> others = endpoints.stream()
+        List<CompletableFuture<T>> others = endpoints().stream()
                 .filter(endpoint -> endpoint != first.getKey())
                 .sorted(Comparator.comparing(endpoint -> endpoint.health.isEjected(now)))
                 .limit(2)
@@ -214,13 +214,13 @@ public final class Reads {
         /** When each attempt that is running began. */
         private final Map<Integer, Long> running = new HashMap<>();
 
-        private final int[] tries = new int[endpoints.size()];
-        private final long[] delays = new long[endpoints.size()];
+        private final Map<Integer, Integer> tries = new HashMap<>();
+        private final Map<Integer, Long> delays = new HashMap<>();
 
         Call(Context context, long seen, Function<Endpoint, T> attempt) {
             this.context = context;
             this.attempt = attempt;
-            this.declines = new Declines(endpoints.size(), seen);
+            this.declines = new Declines(() -> endpoints().size(), seen);
         }
 
         T run(long deadline) throws InterruptedException {
@@ -257,22 +257,25 @@ public final class Reads {
             }
             // However many of the first are silent, the last attempt has a fair chance.
             boolean isLast = running.size() == Limits.MAX_HEDGES - 1;
-            int first = isLast ? ThreadLocalRandom.current().nextInt(endpoints.size()) : 0;
-            IntStream.range(0, endpoints.size())
-                    .map(each -> (first + each) % endpoints.size())
+            int count = endpoints.size();
+            int first = isLast ? ThreadLocalRandom.current().nextInt(count) : 0;
+            IntStream.range(0, count)
+                    .map(each -> (first + each) % count)
+                    .filter(each -> endpoints.get(each).health.isInUse)
                     .filter(each -> !running.containsKey(each) && !declines.includes(each))
                     .boxed()
-                    .min(Comparator.comparingInt(each ->
-                            2 * tries[each] + (endpoints.get(each).health.isEjected(now) ? 3 : 0)))
+                    .min(Comparator.comparingInt(each -> 2 * tries.getOrDefault(each, 0)
+                            + (endpoints.get(each).health.isEjected(now) ? 3 : 0)))
                     .ifPresent(validator -> start(validator, now));
         }
 
         private void start(int validator, long now) {
-            tries[validator]++;
-            running.put(validator, now + delays[validator]);
-            Executor executor = delays[validator] == 0
+            tries.merge(validator, 1, Integer::sum);
+            long delay = delays.getOrDefault(validator, 0L);
+            running.put(validator, now + delay);
+            Executor executor = delay == 0
                     ? Scheduling.WORKERS
-                    : CompletableFuture.delayedExecutor(delays[validator], TimeUnit.MILLISECONDS, Scheduling.WORKERS);
+                    : CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, Scheduling.WORKERS);
             executor.execute(context.wrap(() -> {
                 try {
                     results.add(new Result<>(validator, attempt.apply(endpoints.get(validator)), null));
@@ -294,7 +297,7 @@ public final class Reads {
         private String onError(int validator, RuntimeException error) {
             AttemptError failure = AttemptError.of(error);
             endpoints.get(validator).health.eject(Scheduling.now(), failure.ejection);
-            delays[validator] = failure.backoff(tries[validator], ThreadLocalRandom.current());
+            delays.put(validator, failure.backoff(tries.get(validator), ThreadLocalRandom.current()));
             Optional<DeclinedException> declined = declines.note(validator, failure);
             if (declined.isPresent()) {
                 throw declined.get();

@@ -43,7 +43,11 @@ final class SeenFile {
     }
 
     static Path beside(Path trustFile) {
-        String name = trustFile.getFileName().toString().replaceFirst("(?<=.)\\.[^.]*$", "") + ".seen";
+        return withExtension(trustFile, "seen");
+    }
+
+    static Path withExtension(Path trustFile, String extension) {
+        String name = trustFile.getFileName().toString().replaceFirst("(?<=.)\\.[^.]*$", "") + "." + extension;
         return trustFile.toAbsolutePath().resolveSibling(name);
     }
 

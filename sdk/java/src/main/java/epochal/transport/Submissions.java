@@ -67,9 +67,7 @@ public final class Submissions implements AutoCloseable {
         this.endpoints = endpoints;
         this.verifier = verifier;
         this.timeout = timeout;
-        List<Health> health =
-                endpoints.stream().map(endpoint -> endpoint.health).toList();
-        dispatcher = new Dispatcher(health, new Output(), new Random());
+        dispatcher = new Dispatcher(health(), new Output(), new Random());
         verifier.onConflict(error -> post(() -> dispatcher.failAll(error)));
         loop.scheduleWithFixedDelay(this::tick, Limits.TICK, Limits.TICK, TimeUnit.MILLISECONDS);
     }
@@ -116,7 +114,12 @@ public final class Submissions implements AutoCloseable {
         }
     }
 
+    private List<Health> health() {
+        return endpoints.stream().map(endpoint -> endpoint.health).toList();
+    }
+
     private void tick() {
+        dispatcher.setValidators(health(), Scheduling.now());
         streams.values().forEach(ReceiptStream::excuseWhileVerifying);
         dispatcher.onTick(Scheduling.now());
         dispatch();

@@ -23,8 +23,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Verifies commit proofs, and remembers the highest position among them. It keeps the light client up to date from
@@ -35,6 +37,10 @@ public final class Verifier {
 
     private final LightClient lightClient;
     private final List<Endpoint> endpoints;
+    /** It is null unless the client follows the committee. */
+    private final AddressBook book;
+    /** The ledger head under which the directory was last proved. */
+    private final AtomicReference<Seen> directoryHead = new AtomicReference<>(Seen.NOTHING);
     /** It is null if there is no trust file. */
     private final Fence fence;
     /** Where the position outlives the process. It is null if there is no trust file. */
@@ -54,13 +60,15 @@ public final class Verifier {
     private CompletableFuture<Integer> catchingUp = CompletableFuture.completedFuture(0);
     private int nextToPoll;
     private volatile long pollDue;
+    private volatile long pollBegan;
     /** When the last poll that found enough began. It is by the system's clock, which runs through a suspension. */
     private volatile long heardSince;
 
     private volatile boolean hasPollFailed;
 
     /** Creates one that saves the light client whenever it changes, unless the fence is null. */
-    public Verifier(LightClient lightClient, List<Endpoint> endpoints, Fence fence) {
+    public Verifier(LightClient lightClient, List<Endpoint> endpoints, Fence fence, AddressBook book) {
+        this.book = book;
         this.lightClient = lightClient;
         this.endpoints = endpoints;
         this.fence = fence;
@@ -305,6 +313,7 @@ public final class Verifier {
         }
         pollDue = Scheduling.now() + Limits.POLL_GAP;
         long began = System.currentTimeMillis();
+        pollBegan = began;
         int all = endpoints.size();
         int width = isPollWithin(Limits.POLL_STALE / 2) ? Math.min(all, Limits.POLL_WIDTH) : all;
         for (int i = 0; i < width; i++) {
@@ -316,9 +325,81 @@ public final class Verifier {
         }
         if (width == all) {
             poll = count(List.copyOf(comparisons.values()), all / 2 + 1, Limits.POLL_GRACE)
-                    .thenCompose(caughtUp -> endPoll(began, caughtUp >= enoughOf(usable())));
+                    .thenApplyAsync(caughtUp -> follow(caughtUp >= enoughOf(usable())), Scheduling.WORKERS)
+                    .thenCompose(isEnough -> endPoll(began, isEnough));
         }
         return poll;
+    }
+
+    /** Returns whether enough have caught up, of the client's own endpoints or of the committee, and reads the directory. */
+    private boolean follow(boolean areOwnEnough) {
+        if (book == null) {
+            return areOwnEnough;
+        }
+        boolean isEnough = areOwnEnough || turnToCommittee();
+        if (isEnough) {
+            // A program may end after one call, so that waits a little for what the next run will need.
+            CompletableFuture.runAsync(this::updateBook, Scheduling.WORKERS)
+                    .completeOnTimeout(null, Limits.DIRECTORY_WAIT, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        book.announce(lightClient.latest());
+        return isEnough;
+    }
+
+    /**
+     * A directory that nobody has vouched for may be forged with retired keys, and list the forger under every member's
+     * name. So such a one is the last resort, and only the client's own bank may give it.
+     */
+    private boolean turnToCommittee() {
+        List<Endpoint> known = book.listed();
+        Endpoint ownBank = endpoints.get(0);
+        return askCommittee(known)
+                || (caughtUp().contains(ownBank)
+                        && readDirectory(ownBank)
+                        && askCommittee(book.listed().stream()
+                                .filter(each -> !known.contains(each))
+                                .toList()));
+    }
+
+    private boolean askCommittee(List<Endpoint> asked) {
+        BooleanSupplier isEnough = () -> book.areEnough(Set.copyOf(caughtUp()), lightClient.latest());
+        var answers = asked.stream()
+                .map(each -> CompletableFuture.supplyAsync(
+                        () -> compare(each) && isEnough.getAsBoolean(), Scheduling.WORKERS))
+                .toList();
+        count(answers, 1, Limits.POLL_GRACE).join();
+        return isEnough.getAsBoolean();
+    }
+
+    /** Returns those that have said, in this poll, that they have caught up. */
+    private List<Endpoint> caughtUp() {
+        return Stream.concat(endpoints.stream(), book.listed().stream())
+                .filter(each -> each.caughtUpAt == pollBegan)
+                .toList();
+    }
+
+    private void updateBook() {
+        boolean isRead = caughtUp().stream().anyMatch(this::readDirectory);
+        book.announce(lightClient.latest());
+        try {
+            if (isRead) {
+                book.save();
+            }
+        } catch (IOException e) {
+            LOG.log(System.Logger.Level.WARNING, "cannot save the committee's endpoints", e);
+        }
+    }
+
+    private boolean readDirectory(Endpoint source) {
+        try {
+            long minPosition = Math.max(seen(), reached(directoryHead.get()));
+            LedgerHead head = book.read(source, minPosition, proof -> verifySignatures(proof, source));
+            directoryHead.accumulateAndGet(Seen.of(head), Seen::max);
+            return true;
+        } catch (RuntimeException e) {
+            return false;
+        }
     }
 
     private CompletableFuture<Void> endPoll(long began, boolean isEnough) {
@@ -335,6 +416,7 @@ public final class Verifier {
     /** Returns whether the validator says that it has caught up. If not, it may not know of the latest close. */
     private boolean compare(Endpoint endpoint) {
         try {
+            long began = pollBegan;
             long ours = lightClient.latest().epoch();
             Endpoint.Checkpoints answer = endpoint.checkpoints(ours);
             long theirs = answer.epoch();
@@ -350,11 +432,14 @@ public final class Verifier {
                 page = ours < next && next < theirs ? endpoint.checkpoints(next).page() : List.of();
             }
             rejecting.remove(endpoint);
+            if (answer.isCaughtUp()) {
+                endpoint.caughtUpAt = began;
+            }
             return answer.isCaughtUp();
         } catch (RuntimeException e) {
             AttemptError failure = AttemptError.of(e);
             endpoint.health.eject(Scheduling.now(), failure.ejection);
-            if (failure.code.equals("UNAUTHENTICATED")) {
+            if (failure.code.equals("UNAUTHENTICATED") && endpoints.contains(endpoint)) {
                 rejecting.add(endpoint);
             } else {
                 rejecting.remove(endpoint);

@@ -1,0 +1,195 @@
+package epochal.transport;
+
+import static epochal.VerificationException.verifyThat;
+
+import epochal.MalformedException;
+import epochal.codec.Borsh;
+import epochal.codec.Bytes;
+import epochal.codec.Fixed;
+import epochal.ledger.ApiEndpoint;
+import epochal.ledger.Seat;
+import epochal.trust.Checkpoint;
+import epochal.trust.CommitProof;
+import epochal.trust.DirectoryPage;
+import epochal.trust.LedgerHead;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Where the members' nodes are, by the latest directory that was proved. A listing speaks only for its own member: it
+ * never replaces an endpoint that the client was given, nor another member's. {@code docs/formats.md} has the rules.
+ */
+public final class AddressBook implements AutoCloseable {
+    private static final Bytes MAGIC = Bytes.of("epochal endpoints 1\n".getBytes(StandardCharsets.US_ASCII));
+
+    /** Makes the connection for what a member has listed. */
+    @FunctionalInterface
+    public interface Connector {
+        /** Returns one of the client's own if that is the same, and none if it cannot be used. */
+        Optional<Endpoint> connect(int member, ApiEndpoint listed);
+    }
+
+    private record Member(List<ApiEndpoint> endpoints) {}
+
+    private record Listings(
+            @Fixed(20) Bytes magic, @Fixed(32) Bytes network, List<Bytes> digests, List<Member> members) {}
+
+    private final List<Endpoint> given;
+    private final Connector connector;
+    /** It is null if there is no trust file. */
+    private final Path file;
+
+    private final List<Endpoint> inUse;
+    /** Each member's place in that list. Calls name endpoints by their places, so a member keeps its own for good. */
+    private final Map<Integer, Integer> places = new HashMap<>();
+
+    private List<Map<ApiEndpoint, Endpoint>> members = List.of();
+    private Listings listings;
+    private Listings saved;
+    private boolean isClosed;
+
+    /** Starts from the listings beside the trust file, unless the fence is null. */
+    public AddressBook(Checkpoint latest, List<Endpoint> given, Connector connector, Fence fence) {
+        this.given = given;
+        this.connector = connector;
+        file = fence == null ? null : SeenFile.withExtension(fence.trustFile(), "endpoints");
+        inUse = new CopyOnWriteArrayList<>(given);
+        saved = load(latest.network());
+        set(saved);
+        announce(latest);
+    }
+
+    /** Returns where calls go: the endpoints that were given, and then the committee's. The list changes in place. */
+    public List<Endpoint> inUse() {
+        return inUse;
+    }
+
+    /** They can be read again from the network, so a file that cannot be used counts as none. */
+    private Listings load(Bytes network) {
+        var none = new Listings(MAGIC, network, List.of(), List.of());
+        try {
+            Listings found = file == null ? none : Borsh.decode(Listings.class, Files.readAllBytes(file));
+            return found.magic.equals(MAGIC) && found.network.equals(network) ? found : none;
+        } catch (IOException | MalformedException e) {
+            return none;
+        }
+    }
+
+    /** Writes the file if it lacks the listings. It takes no lock on that, since any writer's listings will do. */
+    synchronized void save() throws IOException {
+        if (file != null && !isClosed && !listings.equals(saved)) {
+            DurableFiles.replace(file, Borsh.encode(listings));
+            saved = listings;
+        }
+    }
+
+    /** Brings the book up to date. The first page shows whether anything has changed. */
+    LedgerHead read(Endpoint source, long minPosition, Function<CommitProof, LedgerHead> trust) {
+        var read = new ArrayList<Member>();
+        DirectoryPage page = source.directory(0, minPosition);
+        List<Bytes> digests = page.contents().digests();
+        while (true) {
+            LedgerHead head = trust.apply(page.commitProof());
+            page.verify(read.size(), head);
+            verifyThat(
+                    head.position() >= minPosition && page.contents().digests().equals(digests),
+                    "the directory is older than was asked, or has changed between pages");
+            page.listings().forEach(listing -> read.add(new Member(listing.endpoints())));
+            if (complete(digests, read)) {
+                return head;
+            }
+            page = source.directory(read.size(), minPosition);
+        }
+    }
+
+    /** Takes the listings if they are all there, and returns whether the book now has those with these digests. */
+    private synchronized boolean complete(List<Bytes> digests, List<Member> read) {
+        if (read.size() == digests.size() && !isClosed) {
+            set(new Listings(MAGIC, listings.network, digests, List.copyOf(read)));
+        }
+        return isClosed || listings.digests.equals(digests);
+    }
+
+    /** An endpoint that stays keeps its health and its connection. */
+    private void set(Listings next) {
+        var connected = new ArrayList<Map<ApiEndpoint, Endpoint>>();
+        for (Member member : next.members) {
+            int number = connected.size();
+            var own = new LinkedHashMap<ApiEndpoint, Endpoint>();
+            member.endpoints.stream()
+                    .distinct()
+                    .forEach(listed -> Optional.ofNullable(of(number).get(listed))
+                            .or(() -> connector.connect(number, listed))
+                            .ifPresent(endpoint -> own.put(listed, endpoint)));
+            connected.add(own);
+        }
+        var gone = new ArrayList<>(listed());
+        members = connected;
+        listings = next;
+        gone.removeAll(listed());
+        gone.forEach(Endpoint::close);
+    }
+
+    private Map<ApiEndpoint, Endpoint> of(int member) {
+        return member < members.size() ? members.get(member) : Map.of();
+    }
+
+    /** Returns every member's, seated or not, since the client may have missed the close that gave it a seat. */
+    synchronized List<Endpoint> listed() {
+        return members.stream()
+                .flatMap(own -> own.values().stream())
+                .filter(each -> !given.contains(each))
+                .toList();
+    }
+
+    /** Returns whether these are endpoints of members with at least half of the stake. */
+    synchronized boolean areEnough(Collection<Endpoint> endpoints, Checkpoint latest) {
+        Stream<Seat> there = latest.next().stream()
+                .filter(seat -> of(seat.member()).values().stream().anyMatch(endpoints::contains));
+        return stakeOf(there).shiftLeft(1).compareTo(stakeOf(latest.next().stream())) >= 0;
+    }
+
+    private static BigInteger stakeOf(Stream<Seat> seats) {
+        return seats.map(seat -> Borsh.unsigned(seat.stake())).reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    /** Uses one endpoint of each seat, so that no member counts twice among those that decline a call. */
+    synchronized void announce(Checkpoint latest) {
+        var best = new LinkedHashMap<Integer, Endpoint>();
+        for (Seat seat : latest.next()) {
+            of(seat.member()).values().stream()
+                    .max(Comparator.comparingLong(each -> each.caughtUpAt))
+                    .filter(each -> !given.contains(each))
+                    .ifPresent(each -> best.put(seat.member(), each));
+        }
+        best.forEach((member, endpoint) -> {
+            Integer place = places.putIfAbsent(member, inUse.size());
+            if (place == null) {
+                inUse.add(endpoint);
+            } else {
+                inUse.set(place, endpoint);
+            }
+        });
+        places.forEach((member, place) -> inUse.get(place).health.isInUse = best.containsKey(member));
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        listed().forEach(Endpoint::close);
+    }
+}

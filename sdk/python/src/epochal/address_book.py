@@ -1,0 +1,163 @@
+"""Where the members' nodes are, by the latest directory that was proved. `docs/formats.md` has the rules.
+
+A member can list any address. So a listing speaks only for its own member: it never replaces an endpoint that
+the client was given, nor another member's, and the token that goes there is good only at that member's nodes.
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import re
+import secrets
+import ssl
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+
+from . import limits
+from .access import accepting, audience, certificates_for, token_for
+from .certificates import Checkpoint, LedgerHead
+from .codec import Hash, decode, encode
+from .directory import DirectoryPage
+from .endpoint import Endpoint, unbase64
+from .errors import Invalid, Malformed
+from .operations import ApiEndpoint
+from .profile import Profile
+from .proofs import CommitProof
+
+_MAGIC = b"epochal endpoints 1\n"
+
+
+@dataclass(frozen=True)
+class _Listings:
+    network: Hash
+    digests: tuple[Hash, ...] = ()
+    members: tuple[tuple[ApiEndpoint, ...], ...] = ()
+
+
+class AddressBook:
+    def __init__(
+        self, network: bytes, given: Sequence[Endpoint], profile: Profile, trust_file: Path | None
+    ) -> None:
+        self.in_use = list(given)
+        """Where calls go: the endpoints that were given, and then the committee's. It changes in place."""
+        self._given, self._token = given, profile.token
+        self._ca_content = Path(profile.ca_file).read_bytes() if profile.ca_file else None
+        self._path = trust_file and trust_file.with_suffix(".endpoints")
+        self._members: list[dict[ApiEndpoint, Endpoint]] = []
+        self._listings = self._saved = self._load(network)
+        self._connect()
+
+    @property
+    def listed(self) -> set[Endpoint]:
+        """Every member's, seated or not, since the client may have missed the close that gave it a seat."""
+        return {endpoint for own in self._members for endpoint in own.values()} - set(self._given)
+
+    def are_enough(self, endpoints: Collection[Endpoint], latest: Checkpoint) -> bool:
+        """Whether these are endpoints of members with at least half of the stake."""
+        there = (seat for seat in latest.next if any(own in endpoints for own in self._of(seat.member)))
+        return 2 * sum(seat.stake for seat in there) >= sum(seat.stake for seat in latest.next)
+
+    def announce(self, latest: Checkpoint) -> None:
+        """Uses one endpoint of each seat, so that no member counts twice among those that decline a call."""
+        seats = filter(None, (self._of(seat.member) for seat in latest.next))
+        best = (max(own, key=lambda each: each.caught_up_at) for own in seats)
+        self.in_use[:] = dict.fromkeys([*self._given, *best])
+
+    async def read(
+        self,
+        source: Endpoint,
+        min_position: int,
+        verify: Callable[[CommitProof, Endpoint], Awaitable[LedgerHead]],
+    ) -> LedgerHead:
+        """Brings the book up to date. The first page shows whether anything has changed."""
+        pages: list[DirectoryPage] = []
+        members: list[tuple[ApiEndpoint, ...]] = []
+        while not pages or len(members) < len(pages[0].contents.digests):
+            async with asyncio.timeout(limits.POLL_TIMEOUT):
+                answer = await source.call(
+                    "get_directory", {"from_member": len(members), "min_position": str(min_position)}
+                )
+                pages.append(page := decode(DirectoryPage, unbase64(answer.get("page"))))
+                head = await verify(page.commit_proof, source)
+            page.verify(len(members), head)
+            if head.position < min_position or page.contents.digests != pages[0].contents.digests:
+                raise Invalid("the directory is older than was asked, or has changed between pages")
+            if page.contents.digests == self._listings.digests:
+                return head
+            members += (listing.endpoints for listing in page.listings)
+        before = self.listed
+        self._listings = _Listings(self._listings.network, page.contents.digests, tuple(members))
+        self._connect()
+        await asyncio.gather(*(gone.close() for gone in before - self.listed))
+        return head
+
+    def save(self) -> None:
+        """It takes no lock, since any writer's listings will do. If it fails, the next call tries again."""
+        listings = self._listings
+        if self._path and listings != self._saved:
+            draft = self._path.with_name(f".{secrets.token_hex(8)}.tmp")
+            with contextlib.suppress(OSError):
+                try:
+                    with draft.open("xb") as file:
+                        file.write(_MAGIC + encode(listings))
+                        file.flush()
+                        os.fsync(file.fileno())
+                    draft.replace(self._path)
+                    self._saved = listings
+                finally:
+                    draft.unlink(missing_ok=True)
+
+    def _load(self, network: bytes) -> _Listings:
+        """They can be read again from the network, so a file that cannot be used counts as none."""
+        with contextlib.suppress(OSError, Malformed):
+            if self._path and (data := self._path.read_bytes()).startswith(_MAGIC):
+                saved = decode(_Listings, data.removeprefix(_MAGIC))
+                if saved.network == network:
+                    return saved
+        return _Listings(network)
+
+    def _of(self, member: int) -> list[Endpoint]:
+        return list(self._members[member].values()) if member < len(self._members) else []
+
+    def _connect(self) -> None:
+        """An endpoint that stays keeps its health and its connections."""
+        old, self._members, tls = dict(enumerate(self._members)), [], functools.cache(accepting)
+        for member, listed in enumerate(self._listings.members):
+            found = {
+                each: old.get(member, {}).get(each) or self._endpoint(member, each, tls) for each in listed
+            }
+            self._members.append({each: endpoint for each, endpoint in found.items() if endpoint})
+
+    def _endpoint(
+        self, member: int, listed: ApiEndpoint, tls: Callable[[str | None], ssl.SSLContext]
+    ) -> Endpoint | None:
+        """A client whose own endpoints all have TLS sends nothing in the clear."""
+        is_plain = _is_plain(listed.url)
+        alike = [given for given in self._given if _is_plain(given.url) == is_plain]
+        if is_plain and not alike:
+            return None
+        pem = (
+            None if is_plain else "".join(ssl.DER_cert_to_PEM_cert(each.der) for each in listed.certificates)
+        )
+        for given in (each for each in alike if audience(each.url) == audience(listed.url)):
+            accepted = certificates_for(given.url, self._ca_content) if self._ca_content else None
+            if is_plain or _bodies(accepted) == _bodies(pem):
+                return given
+        named = f"member {member} of {self._listings.network.hex()}"
+        token = token_for(listed.url, self._token, is_first=False, member=named)
+        try:
+            return Endpoint(listed.url, token, tls(pem or None))
+        except (ssl.SSLError, httpx.InvalidURL, ValueError):
+            return None  # A member can list anything, and that must fail no call.
+
+
+def _is_plain(url: str) -> bool:
+    return url.lower().startswith("http:")
+
+
+def _bodies(pem: str | None) -> list[str]:
+    return re.findall("-----BEGINCERTIFICATE-----([^-]*)", "".join((pem or "").split()))
