@@ -105,6 +105,7 @@ a transfer's. The files and types that they name may have moved.
 | 1053 | [A payroll goes through the outbox](1053-a-payroll-through-the-outbox.md) | |
 | 1054 | [Proving the governors' freeze from slots that nodes already serve](1054-proving-a-governors-freeze.md) | Superseded by 1200 |
 | 1200 | [The governors' freeze comes with the balance, under the same root](1200-a-freeze-under-the-balances-root.md) | |
+| 1201 | [Clients follow the committee](1201-clients-follow-the-committee.md) | It adds to the rule of 360 |
 
 ## The log, the archive and catching up
 
