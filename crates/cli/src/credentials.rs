@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use epochal_client::Options;
 use epochal_node::{Credential, Grant, Home, bank_credential_name};
 use epochal_protocol::{Hash, MemberId, PublicKey, Time};
 use serde_json::json;
 
+use crate::files;
 use crate::output::Output;
 use crate::profile::NetworkArgs;
 use crate::values::parse_deadline;
-use crate::{files, publishing};
 
 /// How long a running node is given to apply an edit. It takes two seconds, unless it is still starting.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -56,7 +57,7 @@ impl Args {
         }
         let grant = self.grant(listed)?;
         if let Some(path) = &self.out {
-            let key = publishing::key_in(path)?;
+            let key = key_in(path)?;
             output.remark(format_args!(
                 "To let it in at every bank, run `epochal member add-credential {key}`."
             ));
@@ -169,4 +170,13 @@ pub fn new_token(path: &Path) -> Result<Hash> {
     let credential = Credential::generate();
     files::write_secret(path, credential.secret().as_bytes())?;
     Ok(Credential::digest(credential.secret()))
+}
+
+/// The public half of the credential in a file.
+pub fn key_in(file: &Path) -> Result<PublicKey> {
+    let options = Options { token: Some(files::read_text(file)?), ca_pem: None };
+    let key = options.credential().with_context(|| {
+        format!("{} is no credential; make one with `epochal credential`", file.display())
+    })?;
+    Ok(key.0.public())
 }

@@ -1,6 +1,6 @@
 //! What a member lists on the ledger so that clients find its nodes, and so that every bank lets its callers in.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use epochal_client::Options;
@@ -9,6 +9,7 @@ use epochal_protocol::limits::{MAX_ENDPOINTS, MAX_ENDPOINTS_BYTES};
 use epochal_protocol::{AccessRole, ApiEndpoint, ListedCredential, Operation, PublicKey, Time};
 
 use crate::contact::Endpoint;
+use crate::credentials::key_in;
 use crate::files;
 use crate::home::OWN_TOKEN;
 use crate::profile::{Profile, USUAL_HOME};
@@ -57,15 +58,6 @@ fn set_endpoints(endpoints: &[Endpoint]) -> Result<Operation> {
 /// The public half of a credential, from its hexadecimal digits or from its file.
 pub fn credential_key(text: &str) -> Result<PublicKey> {
     text.parse().or_else(|_| key_in(text.as_ref()))
-}
-
-/// The public half of the credential in a file.
-pub fn key_in(file: &Path) -> Result<PublicKey> {
-    let options = Options { token: Some(files::read_text(file)?), ca_pem: None };
-    let key = options.credential().with_context(|| {
-        format!("{} is no credential; make one with `epochal credential`", file.display())
-    })?;
-    Ok(key.0.public())
 }
 
 pub fn set_credential(key: PublicKey, expires: Option<Time>) -> Operation {

@@ -76,6 +76,7 @@ def test_a_service_killed_between_paying_and_hearing_of_it_pays_once(
 
     lossy, key = tmp_path / "lossy.toml", localnet.folder / "client.key"
     lossy.write_text(
+        "follow_committee = false\n"
         f"endpoints = ['{serve(lose_receipts)}']\n"
         f"digest = '{localnet.profile.digest}'\nclient = 0\nkey = '{key}'"
     )
@@ -151,6 +152,7 @@ def test_two_runs_of_a_payroll_at_once_pay_once(
         return localnet.forward(method, fields)
 
     profile.write_text(
+        "follow_committee = false\n"
         f"endpoints = ['{serve(slow)}']\ndigest = '{localnet.profile.digest}'\n"
         f"client = 0\nkey = '{localnet.folder / 'client.key'}'"
     )
@@ -213,6 +215,7 @@ def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(
     def pay_again(*endpoints: str) -> subprocess.CompletedProcess[str]:
         profile, payroll = tmp_path / "epochal.toml", tmp_path / "payroll.csv"
         profile.write_text(
+            "follow_committee = false\n"
             f"endpoints = {list(endpoints)}\ndigest = '{localnet.profile.digest}'\n"
             f"client = 0\nkey = '{localnet.folder / 'client.key'}'"
         )
