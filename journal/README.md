@@ -101,11 +101,16 @@ a transfer's. The files and types that they name may have moved.
 | 073 | [Proving a statement complete, and paying once for a key](073-proving-a-statement.md) | |
 | 1050 | [An amount means one sum, or is refused](1050-an-amount-means-one-sum.md) | |
 | 1051 | [The header shows the delimiter](1051-the-header-shows-the-delimiter.md) | |
-| 1052 | [A payment is returned once, with no rule in the ledger](1052-a-payment-is-returned-once.md) | |
+| 1052 | [A payment is returned once, with no rule in the ledger](1052-a-payment-is-returned-once.md) | Revised by [1212](1212-checked-returns.md) |
 | 1053 | [A payroll goes through the outbox](1053-a-payroll-through-the-outbox.md) | |
 | 1054 | [Proving the governors' freeze from slots that nodes already serve](1054-proving-a-governors-freeze.md) | Superseded by 1200 |
 | 1200 | [The governors' freeze comes with the balance, under the same root](1200-a-freeze-under-the-balances-root.md) | |
 | 1201 | [Clients follow the committee](1201-clients-follow-the-committee.md) | It adds to the rule of 360 |
+| 1210 | [Protocol version 2 changes no byte of version 1](1210-protocol-version-2.md) | |
+| 1211 | [Details wrap an operation, and are sealed once for three readers](1211-sealed-details.md) | |
+| 1212 | [A payee proves a payment before it returns it](1212-checked-returns.md) | |
+| 1213 | [Limits apply to ordinary payments](1213-limits-on-spending.md) | |
+| 1214 | [Payers queue, anyone searches, and the ledger checks](1214-netting.md) | |
 
 ## The log, the archive and catching up
 

@@ -1,6 +1,6 @@
 //! How much liquidity netting saves, on made-up days of payments between banks.
 //!
-//! Each bank opens with its net outflow for the day, plus a share of what more it would need to make every payment at once.
+//! Each bank opens with a share of what it would need to make every payment at once.
 //! A payment that it cannot afford waits for up to an hour. Every minute, the waiting ones are either tried one by one or
 //! given to the resolver.
 
@@ -20,23 +20,17 @@ const DAYS: u64 = 5;
 type Balances = BTreeMap<AccountId, u64>;
 
 fn main() {
-    println!("share  liquidity, of that for no wait  value unsettled: one by one  with the resolver");
-    for percent in [0, 10, 20, 30, 50, 70, 100] {
-        let (mut needed, mut opened, mut value, mut unsettled) = (0, 0, 0, [0; 2]);
+    println!("liquidity  value unsettled: one by one  with the resolver");
+    for percent in [0, 1, 2, 5, 10, 25, 50, 75, 100] {
+        let (mut value, mut unsettled) = (0, [0; 2]);
         for day in (0..DAYS).map(day) {
-            let balances = opening(&day, percent);
-            needed += opening(&day, 100).values().sum::<u64>();
-            opened += balances.values().sum::<u64>();
             value += day.iter().map(|payment| payment.amount).sum::<u64>();
             for (sum, nets) in unsettled.iter_mut().zip([false, true]) {
-                *sum += left_unsettled(&day, balances.clone(), nets);
+                *sum += left_unsettled(&day, opening(&day, percent), nets);
             }
         }
         let [singly, netted] = unsettled.map(|sum| 100.0 * sum as f64 / value as f64);
-        println!(
-            "{percent:>4}% {:>30.1}% {singly:>27.2}% {netted:>17.2}%",
-            100.0 * opened as f64 / needed as f64
-        );
+        println!("{percent:>8}% {singly:>27.2}% {netted:>17.2}%");
     }
 }
 
@@ -65,7 +59,7 @@ fn opening(day: &[Transfer], percent: i64) -> Balances {
                 payment.amount as i64 * (i64::from(payment.from == bank) - i64::from(payment.to == bank));
             peak = peak.max(outflow);
         }
-        (bank, (outflow.max(0) + (peak - outflow.max(0)) * percent / 100) as u64)
+        (bank, (peak * percent / 100) as u64)
     };
     (0..BANKS.into()).map(AccountId).map(of_bank).collect()
 }

@@ -1,9 +1,10 @@
 //! Finds queued payments that can settle together. It is pure: entries and balances go in, and a set comes out.
 //!
-//! The search is Bech and Soramäki's ("Gridlock Resolution in Interbank Payment Systems", 2001). It starts from the whole
-//! queue, and drops the latest payments of any account that would be short, until none is. It then adds back whatever still
-//! fits, so that one large payment does not block its payer's others.
+//! As in Bech and Soramäki's "Gridlock Resolution in Interbank Payment Systems" (2001), the search starts from the whole
+//! queue and drops payments of accounts that would be short, until none is. The queue has no order, so it drops the smallest
+//! payment that ends the shortfall, or else the largest. It then adds back whatever still fits.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -107,15 +108,21 @@ impl Resolver {
 fn covered(units: Vec<Unit>, balances: &BTreeMap<AccountId, u64>) -> Vec<Unit> {
     let after = balances.iter().map(|(&account, &balance)| (account, balance.into())).collect();
     let mut positions = Positions { after, short: BTreeSet::new() };
-    let (mut debits, mut is_in) = (BTreeMap::<_, Vec<_>>::new(), vec![true; units.len()]);
+    let (mut debits, mut is_in) = (BTreeMap::<_, BTreeSet<_>>::new(), vec![true; units.len()]);
     for (nth, unit) in units.iter().enumerate() {
         positions.apply(unit, 1);
-        unit.iter().for_each(|leg| debits.entry(leg.transfer.from).or_default().push(nth));
+        for QueuedPayment { transfer, .. } in unit {
+            debits.entry(transfer.from).or_default().insert((i128::from(transfer.amount), Reverse(nth)));
+        }
     }
     while let Some(account) = positions.short.first() {
-        let latest = debits.get_mut(account).and_then(Vec::pop).expect("only a payer can be short");
-        if std::mem::take(&mut is_in[latest]) {
-            positions.apply(&units[latest], -1);
+        let own = debits.get_mut(account).expect("only a payer can be short");
+        let enough = own.range((-positions.after[account], Reverse(usize::MAX))..).next();
+        let dropped @ (_, Reverse(nth)) =
+            *enough.or(own.last()).expect("without its payments it would not be short");
+        own.remove(&dropped);
+        if std::mem::take(&mut is_in[nth]) {
+            positions.apply(&units[nth], -1);
         }
     }
     let mut fits = |unit: &Unit| {
