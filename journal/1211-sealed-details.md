@@ -18,6 +18,6 @@ compares only the inner operation, and the command refuses `--details` with `--s
 
 The ledger checks the recipients' keys, though it cannot check what they unlock. That turns a stale directory into a refusal, and not into money with details that nobody can read. It takes a bank's key before as well, or each rotation would refuse what is in flight.
 
-A message was first a transfer of 0. That fails across currencies and into a frozen account, which is just where a recall for fraud goes.
+A message could have been a transfer of 0. That fails across currencies and into a frozen account, which is just where a recall for fraud goes.
 
 **Not done.** Lengths are not padded. There is no forward secrecy, since the log is kept for good. Python and Java do not encrypt.

@@ -115,8 +115,62 @@ pub fn seeds() -> Vec<Vec<u8>> {
     client.extend([10, 1000, 100_000].map(|sequence| payment(network, sequence)));
 
     let everything = [&governor[..], &client, &operator, &nodes].concat();
-    [client, operator, governor, everything]
+    [client, operator, governor, everything, of_version_2()]
         .iter()
         .map(|requests| Payload::new(requests).bytes().to_vec())
+        .collect()
+}
+
+fn of_version_2() -> Vec<Request> {
+    use Operation::*;
+    let (network, member, account, owner) = (NETWORK.id(), MemberId(0), AccountId(0), ClientId(0));
+    let (key, public) = (EncryptionKey([9; 32]), SecretKey::from_seed(&[109; 32]).public());
+    let transfer = Transfer { from: account, to: account, amount: 1, reference: Reference::ZERO };
+    let recipients = vec![Recipient { key, encapsulated: key, wrapped: WrappedKey::ZERO }];
+    let sealed = Some(Sealed { recipients, commitment: Hash::ZERO, ciphertext: vec![0; 20] });
+    let content = Content::Request { request: payment(network, 0), outcome: Outcome::Done };
+    let entry = codec::encode(&Entry { position: Position(1), epoch: Epoch(1), time: NOW, content });
+    let overseer = Some(Overseer { name: "O".into(), credentials: vec![public], encryption_key: key });
+    let (client, operator, governor) =
+        (Sender::Client(owner), Sender::Operator(member), Sender::Governor(GovernorId(0)));
+    let operations = [
+        (client, Queue { transfer, seconds: 1, set: None }),
+        (client, Queue { transfer, seconds: 1, set: Some(set_digest([transfer])) }),
+        (client, SettleNet { payments: vec![QueuedPayment { position: Position(2), transfer }] }),
+        (client, Unqueue { position: Position(1) }),
+        (client, ProvePayment { index: 0, entry, proof: Default::default() }),
+        (
+            operator,
+            SetEndpoints {
+                endpoints: vec![ApiEndpoint { url: "https://a".into(), certificates: Vec::new() }],
+            },
+        ),
+        (operator, SetSettlementAccounts { accounts: vec![account] }),
+        (operator, SetEncryptionKey { key }),
+        (
+            operator,
+            SetCredential {
+                credential: ListedCredential { key: public, role: AccessRole::Member, expires: None },
+            },
+        ),
+        (operator, RevokeCredential { key: public }),
+        (
+            client,
+            Message { from: account, to: account, reference: Reference::ZERO }
+                .with(Details { reason: Some("A".into()), sealed }),
+        ),
+        (
+            client,
+            SetAllowance { account, client: ClientId(1), caps: Some(Caps { per_payment: 1, per_day: 2 }) },
+        ),
+        (operator, SetTreasury { client: Some(owner) }),
+        (operator, RequireApproval { account, rule: Some(ApprovalRule { approver: owner, above: 0 }) }),
+        (client, ApprovePayment { spender: ClientId(1), transfer, seconds: 1 }),
+        (governor, Approve(Motion::SetBic { member, bic: Some("BANKDEFFXXX".into()) })),
+        (governor, Approve(Motion::SetOverseer { overseer })),
+    ];
+    (0..)
+        .zip(operations)
+        .map(|(sequence, (sender, operation))| sign(network, sender, sequence, &operation))
         .collect()
 }
