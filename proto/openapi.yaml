@@ -478,7 +478,7 @@ components:
       additionalProperties: false
       properties:
         from_member:
-          type: integer
+          $ref: "#/components/schemas/Uint32"
           description: The member whose listing comes first.
         min_position:
           $ref: "#/components/schemas/Uint64"
