@@ -691,7 +691,7 @@ components:
           description: A `SlotProof` of the sender's window.
     StatusResponse:
       type: object
-      required: [epoch, position, network, checkpoint, view, leader, role, ready, detail]
+      required: [epoch, position, network, checkpoint, view, leader, role, serving, ready, detail]
       properties:
         epoch:
           $ref: "#/components/schemas/Uint64"
@@ -715,6 +715,9 @@ components:
           type: string
           description: Such as `voting` or `observing`.
         ready:
+          type: boolean
+          description: Whether the node is serving, and is not a validator that has yet to fetch history which the others hold.
+        serving:
           type: boolean
           description: Whether the node has a recent certificate, and answers clients.
         detail:
