@@ -56,3 +56,5 @@ One run each, of four validators on the busy machine, at 47bc55e3. Both passed t
 
 The log lane's time is mostly the kernel's, for syncs. Its index takes 0.08 µs, so it was left alone. With bundles the executor still does three
 quarters of the ledger's work itself, probably because the hashing threads wake late on a busy host. A block forks six times or more, so fewer forks are the next thing to try.
+
+**Neither aim is shown:** 0.5 µs of serial time, or 1,500,000 bundled transfers a second. None of this has run on a quiet machine.

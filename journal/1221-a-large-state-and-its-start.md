@@ -32,5 +32,16 @@ A start reads no account's page, so `restart_cost` makes all that it does read, 
 
 These were not timed apart. Our first reader of varints was not inlined, and took 37% of a start.
 
+`restart_cost` leaves twice as many words dirty as a real start does. It ran in turn on one state, with an empty page cache, on a machine whose load was 30 to 95 on 32 cores.
+
+| Seconds | 1b93e7e4 | After |
+|---|---|---|
+| 40 GB, 4 threads, at 47bc55e3 | 11.7, 12.5, 14.1 | 8.2, 7.7, 7.6 |
+| 100 GB, 16 threads, at 8f6ce08e | 34.4, 25.5, 26.7 | 24.1, 26.9, 25.3 |
+
+**The aim of 30 s is missed.** These and the real starts above project to 60 to 110 s for 400 GB, which was not run. With 16 threads there is no clear gain by the clock. User time fell
+from 80 to 90 s to 50 to 60, but system time rose from 17 s to between 38 and 57. Profiles with four threads point to the allocator's one lock, to pages that it gives back, and to
+clearing huge pages. We had guessed that encoding was nearly all of a start. Next, run `restart_cost` at 400 GB on a quiet machine, and give each band one buffer in place of a vector for each chunk.
+
 **Not built: saving the dirty words.** A copy of each band's words, eight times in a pass, would cut the 12 GB to about 4 and spare the sorting, for some 8% more writes. But no root covers
-those words until their page is read, so a stale copy would show only later, as damage. It is the next step for a slow disk. No format has changed.
+those words until their page is read, so a stale copy would show only later, as damage. A start of 400 GB reads about 16 GB, so under 600 MB/s the aim needs it. No format has changed.
