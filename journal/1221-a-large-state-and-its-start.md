@@ -40,7 +40,7 @@ These were not timed apart. Our first reader of varints was not inlined, and too
 | 100 GB, 16 threads, at 8f6ce08e | 34.4, 25.5, 26.7 | 24.1, 26.9, 25.3 |
 
 **The aim of 30 s is missed.** These and the real starts above project to 60 to 110 s for 400 GB, which was not run. With 16 threads there is no clear gain by the clock. User time fell
-from 80 to 90 s to 50 to 60, but system time rose from 17 s to between 38 and 57. Profiles with four threads point to the allocator's one lock, to pages that it gives back, and to
+from 80, 91 and 89 s to 50, 60 and 68, but system time rose from about 17 s to 38, 57 and 61. Profiles with four threads point to the allocator's one lock, to pages that it gives back, and to
 clearing huge pages. We had guessed that encoding was nearly all of a start. Next, run `restart_cost` at 400 GB on a quiet machine, and give each band one buffer in place of a vector for each chunk.
 
 **Not built: saving the dirty words.** A copy of each band's words, eight times in a pass, would cut the 12 GB to about 4 and spare the sorting, for some 8% more writes. But no root covers
