@@ -196,13 +196,14 @@ impl Client {
     }
 
     /// The same for a pipeline's answer. The caller waits for the disk, so that the stream need not.
-    async fn kept<T>(
+    async fn kept<T, F: Future<Output = Result<T, Error>>>(
         &self,
         deadline: Duration,
-        call: impl Future<Output = Result<T, Error>>,
+        call: impl FnOnce() -> F,
     ) -> Result<T, Error> {
         let began = Instant::now();
-        let answer = call.await?;
+        // A future that came as an argument would be held twice, by each of the millions of calls in an overload.
+        let answer = call().await?;
         if let Some(disk) = self.0.verifier.disk.get() {
             Box::pin(timeout(
                 deadline.saturating_sub(began.elapsed()),
@@ -278,8 +279,14 @@ impl Client {
         self.admit(deadline).await?;
         self.0.verifier.poll_if_due();
         let deadline = deadline.saturating_sub(began.elapsed());
-        let submission = Submission { request: request.clone(), seen: self.seen() };
-        let saved = self.kept(deadline, self.0.submissions.call(submission, route, deadline)).await;
+        let call = move || {
+            self.0.submissions.call(
+                Submission { request: request.clone(), seen: self.seen() },
+                route,
+                deadline,
+            )
+        };
+        let saved = self.kept(deadline, call).await;
         // The call may have joined an earlier one, so its receipt says under which checkpoint it was verified.
         let verified_at = saved.as_ref().map_or(Epoch(u64::MAX), VerifiedReceipt::verified_at);
         let saved = self.release(verified_at, saved).map_err(Error::of_submission)?;
@@ -352,7 +359,7 @@ impl Client {
         }
         let call = |deadline| async move {
             let read = Read { account, seen: self.min_position()?.max(at_least) };
-            self.kept(deadline, self.0.reads.call(read, Route::Usual, deadline)).await
+            self.kept(deadline, || self.0.reads.call(read, Route::Usual, deadline)).await
         };
         self.fenced(deadline, call).await
     }
