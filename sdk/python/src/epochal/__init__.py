@@ -5,6 +5,7 @@
 """
 
 from .blocking import Client
+from .bundler import Bundled, BundledReceipt, Bundler, BundlerStopped, refusal_of
 from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead, Seat
 from .client import AsyncClient, VerifiedBalance
 from .codec import decode, encode
@@ -89,6 +90,10 @@ __all__ = [
     "ApprovePayment",
     "AsyncClient",
     "BatchRefused",
+    "Bundled",
+    "BundledReceipt",
+    "Bundler",
+    "BundlerStopped",
     "CalledOff",
     "Caps",
     "CertifiedCheckpoint",
@@ -175,4 +180,5 @@ __all__ = [
     "parse_account",
     "printed_account",
     "reference_of",
+    "refusal_of",
 ]

@@ -79,7 +79,7 @@ public final class Client implements AutoCloseable {
 
     private final List<Endpoint> endpoints;
     private final Bytes network;
-    private final Verifier verifier;
+    final Verifier verifier;
     private final Reads reads;
     private final Readers readers = new Readers();
     private final Submissions submissions;

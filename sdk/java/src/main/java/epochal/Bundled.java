@@ -1,0 +1,94 @@
+package epochal;
+
+import epochal.ledger.Outcome;
+import epochal.ledger.Refusal;
+import epochal.ledger.Request;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A transfer that a {@link Bundler} has taken. Dropping this does not call it off. */
+public final class Bundled {
+    /**
+     * What came of the transfer at this index of a bundle. The receipt's outcome covers the others too, so judge this
+     * one by {@link #refusal}.
+     */
+    public record Result(Receipt bundle, int index) {
+        /** Returns why the ledger refused this transfer, finally. It is empty if the transfer was made. */
+        public Optional<Refusal> refusal() {
+            if (bundle.outcome() instanceof Outcome.PartlyRefused some) {
+                return some.refusals().stream()
+                        .filter(each -> each.index() == index)
+                        .map(Outcome.RefusedAt::refusal)
+                        .findFirst();
+            }
+            if (bundle.outcome() instanceof Outcome.BatchRefused all) {
+                return Optional.of(all.refusal());
+            }
+            return bundle.outcome() instanceof Outcome.Refused all ? Optional.of(all.refusal()) : Optional.empty();
+        }
+    }
+
+    record Place(Stored bundle, int index) {}
+
+    /** A bundle that has been stored. Its transfers share one submission at a time. */
+    static final class Stored {
+        private final Client client;
+        private final Request request;
+        private CompletableFuture<Receipt> submission;
+        private long admittedAt;
+
+        Stored(Client client, Request request) {
+            this.client = client;
+            this.request = request;
+            submit();
+        }
+
+        synchronized CompletableFuture<Receipt> receipt() {
+            if (submission.isCompletedExceptionally() || (submission.isDone() && !isStillTrusted())) {
+                submit();
+            }
+            return submission;
+        }
+
+        private void submit() {
+            try {
+                admittedAt = client.verifier.admit();
+                submission = client.submitAsync(request);
+            } catch (EpochalException e) {
+                submission = CompletableFuture.failedFuture(e);
+            }
+        }
+
+        /** A renewal of trust since the submission calls for a new proof. */
+        private boolean isStillTrusted() {
+            try {
+                client.verifier.admit();
+                client.verifier.release(admittedAt);
+                return true;
+            } catch (EpochalException e) {
+                return false;
+            }
+        }
+    }
+
+    private final CompletableFuture<Place> place;
+
+    Bundled(CompletableFuture<Place> place) {
+        this.place = place;
+    }
+
+    /**
+     * Returns this transfer's verified outcome. It fails as {@link Client#submitAsync} does. Unless that error is final,
+     * call this again, which sends the same bytes again, and do not add the transfer again.
+     *
+     * <p>It fails with an {@link IllegalStateException} if the store has failed. That may yet have kept the bundle, so
+     * start again from what it holds, as after a crash.
+     */
+    public CompletableFuture<Result> outcome() {
+        return place.exceptionally(failure -> {
+                    throw new IllegalStateException(
+                            "the bundler has stopped; start a new one from your store", failure);
+                })
+                .thenCompose(at -> at.bundle().receipt().thenApply(receipt -> new Result(receipt, at.index())));
+    }
+}
