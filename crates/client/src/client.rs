@@ -316,7 +316,7 @@ impl Client {
                 .map_err(|error| error.excused_if(answer.position < seen.0))?;
             let Receipt { entry, proof, commit_proof } = codec::decode(&answer.receipt)?;
             let head = self.keep(self.0.verifier.verify_log(&commit_proof, &connection).await?).await?;
-            let commit_proof = self.network().relied_on(commit_proof);
+            let commit_proof = self.network().current().relied_on(commit_proof);
             let run = Run::verify(ProvedEntries { entries: vec![entry], proof }, commit_proof, &head)?;
             let saved = run.receipt(0, id)?;
             self.has_verified(head.position);

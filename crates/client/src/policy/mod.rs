@@ -23,7 +23,6 @@
 //! | When is a refused call sent again? | exponential back-off with jitter | |
 
 mod balancer;
-pub(crate) mod by_tag;
 mod call;
 mod health;
 mod lane;

@@ -3,7 +3,7 @@
 //! There is no task in the way of a call. Whoever has an input for the policy, be it a caller, a stream or the timer,
 //! takes the lock and carries out the actions that follow.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,7 +22,6 @@ use super::pool::Pool;
 use super::rejections::Rejections;
 use super::stream::{LaneStream, Report};
 use crate::Error;
-use crate::policy::by_tag::ByTag;
 use crate::policy::limits::MAX_CALLS;
 use crate::policy::{Action, Gauges, Policy, Tag, Validator};
 use crate::trust::verifier::Verifier;
@@ -46,7 +45,7 @@ pub struct Pipeline<M: Method> {
 struct State<M: Method> {
     policy: Policy<Arc<Endpoint>>,
     has_endpoints: bool,
-    calls: ByTag<Call<M>>,
+    calls: BTreeMap<Tag, Call<M>>,
     by_key: HashMap<Key, Tag>,
     lanes: Vec<Lane<M>>,
     lanes_opened: u64,
@@ -112,7 +111,7 @@ impl<M: Method> Pipeline<M> {
         let state = State {
             policy: Policy::new(M::KIND, verifier.network.progress(), clock::seed()),
             has_endpoints: false,
-            calls: ByTag::new(),
+            calls: BTreeMap::new(),
             by_key: HashMap::new(),
             lanes: Vec::new(),
             lanes_opened: 0,
@@ -196,7 +195,7 @@ impl<M: Method> Pipeline<M> {
                 was_held_back,
                 diagnosis,
             };
-            state.calls.push(tag, call);
+            state.calls.insert(tag, call);
             Interest { pipeline: self, tag, outcome }
         });
         if route == Route::Elsewhere {
@@ -356,7 +355,7 @@ impl<M: Method> State<M> {
         };
         if let Some(error) = fatal {
             // Trust has failed, or no endpoint lets this client in, so no call can be answered.
-            while let Some(tag) = self.calls.oldest() {
+            while let Some((&tag, _)) = self.calls.first_key_value() {
                 self.finish(tag, Err(error.clone()));
             }
             return;

@@ -101,7 +101,7 @@ impl Method for Read {
                 AttemptError::if_any(answer.problem)?;
                 let balance: Balance = codec::decode(&answer.proof)?;
                 let head = verifier.verify(&balance.commit_proof, sender).await?;
-                let commit_proof = verifier.network.relied_on(balance.commit_proof);
+                let commit_proof = verifier.network.current().relied_on(balance.commit_proof);
                 Ok::<_, AttemptError>((
                     Balance { commit_proof, ..balance },
                     head,

@@ -80,7 +80,7 @@ impl Method for Submission {
                 }
                 Err(error) => return Err(error),
             };
-            let commit_proof = verifier.network.relied_on(commit_proof);
+            let commit_proof = verifier.network.current().relied_on(commit_proof);
             let mut tags = group.tags.into_iter();
             for run in &group.runs {
                 let run = Run::verify(codec::decode(run)?, commit_proof.clone(), &head)?;

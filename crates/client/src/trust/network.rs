@@ -35,12 +35,9 @@ use crate::{Error, limits};
 pub struct Network(Arc<Shared>);
 
 struct Shared {
-    /// Every reader writes to its lock, so it must not share a cache line with the fields below.
-    state: Box<RwLock<TrustState>>,
+    state: RwLock<TrustState>,
     /// When trust fails unless it moves on. Every call on every thread looks, so it is kept outside the lock.
     sound_until: AtomicU64,
-    /// No checkpoint of a later epoch is trusted. It is outside the lock for the same reason.
-    closed_through: AtomicU64,
     /// Held while checkpoints are verified, so that `state` is locked only to take the result.
     updating: Mutex<()>,
     moved: Notify,
@@ -70,11 +67,10 @@ impl Network {
     pub fn new(light_client: LightClient) -> Self {
         Self(Arc::new(Shared {
             sound_until: light_client.sound_until().0.into(),
-            closed_through: light_client.latest().epoch().0.into(),
-            state: Box::new(RwLock::new(TrustState {
+            state: RwLock::new(TrustState {
                 light_client: Arc::new(light_client),
                 commit_proofs: VecDeque::new(),
-            })),
+            }),
             updating: Mutex::default(),
             moved: Notify::new(),
             endpoints: Mutex::default(),
@@ -149,17 +145,6 @@ impl Network {
 
     pub(crate) fn current(&self) -> Arc<LightClient> {
         self.0.state.read().light_client.clone()
-    }
-
-    /// Whether trust holds no checkpoint of this epoch, nor of a later one.
-    pub(crate) fn is_open(&self, epoch: Epoch) -> bool {
-        epoch.0 > self.0.closed_through.load(Relaxed)
-    }
-
-    /// As [`LightClient::relied_on`].
-    pub(crate) fn relied_on(&self, commit_proof: CommitProof) -> CommitProof {
-        let is_open = commit_proof.ledger_head().is_some_and(|head| self.is_open(head.epoch));
-        if is_open { commit_proof } else { self.current().relied_on(commit_proof) }
     }
 
     pub(crate) fn check_trust(&self) -> Result<(), TrustError> {
@@ -318,7 +303,6 @@ impl Network {
             });
             if moved || matches!(heard, Err(TrustError::Conflict(_))) {
                 network.0.sound_until.store(light_client.sound_until().0, Relaxed);
-                network.0.closed_through.fetch_max(light_client.latest().epoch().0, Relaxed);
                 *network.0.state.write() =
                     TrustState { light_client: Arc::new(light_client), commit_proofs: VecDeque::new() };
                 network.0.polls.lock().iter().filter_map(Weak::upgrade).for_each(|polls| polls.make_due());

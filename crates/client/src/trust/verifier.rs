@@ -103,14 +103,10 @@ impl Verifier {
 
     /// No read that starts now may be older.
     pub fn seen(&self) -> Position {
-        let Seen { epoch, mut position } = self.verified();
-        if !self.network.is_open(epoch)
-            && let closed = self.network.current().latest().ledger_head
-            && epoch <= closed.epoch
-        {
-            position = position.min(closed.position);
-        }
-        position.max(Position(self.given.load(Relaxed)))
+        let Seen { epoch, position } = self.verified();
+        let closed = self.network.current().latest().ledger_head;
+        let verified = if epoch <= closed.epoch { position.min(closed.position) } else { position };
+        verified.max(Position(self.given.load(Relaxed)))
     }
 
     pub fn verified(&self) -> Seen {

@@ -3,7 +3,7 @@
 mod gauges;
 mod overdue;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,6 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::gauges::{Gauges, LaneGauges};
 use super::balancer::{Balancer, Choice};
-use super::by_tag::ByTag;
 use super::call::{Call, Refusal, Tag};
 use super::health::{Fault, Validator};
 use super::limits;
@@ -58,7 +57,7 @@ pub struct Policy<V> {
     balancer: Balancer<V>,
     rng: SeededRng,
     /// Every call that has not ended. Those from `unsent` on have never been sent, and are the queue.
-    calls: ByTag<Call<V>>,
+    calls: BTreeMap<Tag, Call<V>>,
     unsent: Tag,
     next_tag: Tag,
     /// Calls that must go again: now, after a back-off, or once the network commits again.
@@ -84,7 +83,7 @@ impl<V: Validator> Policy<V> {
             progress,
             balancer: Balancer::new(if kind == Kind::Submissions { limits::INITIAL_CREDIT } else { 0 }),
             rng: SeededRng::seed_from_u64(seed),
-            calls: ByTag::new(),
+            calls: BTreeMap::new(),
             unsent: 0,
             next_tag: 0,
             retries: BTreeSet::new(),
@@ -115,7 +114,7 @@ impl<V: Validator> Policy<V> {
         }
         let tag = self.next_tag;
         self.next_tag += 1;
-        self.calls.push(tag, Call::new(cost));
+        self.calls.insert(tag, Call::new(cost));
         tag
     }
 
@@ -332,10 +331,8 @@ impl<V: Validator> Policy<V> {
     }
 
     fn send_new(&mut self, now: Time) {
-        let Some((tag, call)) = self.calls.from(self.unsent).next() else { return };
-        // Calls that were cancelled in the queue are passed over only once.
-        self.unsent = tag;
-        let oldest = self.calls.oldest().expect("there is a call");
+        let Some((&tag, call)) = self.calls.range(self.unsent..).next() else { return };
+        let oldest = *self.calls.keys().next().expect("there is a call");
         if tag - oldest < limits::MAX_CALLS
             && let Choice::Use(validator) = self.balancer.choose(now, tag, call)
         {
