@@ -63,9 +63,14 @@ impl Pledge {
         &self.record
     }
 
-    /// Whether the block log must be synced first.
+    /// Whether it adds or erases a key.
+    pub fn changes_keys(&self) -> bool {
+        self.keyring.is_some()
+    }
+
+    /// Whether the block log must be synced before it is released.
     pub fn vouches_for_log(&self) -> bool {
-        self.keyring.is_some() || self.vouches_for_log
+        self.changes_keys() || self.vouches_for_log
     }
 
     /// Persists a batch of pledges with one write, and releases one [`Signed`] for each. The pledges must be

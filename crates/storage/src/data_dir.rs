@@ -32,6 +32,8 @@ pub struct Options {
     pub words_per_page: u32,
     /// How many threads share the work of recovery.
     pub redo_threads: usize,
+    /// With two, the log and the signing record are synced side by side, so a vote waits for one sync.
+    pub sync_threads: usize,
     /// A segment ends at the first sync after it reaches this size. Start-up reads about one, and
     /// its index is in memory until then.
     pub segment_bytes: u64,
@@ -68,6 +70,7 @@ impl Default for Options {
             unjournaled_hashes: 8192,
             words_per_page: 12,
             redo_threads: 1,
+            sync_threads: 1,
             segment_bytes: 64 << 20,
             salt: 0,
             archive: None,

@@ -2,7 +2,7 @@
 //! and the archive. `docs/storage.md` gives the formats, and the argument for each order of writes.
 //!
 //! A driver opens a [`Store`], gives it batches of [`Task`]s, one [`Lane`] to a thread, and passes on the
-//! [`TaskResult`]s. The crate has no clock, and starts no thread unless [`Options::redo_threads`] allows it, so the
+//! [`TaskResult`]s. The crate has no clock, and starts no thread unless its [`Options`] allow it, so the
 //! simulator runs it unchanged on a disk that it can break.
 //!
 //! | Module | Owns |
@@ -26,6 +26,7 @@ mod disk;
 mod error;
 mod file_names;
 mod log;
+mod parallel;
 mod public;
 mod recovery;
 mod signing;

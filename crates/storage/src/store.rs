@@ -49,7 +49,7 @@ use crate::task::{
     ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
     TaskResult,
 };
-use crate::{Archive, Disk, Options, StoreError, backup, recovery};
+use crate::{Archive, Disk, Options, StoreError, backup, parallel, recovery};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
@@ -412,15 +412,25 @@ impl Store {
                 _ => return Err(WRONG_LANE),
             }
         }
-        log.write(sync || pledges.iter().any(Pledge::vouches_for_log))?;
+        let syncs_log = sync || pledges.iter().any(Pledge::vouches_for_log);
+        // A record may reach its disk before the blocks do, as it may reach the cosigner, since no signature leaves until both
+        // are there. But no key may be erased before the checkpoint that retires it is safe.
+        let may_overlap = !pledges.is_empty() && !pledges.iter().any(Pledge::changes_keys);
+        let persist = || Pledge::persist(pledges, |keyring, record| signing_folder.save(keyring, record));
+        let signed = if may_overlap && syncs_log && !log.is_synced() {
+            let (threads, log) = (self.dir.options().sync_threads, Mutex::new(&mut *log));
+            let (written, signed) = parallel::join(threads, || log.lock().write(true), persist);
+            written.and(signed)?
+        } else {
+            log.write(syncs_log)?;
+            persist()?
+        };
         let (written, synced) = self.logged();
         if sync || (written, synced) != before {
             report(TaskResult::Logged { written, synced });
         }
-        if !pledges.is_empty() {
-            report(TaskResult::Signed(Pledge::persist(pledges, |keyring, record| {
-                signing_folder.save(keyring, record)
-            })?));
+        if !signed.is_empty() {
+            report(TaskResult::Signed(signed));
         }
         log.tidy()
     }

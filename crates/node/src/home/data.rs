@@ -70,6 +70,7 @@ impl Home {
         Ok(Options {
             cache_bytes: config.cache_mib << 20,
             redo_threads: config.cores(),
+            sync_threads: 2,
             segment_bytes: config.history.segment_kib as u64 * 1024,
             salt: crate::rng().next_u64(),
             archive: self.archive(&config.history)?,

@@ -212,7 +212,7 @@ impl Log {
     }
 
     /// Whether everything but witnesses has been synced.
-    fn is_synced(&self) -> bool {
+    pub fn is_synced(&self) -> bool {
         self.wanted + self.frames.unsynced() <= self.frames.end()
     }
 }

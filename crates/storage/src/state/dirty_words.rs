@@ -12,8 +12,8 @@ use epochal_ledger::{CHUNK_BYTES, Effects, PAGE_BYTES, PAGES_PER_CHUNK, PageInde
 use epochal_protocol::Position;
 use parking_lot::Mutex;
 
+use crate::parallel;
 use crate::state::latest::{Latest, keep_latest};
-use crate::state::parallel;
 use crate::state::watermarks::{BANDS, band_of};
 
 const CHUNK_PAGES: u64 = PAGES_PER_CHUNK as u64;

@@ -11,7 +11,8 @@ use crate::error::Result;
 use crate::file_names::SegmentName;
 use crate::log::index::IndexHead;
 use crate::log::record::{LogRecord, Step};
-use crate::state::{parallel, sync_effects};
+use crate::parallel;
+use crate::state::sync_effects;
 use crate::{Advice, Disk, DiskFile, StoreError};
 
 /// A segment that may hold effects.

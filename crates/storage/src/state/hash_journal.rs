@@ -15,9 +15,9 @@ use epochal_protocol::{Hash, Position};
 
 use crate::disk::frame::{Frame, Frames};
 use crate::error::Result;
+use crate::parallel;
 use crate::state::latest::{Latest, keep_latest};
 use crate::state::pages::Pages;
-use crate::state::parallel;
 use crate::{Advice, Disk, DiskFile};
 
 /// A file's name is this, followed by the position after which its first batch begins.

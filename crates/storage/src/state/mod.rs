@@ -15,7 +15,6 @@ pub mod file;
 pub mod hash_journal;
 mod latest;
 pub mod pages;
-mod parallel;
 mod patches;
 pub mod redo;
 pub mod redone_root;

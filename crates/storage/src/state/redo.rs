@@ -12,10 +12,10 @@ use rustc_hash::FxHashSet;
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
+use crate::parallel;
 use crate::state::effects::{self, LogSegment};
 use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
-use crate::state::parallel;
 use crate::state::watermarks::Watermarks;
 
 /// The inputs of one redo.

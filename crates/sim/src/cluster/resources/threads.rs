@@ -15,12 +15,13 @@ use crate::{MachineId, Verdict, World};
 #[derive(Clone, Copy)]
 pub(crate) struct DiskCounters {
     bytes: u64,
-    syncs: u64,
+    /// Those of the data disk, and of the keys disk.
+    syncs: [u64; 2],
 }
 
 impl DiskCounters {
     pub(crate) fn of(data: &FaultyDisk, keys: &FaultyDisk) -> Self {
-        Self { bytes: data.bytes_moved() + keys.bytes_moved(), syncs: data.syncs() + keys.syncs() }
+        Self { bytes: data.bytes_moved() + keys.bytes_moved(), syncs: [data.syncs(), keys.syncs()] }
     }
 }
 
@@ -118,7 +119,10 @@ impl World {
         reports: Vec<TaskResult>,
     ) {
         let after = DiskCounters::of(&self.machines[id].data, &self.machines[id].keys);
-        let (bytes, syncs) = (after.bytes - before.bytes, (after.syncs - before.syncs) as u32);
+        let [data, keys] = [0, 1].map(|disk| (after.syncs[disk] - before.syncs[disk]) as u32);
+        // A record is synced beside the log, unless a keyring is saved too.
+        let (bytes, syncs) =
+            (after.bytes - before.bytes, if keys == 1 { data.max(keys) } else { data + keys });
         let costs = self.costs();
         let cost = costs.of_usage(noted) + costs.sync * syncs + costs.disk_kib * bytes.div_ceil(1024) as u32;
         self.run_on(

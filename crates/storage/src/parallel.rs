@@ -1,4 +1,4 @@
-//! Spreads the work of recovery over processors, which have nothing else to do until it ends.
+//! Runs work side by side: that of recovery, and the two syncs of a vote.
 
 use std::sync::mpsc;
 
