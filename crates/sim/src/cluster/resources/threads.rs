@@ -146,7 +146,7 @@ impl World {
     /// The syncs of different lanes and nodes overlap, as they do on a solid-state disk.
     pub(super) fn on_batch_written(&mut self, id: MachineId, batch: Batch) {
         let mean = self.host(id).spec.sync * self.machines[id].slowness;
-        let syncing = (0..batch.syncs).map(|_| self.rng.about(mean)).sum();
+        let syncing = (0..batch.syncs).map(|_| self.rng.about(mean) + self.machines[id].sync_delay).sum();
         self.after(syncing, id, Step::BatchSynced(batch));
     }
 }

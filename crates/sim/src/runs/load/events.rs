@@ -36,6 +36,7 @@ enum Action {
     Restore {
         keys: bool,
     },
+    SlowSyncs(Duration),
     Isolate,
     Heal,
     Join {
@@ -82,6 +83,7 @@ impl FromStr for ScriptedEvent {
             "wipe-cosigner" => Action::Cosigner(World::wipe_cosigner),
             "backup-cosigner" => Action::Cosigner(World::back_up_cosigner),
             "restore-cosigner" => Action::Cosigner(World::restore_cosigner),
+            "slow-syncs" => Action::SlowSyncs(ms(number(value)?)),
             "isolate" => Action::Isolate,
             "heal" => Action::Heal,
             "join" => Action::Join { stake: number(value)? },
@@ -144,6 +146,7 @@ impl ScriptedEvent {
                 }
             }
             Action::Cosigner(act) => act(world, id),
+            Action::SlowSyncs(delay) => world.machines[id].sync_delay = delay,
             Action::Backup => world.back_up(id),
             Action::Restore { keys } => world.restore(id, keys),
             Action::Join { stake } if id == world.machines().len() => {
