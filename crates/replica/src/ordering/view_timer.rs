@@ -26,6 +26,8 @@ const LONG_TERM: Duration = Duration::from_millis(1400);
 const MAX_EXTENSION: Duration = Duration::from_millis(3000);
 /// A round passes through about this many threads and disks, one after another.
 const DELAYS_IN_A_ROUND: u32 = 5;
+/// A view's first proposal and its votes each wait for the sync that is under way, and then for their own.
+const SYNCS_IN_A_ROUND: u32 = 4;
 /// The longest round that our own delays excuse, until views fail. A turn lasts three such rounds and a term, so a
 /// Byzantine leader cannot use a hiccup that all have shared to cost a client five seconds.
 const MAX_EXCUSED: Duration = Duration::from_secs(1);
@@ -131,7 +133,9 @@ impl ViewTimer {
             term: term.saturating_sub(self.overtime.min(grace)),
             grace: grace + leeway(cx, timing),
             ceiling: self.ceiling.at_least(configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION),
-            least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now)).min(self.pacemaker.back_off(MAX_EXCUSED)),
+            least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now))
+                .min(self.pacemaker.back_off(MAX_EXCUSED))
+                .max(SYNCS_IN_A_ROUND * timing.quorum_sync()),
             needed: (DELAYS_IN_A_ROUND * timing.quorum_delay()).max(self.failures.allowance()),
         }
     }

@@ -134,6 +134,11 @@ impl Timing {
         self.own_sync.get()
     }
 
+    /// How long the quickest quorum takes to put a signature on record.
+    pub fn quorum_sync(&self) -> Duration {
+        self.quorum_sync
+    }
+
     fn fixed_delay(&self, cx: &Context) -> Duration {
         pacer::fixed_delay(cx.round_trip, self.quorum_sync)
     }
