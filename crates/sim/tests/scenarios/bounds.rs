@@ -39,11 +39,12 @@ fn a_replay_of_more_than_may_be_held_in_memory_ends() -> Verdict {
     Ok(())
 }
 
-/// With the default settings, half a million entries are the most that a node with a small state replays.
+/// With the default settings, half a million entries are the most that a node with a small state replays. The first certificate
+/// that it hears of can be a term old, which is 12,500 entries.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_node_that_is_too_far_behind_for_a_replay_syncs_the_state_and_backfills() -> Verdict {
-    let mut world = laggard_behind_by(510_000, "")?;
+    let mut world = laggard_behind_by(520_000, "")?;
     laggard_is_needed(&mut world)?;
     assert_eq!(world.coverage.count("StateSyncEnded"), 1);
     wait(&mut world, "it has the history too", |world| world.coverage.count("HistoryComplete") > 0)

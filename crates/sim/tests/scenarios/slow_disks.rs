@@ -13,7 +13,7 @@ fn the_rate_is_kept(sync_ms: u32) -> Verdict {
     assert_eq!((report.handovers, report.unresolved()), (1, 0), "{report}");
     // A rate below that offered would leave a backlog, and waits that grow for fifty seconds.
     let syncs = |count: u32| f64::from(count * sync_ms);
-    assert!(report.whole.p50_ms < syncs(8) && report.whole.max_ms < syncs(14) + 2000.0, "{report}");
+    assert!(report.whole.p50_ms < syncs(6) && report.whole.max_ms < syncs(14) + 2000.0, "{report}");
     assert!(report.longest_gap_ms < 10_000.0 && report.timeline[57].p99_ms < 100.0, "{report}");
     Ok(())
 }
