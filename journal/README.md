@@ -156,6 +156,8 @@ a transfer's. The files and types that they name may have moved.
 | 1260 | [A stream and a budget for each class of traffic](1260-streams-and-budgets.md) | Supersedes 615, 860 and 864 |
 | 1261 | [A page is not asked for again while it is still arriving](1261-an-answer-that-is-still-arriving.md) | |
 | 1262 | [A budget for fetches while processors are short, and what is left of K20 and O8](1262-a-budget-for-fetches.md) | Supersedes the queues of 199 and 616 |
+| 1242 | [Bundling is an explicit call, with the caller's store](1242-bundling.md) | |
+| 1243 | [The SDK's time goes to cold memory, and small changes do not show](1243-where-the-sdks-time-goes.md) | |
 
 ## Signatures, memory and operations
 
@@ -200,6 +202,7 @@ a transfer's. The files and types that they name may have moved.
 | 1106 | [What the cosigner costs, and a lighter scale model](1106-the-cosigners-cost-and-a-lighter-model.md) | |
 | 1080 | [Cosigners in the lab and in the outside checker](1080-cosigners-in-the-lab.md) | |
 | 1240 | [The lab slows syncs from outside, and an unfinished run leaves a file](1240-slow-disks-and-unfinished-runs.md) | |
+| 1241 | [The lab at thirty million transfers](1241-the-lab-at-thirty-million-transfers.md) | |
 | 1100 | [The upgrade, parity and the export, tried by someone who did not write them](1100-a-second-reader-on-the-upgrade.md) | |
 | 1101 | [The tests that went with accepted loss, the throttle and U24, checked by a second reader](1101-the-tests-that-went-with-three-mechanisms.md) | |
 | 1130 | [Epochs must close while block time is far ahead](1130-block-time-that-is-far-ahead.md) | |

@@ -38,8 +38,8 @@ pub struct Scenario {
     #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
     pub two_phase: Option<u32>,
     /// Sends transfers through the SDK's bundler, with this interval between a client's bundles
-    // It multiplies the rate that validators can take, once clients send several transfers in an interval (journal 1242). It is
-    // off because headline figures have a signature for each transfer. Turn it on for a row of its own.
+    // With 50 busy clients it saved five signatures in six (journal 1242). It is off because headline figures have a
+    // signature for each transfer. Turn it on for a row of its own.
     #[arg(long, value_name = "MS")]
     pub bundle_ms: Option<u16>,
     /// Offers full requests: a client's transfers fall due this many at a time, and share a signature
