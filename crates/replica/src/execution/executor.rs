@@ -10,7 +10,7 @@ use epochal_ledger::{
     ChunkIndex, DraftChunk, FetchedPages, Held, Ledger, PageFetch, PageIndex, RECORDS_PER_PAGE,
 };
 use epochal_protocol::state_tree::address_of;
-use epochal_protocol::{Balance, CommitProof, Entry, Epoch, Payload, Request, Time};
+use epochal_protocol::{Balance, CommitProof, Entry, Epoch, Payload, Request, Sender, Slot, Time};
 
 use super::command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Purpose, Query, Report};
 use crate::sync::state::ChunkRequest;
@@ -61,6 +61,8 @@ struct Waiting<T> {
     pages: usize,
     outstanding: usize,
     fetched: Vec<FetchedPages>,
+    /// For a query: whether the pages of its accounts' owners have been asked for. Only the accounts' own pages say which those are.
+    has_sought_owners: bool,
 }
 
 #[derive(Default)]
@@ -80,7 +82,14 @@ impl Outputs {
 
     fn enqueue<T>(&mut self, work: T) -> Waiting<T> {
         self.tickets += 1;
-        Waiting { work, ticket: self.tickets, pages: 0, outstanding: 0, fetched: Vec::new() }
+        Waiting {
+            work,
+            ticket: self.tickets,
+            pages: 0,
+            outstanding: 0,
+            fetched: Vec::new(),
+            has_sought_owners: false,
+        }
     }
 
     fn fetch<T>(&mut self, waiting: &mut Waiting<T>, fetches: Vec<PageFetch>, purpose: Purpose) {
@@ -234,6 +243,13 @@ impl Executor {
         let (Some(place), Some(open)) = (ready, &mut self.open) else { return Ok(()) };
         let waiting = &mut self.queries[place];
         open.ledger.state().offer(waiting.fetched.drain(..));
+        if !std::mem::replace(&mut waiting.has_sought_owners, true) {
+            let fetches = open.fetches_for_owners(&waiting.work)?;
+            self.out.fetch(waiting, fetches, Purpose::Query);
+            if !waiting.is_ready() {
+                return Ok(());
+            }
+        }
         match (&waiting.work, open.commit_proof.clone()) {
             (Query::Balances(calls), Some(commit_proof)) => {
                 self.out.report(open.prove(calls, &commit_proof)?)
@@ -361,6 +377,19 @@ impl OpenLedger {
             Query::Pages(pages) => pages.iter().map(|page| page.0 * RECORDS_PER_PAGE).collect(),
         };
         self.ledger.state().plan_fetches(addresses)
+    }
+
+    /// The proof of the governors' freeze needs each owner's slot. Its other leaves are few, and every read keeps them cached.
+    fn fetches_for_owners(&mut self, query: &Query) -> Result<Vec<PageFetch>, Fatal> {
+        let (Query::Balances(calls), mut slots) = (query, Vec::new()) else { return Ok(Vec::new()) };
+        for &(_, subject) in calls {
+            if let Subject::Account(id) = subject
+                && let Some(account) = self.ledger.account(id)?
+            {
+                slots.extend(self.ledger.address_of(Slot::Window(Sender::Client(account.owner))));
+            }
+        }
+        Ok(self.ledger.state().plan_fetches(slots))
     }
 
     fn prove(&mut self, calls: &[(CallId, Subject)], commit_proof: &CommitProof) -> Result<Report, Fatal> {

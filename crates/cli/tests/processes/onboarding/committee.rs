@@ -43,6 +43,31 @@ fn a_founding_profile_pays_after_every_founder_has_left_or_moved() {
     banks.run('a', PAY);
     refresh();
     read();
+
+    // This profile has missed every move, its own bank's too, so it needs the edit that the guide describes.
+    banks.run('b', "! epochal balance 0 --timeout 3s");
+    let (old, new) = (banks.url('b'), banks.home('b').config().unwrap().api_url.unwrap());
+    banks.run('b', &format!("cd home; sed -i 's,{old},{new},' epochal.toml; (echo 'endpoint: {new}'; cat api.pem) >> banks.pem"));
+    banks.run('b', "epochal balance 0");
+
+    let as_d = format!(
+        "epochal status --endpoint {} --token-file ../d/home/own.token --json 2>&1 || true",
+        banks.url(NEWCOMER)
+    );
+    assert!(banks.run(NEWCOMER, &as_d).contains("voting"));
+    banks.carry("epochal governor remove 3");
+    until("the removed bank is shut out", || banks.run(NEWCOMER, &as_d).contains("token_rejected"));
+}
+
+#[test]
+fn a_founder_refuses_a_genesis_that_lists_another_endpoint_for_it() {
+    let cluster = crate::cluster::Cluster::found(&[1000], "");
+    let path = cluster.path().join("genesis.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&cluster.endpoint(0), &cluster.endpoint(1)))
+        .unwrap();
+    let digest = cluster.json("genesis digest genesis.json")["digest"].take();
+    let install = format!("genesis install genesis.json --home node-0 --digest {}", digest.as_str().unwrap());
+    cluster.fails(&install, 1, "lists other endpoints or credentials");
 }
 
 #[test]

@@ -46,11 +46,15 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
+        Self::with_owners(1)
+    }
+
+    fn with_owners(owners: u32) -> Self {
         let mut genesis = testing::genesis(&[1]);
         let (currency, first_owner) = (genesis.rules.stake_currency, ClientId(0));
-        genesis.clients = vec![GenesisClient { member: MemberId(0), key: node_key(9).public() }];
-        genesis.accounts =
-            vec![AccountRun { count: ACCOUNTS, balance: 100, currency, first_owner, owners: 1 }];
+        genesis.clients =
+            vec![GenesisClient { member: MemberId(0), key: node_key(9).public() }; owners as usize];
+        genesis.accounts = vec![AccountRun { count: ACCOUNTS, balance: 100, currency, first_owner, owners }];
         let (source, mut hashes) = (Arc::new(CountedPages::default()), BTreeMap::new());
         let built = genesis.build::<BadGenesis>(std::iter::empty(), |index, page, hash| {
             source.pages.insert(index, page);
@@ -123,6 +127,14 @@ fn a_read_of_a_cold_account_delays_no_block() {
     assert_eq!(Vec::from_iter(rig.fetches.iter().map(Fetch::is_urgent)), [false, true]);
     assert!(!rig.fetches.iter().any(Fetch::is_warming));
     assert!(matches!(rig.finish_fetch(1)[..], [Report::Executed(0, ..)]));
+    assert!(matches!(&rig.finish_fetch(0)[..], [Report::Balances(answers)] if answers[0].1.is_ok()));
+}
+
+#[test]
+fn a_read_waits_apart_for_the_page_of_its_accounts_owner_too() {
+    let mut rig = Rig::with_owners(8_000);
+    rig.read(COLD[0]);
+    assert!(rig.finish_fetch(0).is_empty());
     assert!(matches!(&rig.finish_fetch(0)[..], [Report::Balances(answers)] if answers[0].1.is_ok()));
 }
 
