@@ -44,7 +44,7 @@ The threads for peers take 100 µs for each transfer, against 23 with no flood. 
 The last column shows that it is near the limit with next to no flood.
 
 It was not kept. It does not meet the limit, and the scenarios in `sieges` and `slow_checks` load a leader with forgeries, so they would have passed without testing anything. It is worth taking up once they use true signatures.
-The commit is "Shut out a peer that forwards a forgery".
+The code is in 9a51baf1.
 
 ## O8 is not a matter of links
 

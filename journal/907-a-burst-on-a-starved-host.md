@@ -19,3 +19,11 @@ The simulator also shows that a burst costs more than a level load: while the co
 **No fix was tried.** Less credit would move the queue to the client, where the checker does not count it, and no request would settle sooner. Any host is too slow for some burst.
 
 **Test.** `load::a_starved_host_saves_a_burst_in_thirty_seconds` is expected to fail, with 52 s. The test before it shows that the cores are full meanwhile, that all is saved in the end, and that a quick host keeps the limit. Neither measures the wait to be read.
+
+## A silent stream after a pause
+
+`outsider promises -script long-pauses -seed 58317` once found a stream silent for 2.33 s, against a limit of 2, just after all four nodes had resumed. That was at 1b93e7e4, and its cause was not found.
+Two later runs of the same seed on a busy machine, with [streams](1260-streams-and-budgets.md) and paced handshakes, had 0.8 and 1.3 s. That does not show it to be fixed, and it has no test.
+
+One suspect is unproved. A job that spans the pause counts as a wait of 35 s for a processor, so the clients' threads take their longest rests just when every caller dials again.
+[Journal 1262](1262-a-budget-for-fetches.md#o8-is-not-a-matter-of-links) has the arithmetic of the burst itself.

@@ -156,6 +156,7 @@ a transfer's. The files and types that they name may have moved.
 | 1260 | [A stream and a budget for each class of traffic](1260-streams-and-budgets.md) | Supersedes 615, 860 and 864 |
 | 1261 | [A page is not asked for again while it is still arriving](1261-an-answer-that-is-still-arriving.md) | |
 | 1262 | [A budget for fetches while processors are short, and what is left of K20 and O8](1262-a-budget-for-fetches.md) | Supersedes the queues of 199 and 616 |
+| 1263 | [What a message costs the peers' thread: no gain found](1263-the-cost-of-a-message.md) | |
 | 1242 | [Bundling is an explicit call, with the caller's store](1242-bundling.md) | |
 | 1243 | [The SDK's time goes to cold memory, and small changes do not show](1243-where-the-sdks-time-goes.md) | |
 
