@@ -34,6 +34,8 @@ address. The gain of 1fdb0b2b is within the noise.
 - **A compression function of our own.** The five lone compressions were 20% of the profile, and the forty in lanes 12%. Three of the five end in part of
   a block, which the lanes of `blake3` cannot take, and padding would change the roots. So `simd_hash/uneven.rs` has the function on `fearless_simd`. Its test compares
   every length up to 1,099 with `blake3`, on each set of instructions that the processor has. It was timed only with AVX-512, and has not run on ARM.
+  **It was taken out again**, and is in fb3f1ee8. A second copy of a hash on which all validators must agree is too much risk for its gain, which is at most the 0.4 µs of its row, and none of it serial.
+  The last blocks go through `blake3` one at a time again. The totals in the table were measured with it.
 - **No second path for a transfer's rules.** Only decoding is skipped. Every transfer still goes through `accounts::pay`.
 
 ## What failed, and what was not built

@@ -3,16 +3,22 @@
 //! This uses an interface that `blake3` does not document, so the version is pinned, and the tests compare every
 //! kind of result with the plain `keyed_hash`.
 
-mod lanes;
-mod uneven;
-
-use blake3::platform::{Platform, words_from_le_bytes_32};
+use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, IncrementCounter};
 use borsh::BorshSerialize;
 use epochal_protocol::{Domain, Entry};
 
-use lanes::{CHUNK_END, CHUNK_START, KEYED_HASH, ROOT};
-pub(crate) use lanes::{LANES, Node};
+/// A hash as bare bytes, so that two neighbours in a slice are their parent's input.
+pub(crate) type Node = [u8; 32];
+
+// BLAKE3's flags, from table 3 of its specification.
+const CHUNK_START: u8 = 1;
+const CHUNK_END: u8 = 2;
+const ROOT: u8 = 8;
+const KEYED_HASH: u8 = 16;
+
+/// The most lanes that any processor has.
+pub(crate) const LANES: usize = 16;
 
 /// Values are encoded and hashed in groups of these sizes at most, so that their encodings stay in the first-level cache.
 const VALUES_AT_ONCE: usize = 128;
@@ -22,7 +28,18 @@ const BYTES_AT_ONCE: usize = 28 << 10;
 #[inline]
 pub(crate) fn hash_each_into<'a, const N: usize>(
     domain: Domain,
+    inputs: impl Iterator<Item = &'a [u8; N]>,
+    hashes: &mut Vec<Node>,
+) {
+    compress_each_into(domain, inputs, CHUNK_END | ROOT, hashes);
+}
+
+/// The same with the chaining value after each input, taken as the start of a chunk. Its last block gets the flags `last`.
+#[inline]
+fn compress_each_into<'a, const N: usize>(
+    domain: Domain,
     mut inputs: impl Iterator<Item = &'a [u8; N]>,
+    last: u8,
     hashes: &mut Vec<Node>,
 ) {
     const { assert!(N <= blake3::CHUNK_LEN && N.is_multiple_of(BLOCK_LEN)) };
@@ -36,7 +53,7 @@ pub(crate) fn hash_each_into<'a, const N: usize>(
         let padded = if used == 1 { 1 } else { used.next_multiple_of(platform.simd_degree()).min(LANES) };
         let done = hashes.len();
         hashes.extend_from_slice(&[Node::default(); LANES]);
-        let (output, last) = (hashes[done..].as_flattened_mut(), CHUNK_END | ROOT);
+        let output = hashes[done..].as_flattened_mut();
         platform.hash_many(
             &lanes[..padded],
             &key,
@@ -98,12 +115,11 @@ impl Digests {
     }
 
     fn hash_encoded(&mut self) {
-        let (mut inputs, mut start, done) = ([&[][..]; VALUES_AT_ONCE], 0, self.hashes.len());
+        let (mut inputs, mut start) = ([&[][..]; VALUES_AT_ONCE], 0);
         for (input, &end) in inputs.iter_mut().zip(&self.ends) {
             *input = &self.bytes[std::mem::replace(&mut start, end)..end];
         }
-        self.hashes.resize(done + self.ends.len(), Node::default());
-        uneven::hash_each(self.domain, &inputs[..self.ends.len()], &mut self.hashes[done..]);
+        self.hashes.extend(hash_short_inputs(self.domain, &inputs[..self.ends.len()]));
         self.bytes.clear();
         self.ends.clear();
     }
@@ -114,4 +130,50 @@ pub(crate) fn hash_entries(entries: &[Entry]) -> Vec<Node> {
     let mut digests = Digests::with_capacity(Domain::ENTRY, entries.len());
     entries.iter().for_each(|entry| digests.push(entry));
     digests.finish()
+}
+
+/// The hash of each input. Those about as long as the entry of a single transfer share the lanes. Longer ones have few
+/// hashes for each transfer in any case.
+fn hash_short_inputs(domain: Domain, inputs: &[&[u8]]) -> Vec<Node> {
+    let mut hashes = vec![None; inputs.len()];
+    hash_those_just_above::<{ 2 * BLOCK_LEN }>(domain, inputs, &mut hashes);
+    hash_those_just_above::<{ 3 * BLOCK_LEN }>(domain, inputs, &mut hashes);
+    hashes.into_iter().zip(inputs).map(|(hash, input)| hash.unwrap_or_else(|| domain.hash(input).0)).collect()
+}
+
+/// Hashes the inputs that are longer than `N` by at most one block. The lanes take only whole blocks, so they compress
+/// the first `N` bytes, and each last block is compressed alone.
+fn hash_those_just_above<const N: usize>(domain: Domain, inputs: &[&[u8]], hashes: &mut [Option<Node>]) {
+    let fitting =
+        inputs.iter().zip(hashes).filter(|(input, _)| (N + 1..=N + BLOCK_LEN).contains(&input.len()));
+    let (heads, tails): (Vec<_>, Vec<_>) = fitting
+        .map(|(input, hash)| {
+            let (head, tail) = input.split_first_chunk::<N>().expect("it is longer");
+            (head, (tail, hash))
+        })
+        .unzip();
+    let (platform, mut chaining_values) = (Platform::detect(), Vec::new());
+    compress_each_into(domain, heads.into_iter(), 0, &mut chaining_values);
+    for (chaining_value, (tail, hash)) in chaining_values.iter().zip(tails) {
+        let (mut words, mut block) = (words_from_le_bytes_32(chaining_value), [0; BLOCK_LEN]);
+        block[..tail.len()].copy_from_slice(tail);
+        platform.compress_in_place(&mut words, &block, tail.len() as u8, 0, KEYED_HASH | CHUNK_END | ROOT);
+        *hash = Some(le_bytes_from_words_32(&words));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_of_any_lengths_in_any_number_agree_with_hashing_one_at_a_time() {
+        let value = |len: usize| Vec::from_iter((0..len).map(|at| (at * 7 + len) as u8));
+        for count in (0..40).chain([1100]) {
+            let values = Vec::from_iter((0..count).map(|nth| value(nth * 67 % 1100)));
+            let mut digests = Digests::with_capacity(Domain::ENTRY, count);
+            values.iter().for_each(|value| digests.push(value));
+            assert!(values.iter().map(|value| Domain::ENTRY.digest(value).0).eq(digests.finish()), "{count}");
+        }
+    }
 }
