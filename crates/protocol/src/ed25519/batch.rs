@@ -14,6 +14,9 @@ pub enum BatchVerifier {
     /// `ed25519-zebra`, which also checks every single signature.
     #[default]
     Portable,
+    /// `commonware-cryptography`, on the same arithmetic, with a cache of decompressed keys.
+    #[cfg(feature = "simd-ed25519")]
+    CachedKeys,
     /// `commonware-cryptography-curve25519`, which its authors mark as alpha.
     #[cfg(feature = "simd-ed25519")]
     Simd,
@@ -29,6 +32,14 @@ impl BatchVerifier {
         if std::arch::is_x86_feature_detected!("avx512ifma") {
             return Self::Simd;
         }
+        Self::fastest_without_ifma()
+    }
+
+    /// The fastest on a processor without AVX-512 IFMA.
+    pub fn fastest_without_ifma() -> Self {
+        #[cfg(feature = "simd-ed25519")]
+        return Self::CachedKeys;
+        #[cfg(not(feature = "simd-ed25519"))]
         Self::Portable
     }
 
@@ -64,6 +75,10 @@ impl BatchVerifier {
                     batch.queue((signed_message.key.0.into(), signed_message.signature.0.into(), &message));
                 }
                 batch.verify(rng).is_ok()
+            }
+            #[cfg(feature = "simd-ed25519")]
+            Self::CachedKeys => {
+                super::cached_keys::accepts(signed_messages, &SigningDomain::Request.namespace(network), rng)
             }
             #[cfg(feature = "simd-ed25519")]
             Self::Simd => {

@@ -2,6 +2,8 @@
 
 mod batch;
 #[cfg(feature = "simd-ed25519")]
+mod cached_keys;
+#[cfg(feature = "simd-ed25519")]
 mod simd;
 #[cfg(test)]
 mod tests;
@@ -42,9 +44,14 @@ const SMALL_ORDER: [[u128; 2]; 7] = [
 impl PublicKey {
     /// Whether anyone can sign for this key. Under ZIP-215 that is so for a point of small order, such as all zeros.
     pub fn has_small_order(&self) -> bool {
-        let [low, high] = [0, 1].map(|half| u128::from_le_bytes(self.0.as_chunks().0[half]));
+        let [low, high] = self.words();
         // The top bit is the sign of x.
         SMALL_ORDER.contains(&[high & (u128::MAX >> 1), low])
+    }
+
+    /// Its two halves as numbers, the low one first. They are quicker to compare than bytes.
+    pub(crate) fn words(&self) -> [u128; 2] {
+        [0, 1].map(|half| u128::from_le_bytes(self.0.as_chunks().0[half]))
     }
 }
 

@@ -20,6 +20,8 @@ const ORDER: &str = "edd3f55c1a631258d69cf7a2def9de14000000000000000000000000000
 const VERIFIERS: &[BatchVerifier] = &[
     BatchVerifier::Portable,
     #[cfg(feature = "simd-ed25519")]
+    BatchVerifier::CachedKeys,
+    #[cfg(feature = "simd-ed25519")]
     BatchVerifier::Simd,
 ];
 
