@@ -4,14 +4,14 @@
 //! has credit, and while its caller reads the responses. A refusal would cost the node work and the sender nothing;
 //! an unread socket is the other way round.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use epochal_api::{Credit, MAX_BATCH_CALLS};
 use epochal_replica::CallError;
 use futures_util::{Stream, StreamExt};
-use tokio::sync::mpsc;
+use tokio::task::coop;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tonic::{Status, Streaming};
 
@@ -19,6 +19,7 @@ use super::batches::{Message, Streamed};
 use super::{methods, responses};
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
+use crate::runtime::mailbox::Mailbox;
 use crate::runtime::waiters::{Labelled, ReplyTo};
 use crate::runtime::{credit, moderation};
 
@@ -26,36 +27,42 @@ use crate::runtime::{credit, moderation};
 pub struct Answers<M: Message> {
     caller: Caller,
     /// Gone once the caller has finished sending. The stream then ends with the last reply.
-    intake: Option<(Streaming<M>, mpsc::UnboundedSender<Labelled>)>,
+    intake: Option<Streaming<M>>,
     /// The calls of the latest message that there has been no credit for.
     unread: std::vec::IntoIter<M::Call>,
-    replies: mpsc::UnboundedReceiver<Labelled>,
+    replies: Mailbox<Labelled>,
     pending: Pending,
     /// `None` before the first response, which goes at once.
     last_response: Option<Instant>,
     timer: Pin<Box<Sleep>>,
 }
 
-/// The calls of one stream that are with the replica, counted by when they were read.
+/// The calls of one stream that are with the replica, counted by when they were read, oldest first.
 #[derive(Default)]
-struct Pending(BTreeMap<Instant, usize>);
+struct Pending(VecDeque<(Instant, usize)>);
 
 impl Pending {
     fn insert(&mut self, read_at: Instant) {
-        *self.0.entry(read_at).or_default() += 1;
+        match self.0.back_mut() {
+            Some((latest, count)) if *latest == read_at => *count += 1,
+            _ => self.0.push_back((read_at, 1)),
+        }
     }
 
     fn remove(&mut self, read_at: Instant) {
-        let count = self.0.get_mut(&read_at).expect("a call is answered once");
-        *count -= 1;
-        if *count == 0 {
-            self.0.remove(&read_at);
+        let nth = self.0.binary_search_by_key(&read_at, |(at, _)| *at).expect("a call is answered once");
+        self.0[nth].1 -= 1;
+        if self.0[nth].1 == 0 {
+            self.0.remove(nth);
+        }
+        if self.0.is_empty() {
+            self.0.shrink_to(16);
         }
     }
 
     /// When the call that has waited longest was read.
     fn oldest(&self) -> Option<Instant> {
-        self.0.keys().next().copied()
+        self.0.front().map(|(at, _)| *at)
     }
 }
 
@@ -65,29 +72,25 @@ impl<M: Message> Unpin for Answers<M> {}
 impl<M: Message> Answers<M> {
     /// Answers `calls` within the caller's credit.
     pub fn new(caller: Caller, calls: Streaming<M>) -> Self {
-        let ((reply_to, replies), now) = (mpsc::unbounded_channel(), Instant::now());
         Self {
             caller,
-            intake: Some((calls, reply_to)),
+            intake: Some(calls),
             unread: Vec::new().into_iter(),
-            replies,
+            replies: Mailbox::default(),
             pending: Pending::default(),
             last_response: None,
-            timer: Box::pin(sleep_until(now)),
+            timer: Box::pin(sleep_until(Instant::now())),
         }
     }
 
-    /// Moves the replies that are ready into the response. Returns false if there will never be another.
-    fn take_replies(&mut self, context: &mut Context, response: &mut M::Builder) -> bool {
-        let Poll::Ready(first) = self.replies.poll_recv(context) else { return true };
-        let Some(first) = first else { return false };
-        let mut next = Some(first);
-        while let Some(Labelled { label, read_at, reply, .. }) = next {
+    /// Moves the replies that are ready into the response.
+    fn take_replies(&mut self, context: &mut Context, response: &mut M::Builder) {
+        while !M::is_full(response)
+            && let Poll::Ready(Labelled { label, read_at, reply, .. }) = self.replies.poll_take(context)
+        {
             self.pending.remove(read_at);
             M::add(response, label, Ok(reply));
-            next = if M::is_full(response) { None } else { self.replies.try_recv().ok() };
         }
-        true
     }
 
     /// Passes calls to the replica while there is credit. Returns whether it stopped for want of that.
@@ -98,7 +101,7 @@ impl<M: Message> Answers<M> {
         response: &mut M::Builder,
     ) -> Result<bool, Status> {
         let (account, time) = (self.caller.account(M::Call::CLASS), credit::now());
-        while let Some((messages, replies)) = &mut self.intake {
+        while let Some(messages) = &mut self.intake {
             if !account.has_credit(time) {
                 return Ok(true);
             }
@@ -121,7 +124,7 @@ impl<M: Message> Answers<M> {
             };
             match call.parse() {
                 (label, Ok(call)) => {
-                    let (replies, has_heartbeat) = (replies.clone(), M::HAS_HEARTBEAT);
+                    let (replies, has_heartbeat) = (self.replies.address(), M::HAS_HEARTBEAT);
                     self.caller.submit(call, now, ReplyTo::Stream { replies, label, has_heartbeat });
                     self.pending.insert(now);
                 }
@@ -171,15 +174,19 @@ impl<M: Message> Stream for Answers<M> {
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let (this, now, mut response) = (self.get_mut(), Instant::now(), M::Builder::default());
-        if !this.take_replies(context, &mut response) {
-            return Poll::Ready(None);
-        }
+        // A stream that always has more to send must still give the thread's other tasks their turns.
+        let budget = ready!(coop::poll_proceed(context));
+        this.take_replies(context, &mut response);
         // Replies cannot keep calls from being read for long, since they run out unless more calls are.
         let is_blocked = !M::is_full(&response) && this.read_calls(context, now, &mut response)?;
         let heartbeat = this.next_heartbeat(now, is_blocked);
         if !M::is_empty(&response) || (M::HAS_HEARTBEAT && heartbeat <= now) {
+            budget.made_progress();
             this.last_response = Some(now);
             return Poll::Ready(Some(Ok(M::finish(response, || this.credit(now)))));
+        }
+        if this.intake.is_none() && this.pending.oldest().is_none() {
+            return Poll::Ready(None);
         }
         // Credit that other connections free wakes nobody, so a blocked stream looks again by the clock.
         let wake = match (M::HAS_HEARTBEAT, is_blocked) {

@@ -117,6 +117,11 @@ impl Driver {
                         shares.push_in_order(peer, machine.flow_of(&peer), (event, None));
                     }
                     Input::Event(event) => machine.handle(now, event),
+                    Input::Calls(calls) => {
+                        for (call_id, connection, call) in calls {
+                            machine.handle(now, Event::Call { call_id, connection, call });
+                        }
+                    }
                     Input::Stop(outcome) => {
                         return outcome.inspect(|()| self.threads.store(vec![Task::Sync]));
                     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochal_protocol::PublicKey;
-use epochal_replica::{Event, Message};
+use epochal_replica::{Call, CallId, ConnectionId, Event, Message};
 
 use crate::Result;
 use crate::p2p::Credit;
@@ -18,6 +18,8 @@ pub enum Input {
     Message { from: PublicKey, message: Message, credit: Credit },
     /// Likewise, from a stranger.
     Stranger { from: PublicKey, message: Message, credit: Credit },
+    /// Calls that one thread has read. They come together, so that they wake the replica once.
+    Calls(Vec<(CallId, ConnectionId, Call)>),
     /// Any other event for the replica.
     Event(Event),
     /// Ends the driver, with this outcome.

@@ -3,7 +3,7 @@
 //! - [`driver`] is the replica's thread. It reads the [`inbox`] and the [`clock`], and carries out actions.
 //! - [`shares`] divides that thread among the members whose messages wait.
 //! - [`threads`] run its jobs and storage tasks, which they take from a [`queue`].
-//! - [`dispatcher`] takes calls for it, within each connection's [`credit`], and [`waiters`] routes the replies back.
+//! - [`dispatcher`] takes calls for it, within each connection's [`credit`], and [`waiters`] routes the replies to each [`mailbox`].
 //! - [`listen`], [`lobby`], [`pending`] and [`http`] accept connections, give them turns, hold them until they authenticate, and serve HTTP.
 //! - [`moderation`] keeps the threads that serve clients from waking for every packet.
 
@@ -19,6 +19,7 @@ pub mod http;
 pub mod inbox;
 pub mod listen;
 pub mod lobby;
+pub mod mailbox;
 pub mod moderation;
 pub mod pending;
 pub mod probation;

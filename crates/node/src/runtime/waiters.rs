@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::limits;
 use crate::runtime::credit;
 use crate::runtime::inbox::{Inbox, Input};
+use crate::runtime::mailbox::Address;
 use crate::telemetry::metrics::Metrics;
 
 /// The replies of one turn of the replica, and its time.
@@ -35,7 +36,7 @@ pub enum ReplyTo {
     /// To a unary call.
     Call(oneshot::Sender<Reply>),
     /// To a stream that carries many calls. If that has a heartbeat, the call is never timed out.
-    Stream { replies: mpsc::UnboundedSender<Labelled>, label: Label, has_heartbeat: bool },
+    Stream { replies: Address<Labelled>, label: Label, has_heartbeat: bool },
 }
 
 /// What is needed of a streamed call to build its response.
@@ -133,10 +134,15 @@ impl Waiters {
         mut calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
         mut replies: mpsc::UnboundedReceiver<Replies>,
     ) {
-        let (mut batch, mut alarm) = (Vec::new(), std::pin::pin!(sleep_until(Instant::now())));
+        let mut alarm = std::pin::pin!(sleep_until(Instant::now()));
         loop {
             tokio::select! {
-                1.. = calls.recv_many(&mut batch, usize::MAX) => self.forward(std::mem::take(&mut batch)),
+                Some(first) = calls.recv() => {
+                    // Tokio runs a task that was just woken ahead of all others, so without this each call would go alone.
+                    tokio::task::yield_now().await;
+                    let waiting = calls.len();
+                    self.forward(std::iter::once(first).chain((0..waiting).map_while(|_| calls.try_recv().ok())));
+                }
                 replies = replies.recv() => match replies {
                     Some(replies) => self.deliver(replies),
                     None => return,
@@ -147,18 +153,18 @@ impl Waiters {
     }
 
     /// Gives each call a number, and wakes the replica once for the whole batch.
-    fn forward(&mut self, calls: Vec<(Call, Waiter)>) {
-        let mut inputs = Vec::with_capacity(calls.len());
+    fn forward(&mut self, calls: impl Iterator<Item = (Call, Waiter)>) {
+        let mut inputs = Vec::with_capacity(calls.size_hint().1.unwrap_or(0));
         for (call, waiter) in calls {
             self.calls += 1;
             let call_id = CallId(self.calls << u16::BITS | u64::from(waiter.connection.credential as u16));
             if !matches!(waiter.reply_to, Some(ReplyTo::Stream { has_heartbeat: true, .. })) {
                 self.timeouts.push_back(call_id);
             }
-            inputs.push(Input::Event(Event::Call { call_id, connection: waiter.connection, call }));
+            inputs.push((call_id, waiter.connection, call));
             self.waiting.insert(call_id, waiter);
         }
-        self.inbox.extend(inputs);
+        self.inbox.push(Input::Calls(inputs));
     }
 
     fn deliver(&mut self, (time, replies): Replies) {
@@ -198,14 +204,18 @@ impl Waiters {
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
+
     use epochal_protocol::log_tree::RangeProof;
     use epochal_protocol::*;
+    use futures_util::FutureExt;
 
     use super::*;
     use crate::runtime::credit::{Class, Groups, Pools};
+    use crate::runtime::mailbox::Mailbox;
 
     /// Sends a receipt for this request to a stream, and returns the end that the stream's caller does not read.
-    fn leave_unread(request: Request, charge: CreditCharge) -> mpsc::UnboundedReceiver<Labelled> {
+    fn leave_unread(request: Request, charge: CreditCharge) -> Mailbox<Labelled> {
         let (epoch, position, time, zero) = (Epoch(1), Position(1), Time(0), Hash::ZERO);
         let head = LedgerHead { epoch, position, time, log_root: zero, state_root: zero, effects_hash: zero };
         let receipt = Receipt {
@@ -219,8 +229,12 @@ mod tests {
             commit_proof: CommitProof::Checkpoint(Arc::new(head)),
         };
         let reply = Reply { epoch, position, answer: Ok(Response::Receipt(receipt)) };
-        let ((replies, unread), label) = (mpsc::unbounded_channel(), Label { tag: 0, account: AccountId(0) });
-        ReplyTo::Stream { replies, label, has_heartbeat: true }.send(Instant::now(), reply, Some(charge));
+        let (unread, label) = (Mailbox::default(), Label { tag: 0, account: AccountId(0) });
+        ReplyTo::Stream { replies: unread.address(), label, has_heartbeat: true }.send(
+            Instant::now(),
+            reply,
+            Some(charge),
+        );
         unread
     }
 
@@ -253,9 +267,10 @@ mod tests {
         pools.of(Class::Writes).set_capacity(3000);
         let account = pools.accounts(&Groups::new(1)).of(Class::Writes).clone();
         let charges: Vec<_> = (0..account.credit(credit::now())).map(|_| account.charge(1)).collect();
-        let mut unread: Vec<_> =
-            charges.into_iter().map(|charge| leave_unread(long.clone(), charge)).collect();
-        let replies = unread.iter_mut().map(|stream| stream.try_recv().unwrap().reply);
+        let unread: Vec<_> = charges.into_iter().map(|charge| leave_unread(long.clone(), charge)).collect();
+        let replies = unread
+            .iter()
+            .map(|stream| poll_fn(|context| stream.poll_take(context)).now_or_never().unwrap().reply);
         let receipts = replies.filter(|reply| reply.answer.is_ok()).count() as u32;
         assert!((1..=1 + 1000 / long.credit_units()).contains(&receipts), "{receipts}");
     }
