@@ -151,6 +151,8 @@ pub const STATEMENT_CACHE_BYTES: usize = 128 << 20;
 // The process.
 /// The consensus links get one thread for every so many cores.
 pub const CORES_PER_PEER_THREAD: usize = 4;
+/// Clients' connections get one thread for every so many cores.
+pub const CORES_PER_CLIENT_THREAD: usize = 3;
 /// The trees are hashed by one thread for every so many cores, the executor's own included.
 pub const CORES_PER_HASHING_THREAD: usize = 2;
 /// Threads that each runtime may start for blocking work, which is that of account statements.

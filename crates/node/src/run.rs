@@ -120,13 +120,20 @@ fn run_once<M: Machine>(
     let (inbox, metrics, network) =
         (Inbox::default(), Arc::new(Metrics::new(epoch, position, disks)), trusted.checkpoint.network);
     let contention = Arc::new(Contention::default());
-    let client_runtime = runtime("clients", config.cores().div_ceil(4))
-        .on_thread_park({
-            let contention = contention.clone();
-            move || moderation::rest(&contention)
-        })
-        .build()
-        .map_err(Error::System)?;
+    // Each client thread is a runtime of its own. Threads that shared one would wake each other, and move connections
+    // between their caches.
+    let client_runtime = |_| {
+        let contention = contention.clone();
+        runtime("clients", 1)
+            .on_thread_park(move || moderation::rest(&contention))
+            .build()
+            .map_err(Error::System)
+    };
+    let client_threads = config.cores().div_ceil(limits::CORES_PER_CLIENT_THREAD);
+    let client_runtimes =
+        (0..=u8::MAX).take(client_threads).map(client_runtime).collect::<Result<Vec<_>>>()?;
+    let client_threads = Vec::from_iter(client_runtimes.iter().map(|runtime| runtime.handle().clone()));
+    let client_runtime = &client_runtimes[0];
     // Bulk links run beside the clients, so that state sync never delays a vote.
     let runtimes = [peer_runtime.handle().clone(), client_runtime.handle().clone()];
     let deliver = deliver_to(inbox.clone());
@@ -156,10 +163,14 @@ fn run_once<M: Machine>(
     if let Some(paired) = &paired {
         cosigner_runtime.spawn(cosigner.clone().keep_up(paired, &config, inbox.clone()));
     }
-    let (replies, replied) = tokio::sync::mpsc::unbounded_channel();
-    let dispatcher = within(&client_runtime, || {
-        Dispatcher::open(inbox.clone(), replied, peers.clone(), cosigner.clone(), metrics.clone(), statements)
-    });
+    let (dispatcher, replies) = Dispatcher::open(
+        inbox.clone(),
+        &client_threads,
+        peers.clone(),
+        cosigner.clone(),
+        metrics.clone(),
+        statements,
+    );
     if let Some(index) = dispatcher.statements.clone() {
         client_runtime.spawn(index.run(network, dispatcher.caller()));
     }
@@ -167,14 +178,15 @@ fn run_once<M: Machine>(
     client_runtime.spawn(auth.clone().follow_members(dispatcher.caller()));
     client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));
     client_runtime.spawn(api::serve(
-        within(&client_runtime, || api_port.open())?,
+        within(client_runtime, || api_port.open())?,
+        client_threads,
         descriptors,
         auth.clone(),
         dispatcher.clone(),
     ));
     if let Some(port) = admin_port {
         client_runtime.spawn(admin::serve(
-            within(&client_runtime, || port.open())?,
+            within(client_runtime, || port.open())?,
             descriptors.admin,
             auth,
             dispatcher.clone(),
@@ -213,7 +225,10 @@ fn run_once<M: Machine>(
     // A look-up of its name may never end.
     cosigner_runtime.shutdown_background();
     // The ports are closed before the home is unlocked.
-    [peer_runtime, client_runtime].into_iter().for_each(|runtime| runtime.shutdown_timeout(limits::SHUTDOWN));
+    [peer_runtime]
+        .into_iter()
+        .chain(client_runtimes)
+        .for_each(|runtime| runtime.shutdown_timeout(limits::SHUTDOWN));
     outcome
 }
 

@@ -74,6 +74,7 @@ struct Session {
 /// A connection, as its calls see it.
 struct Connection {
     authenticated: Authenticated,
+    thread: usize,
     visitor: Arc<Visitor>,
     sessions: Mutex<Vec<Session>>,
     refusals: Refusals,
@@ -81,22 +82,29 @@ struct Connection {
     shown: UnboundedSender<Arc<Budgets>>,
 }
 
-/// Serves clients for as long as the node runs.
-pub async fn serve(listener: TcpListener, most: Descriptors, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
+/// Serves clients for as long as the node runs. Their connections are dealt to the `threads` in turn.
+pub async fn serve(
+    listener: TcpListener,
+    threads: Vec<Handle>,
+    most: Descriptors,
+    auth: Arc<Auth>,
+    dispatcher: Arc<Dispatcher>,
+) {
     let routes = json::routes().merge(grpc::routes()).with_state(());
     let api = Arc::new(Api { auth, dispatcher, routes, guests: Guests::default() });
-    let (mut pending, runtime) =
-        (PendingConnections::new(most.pending, limits::HANDSHAKE), Handle::current());
-    let mut lobby = Lobby::new(listener, runtime.clone());
-    loop {
+    let mut pending = PendingConnections::new(most.pending, limits::HANDSHAKE);
+    let mut lobby = Lobby::new(listener, threads.clone());
+    for (thread, runtime) in threads.iter().enumerate().cycle() {
         // All the callers that the node has room for may dial at once, and from one address.
         let vacant = most.clients.saturating_sub(api.dispatcher.metrics.clients.get() as usize);
         let (socket, from) = lobby.next(most.pending.max(vacant), &pending).await;
         _ = listen::tune(&socket, limits::CLIENT_KEEPALIVE);
+        let Ok(socket) = listen::move_to(runtime, socket) else { continue };
         let task = |authenticated| {
             let ((shown, credentials), visitor) = (unbounded_channel(), Visitor::new(from.ip()));
             let connection = Connection {
                 authenticated,
+                thread,
                 visitor,
                 sessions: Mutex::default(),
                 refusals: Refusals::new(),
@@ -111,7 +119,7 @@ pub async fn serve(listener: TcpListener, most: Descriptors, auth: Arc<Auth>, di
                 }
             }
         };
-        pending.spawn(&runtime, from.ip(), task).await;
+        pending.spawn(runtime, from.ip(), task).await;
     }
 }
 
@@ -123,11 +131,11 @@ async fn any_ends(mut credentials: UnboundedReceiver<Arc<Budgets>>) {
 }
 
 impl Api {
-    fn open_session(&self, budgets: Arc<Budgets>, visitor: &Arc<Visitor>) -> Result<Session, Status> {
+    fn open_session(&self, budgets: Arc<Budgets>, connection: &Connection) -> Result<Session, Status> {
         let free = budgets.guard(&self.dispatcher.metrics.clients);
         let place = match self.auth.anyone() {
             None => free.map(Either::Left),
-            Some(_) => self.guests.seat(visitor, free).map(Either::Right),
+            Some(_) => self.guests.seat(&connection.visitor, free).map(Either::Right),
         };
         let Some(place) = place else {
             self.dispatcher.metrics.over_quota.inc();
@@ -136,7 +144,7 @@ impl Api {
             ));
         };
         Ok(Session {
-            caller: self.dispatcher.caller_in(&budgets.credit),
+            caller: self.dispatcher.caller_in(&budgets.credit, connection.thread),
             meter: Meter::new(budgets.memory.clone()),
             budgets,
             _place: place,
@@ -189,7 +197,7 @@ impl Api {
         let known = sessions.iter().position(|session| Arc::ptr_eq(&session.budgets, &budgets));
         let place = known.unwrap_or(sessions.len());
         if known.is_none() {
-            sessions.push(self.open_session(budgets.clone(), &connection.visitor)?);
+            sessions.push(self.open_session(budgets.clone(), connection)?);
             _ = connection.shown.send(budgets);
             connection.authenticated.set();
         }

@@ -110,7 +110,7 @@ fn write(mut folder: CosignerFolder, mut unwritten: Receiver<Write>) -> Result<(
 
 impl Server {
     async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let mut lobby = Lobby::new(listener, Handle::current());
+        let mut lobby = Lobby::new(listener, vec![Handle::current()]);
         let mut pending = PendingConnections::new(limits::COSIGNER_CONNECTIONS, limits::HANDSHAKE);
         for connection in 0.. {
             let (socket, from) = lobby.next(limits::COSIGNER_CONNECTIONS, &pending).await;

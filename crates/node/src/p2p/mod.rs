@@ -274,7 +274,7 @@ impl Peers {
         let mut pending = PendingConnections::new(strangers, limits::HANDSHAKE);
         // Anyone can make us do a handshake, so that is kept off the threads that carry votes.
         let runtime = &self.runtimes[Channel::Bulk as usize];
-        let mut lobby = Lobby::new(listener, runtime.clone());
+        let mut lobby = Lobby::new(listener, vec![runtime.clone()]);
         loop {
             let (socket, from) = lobby.next(strangers, &pending).await;
             let slowest = self.slowest.get();

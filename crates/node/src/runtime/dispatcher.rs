@@ -11,6 +11,7 @@ use epochal_flow::CreditAccount;
 use epochal_protocol::{MemberId, Position};
 use epochal_replica::{Call, CallError, Reply, Response, Status};
 use serde::Serialize;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -26,8 +27,8 @@ use crate::telemetry::stalls::Stalls;
 
 /// Passes calls to the replica, and holds the other parts of the node that handlers read.
 pub struct Dispatcher {
-    /// Bounded by the credit that each call holds.
-    calls: mpsc::UnboundedSender<(Call, Waiter)>,
+    /// One for each client thread, bounded by the credit that each call holds.
+    calls: Vec<mpsc::UnboundedSender<(Call, Waiter)>>,
     /// The credit that connections share.
     pub credit: Pools,
     /// The part of it that the node's own callers have.
@@ -50,6 +51,7 @@ pub struct Caller {
     /// The dispatcher that it calls.
     pub dispatcher: Arc<Dispatcher>,
     accounts: Arc<Accounts>,
+    thread: usize,
 }
 
 /// The replica's status, with what only the shell knows. It is the `detail` of a status call.
@@ -69,18 +71,23 @@ pub struct Detail<'a> {
 }
 
 impl Dispatcher {
-    /// Starts the task that routes replies. Must be called within a Tokio runtime.
+    /// Starts a task on each of the client `threads`, and returns with itself where each takes its replies.
     pub fn open(
         inbox: Inbox,
-        replies: mpsc::UnboundedReceiver<Replies>,
+        threads: &[Handle],
         peers: Arc<Peers>,
         cosigner: Arc<Link>,
         metrics: Arc<Metrics>,
         statements: Option<Arc<Index>>,
-    ) -> Arc<Self> {
-        let (calls, submitted) = mpsc::unbounded_channel();
-        tokio::spawn(Waiters::new(inbox, metrics.clone()).run(submitted, replies));
-        Arc::new(Self {
+    ) -> (Arc<Self>, Vec<mpsc::UnboundedSender<Replies>>) {
+        let start = |(runtime, thread): (&Handle, u8)| {
+            let ((calls, submitted), (replies, replied)) =
+                (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            runtime.spawn(Waiters::new(thread, inbox.clone(), metrics.clone()).run(submitted, replied));
+            (calls, replies)
+        };
+        let (calls, replies) = threads.iter().zip(0..=u8::MAX).map(start).unzip();
+        let dispatcher = Self {
             calls,
             credit: Pools::default(),
             own: Groups::new(0),
@@ -89,17 +96,18 @@ impl Dispatcher {
             metrics,
             statements,
             stalls: Arc::default(),
-        })
+        };
+        (Arc::new(dispatcher), replies)
     }
 
     /// A handle for a part of the node itself. Those parts count together as one credential.
     pub fn caller(self: &Arc<Self>) -> Caller {
-        self.caller_in(&self.own)
+        self.caller_in(&self.own, 0)
     }
 
-    /// A handle for a new connection of the credential that has these groups.
-    pub fn caller_in(self: &Arc<Self>, groups: &Groups) -> Caller {
-        Caller { dispatcher: self.clone(), accounts: Arc::new(self.credit.accounts(groups)) }
+    /// A handle for a new connection of the credential that has these groups, on this client thread.
+    pub fn caller_in(self: &Arc<Self>, groups: &Groups, thread: usize) -> Caller {
+        Caller { dispatcher: self.clone(), accounts: Arc::new(self.credit.accounts(groups)), thread }
     }
 
     /// Adds the shell's part to a status.
@@ -146,7 +154,7 @@ impl Caller {
         let waiter =
             Waiter::new(&call, now, self.accounts.connection, self.account(class).charge(units), reply_to);
         // It fails only when the node is stopping, and then the connection closes.
-        _ = self.dispatcher.calls.send((call, waiter));
+        _ = self.dispatcher.calls[self.thread].send((call, waiter));
     }
 
     /// Makes a call and waits for its reply. Without credit it waits for that first, and is refused only if none comes.

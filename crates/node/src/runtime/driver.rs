@@ -20,7 +20,7 @@ use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::shares::Shares;
 use crate::runtime::threads::Threads;
 use crate::runtime::trust_saver::TrustSaver;
-use crate::runtime::waiters::Replies;
+use crate::runtime::waiters::{Replies, thread_of};
 use crate::telemetry::metrics::Metrics;
 use crate::{Error, Result};
 
@@ -88,8 +88,8 @@ pub struct Driver {
     pub metrics: Arc<Metrics>,
     /// Where credit is granted.
     pub dispatcher: Arc<Dispatcher>,
-    /// Where replies to calls go.
-    pub replies: UnboundedSender<Replies>,
+    /// Where replies to calls go, for each client thread.
+    pub replies: Vec<UnboundedSender<Replies>>,
 }
 
 impl Driver {
@@ -150,7 +150,8 @@ impl Driver {
 
     /// Carries out actions in order of urgency: messages and jobs, then storage and execution, then replies to clients.
     fn dispatch(&mut self, now: Time, actions: Vec<Action>) -> Result<()> {
-        let (mut commands, mut tasks, mut replies, mut halt) = (Vec::new(), Vec::new(), Vec::new(), None);
+        let (mut commands, mut tasks, mut halt) = (Vec::new(), Vec::new(), None);
+        let mut replies = vec![Vec::new(); self.replies.len()];
         let mut trust = None;
         for action in actions {
             match action {
@@ -170,7 +171,7 @@ impl Driver {
                     }
                     tasks.push(task);
                 }
-                Action::Reply { call_id, reply } => replies.push((call_id, reply)),
+                Action::Reply { call_id, reply } => replies[thread_of(call_id)].push((call_id, reply)),
                 Action::Credit(credit) => {
                     self.dispatcher.credit.of(Class::Writes).set_capacity(credit.capacity());
                     self.metrics.on_credit(credit);
@@ -187,8 +188,8 @@ impl Driver {
         self.trust_file.save(trust, now);
         self.threads.store(tasks);
         self.threads.execute(commands);
-        if !replies.is_empty() {
-            _ = self.replies.send((now, replies));
+        for (thread, replies) in self.replies.iter().zip(replies).filter(|(_, replies)| !replies.is_empty()) {
+            _ = thread.send((now, replies));
         }
         halt.map_or(Ok(()), Err)
     }

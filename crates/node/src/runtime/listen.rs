@@ -57,6 +57,12 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
+/// Has another runtime watch the socket.
+pub fn move_to(runtime: &tokio::runtime::Handle, stream: TcpStream) -> io::Result<TcpStream> {
+    let _entered = runtime.enter();
+    TcpStream::from_std(stream.into_std()?)
+}
+
 /// Turns off Nagle's algorithm, and has the kernel detect a dead link with keepalives, which cost the node no wake-
 /// ups.
 pub fn tune(stream: &TcpStream, keepalive: Duration) -> io::Result<()> {

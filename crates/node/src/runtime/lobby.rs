@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::{unconstrained, yield_now};
@@ -21,21 +22,21 @@ pub struct Lobby {
     listener: TcpListener,
     waiting: Crowd<(TcpStream, SocketAddr)>,
     /// Where the handshakes run.
-    runtime: Handle,
-    /// How many more may begin in this turn of that runtime.
+    runtimes: Vec<Handle>,
+    /// How many more may begin in this turn of theirs.
     left: usize,
 }
 
 impl Lobby {
-    /// A lobby for handshakes that run on `runtime`.
-    pub fn new(listener: TcpListener, runtime: Handle) -> Self {
-        Self { listener, waiting: Crowd::default(), runtime, left: limits::HANDSHAKES_PER_TURN }
+    /// A lobby for handshakes that run on these runtimes.
+    pub fn new(listener: TcpListener, runtimes: Vec<Handle>) -> Self {
+        Self { listener, waiting: Crowd::default(), runtimes, left: limits::HANDSHAKES_PER_TURN }
     }
 
     /// The connection whose handshake is to begin next among `pending`. At most `places` are kept waiting.
     pub async fn next(&mut self, places: usize, pending: &PendingConnections) -> (TcpStream, SocketAddr) {
         if self.left == 0 {
-            _ = self.runtime.spawn(yield_now()).await;
+            join_all(self.runtimes.iter().map(|runtime| runtime.spawn(yield_now()))).await;
             self.left = limits::HANDSHAKES_PER_TURN;
         }
         self.left -= 1;
@@ -66,7 +67,7 @@ mod tests {
 
     fn lobby() -> (Lobby, PendingConnections) {
         let listener = Port::claim("test", ([127, 0, 0, 1], 0).into()).unwrap().open().unwrap();
-        (Lobby::new(listener, Handle::current()), PendingConnections::new(1, limits::HANDSHAKE))
+        (Lobby::new(listener, vec![Handle::current()]), PendingConnections::new(1, limits::HANDSHAKE))
     }
 
     async fn dial(lobby: &Lobby, from: IpAddr, times: usize) -> Vec<TcpStream> {

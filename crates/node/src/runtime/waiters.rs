@@ -1,13 +1,13 @@
 //! Matches the replica's replies to the calls that wait for them, and times out those whose callers hear no heartbeat.
 //!
-//! It runs on the client threads, so that a caller is told to retry in time even if the replica's thread is stuck on a disk.
+//! Each client thread has its own, so that a caller is told to retry in time even if the replica's thread is stuck on a disk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use epochal_flow::CreditCharge;
 use epochal_protocol::{AccountId, Content, Time};
-use epochal_replica::{Call, CallError, CallId, ConnectionId, Event, Reply, Response};
+use epochal_replica::{Call, CallError, CallId, ConnectionId, Reply, Response};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -86,7 +86,7 @@ impl ReplyTo {
                     fit_to_credit(&mut reply, charge);
                     charge.park();
                 }
-                _ = replies.send(Labelled { label, read_at, reply, _charge: charge })
+                replies.send(Labelled { label, read_at, reply, _charge: charge })
             }
         }
     }
@@ -112,10 +112,16 @@ pub fn credential_of(call_id: CallId) -> u16 {
     call_id.0 as u16
 }
 
-/// Owns the waiting calls.
+/// The client thread on which a call waits. Its number comes before the credential's.
+pub fn thread_of(call_id: CallId) -> usize {
+    usize::from((call_id.0 >> u16::BITS) as u8)
+}
+
+/// Owns the calls that wait on one thread.
 pub struct Waiters {
     inbox: Inbox,
     metrics: Arc<Metrics>,
+    thread: u8,
     calls: u64,
     waiting: BTreeMap<CallId, Waiter>,
     /// The calls that can time out, oldest first. Those that have been answered are skipped at the front.
@@ -124,8 +130,8 @@ pub struct Waiters {
 
 impl Waiters {
     /// Starts with no calls.
-    pub fn new(inbox: Inbox, metrics: Arc<Metrics>) -> Self {
-        Self { inbox, metrics, calls: 0, waiting: BTreeMap::new(), timeouts: VecDeque::new() }
+    pub fn new(thread: u8, inbox: Inbox, metrics: Arc<Metrics>) -> Self {
+        Self { inbox, metrics, thread, calls: 0, waiting: BTreeMap::new(), timeouts: VecDeque::new() }
     }
 
     /// Forwards calls and routes replies until the replica stops. The credit that calls hold bounds both channels.
@@ -157,7 +163,9 @@ impl Waiters {
         let mut inputs = Vec::with_capacity(calls.size_hint().1.unwrap_or(0));
         for (call, waiter) in calls {
             self.calls += 1;
-            let call_id = CallId(self.calls << u16::BITS | u64::from(waiter.connection.credential as u16));
+            // The count wraps, long after any call with the same number has ended.
+            let number = self.calls << u8::BITS | u64::from(self.thread);
+            let call_id = CallId(number << u16::BITS | u64::from(waiter.connection.credential as u16));
             if !matches!(waiter.reply_to, Some(ReplyTo::Stream { has_heartbeat: true, .. })) {
                 self.timeouts.push_back(call_id);
             }
