@@ -25,10 +25,10 @@ use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::driver::{Driver, Machine};
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::listen::Port;
-use crate::runtime::moderation;
 use crate::runtime::signals::stop_signal;
 use crate::runtime::threads::Threads;
 use crate::runtime::trust_saver::TrustSaver;
+use crate::runtime::{gathering, moderation};
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::metrics::Metrics;
 use crate::telemetry::{admin, health, logging};
@@ -125,7 +125,11 @@ fn run_once<M: Machine>(
     let client_runtime = |_| {
         let contention = contention.clone();
         runtime("clients", 1)
-            .on_thread_park(move || moderation::rest(&contention))
+            .on_thread_unpark(gathering::on_wake)
+            .on_thread_park(move || {
+                gathering::on_sleep();
+                moderation::rest(&contention);
+            })
             .build()
             .map_err(Error::System)
     };

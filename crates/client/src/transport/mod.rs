@@ -13,6 +13,7 @@ pub mod clock;
 pub mod connection;
 pub mod diagnosis;
 pub mod endpoint;
+mod gathering;
 pub mod method;
 pub mod pipeline;
 pub mod pool;

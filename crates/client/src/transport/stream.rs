@@ -1,18 +1,20 @@
 //! The gRPC stream that carries one lane.
 //!
-//! A message takes every call that is waiting when the connection is ready to write. So batches grow with the load, and
-//! no call is ever held back to fill one.
+//! A message takes every call that is waiting when the connection is ready to write. So batches grow with the load. Calls
+//! are held back only while the validator [asks for that](super::gathering).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use epochal_api::MAX_BATCH_CALLS;
+use epochal_api::{GATHERED_CALLS, MAX_BATCH_CALLS};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::attempt::AttemptError;
 use super::auth::Api;
 use super::connection::Connection;
+use super::gathering::{Gathering, Pause};
 use super::method::{Method, Replies};
 use crate::limits;
 use crate::policy::Tag;
@@ -68,22 +70,38 @@ async fn exchange<M: Method>(
     verifier: &Verifier,
     report: &impl Fn(Report<M::Evidence>),
 ) -> Result<(), AttemptError> {
+    let gathering = Arc::new(Gathering::default());
+    let (mut pause, mut held) = (Pause::new(gathering.clone()), VecDeque::new());
     let messages = futures_util::stream::poll_fn(move |context| {
-        let Some(first) = ready!(calls.poll_recv(context)) else { return Poll::Ready(None) };
-        let (mut message, mut bytes) = (M::Outgoing::default(), 0);
-        let waiting = std::iter::once(first).chain(std::iter::from_fn(|| calls.try_recv().ok()));
+        while held.len() < GATHERED_CALLS
+            && let Poll::Ready(call) = calls.poll_recv(context)
+        {
+            let Some(call) = call else { return Poll::Ready(None) };
+            held.push_back(call);
+        }
+        match held.len() {
+            0 => return Poll::Pending,
+            1..GATHERED_CALLS => ready!(pause.poll(context)),
+            _ => {}
+        }
+        let (mut message, mut bytes, mut count) = (M::Outgoing::default(), 0, 0);
+        let waiting = std::iter::from_fn(|| held.pop_front().or_else(|| calls.try_recv().ok()));
         for (tag, call) in waiting.take(MAX_BATCH_CALLS) {
+            count += 1;
             bytes += call.append(tag, &mut message);
             if bytes >= limits::BATCH_BYTES {
                 break;
             }
         }
+        pause.on_sent(count);
         Poll::Ready(Some(message))
     });
     let mut incoming = M::open(api, messages).await?.into_inner();
     while let Some(message) = incoming.message().await? {
         report(Report::Arrived);
-        report(Report::Verified(M::verify(message, verifier, connection).await?));
+        let verified = M::verify(message, verifier, connection).await?;
+        gathering.on_response(verified.replies.len(), verified.credit.gather_ms);
+        report(Report::Verified(verified));
     }
     Ok(())
 }

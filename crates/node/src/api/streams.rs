@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use epochal_api::{Credit, MAX_BATCH_CALLS};
+use epochal_api::{Credit, GATHERED_CALLS, MAX_BATCH_CALLS};
 use epochal_replica::CallError;
 use futures_util::{Stream, StreamExt};
 use tokio::task::coop;
@@ -18,10 +19,11 @@ use tonic::{Status, Streaming};
 use super::batches::{Message, Streamed};
 use super::{methods, responses};
 use crate::limits;
+use crate::runtime::credit::Class;
 use crate::runtime::dispatcher::Caller;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::waiters::{Labelled, ReplyTo};
-use crate::runtime::{credit, moderation};
+use crate::runtime::{credit, gathering, moderation};
 
 /// The responses of one stream, in the order in which they become ready.
 pub struct Answers<M: Message> {
@@ -32,6 +34,8 @@ pub struct Answers<M: Message> {
     unread: std::vec::IntoIter<M::Call>,
     replies: Mailbox<Labelled>,
     pending: Pending,
+    /// How many those are.
+    unanswered: usize,
     /// `None` before the first response, which goes at once.
     last_response: Option<Instant>,
     timer: Pin<Box<Sleep>>,
@@ -78,9 +82,26 @@ impl<M: Message> Answers<M> {
             unread: Vec::new().into_iter(),
             replies: Mailbox::default(),
             pending: Pending::default(),
+            unanswered: 0,
             last_response: None,
             timer: Box::pin(sleep_until(Instant::now())),
         }
+    }
+
+    /// The time that is wanted between this stream's messages, each way. Reads have too little credit to wait.
+    fn gathering(now: Instant) -> Duration {
+        if M::HAS_HEARTBEAT && M::Call::CLASS == Class::Writes {
+            gathering::period(now.into())
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Until when the replies that are ready should wait for others, if they should.
+    fn held_until(&self, now: Instant) -> Option<Instant> {
+        let until = self.last_response? + Self::gathering(now);
+        (now < until && (1..self.unanswered.min(GATHERED_CALLS)).contains(&self.replies.len()))
+            .then_some(until)
     }
 
     /// Moves the replies that are ready into the response.
@@ -89,6 +110,7 @@ impl<M: Message> Answers<M> {
             && let Poll::Ready(Labelled { label, read_at, reply, .. }) = self.replies.poll_take(context)
         {
             self.pending.remove(read_at);
+            self.unanswered -= 1;
             M::add(response, label, Ok(reply));
         }
     }
@@ -127,6 +149,8 @@ impl<M: Message> Answers<M> {
                     let (replies, has_heartbeat) = (self.replies.address(), M::HAS_HEARTBEAT);
                     self.caller.submit(call, now, ReplyTo::Stream { replies, label, has_heartbeat });
                     self.pending.insert(now);
+                    self.unanswered += 1;
+                    gathering::count_call();
                 }
                 (label, Err(flaw)) => {
                     account.penalise(time, CallError::Malformed("").penalty_micros());
@@ -165,7 +189,11 @@ impl<M: Message> Answers<M> {
             // Some of what the caller has sent is still on its way, so this node never sees all of the credit in use.
             (2 * account.used() >= units).then(|| metrics.why_not_admitted())
         };
-        Credit { units: units as u32, delay: delay.map(responses::problem) }
+        Credit {
+            gather_ms: Self::gathering(now).as_millis() as u32,
+            units: units as u32,
+            delay: delay.map(responses::problem),
+        }
     }
 }
 
@@ -176,7 +204,10 @@ impl<M: Message> Stream for Answers<M> {
         let (this, now, mut response) = (self.get_mut(), Instant::now(), M::Builder::default());
         // A stream that always has more to send must still give the thread's other tasks their turns.
         let budget = ready!(coop::poll_proceed(context));
-        this.take_replies(context, &mut response);
+        let held_until = this.held_until(now);
+        if held_until.is_none() {
+            this.take_replies(context, &mut response);
+        }
         // Replies cannot keep calls from being read for long, since they run out unless more calls are.
         let is_blocked = !M::is_full(&response) && this.read_calls(context, now, &mut response)?;
         let heartbeat = this.next_heartbeat(now, is_blocked);
@@ -190,7 +221,7 @@ impl<M: Message> Stream for Answers<M> {
         }
         // Credit that other connections free wakes nobody, so a blocked stream looks again by the clock.
         let wake = match (M::HAS_HEARTBEAT, is_blocked) {
-            (true, _) => heartbeat,
+            (true, _) => held_until.unwrap_or(heartbeat),
             (false, true) => now + limits::BUSY_HEARTBEAT,
             (false, false) => return Poll::Pending,
         };

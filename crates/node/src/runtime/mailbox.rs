@@ -32,6 +32,11 @@ impl<T> Mailbox<T> {
         Address(Arc::downgrade(&self.0))
     }
 
+    /// How many items wait. Only the first of them has woken the task.
+    pub fn len(&self) -> usize {
+        self.0.lock().items.len()
+    }
+
     /// Takes the oldest item, or has the task woken for the next.
     pub fn poll_take(&self, context: &mut Context) -> Poll<T> {
         let mut inner = self.0.lock();

@@ -5,7 +5,7 @@
 //! - [`threads`] run its jobs and storage tasks, which they take from a [`queue`].
 //! - [`dispatcher`] takes calls for it, within each connection's [`credit`], and [`waiters`] routes the replies to each [`mailbox`].
 //! - [`listen`], [`lobby`], [`pending`] and [`http`] accept connections, give them turns, hold them until they authenticate, and serve HTTP.
-//! - [`moderation`] keeps the threads that serve clients from waking for every packet.
+//! - [`moderation`] keeps the threads that serve clients from waking for every packet, and [`gathering`] makes the packets fewer.
 
 pub mod blockage;
 pub mod clock;
@@ -15,6 +15,7 @@ pub mod crowding;
 pub mod descriptors;
 pub mod dispatcher;
 pub mod driver;
+pub mod gathering;
 pub mod http;
 pub mod inbox;
 pub mod listen;

@@ -1,0 +1,89 @@
+//! Decides how long a stream's submissions and receipts should gather between its messages.
+//!
+//! A message costs both ends several times what one more call in it does, and each of thousands of clients has few calls
+//! to put in one. So a thread that is getting full trades a little latency for room. It is a proportional controller: the
+//! period grows with the part of the time that the thread is awake, and longer periods make that part smaller.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use epochal_api::MAX_GATHER_MS;
+
+/// The parts of the time awake between which the period grows from nothing to its longest.
+const BUSY: Range<f64> = 0.25..0.65;
+/// With fewer calls a second, the period is as much shorter. The thread is then busy with something else.
+const MANY_CALLS: f64 = 10_000.0;
+/// After each of these, the period goes a quarter of the way to what the measurements call for.
+const SAMPLE: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static LOAD: RefCell<Load> = RefCell::new(Load::new(Instant::now(), Duration::ZERO));
+}
+
+/// One thread's present sample.
+struct Load {
+    since: Instant,
+    awake_since: Instant,
+    awake_before: Duration,
+    calls: u64,
+    period: Duration,
+}
+
+/// This thread has work again.
+pub fn on_wake() {
+    LOAD.with_borrow_mut(|load| load.awake_since = Instant::now());
+}
+
+/// This thread has run out of work.
+pub fn on_sleep() {
+    LOAD.with_borrow_mut(|load| load.awake_before += load.awake_since.elapsed());
+}
+
+/// This thread has read a call from a stream.
+pub fn count_call() {
+    LOAD.with_borrow_mut(|load| load.calls += 1);
+}
+
+/// The period for this thread's streams.
+pub fn period(now: Instant) -> Duration {
+    LOAD.with_borrow_mut(|load| load.period(now))
+}
+
+impl Load {
+    fn new(now: Instant, period: Duration) -> Self {
+        Self { since: now, awake_since: now, awake_before: Duration::ZERO, calls: 0, period }
+    }
+
+    fn period(&mut self, now: Instant) -> Duration {
+        let span = now - self.since;
+        if span >= SAMPLE {
+            let awake = (self.awake_before + (now - self.awake_since)).div_duration_f64(span);
+            let fullness = ((awake - BUSY.start) / (BUSY.end - BUSY.start)).clamp(0.0, 1.0);
+            let calls = (self.calls as f64 / span.as_secs_f64() / MANY_CALLS).min(1.0);
+            let wanted = Duration::from_millis(MAX_GATHER_MS.into()).mul_f64(fullness * calls);
+            let kept = 0.75f64.powf(span.div_duration_f64(SAMPLE));
+            *self = Self::new(now, self.period.mul_f64(kept) + wanted.mul_f64(1.0 - kept));
+        }
+        Duration::from_millis(self.period.as_millis() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_gather_only_while_many_calls_keep_the_thread_busy() {
+        let mut load = Load::new(Instant::now(), Duration::ZERO);
+        let mut settle = |(percent_awake, calls_a_second): (u32, u64)| {
+            let sample = |_, _| {
+                let end = load.since + SAMPLE;
+                (load.awake_since, load.calls) = (end - SAMPLE * percent_awake / 100, calls_a_second / 10);
+                load.period(end).as_millis()
+            };
+            (0..20).fold(0, sample)
+        };
+        assert_eq!([(20, 50_000), (45, 50_000), (100, 50_000), (100, 200)].map(&mut settle), [0, 15, 31, 0]);
+    }
+}
