@@ -88,7 +88,7 @@ impl Payload {
         let requests = &self.requests[range];
         self.requests.iter().filter(|request| request.is_costly()).count() <= limits::MAX_COSTLY_REQUESTS
             && Request::all_signed(requests, network, verifier, rng)
-            && requests.iter().all(|request| request.proves_its_claim(network))
+            && Request::all_prove_their_claims(requests, network, rng)
     }
 }
 

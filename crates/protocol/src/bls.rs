@@ -1,9 +1,11 @@
 //! BLS signatures on BLS12-381, with signatures in G1, under the proof-of-possession scheme of the IRTF draft
 //! `draft-irtf-cfrg-bls-signature`. Proofs of possession prevent rogue-key attacks on aggregates.
 
-use crate::curves::{BLST_ERROR, MultiPoint, min_sig};
+use rand::RngExt;
+
+use crate::curves::{BLST_ERROR, MultiPoint, blst_scalar, min_sig};
 use crate::meter::{self, Usage};
-use crate::{NetworkId, SigningDomain};
+use crate::{NetworkId, SeededRng, SigningDomain};
 
 byte_string! {
     /// A BLS public key, compressed.
@@ -17,6 +19,9 @@ byte_string! {
     /// One validator's BLS signature. It travels uncompressed, so that adding it takes no square root.
     SignatureShare(96)
 }
+
+/// A batch with a false signature passes once in two to this power.
+const WEIGHT_BITS: usize = 128;
 
 /// The standard's two domain separation tags.
 fn tag(signing_domain: SigningDomain) -> &'static [u8] {
@@ -88,6 +93,34 @@ impl SignatureShare {
     pub(crate) fn point(&self) -> Option<min_sig::Signature> {
         min_sig::Signature::deserialize(&self.0).ok()
     }
+}
+
+/// Verifies signatures on different messages of one signing domain, for about half of what that costs singly. Random weights keep false
+/// ones from cancelling. It checks the signatures' subgroup, and the caller the keys'.
+pub(crate) fn all_signed(
+    batch: &[(BlsMessage, min_sig::Signature, min_sig::PublicKey)],
+    rng: &mut SeededRng,
+) -> bool {
+    let [(first, ..), _, ..] = batch else {
+        return batch.iter().all(|(message, signature, key)| message.is_signed(signature, key));
+    };
+    assert!(batch.iter().all(|(message, ..)| message.signing_domain == first.signing_domain));
+    (0..=batch.len().div_ceil(2)).for_each(|_| meter::note(Usage::BlsVerify));
+    let messages = Vec::from_iter(batch.iter().map(|(message, ..)| &message.framed[..]));
+    let (signatures, keys): (Vec<_>, Vec<_>) =
+        batch.iter().map(|(_, signature, key)| (signature, key)).unzip();
+    let weights = Vec::from_iter(batch.iter().map(|_| blst_scalar { b: rng.random() }));
+    let tag = tag(first.signing_domain);
+    min_sig::Signature::verify_multiple_aggregate_signatures(
+        &messages,
+        tag,
+        &keys,
+        false,
+        &signatures,
+        true,
+        &weights,
+        WEIGHT_BITS,
+    ) == BLST_ERROR::BLST_SUCCESS
 }
 
 /// Aggregates public keys, or returns `None` if there are none.

@@ -59,6 +59,8 @@ impl Domain {
     pub const QUEUED: Self = Self::named("epochal queued");
     /// A validator's priority as a vote collector.
     pub const COLLECTOR: Self = Self::named("epochal collector");
+    /// The random weights with which a TC's signatures are verified together.
+    pub const TC_WEIGHTS: Self = Self::named("epochal tc weights");
     /// A voting key, for the ledger's record of past committees.
     pub const VOTING_KEY: Self = Self::named("epochal voting key");
     /// A node's request to its cosigner.

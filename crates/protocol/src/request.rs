@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
 use crate::{
-    BatchVerifier, Details, NetworkId, Operation, PublicKey, SecretKey, SeededRng, Sender, Sequence,
-    Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, compact, limits,
+    BatchVerifier, Details, KeyOffer, NetworkId, Operation, PublicKey, SecretKey, SeededRng, Sender,
+    Sequence, Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, VotingKey, compact, limits,
 };
 
 /// Names a request. The log holds at most one entry for each, except where the sender is a node.
@@ -263,6 +263,21 @@ impl Request {
             }
     }
 
+    /// Whether each request [proves its claim](Self::proves_its_claim). The answers are checked together.
+    pub fn all_prove_their_claims(requests: &[Self], network: NetworkId, rng: &mut SeededRng) -> bool {
+        let mut offers = Vec::new();
+        for request in requests.iter().filter(|request| request.costly) {
+            if let (Sender::Node(member), Operation::Answer { epoch, key, possession, .. }) =
+                (request.id.sender, request.operation())
+            {
+                offers.push((key, possession, KeyOffer::RollCall(network, member, epoch)));
+            } else if !request.proves_its_claim(network) {
+                return false;
+            }
+        }
+        VotingKey::are_possessed(&offers, rng)
+    }
+
     /// Verifies each request as a block's validity requires, and returns the results in the same order.
     pub fn verify_each(
         requests: Vec<Self>,
@@ -283,8 +298,11 @@ impl Request {
     ) -> Vec<Result<Verified<Self>, Self>> {
         let signed_messages: Vec<_> = requests.iter().map(Self::signed_message).collect();
         let all_signed = verifier.accepts(&signed_messages, network, rng);
+        let all_proved =
+            all_signed && requests.len() > 1 && Self::all_prove_their_claims(&requests, network, rng);
         let verify = |request: Self| {
-            let valid = (all_signed || request.is_signed(network)) && request.proves_its_claim(network);
+            let valid = (all_signed || request.is_signed(network))
+                && (all_proved || request.proves_its_claim(network));
             if valid { Ok(Verified(request)) } else { Err(request) }
         };
         requests.into_iter().map(verify).collect()

@@ -1,11 +1,14 @@
 //! Timeouts and timeout certificates, by which validators leave a view whose leader has failed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand::SeedableRng;
 
+use crate::ed25519::reference_accepts;
+use crate::meter::{self, Usage};
 use crate::verified::require;
 use crate::{
-    Committee, Epoch, Invalid, Qc, Rank, SeatIndex, Signature, SignedMessage, SigningDomain, Verified, View,
-    VotingSecret, codec,
+    Committee, Domain, Epoch, Invalid, PublicKey, Qc, Rank, SeatIndex, SeededRng, Signature, SignedMessage,
+    SigningDomain, Verified, View, VotingSecret, codec,
 };
 
 /// One validator's promise to vote no more in a view, with the rank of the highest QC that it held.
@@ -34,13 +37,18 @@ impl Timeout {
 
     /// Verifies the signature. It does not show that a QC of the reported rank exists.
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, Invalid> {
+        let (key, message) = self.signed_by(committee)?;
+        let signed_message = SignedMessage { key, message: &message, signature: self.signature };
+        require(signed_message.holds(committee.network(), SigningDomain::Timeout), Invalid::Signature)?;
+        Ok(Verified(self))
+    }
+
+    /// The key that must have signed, and what, unless no signature could make the timeout valid.
+    fn signed_by(&self, committee: &Committee) -> Result<(PublicKey, Vec<u8>), Invalid> {
         require(self.epoch == committee.epoch(), Invalid::Epoch)?;
         require(self.high.view <= self.view, Invalid::Shape("a QC from after the view"))?;
         let key = committee.get(self.seat).ok_or(Invalid::Signers)?.voting_key.ed25519;
-        let message = &codec::encode(&(self.epoch, self.view, self.high));
-        let signed_message = SignedMessage { key, message, signature: self.signature };
-        require(signed_message.holds(committee.network(), SigningDomain::Timeout), Invalid::Signature)?;
-        Ok(Verified(self))
+        Ok((key, codec::encode(&(self.epoch, self.view, self.high))))
     }
 }
 
@@ -75,9 +83,24 @@ impl Tc {
     /// Verifies every timeout and the QC, and that the signers are a quorum.
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, Invalid> {
         self.check_shape(committee)?;
-        for &(seat, high, signature) in &self.timeouts {
-            Timeout { epoch: committee.epoch(), view: self.view, high, seat, signature }.verify(committee)?;
-        }
+        let signed_by = |&(seat, high, signature)| {
+            Timeout { epoch: committee.epoch(), view: self.view, high, seat, signature }.signed_by(committee)
+        };
+        let signed = self.timeouts.iter().map(signed_by).collect::<Result<Vec<_>, _>>()?;
+        let batch = signed.iter().zip(&self.timeouts);
+        let batch = Vec::from_iter(batch.map(|((key, message), &(.., signature))| SignedMessage {
+            key: *key,
+            message,
+            signature,
+        }));
+        // The batch's weights follow from all that it checks, so no forger can choose signatures to suit them.
+        let seed = Domain::TC_WEIGHTS.digest(&(committee.checkpoint(), &self));
+        meter::note(Usage::Ed25519Verify(batch.len()));
+        let rng = &mut SeededRng::from_seed(seed.0);
+        require(
+            reference_accepts(&batch, committee.network(), SigningDomain::Timeout, rng),
+            Invalid::Signature,
+        )?;
         self.high_qc.clone().verify(committee)?;
         Ok(Verified(self))
     }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::bls::{sum_keys, sum_shares};
+use crate::bls::{all_signed, sum_keys, sum_shares};
 use crate::curves::min_sig;
 use crate::{
     BlsKey, BlsMessage, BlsSignature, Epoch, MemberId, NetworkId, PublicKey, SecretKey, SeededRng, Signature,
@@ -90,11 +90,23 @@ impl VotingKey {
     }
 
     fn has_signed(&self, message: &BlsMessage, proof: &BlsSignature) -> bool {
-        !self.ed25519.has_small_order()
-            && proof
-                .point()
-                .zip(self.bls.checked_point())
-                .is_some_and(|(proof, key)| message.is_signed(&proof, &key))
+        self.points(proof).is_some_and(|(proof, key)| message.is_signed(&proof, &key))
+    }
+
+    /// Whether each key [is possessed](Self::is_possessed), by the proof for the offer that comes with it.
+    pub fn are_possessed(offers: &[(Self, BlsSignature, KeyOffer)], rng: &mut SeededRng) -> bool {
+        let batch = offers.iter().map(|(key, proof, offer)| {
+            key.points(proof).map(|(proof, point)| (offer.message(key), proof, point))
+        });
+        batch.collect::<Option<Vec<_>>>().is_some_and(|batch| all_signed(&batch, rng))
+    }
+
+    /// The proof and the BLS key as points, unless either half of the key is unsound.
+    fn points(&self, proof: &BlsSignature) -> Option<(min_sig::Signature, min_sig::PublicKey)> {
+        if self.ed25519.has_small_order() {
+            return None;
+        }
+        proof.point().zip(self.bls.checked_point())
     }
 }
 

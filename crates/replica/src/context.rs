@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_protocol::limits::MAX_COSTLY_REQUESTS;
 use epochal_protocol::{
     CertifiedCheckpoint, CommitProof, Committee, Epoch, LedgerHead, PublicKey, Qc, SecretKey, Time, View,
 };
@@ -83,6 +84,13 @@ impl Context {
             CommitProof::Commit(qc) if qc.vote_data.epoch == self.epoch() => Some(qc),
             _ => None,
         }
+    }
+
+    /// How long honest leaders need to place a large committee's answers to the roll call. Waits for an answer are that much
+    /// longer, or every seat would take the queue for censorship, and tell every other.
+    pub fn answers_take(&self) -> Duration {
+        let blocks = if self.is_large() { self.seats().div_ceil(MAX_COSTLY_REQUESTS) } else { 0 };
+        2 * self.least_pace() * blocks as u32
     }
 
     /// The shortest time between two blocks.

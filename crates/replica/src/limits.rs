@@ -14,7 +14,7 @@ pub(crate) const CHECK_BATCH: usize = 1024;
 pub(crate) const FORWARD_BYTES: usize = 256 << 10;
 /// A leader's unchecked requests. One member may use all of it, until another claims its share.
 pub(crate) const PROPOSAL_QUEUE_BYTES: usize = 64 << 20;
-/// Answers and accusations that a leader puts in one block. Each delays every vote by a pairing or two.
+/// Answers and accusations that a leader keeps for one member, and that a block takes from the overdue lists.
 pub(crate) const COSTLY_PER_BLOCK: usize = 4;
 /// Overdue requests that every validator keeps for one node: so many of its own, and so many of its clients'.
 pub(crate) const OVERDUE_REQUESTS: usize = 8;

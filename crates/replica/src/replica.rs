@@ -369,7 +369,7 @@ impl Replica {
 
     /// Lists our overdue requests with every validator, and has those checked that are listed with us.
     fn exchange_overdue(&mut self) {
-        let own = || self.epoch.overdue(self.cx.now);
+        let own = || self.epoch.overdue(&self.cx);
         if let Some(message) = self.requests.poll_overdue_list(&self.cx, own, &mut self.out) {
             self.send_to_committee(message);
         }

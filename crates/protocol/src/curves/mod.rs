@@ -5,10 +5,10 @@
 mod toy;
 
 #[cfg(feature = "toy-signatures")]
-pub(crate) use toy::{BLST_ERROR, MultiPoint, min_sig, zebra};
+pub(crate) use toy::{BLST_ERROR, MultiPoint, blst_scalar, min_sig, zebra};
 #[cfg(not(feature = "toy-signatures"))]
 pub(crate) use {
-    blst::{BLST_ERROR, MultiPoint, min_sig},
+    blst::{BLST_ERROR, MultiPoint, blst_scalar, min_sig},
     ed25519_zebra as zebra,
 };
 

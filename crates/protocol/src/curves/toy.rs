@@ -11,6 +11,11 @@ pub enum BLST_ERROR {
     BLST_VERIFY_FAIL,
 }
 
+pub struct blst_scalar {
+    #[allow(dead_code, reason = "toy signatures are checked one by one")]
+    pub b: [u8; 32],
+}
+
 pub trait MultiPoint<Sum> {
     fn add(&self) -> Sum;
 }
@@ -106,6 +111,22 @@ pub mod min_sig {
 
         pub fn to_signature(&self) -> Self {
             *self
+        }
+
+        #[allow(clippy::too_many_arguments)]
+        pub fn verify_multiple_aggregate_signatures(
+            messages: &[&[u8]],
+            tag: &[u8],
+            keys: &[&PublicKey],
+            _: bool,
+            signatures: &[&Self],
+            _: bool,
+            _: &[super::blst_scalar],
+            _: usize,
+        ) -> BLST_ERROR {
+            let verify = |nth: usize| signatures[nth].verify(true, messages[nth], tag, &[], keys[nth], true);
+            let failure = (0..messages.len()).map(verify).find(|result| *result != BLST_ERROR::BLST_SUCCESS);
+            failure.unwrap_or(BLST_ERROR::BLST_SUCCESS)
         }
 
         pub fn verify(

@@ -68,14 +68,7 @@ impl BatchVerifier {
         }
         meter::note(Usage::Ed25519Verify(signed_messages.len()));
         match self {
-            Self::Portable => {
-                let mut batch = zebra::batch::Verifier::new();
-                for signed_message in signed_messages {
-                    let message = SigningDomain::Request.frame(network, signed_message.message);
-                    batch.queue((signed_message.key.0.into(), signed_message.signature.0.into(), &message));
-                }
-                batch.verify(rng).is_ok()
-            }
+            Self::Portable => reference_accepts(signed_messages, network, SigningDomain::Request, rng),
             #[cfg(feature = "simd-ed25519")]
             Self::CachedKeys => {
                 super::cached_keys::accepts(signed_messages, &SigningDomain::Request.namespace(network), rng)
@@ -88,4 +81,19 @@ impl BatchVerifier {
             Self::RejectsEverything => false,
         }
     }
+}
+
+/// The reference verifier's verdict on a batch in any signing domain.
+pub(crate) fn reference_accepts(
+    signed_messages: &[SignedMessage],
+    network: NetworkId,
+    signing_domain: SigningDomain,
+    rng: &mut SeededRng,
+) -> bool {
+    let mut batch = zebra::batch::Verifier::new();
+    for signed_message in signed_messages {
+        let message = signing_domain.frame(network, signed_message.message);
+        batch.queue((signed_message.key.0.into(), signed_message.signature.0.into(), &message));
+    }
+    batch.verify(rng).is_ok()
 }

@@ -12,6 +12,7 @@ use rand::Rng;
 use zeroize::Zeroizing;
 
 pub use self::batch::BatchVerifier;
+pub(crate) use self::batch::reference_accepts;
 use crate::curves::zebra;
 use crate::meter::{self, Usage};
 use crate::{NetworkId, SeededRng, SigningDomain};

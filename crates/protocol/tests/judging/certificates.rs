@@ -103,6 +103,25 @@ fn possession_is_proved_for_one_member_and_one_epoch() {
 }
 
 #[test]
+fn proofs_of_possession_pass_together_only_if_each_would_alone() {
+    let offer = KeyOffer::RollCall(NETWORK, MemberId(1), Epoch(1));
+    let offers = Vec::from_iter((1..=8).map(|seed| {
+        let secret = VotingSecret::from_seed(&[seed; 64]);
+        (secret.public(), secret.prove_possession(NETWORK, MemberId(1), Epoch(1)), offer)
+    }));
+    let rng = &mut SeededRng::seed_from_u64(1);
+    assert!((0..=8).all(|count| VotingKey::are_possessed(&offers[..count], rng)));
+
+    // Two proofs that have changed places still have the right sum.
+    let mut swapped = offers.clone();
+    (swapped[2].1, swapped[5].1) = (offers[5].1, offers[2].1);
+    let mut with_identity = offers.clone();
+    (with_identity[7].0.bls, with_identity[7].1) = (BlsKey::ZERO, BlsSignature::ZERO);
+    (with_identity[7].0.bls.0[0], with_identity[7].1.0[0]) = (0xc0, 0xc0);
+    assert!(!VotingKey::are_possessed(&swapped, rng) && !VotingKey::are_possessed(&with_identity, rng));
+}
+
+#[test]
 fn a_rogue_key_and_the_identity_are_not_possessed() {
     let office = Office::founders(0);
     let (own, victim) = (&office.keys[0], office.keys[1].public());

@@ -38,6 +38,10 @@ pub(crate) struct OwnRequests {
     has_asked_for_rekeying: bool,
 }
 
+fn resend_period(cx: &Context) -> Duration {
+    RESEND_PERIOD + cx.answers_take()
+}
+
 fn is_answer(request: &Request) -> bool {
     matches!(request.operation(), Operation::Answer { .. })
 }
@@ -169,16 +173,20 @@ impl OwnRequests {
         if self.uncommitted.is_empty() {
             self.waiting_since = now;
         }
+        // Another's answer, which is only forwarded, must not send our own to every validator again.
+        if !self.uncommitted.iter().any(is_answer) {
+            self.next_resend = now;
+        }
         self.uncommitted.push(request);
-        (self.sent_to, self.next_resend) = (None, now);
+        self.sent_to = None;
         out.wake();
     }
 
     /// The oldest few, for every validator to keep, once leaders have had a period in which to place them.
-    pub fn listed(&self, now: Time) -> Vec<Request> {
+    pub fn listed(&self, cx: &Context) -> Vec<Request> {
         let mut listed = Vec::new();
         for request in &self.uncommitted {
-            if now < self.waiting_since + RESEND_PERIOD || !overdue::has_room(&listed, request) {
+            if cx.now < self.waiting_since + resend_period(cx) || !overdue::has_room(&listed, request) {
                 break;
             }
             listed.push(request.clone());
@@ -189,7 +197,7 @@ impl OwnRequests {
     /// Returns what to forward to the leader, if that is new or it is time to send again. Our own answer goes to every
     /// validator instead, so that no leader can quietly leave it out.
     pub fn poll(&mut self, cx: &Context, leader: Leader, peers: &Peers, out: &mut Outbox) -> Option<Message> {
-        let is_due = out.poll_every(RESEND_PERIOD, &mut self.next_resend);
+        let is_due = out.poll_every(resend_period(cx), &mut self.next_resend);
         if self.sent_to.replace(leader) == Some(leader) && !is_due {
             return None;
         }

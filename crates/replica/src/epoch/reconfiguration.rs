@@ -79,8 +79,8 @@ impl Reconfiguration {
     }
 
     /// Those of the node's own requests that every validator should keep.
-    pub fn overdue(&self, now: Time) -> Vec<Request> {
-        self.own_requests.listed(now)
+    pub fn overdue(&self, cx: &Context) -> Vec<Request> {
+        self.own_requests.listed(cx)
     }
 
     // ---- The roll call ----

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochal_ledger::Directory;
-use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+use epochal_protocol::limits::{MAX_COSTLY_REQUESTS, MAX_PAYLOAD_BYTES};
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::{Payload, Request, SeededRng, Time, Verified};
 use rand::Rng;
@@ -171,7 +171,10 @@ impl ProposalQueue {
         if let Some(payload) = self.carried.pop_front() {
             return payload.requests().to_vec();
         }
-        let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
+        let costly = self
+            .ready_costly
+            .len()
+            .min(MAX_COSTLY_REQUESTS - taken.iter().filter(|it| it.is_costly()).count());
         let costly: Vec<_> = self.ready_costly.drain(..costly).map(Verified::into_inner).collect();
         let mut bytes: usize = costly.iter().chain(&taken).map(Request::weight).sum();
         let waiting = self.ready.len();
@@ -270,11 +273,11 @@ impl ProposalQueue {
 
     /// Has one block's worth of answers and accusations checked, leaving out those that the ledger has no use for.
     pub fn check_costly(&mut self, directory: &mut Directory, out: &mut Outbox) {
-        if self.costly_job || self.ready_costly.len() >= limits::COSTLY_PER_BLOCK {
+        if self.costly_job || self.ready_costly.len() >= MAX_COSTLY_REQUESTS {
             return;
         }
         let mut batch = Vec::new();
-        while batch.len() < limits::COSTLY_PER_BLOCK
+        while batch.len() < MAX_COSTLY_REQUESTS
             && let Some(request) = self.take_costly()
         {
             // Every validator that waits for an answer forwards it.
