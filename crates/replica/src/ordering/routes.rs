@@ -7,35 +7,36 @@
 //!
 //! Collectors are drawn by stake from the view's number, so choosing them takes no message and no state.
 
-use epochal_protocol::{Domain, PublicKey, View, VoteData};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use epochal_protocol::{Domain, PublicKey, SeatIndex, View, VoteData};
 
 use crate::context::Context;
 use crate::peers::{Peers, Site};
 
-const COLLECTORS: u128 = 2;
+const COLLECTORS: usize = 2;
 /// Each time that a timeout is repeated in a large committee, it goes to this many times as many of the coming leaders.
 const WIDENING: u64 = 6;
 
-/// A site's collectors in a view. They lie evenly round the site's stake, and a seat that is away or knows itself
-/// to be slow gives way to the next. The leader counts as one of its own site's.
+/// A site's collectors in a view: the first two in a random order by stake, but for those that are away or know themselves to be slow.
+///
+/// Nodes may disagree on who is at a site. So each seat's place follows from the view and that seat alone, as in rendezvous hashing.
+/// The leader counts as one of its own site's, where its blocks soon bring each QC.
 fn collectors_of(cx: &Context, peers: &Peers, site: Site, view: View) -> Vec<PublicKey> {
-    let (seats, leader) = (peers.sites().seats_in(site), cx.leader(view));
-    let stake = cx.committee.weigh(seats.iter().copied()).max(1);
-    let draw = Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), view));
-    let first = u128::from_le_bytes(*draw.0.first_chunk().expect("a hash is longer")) % stake;
-    let mut chosen = Vec::from_iter((peers.sites().of(&leader) == site).then_some(leader));
-    for nth in chosen.len() as u128..COLLECTORS {
-        let (point, mut passed) = ((first + nth * stake / COLLECTORS) % stake, 0);
-        let start = seats.iter().position(|&seat| {
-            passed += cx.committee.weigh([seat]);
-            passed > point
-        });
-        let (before, from) = seats.split_at(start.unwrap_or(0));
-        let mut keys = from.iter().chain(before).map(|&seat| cx.committee[seat].node_key);
-        let next = keys.find(|key| !chosen.contains(key) && (*key == cx.me || peers.is_fit(cx, key)));
-        chosen.extend(next);
-    }
-    chosen
+    let (leader, draw) = (cx.leader(view), Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), view)));
+    let [offset, step] = [0, 1].map(|nth| u64::from_le_bytes(draw.0.as_chunks().0[nth]));
+    let place = |index: SeatIndex| {
+        let seat = &cx.committee[index];
+        let ticket = offset.wrapping_add(step.wrapping_mul(index.0.into()));
+        // Positive floats are in the order of their bits.
+        Reverse(((ticket as f64 / seat.stake.0 as f64).to_bits(), index))
+    };
+    let mut order = BinaryHeap::from_iter(peers.sites().seats_in(site).iter().copied().map(place));
+    let others = std::iter::from_fn(|| order.pop()).map(|Reverse((_, seat))| cx.committee[seat].node_key);
+    let others = others.filter(|key| *key != leader && (*key == cx.me || peers.is_fit(cx, key)));
+    let is_leader_one = peers.sites().of(&leader) == site;
+    is_leader_one.then_some(leader).into_iter().chain(others).take(COLLECTORS).collect()
 }
 
 /// Whether a site has collectors of votes. Within one site the leader is near everyone, and the rest may be far apart.
@@ -47,10 +48,17 @@ fn is_collector(cx: &Context, peers: &Peers, view: View) -> bool {
     collectors_of(cx, peers, peers.sites().of(&cx.me), view).contains(&cx.me)
 }
 
-/// A vote on a `last` block also goes to the next leader, whose view its QC opens.
-fn leaders_for(cx: &Context, voted: &VoteData) -> impl Iterator<Item = PublicKey> {
+/// Whether a large committee's leader leaves to its site's other collector what progress does not depend on.
+fn is_relieved(cx: &Context, peers: &Peers, view: View) -> bool {
+    let site = peers.sites().of(&cx.leader(view));
+    cx.is_large() && collects_votes(peers, site) && peers.sites().seats_in(site).len() >= COLLECTORS
+}
+
+/// A vote goes to its leader, and one on a `last` block also to the next, whose view its QC opens. A confirmation is never needed.
+fn leaders_for(cx: &Context, peers: &Peers, voted: &VoteData) -> impl Iterator<Item = PublicKey> {
+    let own = (!voted.is_confirmation() || !is_relieved(cx, peers, voted.view)).then_some(voted.view);
     let opens = (voted.last && !voted.is_confirmation()).then(|| View(voted.view.0.saturating_add(1)));
-    [voted.view].into_iter().chain(opens).map(|view| cx.leader(view))
+    own.into_iter().chain(opens).map(|view| cx.leader(view))
 }
 
 fn distinct(keys: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
@@ -63,14 +71,13 @@ fn distinct(keys: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
 /// Those who count such a vote, which may include this node.
 pub(super) fn for_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
     let sites = peers.sites().all().filter(|&(site, _)| collects_votes(peers, site));
-    distinct(
-        sites.flat_map(|(site, _)| collectors_of(cx, peers, site, voted.view)).chain(leaders_for(cx, voted)),
-    )
+    let collectors = sites.flat_map(|(site, _)| collectors_of(cx, peers, site, voted.view));
+    distinct(collectors.filter(|key| *key != cx.leader(voted.view)).chain(leaders_for(cx, peers, voted)))
 }
 
 /// Whether this node is one of them.
 pub(super) fn counts_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> bool {
-    leaders_for(cx, voted).any(|leader| leader == cx.me)
+    leaders_for(cx, peers, voted).any(|leader| leader == cx.me)
         || (collects_votes(peers, peers.sites().of(&cx.me)) && is_collector(cx, peers, voted.view))
 }
 
@@ -79,13 +86,12 @@ pub(super) fn for_own_qc(cx: &Context, peers: &Peers, view: View) -> Vec<PublicK
     if collects_votes(peers, peers.sites().of(&cx.me)) { served_in(cx, peers, view) } else { Vec::new() }
 }
 
-/// Those who are sent a QC of this node's own view. If a later block `is_under_way`, other sites are left to their collectors: should
+/// Those who are sent a QC of this node's own view. If a later block `is_under_way`, sites are left to their collectors: should
 /// both fail, the blocks that follow will soon bring as much.
 pub(super) fn for_leaders_qc(cx: &Context, peers: &Peers, is_under_way: bool) -> Vec<PublicKey> {
     let (sites, mut to) = (peers.sites(), peers.connected());
     if cx.is_large() && is_under_way {
-        let own = sites.of(&cx.me);
-        to.retain(|peer| sites.of(peer) == own || !collects_votes(peers, sites.of(peer)));
+        to.retain(|peer| !collects_votes(peers, sites.of(peer)));
     }
     to
 }

@@ -53,7 +53,32 @@ fn a_vote_goes_to_two_seats_of_each_site_by_stake_and_to_no_collector_that_is_aw
         assert_eq!(routes::counts_vote(&f.cx, &f.peers, &voted), to.contains(&f.cx.me));
         heavy_draws += usize::from(to.contains(&node(1)));
     }
-    assert!(heavy_draws > 80, "{heavy_draws}");
+    assert!(heavy_draws > 70, "{heavy_draws}");
+}
+
+#[test]
+fn a_seat_that_tells_each_peer_another_site_changes_no_collector_but_itself() {
+    let (mut f, voted) = at_sites(&[1; 60], 3);
+    let draws = |f: &Fixture| {
+        Vec::from_iter(
+            (1..=50).map(|view| routes::for_vote(&f.cx, &f.peers, &VoteData { view: View(view), ..voted })),
+        )
+    };
+    let before = draws(&f);
+    f.declare_sites(&Vec::from_iter((0..60).map(|seat| if seat == 7 { 0 } else { seat % 3 })));
+    for (before, after) in before.into_iter().zip(draws(&f)) {
+        assert!(before == after || before.contains(&node(7)) || after.contains(&node(7)));
+    }
+}
+
+#[test]
+fn a_leader_is_spared_confirmations_only_in_a_large_committee_with_collectors() {
+    for (seats, sites, is_spared) in [(60, 3, true), (60, 1, false), (12, 3, false)] {
+        let (mut f, _) = at_sites(&vec![1; seats], sites);
+        let block = f.block(1, f.tree.root(), &f.root_qc());
+        let to = routes::for_vote(&f.cx, &f.peers, &f.commit_qc(&block).vote_data);
+        assert_eq!(to.contains(&f.cx.leader(View(1))), !is_spared);
+    }
 }
 
 #[test]
