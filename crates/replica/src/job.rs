@@ -1,13 +1,14 @@
 //! Work that needs no state, and so can be done on another core.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
-    BatchVerifier, BlockRef, Header, LedgerHead, NetworkId, Payload, Position, ProvedEntries, Receipt,
-    Request, SeededRng, Time, Verified,
+    BatchVerifier, BlockRef, Committee, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
+    ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, Time, Verified,
 };
 use rand::SeedableRng;
 
@@ -35,6 +36,8 @@ pub(crate) enum Work {
     CertifiedShards(BlockRef, Box<Header>, BTreeMap<u16, Bytes>),
     PayloadPart(BlockRef, PayloadPart),
     Receipts(ReceiptBatch),
+    /// A QC that a peer has sent alone.
+    Qc(PublicKey, Arc<Qc>, Arc<Committee>),
     Requests(Checker, Vec<Request>),
     Batch(BatchCheck),
     /// The requests of our own next block, and its relays.
@@ -76,6 +79,7 @@ pub enum JobStep {
 pub(crate) enum Finding {
     Payload(BlockRef, Verdict),
     Receipts(Vec<(CallId, Receipt)>),
+    Qc(PublicKey, Result<Box<Verified<Qc>>, Invalid>),
     Requests(Checker, Vec<Result<Verified<Request>, Request>>),
     Batch(CheckedBatch),
     Built(Slot, BlockBody),
@@ -99,6 +103,7 @@ impl Job {
                 | Work::PayloadPart(..)
                 | Work::Build(..)
                 | Work::Receipts(_)
+                | Work::Qc(..)
         )
     }
 
@@ -114,6 +119,7 @@ impl Job {
             Work::CertifiedShards(..)
             | Work::Build(..)
             | Work::Receipts(_)
+            | Work::Qc(..)
             | Work::Entries(..)
             | Work::StateSync(_) => 0,
         }
@@ -159,6 +165,9 @@ impl Job {
                 Some(verdict) => Finding::Payload(at, verdict),
                 None => return JobStep::PartDone,
             },
+            Work::Qc(from, qc, committee) => {
+                Finding::Qc(from, Arc::unwrap_or_clone(qc).verify(&committee).map(Box::new))
+            }
             Work::Receipts(batch) => Finding::Receipts(batch.prove()),
             Work::Requests(checker, requests) => Finding::Requests(
                 checker,

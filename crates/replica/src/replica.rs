@@ -473,7 +473,7 @@ impl Replica {
     }
 
     fn verify_qcs(&mut self) {
-        for (from, qc) in self.ordering.take_deferred_qcs() {
+        for (from, qc) in self.order(Orderer::take_deferred_qcs) {
             let certificate = ViewCertificate::Qc(qc);
             if !self.peers.is_banned(&from, self.cx.now)
                 && let Err(invalid) =

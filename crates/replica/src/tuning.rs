@@ -29,6 +29,10 @@ pub struct Tuning {
     /// For which blocks a leader asks for confirmations. Each commits sooner, and costs every validator a second
     /// pairing.
     pub confirm: Confirm,
+    /// Verifies the QCs that peers send on a worker. In the simulator that frees over half of the ordering thread's time, and gains a
+    /// millisecond. It is off because a QC then waits behind any job that has begun. Turn it on if the ordering thread is the
+    /// busiest and workers are idle. See journal 1273.
+    pub qcs_on_workers: bool,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
     /// Blocks that are this far below the last commit are not fetched, and their signatures are not checked. A node that
@@ -70,6 +74,7 @@ impl Default for Tuning {
             direct_bytes: 1 << 20,
             relay_bytes: 512 << 10,
             confirm: Confirm::Gainful,
+            qcs_on_workers: false,
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 80 << 20,

@@ -30,6 +30,7 @@ use crate::blocks::{
 };
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, Fatal};
+use crate::job::Work;
 use crate::mempool::Leader;
 use crate::outbox::{Outbox, stage};
 use crate::peers::{Peers, Suspicion};
@@ -84,6 +85,7 @@ pub(crate) struct Orderer {
     budget: ViewBudget,
     /// The process is about to stop.
     has_resigned: bool,
+    is_checking_qc: bool,
 }
 
 /// The parts whose state is of one epoch. The value is replaced whole at a handover, so none can be forgotten.
@@ -140,6 +142,7 @@ impl Orderer {
             block_size: BlockSizeLimit::default(),
             budget: ViewBudget::new(cx.seats()),
             has_resigned: false,
+            is_checking_qc: false,
         }
     }
 
@@ -500,8 +503,23 @@ impl Orderer {
         out.wake();
     }
 
-    pub fn take_deferred_qcs(&mut self) -> Vec<(PublicKey, Arc<Qc>)> {
-        self.epoch.unverified.take()
+    /// The QCs to verify on this thread. If workers verify them, it gives one the most useful instead, unless one has such a job.
+    pub fn take_deferred_qcs(&mut self, env: &mut Env) -> Vec<(PublicKey, Arc<Qc>)> {
+        let mut qcs = self.epoch.unverified.take();
+        if !env.cx.tuning.qcs_on_workers {
+            return qcs;
+        }
+        qcs.retain(|(from, qc)| Voter::is_news(env.safety, qc) && !env.peers.is_banned(from, env.cx.now));
+        let mut senders = BTreeSet::new();
+        for (from, qc) in qcs {
+            if !std::mem::replace(&mut self.is_checking_qc, true) {
+                env.out.work(Work::Qc(from, qc, env.cx.committee.clone()));
+            } else if senders.insert((from, qc.vote_data.is_confirmation())) {
+                // Each peer's best of either kind waits, which bounds them.
+                self.epoch.unverified.push(from, qc);
+            }
+        }
+        Vec::new()
     }
 
     /// Takes a certificate that a peer has sent alone, or that came inside another message.
@@ -521,6 +539,21 @@ impl Orderer {
                 self.observe_tc(env, Tc::clone(&tc).verify(&cx.committee)?);
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_qc_checked(
+        &mut self,
+        env: &mut Env,
+        from: PublicKey,
+        qc: Result<Box<Verified<Qc>>, Invalid>,
+    ) -> Result<(), Invalid> {
+        self.is_checking_qc = false;
+        let qc = *qc?;
+        if qc.vote_data.epoch == env.cx.epoch() {
+            let source = Source::of(env.cx, Some(from), &qc);
+            self.observe_qc(env, qc, source);
         }
         Ok(())
     }

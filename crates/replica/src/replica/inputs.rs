@@ -234,6 +234,11 @@ impl Replica {
                 self.pacemaker.on_block_checked(began, waited, now);
                 self.ordering.on_payload_checked(block, verdict);
             }
+            Finding::Qc(from, qc) => {
+                if let Err(invalid) = self.order(|ordering, env| ordering.on_qc_checked(env, from, qc)) {
+                    self.ban(from, invalid)
+                }
+            }
             Finding::Receipts(receipts) => self.send_receipts(receipts),
             Finding::Requests(checker, checked) => {
                 for refusal in self.requests.on_checked(now, checker, checked, self.catch_up.executor_mut()) {

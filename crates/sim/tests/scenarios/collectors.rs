@@ -20,6 +20,16 @@ fn a_transfer_takes_four_long_hops_and_a_handover_adds_at_most_five() -> Verdict
     Ok(())
 }
 
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn workers_can_verify_the_qcs_in_place_of_the_ordering_thread() -> Verdict {
+    let flags = "--validators 9 --seconds 2 --event 500,close-epoch --tune qcs_on_workers=";
+    let (off, on) = (run(&format!("{flags}false"))?, run(&format!("{flags}true"))?);
+    let ordering = |report: &Report| report.utilisation[&epochal_sim::Resource::Ordering].mean;
+    assert!(on.handovers == 1 && on.timeouts == 0 && ordering(&on) < ordering(&off), "{off}\n{on}");
+    Ok(())
+}
+
 /// On these links and processors, spreading and checking the backlog would take the new epoch's first leader a long hop.
 /// The closes are spread over a term, since one that comes just after a change of leader has that one's backlog as well.
 #[test]
