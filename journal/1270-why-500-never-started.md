@@ -29,7 +29,7 @@ We did not run 500 on real machines again, so that this is what happened there i
 | Seconds until a first receipt, one run each | Before | A repeat waits 8 ms for each copy, and the gate asks only for reads | And timeouts go to few, and first probes wait for a commit |
 |---|---|---|---|
 | 300 on 14 cores | none in 25 | 12 | 3.5 |
-| 500 on 36 hosts, at 120 µs | 14, and 17 of 23 transfers had none | 6, with 8 of the first 12 views failing | 3 |
+| 500 on 36 hosts, at 120 µs | 14, and 17 of 23 transfers had none | 6, with 8 timeouts each in 12 s | 3 |
 
 The last column also has the collectors of [1272](1272-collectors-by-site.md). With it, the 150 real processes on four cores passed.
 

@@ -15,7 +15,7 @@ We built the first two options of [1012](1012-the-gate-without-chatter.md). The 
 - It asks the heaviest seats that make a quorum and a twentieth, and all only if that fails.
 - `status`, `/ready` and `/metrics` count as reads, since operators switch nodes off on their word. The node's own watchers ask every second, and do not count.
 
-While clients read at every validator, pings still grow with the committee, at about 60% of what they were. Signed statements from a collector would end that, for a new signed message and some 550 signature checks in each period at 1,000 seats.
+While clients read at every validator, pings still grow with the committee, and a simulated validator among 150 sent 134 pings and pongs a second, not 170. Signed statements from a collector would end that, for a new signed message and some 550 signature checks in each period at 1,000 seats.
 A random sample would turn the guarantee into odds, and one dead seat in it would bring back the pings to all. Neither is built.
 
 ## Lulls

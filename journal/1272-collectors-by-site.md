@@ -22,3 +22,6 @@ To pay for some of that, a large committee's leader leaves other sites' QCs to t
 
 **What failed.** A machine seven times slower than the rest now collects in some views. It made every QC in order of arrival, fell behind, and held a transfer for 2.6 s where its test allows 1.5.
 Votes now wait for the end of the turn, as QCs do, and those that commit most are counted first. The rest then need no pairing.
+
+Our first draw picked a point in the site's total stake. One seat that told each peer another site, or that was down when a peer started, would have made peers draw different collectors, so that none had a quorum.
+Each seat's place now follows from the view and that seat alone.

@@ -214,6 +214,7 @@ a transfer's. The files and types that they name may have moved.
 | 1270 | [Why 500 validators never started](1270-why-500-never-started.md) | |
 | 1271 | [An idle network rests, and its read gates doze](1271-an-idle-network.md) | |
 | 1272 | [Collectors by site and stake, for one view](1272-collectors-by-site.md) | |
+| 1273 | [The local steps of a round, and what still fails at 1,000 seats](1273-local-steps-and-a-thousand-seats.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 
