@@ -625,6 +625,8 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 998 | [BUG: T72, a newcomer in doubt followed the forgers](998-a-newcomer-followed-the-forgers.md) | |
 | 1098 | [BUG: H49, a validator is ready before it is whole](1098-ready-before-whole.md) | Fixed |
 | 1230 | [Turns and places go by address](1230-turns-and-places-by-address.md) | Supersedes the fix of 906 |
+| 1231 | [The API pays by the message, so messages gather](1231-what-a-message-costs.md) | |
+| 1232 | [Cached keys stay; verifying once and cheaper queues do not, yet](1232-signatures-and-the-mempool.md) | |
 
 ## Where the replaced designs are
 
