@@ -49,7 +49,7 @@ impl Pacemaker {
     /// A block's check has ended, having `waited` for a worker.
     pub fn on_block_checked(&mut self, began: Time, waited: Duration, now: Time) {
         self.timing.on_step(began, now);
-        self.timing.on_block_checked(waited, now);
+        self.timing.on_block_checked(now - began, waited, now);
     }
 
     pub fn on_mode(&mut self, cx: &Context, is_live: bool) {

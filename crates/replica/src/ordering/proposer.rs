@@ -165,8 +165,7 @@ impl Term {
     fn wants_confirmation(&self, cx: &Context, timing: &Timing, content: &Content) -> bool {
         let (bytes, is_backlogged) = (content.body.weight, content.left.has_full_block);
         let is_ending = cx.now + timing.qc_latency() >= self.ends || content.handover.is_some();
-        let is_large = (bytes >= LARGE_BLOCK_BYTES || cx.round_trip >= FAR)
-            && cx.now - self.confirmed_at >= LARGE_BLOCK_PERIOD;
+        let is_large = bytes >= LARGE_BLOCK_BYTES && cx.now - self.confirmed_at >= LARGE_BLOCK_PERIOD;
         match cx.tuning.confirm {
             Confirm::Never => false,
             Confirm::Ending => is_ending,

@@ -41,10 +41,15 @@ fn outrun_the_slow_validator(world: &mut World) -> Verdict<u64> {
     Ok(greatest_lag)
 }
 
+/// It catches up at any point of a leader's turn, by the seed. It must not time that leader out for its own slow checks.
 #[test]
 fn a_validator_that_is_slow_at_signatures_never_replays_and_votes_soon_once_it_is_needed() -> Verdict {
+    (0..4).try_for_each(need_the_slow_validator)
+}
+
+fn need_the_slow_validator(seed: u64) -> Verdict {
     let tuning = Tuning { confirm: Confirm::Always, ..Tuning::default() };
-    let mut world = running(Plan { tuning, load: None, ..Plan::calm(&[4, 32, 32, 32]) })?;
+    let mut world = running(Plan { seed, tuning, load: None, ..Plan::calm(&[4, 32, 32, 32]) })?;
     let replays = world.coverage.count("ReplayBegan");
     let lag = outrun_the_slow_validator(&mut world)?;
     assert!(lag > world.plan.tuning.far_blocks, "it lagged by only {lag} blocks");

@@ -150,7 +150,7 @@ fn a_long_term_is_allowed_one_backlog_before_it_is_taken() {
 #[test]
 fn a_validator_that_waits_for_processors_allows_a_longer_turn_and_takes_no_longer_term() {
     let mut scene = Scene::new();
-    scene.timing.on_block_checked(millis(300), scene.fixture.cx.now);
+    scene.timing.on_block_checked(millis(300), millis(0), scene.fixture.cx.now);
     assert_eq!(scene.term(), millis(250));
     assert!(scene.overstay() > 1200);
 }

@@ -74,9 +74,9 @@ impl Timing {
         }
     }
 
-    /// Checking a block's signatures had to wait this long for a processor.
-    pub fn on_block_checked(&mut self, waited: Duration, now: Time) {
-        self.check_delay.note(waited, now);
+    /// Checking a block's signatures `took` so long, and `waited` for a processor for part of that.
+    pub fn on_block_checked(&mut self, took: Duration, waited: Duration, now: Time) {
+        self.check_delay.note(waited.max(took.saturating_sub(waited)), now);
         self.last_checked = now;
         self.pacer.on_block_checked(waited);
     }
@@ -170,12 +170,12 @@ impl Timing {
         self.backlogs.demand()
     }
 
-    /// The longest that checking a block has lately had to wait for a processor.
+    /// The longest that checking a block has lately waited for a processor, or run on one.
     pub fn check_delay(&self, now: Time) -> Duration {
         self.check_delay.at(now)
     }
 
-    /// The mean of those waits. It is nothing once no block has long needed checking, since there is then no ordering to give way to.
+    /// A check's mean wait for a processor. It is nothing once no block has long needed checking, since there is then no ordering to give way to.
     pub fn processor_wait(&self, now: Time) -> Duration {
         if now - self.last_checked < LONGEST_LULL { self.pacer.starved() } else { Duration::ZERO }
     }
