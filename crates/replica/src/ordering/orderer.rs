@@ -315,12 +315,12 @@ impl Orderer {
 
     /// At the start of a view, says how well our site's relays have served us.
     fn report_on_relays(&mut self, env: &mut Env) {
-        let (cx, sites) = (env.cx, env.peers.sites());
+        let cx = env.cx;
         if self.shortfall.end_view(cx.now) && cx.site.is_some() {
             env.outcomes.push(Outcome::ShortOfShards);
         }
         let (next, seats) = (cx.leader(env.safety.view().next()), env.peers.relays_seen(cx));
-        if env.safety.seat().is_some() && !seats.is_empty() && sites.of(&next) != sites.of(&cx.me) {
+        if env.safety.seat().is_some() && !seats.is_empty() {
             env.out.send(next, Message::Relayers { epoch: cx.epoch(), seats });
         }
     }
