@@ -47,7 +47,9 @@ impl Choice<'_> {
         }
         let (mut audiences, mut served, proven) = (Vec::new(), Vec::new(), self.peers.proven_relays(self.cx));
         for (site, seats) in sites.all() {
-            if let Site::Named(name) = site {
+            if let Site::Named(name) = site
+                && !self.peers.is_failing_site(self.cx, seats)
+            {
                 let audience = Audience::Site(name);
                 let listeners = rest.iter().filter(|peer| self.peers.is_in(&audience, peer)).count();
                 if let Some(relays) = self.for_site(&proven, seats, listeners, fewest, rng) {

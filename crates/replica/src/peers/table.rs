@@ -454,8 +454,7 @@ impl Peers {
     }
 
     /// The seats that have a record as relays. We see few but our own site's at work, so we also take the word of each other site:
-    /// that of most of its stake which has lately vouched for anyone. If a quarter of a site is short of shards, liars may have
-    /// taken it over, and its word must not make them relays for the rest too.
+    /// that of most of its stake which has lately vouched for anyone. The word of a failing site must not make liars relays for the rest too.
     pub fn proven_relays(&self, cx: &Context) -> BTreeSet<PublicKey> {
         let mut proven = BTreeSet::new();
         for (site, seats) in self.sites.all() {
@@ -471,9 +470,7 @@ impl Peers {
                     named.iter().for_each(|seat| support[usize::from(seat.0)] += u128::from(stake.0));
                 }
             }
-            let short =
-                seats.iter().copied().filter(|&seat| self.is_short_of_shards(&cx.committee[seat].node_key));
-            let is_believed = 4 * cx.committee.weigh(short) < cx.committee.weigh(seats.iter().copied());
+            let is_believed = !self.is_failing_site(cx, seats);
             for &seat in seats {
                 let key = cx.committee[seat].node_key;
                 if (is_believed && 2 * support[usize::from(seat.0)] > witnesses)
@@ -502,6 +499,13 @@ impl Peers {
                 declared.is_none_or(|site| !sites.contains(site)) || self.is_short_of_shards(peer)
             }
         }
+    }
+
+    /// Whether a quarter of the stake of a site with these seats is short of shards. Liars may have taken it over.
+    pub fn is_failing_site(&self, cx: &Context, seats: &[SeatIndex]) -> bool {
+        let short =
+            seats.iter().copied().filter(|&seat| self.is_short_of_shards(&cx.committee[seat].node_key));
+        4 * cx.committee.weigh(short) >= cx.committee.weigh(seats.iter().copied())
     }
 
     fn is_short_of_shards(&self, peer: &PublicKey) -> bool {
