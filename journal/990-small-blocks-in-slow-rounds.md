@@ -1,6 +1,6 @@
 # 990. BUG: O31, small blocks in slow rounds hold a backlog for over 30 s
 
-**Open.** It costs time. Nothing is dropped. It is [O8](907-a-burst-on-a-starved-host.md), made worse by a small cache.
+**Fixed for slow disks by [1252](1252-a-beat-and-slow-rounds.md).** It costs time. Nothing is dropped. It is [O8](907-a-burst-on-a-starved-host.md), made worse by a small cache.
 
 **How it showed.** `bench/audit --settlement 4041` at acd8a626, at a load of 75 to 154 on 32 cores, with two liars and a cache of 4 MiB. Transfers waited for up to 61.5 s, and over 30 s of that was outside the faults.
 

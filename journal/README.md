@@ -55,6 +55,10 @@ a transfer's. The files and types that they name may have moved.
 | 114 | [An attack on backlog reports](114-an-attack-on-backlog-reports.md) | |
 | 115 | [A bound in the wrong unit](115-a-bound-in-the-wrong-unit.md) | |
 | 116 | [A rate limit that dropped its queue](116-a-rate-limit-that-dropped-its-queue.md) | |
+| 1250 | [Only the view's budget left the pipeline empty](1250-which-cap-empties-the-pipeline.md) | Revises the budget of 293 |
+| 1251 | [Declared sites, and relays in each](1251-site-relays.md) | Revises 003 |
+| 1252 | [A steady beat, and a slow disk as distance](1252-a-beat-and-slow-rounds.md) | Revises 024 |
+| 1253 | [How lanes should be built on the relays](1253-how-to-build-lanes.md) | Not built |
 
 ## Handover, keys and membership
 
@@ -618,7 +622,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 966 | [T71: nodes from before and after T62's fix linked, and took each other for forgers](966-old-and-new-nodes-linked.md) | |
 | 975 | [A second reading of the changed tests, and an attack on the allowance and the replay](975-a-second-reading.md) | |
 | 985 | [An overload with cores to spare](985-an-overload-with-cores-to-spare.md) | |
-| 990 | [BUG: O31, small blocks in slow rounds hold a backlog for over 30 s](990-small-blocks-in-slow-rounds.md) | A known issue |
+| 990 | [BUG: O31, small blocks in slow rounds hold a backlog for over 30 s](990-small-blocks-in-slow-rounds.md) | Fixed for slow disks by [1252](1252-a-beat-and-slow-rounds.md) |
 | 995 | [The last fixes, attacked](995-the-last-fixes-attacked.md) | |
 | 996 | [Two planted bugs went uncaught](996-two-planted-bugs-went-uncaught.md) | |
 | 997 | [BUG: Z30, a flood of handshakes from a few addresses makes new callers fail](997-a-flood-of-handshakes.md) | Fixed in 1230 |
