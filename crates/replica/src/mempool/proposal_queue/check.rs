@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, Time, Verified};
+use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, SignatureCache, Time, Verified};
 
 use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
@@ -65,14 +65,20 @@ impl BatchCheck {
         self.requests().map(|request| request.bytes().len()).sum()
     }
 
-    pub fn run(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> CheckedBatch {
+    pub fn run(
+        self,
+        network: NetworkId,
+        verifier: BatchVerifier,
+        cache: &SignatureCache,
+        rng: &mut SeededRng,
+    ) -> CheckedBatch {
         let names = self.names.lock();
         // The costly ones were set apart when they came.
         let is_wanted = |request: &&Request| !request.is_costly() && !names.contains(&name(request));
         let unseen = self.requests().filter(is_wanted).cloned().collect();
         drop(names);
 
-        let verified = Request::verify_each_with(unseen, network, verifier, rng).into_iter().flatten();
+        let verified = Request::verify_each_with(unseen, network, verifier, cache, rng).into_iter().flatten();
         let mut names = self.names.lock();
         let fresh =
             Vec::from_iter(verified.map(Verified::into_inner).filter(|request| names.insert(name(request))));
