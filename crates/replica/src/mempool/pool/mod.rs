@@ -7,13 +7,14 @@
 //! holds little does not queue at all. The pool refuses nothing, because every request in it holds its caller's credit.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::time::Duration;
 
 use epochal_flow::{FairLevel, Queue};
 use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 
 use super::overdue;
 use super::window::Placed;
@@ -27,13 +28,16 @@ const LONG_OVERDUE: Duration = Duration::from_millis(1500);
 /// A table this small is not worth shrinking once a backlog has cleared.
 const MIN_CAPACITY: usize = 128;
 
+/// The calls that wait on one request. There is seldom more than one.
+pub(super) type Waiters = SmallVec<[CallId; 1]>;
+
 /// Amounts are in units of credit.
 #[derive(Debug, Default)]
 pub(super) struct Pool {
     /// Hashed, because every entry of every block is looked up here twice.
     held: IndexMap<RequestId, Held, FixedState>,
     /// What each connection holds. None holds nothing.
-    shares: BTreeMap<ConnectionId, usize>,
+    shares: HashMap<ConnectionId, usize, FixedState>,
     /// Either queue may also name requests that have since left that stage. Those are skipped.
     light: VecDeque<RequestId>,
     queue: ByConnection<FairLevel<Sender, BinaryHeap<Reverse<RequestId>>>>,
@@ -50,7 +54,7 @@ struct Held {
     request: Verified<Request>,
     /// The connection that brought it first.
     connection: ConnectionId,
-    waiters: Vec<CallId>,
+    waiters: Waiters,
     stage: Stage,
     /// When it first went to any leader. Terms are shorter than [`OVERDUE`], so a change of leader must not restart this.
     first_sent: Option<Time>,
@@ -110,7 +114,7 @@ impl Pool {
         let mut waiters = match self.held.get(&id) {
             Some(held) if held.request.key() == request.key() => return self.join(id, call_id, connection),
             Some(_) => self.remove(id),
-            None => Vec::new(),
+            None => Waiters::new(),
         };
         waiters.push(call_id);
         self.queued += units(&request);
@@ -130,8 +134,8 @@ impl Pool {
     }
 
     /// Lets a request go, and says who was waiting for it.
-    pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
-        let Some(held) = self.held.swap_remove(&id) else { return Vec::new() };
+    pub fn remove(&mut self, id: RequestId) -> Waiters {
+        let Some(held) = self.held.swap_remove(&id) else { return Waiters::new() };
         self.listed.retain(|listed| *listed != id);
         if self.held.capacity() > 8 * self.held.len().max(MIN_CAPACITY) {
             self.held.shrink_to(2 * self.held.len());

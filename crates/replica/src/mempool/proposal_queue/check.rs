@@ -7,19 +7,19 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, SignatureCache, Time, Verified};
+use foldhash::fast::FixedState;
 
-use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
 use crate::mempool::name::{Name, name};
 
 /// The names of the requests that have been verified for one term. The jobs of that term share it, and the ordering
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
 #[derive(Clone, Debug)]
-pub(super) struct VerifiedNames(Arc<Mutex<HashSet<Name, SecretSeed>>>);
+pub(super) struct VerifiedNames(Arc<Mutex<HashSet<Name, FixedState>>>);
 
 impl VerifiedNames {
     pub fn new(seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(HashSet::with_hasher(SecretSeed(seed)))))
+        Self(Arc::new(Mutex::new(HashSet::with_hasher(FixedState::with_seed(seed)))))
     }
 
     /// Adds the names of requests that are known to be valid, and returns true, unless most of them are there already.
@@ -33,7 +33,7 @@ impl VerifiedNames {
         is_mostly_new
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashSet<Name, SecretSeed>> {
+    fn lock(&self) -> MutexGuard<'_, HashSet<Name, FixedState>> {
         self.0.lock().expect("a worker that panics stops the node")
     }
 }
