@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | [`Scheduler`] | whose turn it is | deficit round robin |
 //! | [`FairQueue`] | that, and what to drop when memory is short | the scheduler, and longest queue drop |
-//! | [`FairLevel`] | whose turn it is, among flows that have flows within them | deficit round robin, at each level |
+//! | [`FairLevel`] | whose turn it is, among flows that have flows within them | the scheduler, at each level |
 //! | [`CreditPool`] | how much each sender may have in flight | dynamic thresholds |
 //! | [`RateLimiter`] | when more may be sent | the generic cell rate algorithm |
 //! | [`Budget`] | how much may be spent on each peer | token buckets, which useful work also refills |

@@ -8,10 +8,7 @@ use bytes::Bytes;
 
 use crate::codec::Malformed;
 use crate::meter::{self, Usage};
-use crate::{
-    BatchVerifier, Domain, Hash, Header, NetworkId, Proposal, Request, SeededRng, SignatureCache, compact,
-    limits,
-};
+use crate::{BatchVerifier, Domain, Hash, Header, NetworkId, Proposal, Request, SeededRng, compact, limits};
 
 /// A block's requests, or a batch that is forwarded to a leader, with their [compact] encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -76,22 +73,21 @@ impl Payload {
     /// requests are costly. The answer never depends on the ledger's state, so it can be computed on any
     /// thread.
     pub fn is_valid(&self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> bool {
-        self.is_valid_in(0..self.requests.len(), network, verifier, &SignatureCache::default(), rng)
+        self.is_valid_in(0..self.requests.len(), network, verifier, rng)
     }
 
     /// Like [`Self::is_valid`], but verifies only the requests in this range. The payload is valid if it is
-    /// valid in each of some ranges that cover it, so several threads can share the work. The cache must be this network's.
+    /// valid in each of some ranges that cover it, so several threads can share the work.
     pub fn is_valid_in(
         &self,
         range: Range<usize>,
         network: NetworkId,
         verifier: BatchVerifier,
-        cache: &SignatureCache,
         rng: &mut SeededRng,
     ) -> bool {
         let requests = &self.requests[range];
         self.requests.iter().filter(|request| request.is_costly()).count() <= limits::MAX_COSTLY_REQUESTS
-            && Request::all_signed(cache.unknown_among(requests), network, verifier, rng)
+            && Request::all_signed(requests, network, verifier, rng)
             && Request::all_prove_their_claims(requests, network, rng)
     }
 }

@@ -34,12 +34,12 @@ pub struct Expanded {
 pub(crate) fn encode<'a>(requests: impl Iterator<Item = &'a [u8]>, capacity: usize) -> Vec<u8> {
     let (mut out, mut delta) = (Vec::with_capacity(capacity), Vec::new());
     // Each key's number, and its latest body.
-    let mut signers = BTreeMap::<[u128; 2], (usize, &[u8])>::new();
+    let mut signers = BTreeMap::<&[u8; KEY], (usize, &[u8])>::new();
     let (mut previous, mut expanded_len): (&[u8], _) = (&[], 0);
     for request in requests {
         let (key, rest) = request.split_first_chunk().expect("a request begins with a key");
         let (body, signature) = rest.split_at(rest.len() - SIGNATURE);
-        let base = match signers.get_mut(&PublicKey(*key).words()) {
+        let base = match signers.get_mut(key) {
             Some((number, latest)) => {
                 write_varint(&mut out, *number);
                 std::mem::replace(latest, body)
@@ -47,7 +47,7 @@ pub(crate) fn encode<'a>(requests: impl Iterator<Item = &'a [u8]>, capacity: usi
             None => {
                 write_varint(&mut out, 0);
                 out.extend_from_slice(key);
-                signers.insert(PublicKey(*key).words(), (signers.len() + 1, body));
+                signers.insert(key, (signers.len() + 1, body));
                 previous
             }
         };

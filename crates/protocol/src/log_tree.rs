@@ -112,14 +112,10 @@ impl RangeProof {
         mut hash_of: impl FnMut(Subtree) -> Result<Hash, E>,
     ) -> Result<Self, E> {
         meter::note(Usage::Prove(1));
-        let mut hashes_of = |leaves: Range<u64>| {
-            let mut hashes = Vec::with_capacity(cover(leaves.clone()).count());
-            for subtree in cover(leaves) {
-                hashes.push(hash_of(subtree)?);
-            }
-            Ok(hashes)
-        };
-        Ok(Self { before: hashes_of(0..leaves.start)?, after: hashes_of(leaves.end..len)? })
+        Ok(Self {
+            before: cover(0..leaves.start).map(&mut hash_of).collect::<Result<_, _>>()?,
+            after: cover(leaves.end..len).map(&mut hash_of).collect::<Result<_, _>>()?,
+        })
     }
 
     /// For the proof of the one leaf at `index`: the hash of the perfect subtree of `level` above that leaf. It is true

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, Malformed};
 use crate::{
     BatchVerifier, Details, KeyOffer, NetworkId, Operation, PublicKey, SecretKey, SeededRng, Sender,
-    Sequence, Signature, SignatureCache, SignedMessage, SigningDomain, Time, Transfer, Verified, VotingKey,
-    compact, limits,
+    Sequence, Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, VotingKey, compact, limits,
 };
 
 /// Names a request. The log holds at most one entry for each, except where the sender is a node.
@@ -242,13 +241,13 @@ impl Request {
     }
 
     /// Whether every signature is valid. If `verifier` rejects them, the portable one has the last word.
-    pub fn all_signed<'a>(
-        requests: impl IntoIterator<Item = &'a Self>,
+    pub fn all_signed(
+        requests: &[Self],
         network: NetworkId,
         verifier: BatchVerifier,
         rng: &mut SeededRng,
     ) -> bool {
-        let signed_messages: Vec<_> = requests.into_iter().map(Self::signed_message).collect();
+        let signed_messages: Vec<_> = requests.iter().map(Self::signed_message).collect();
         verifier.all_hold(&signed_messages, network, rng)
     }
 
@@ -285,21 +284,19 @@ impl Request {
         network: NetworkId,
         rng: &mut SeededRng,
     ) -> Vec<Result<Verified<Self>, Self>> {
-        Self::verify_each_with(requests, network, BatchVerifier::Portable, &SignatureCache::default(), rng)
+        Self::verify_each_with(requests, network, BatchVerifier::Portable, rng)
     }
 
-    /// Like [`Self::verify_each`], with a choice of batch verifier, and a cache of this network's. If the batch is
-    /// rejected, each request is checked singly by the portable verifier, since bisection would make a flood of
-    /// forgeries far more costly.
+    /// Like [`Self::verify_each`], with a choice of batch verifier. If the batch is rejected, each request is
+    /// checked singly by the portable verifier, since bisection would make a flood of forgeries far more
+    /// costly.
     pub fn verify_each_with(
         requests: Vec<Self>,
         network: NetworkId,
         verifier: BatchVerifier,
-        cache: &SignatureCache,
         rng: &mut SeededRng,
     ) -> Vec<Result<Verified<Self>, Self>> {
-        let signed_messages: Vec<_> =
-            cache.unknown_among(&requests).into_iter().map(Self::signed_message).collect();
+        let signed_messages: Vec<_> = requests.iter().map(Self::signed_message).collect();
         let all_signed = verifier.accepts(&signed_messages, network, rng);
         let all_proved =
             all_signed && requests.len() > 1 && Self::all_prove_their_claims(&requests, network, rng);

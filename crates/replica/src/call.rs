@@ -17,7 +17,7 @@ use crate::Status;
 pub struct CallId(pub u64);
 
 /// The shell's name for the connection that a call came on. Calls are served fairly by it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId {
     /// The credential that it showed.
     pub credential: u32,

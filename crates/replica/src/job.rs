@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
     BatchVerifier, BlockRef, Committee, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
-    ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, SignatureCache, Time, Verified,
+    ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, Time, Verified,
 };
 use rand::SeedableRng;
 
@@ -23,7 +23,6 @@ use crate::sync::state::{StateSyncJob, StateSyncJobResult};
 #[derive(Debug)]
 pub struct Job {
     network: NetworkId,
-    signatures: SignatureCache,
     began: Time,
     rng: Box<SeededRng>,
     work: Work,
@@ -90,14 +89,8 @@ pub(crate) enum Finding {
 }
 
 impl Job {
-    pub(crate) fn new(
-        network: NetworkId,
-        signatures: SignatureCache,
-        began: Time,
-        rng: &mut SeededRng,
-        work: Work,
-    ) -> Self {
-        Self { network, signatures, began, rng: Box::new(SeededRng::from_rng(rng)), work }
+    pub(crate) fn new(network: NetworkId, began: Time, rng: &mut SeededRng, work: Work) -> Self {
+        Self { network, began, rng: Box::new(SeededRng::from_rng(rng)), work }
     }
 
     /// Whether a vote or a receipt waits for this job. Other jobs only add to the load, so it should run before them.
@@ -158,15 +151,8 @@ impl Job {
                 blocks::decode(&header, &held).map_or(Verdict::Undecodable, Verdict::Valid),
             ),
             Work::Payload(at, payload) => {
-                let part = |part| {
-                    Self::new(
-                        self.network,
-                        self.signatures.clone(),
-                        self.began,
-                        &mut self.rng,
-                        Work::PayloadPart(at, part),
-                    )
-                };
+                let part =
+                    |part| Self::new(self.network, self.began, &mut self.rng, Work::PayloadPart(at, part));
                 let mut parts: Vec<_> =
                     PayloadPart::split(payload, 1 + idle_workers).into_iter().map(part).collect();
                 return if parts.len() == 1 {
@@ -175,32 +161,19 @@ impl Job {
                     JobStep::Split(parts)
                 };
             }
-            Work::PayloadPart(at, part) => {
-                match part.verify(self.network, verifier, &self.signatures, &mut self.rng) {
-                    Some(verdict) => Finding::Payload(at, verdict),
-                    None => return JobStep::PartDone,
-                }
-            }
+            Work::PayloadPart(at, part) => match part.verify(self.network, verifier, &mut self.rng) {
+                Some(verdict) => Finding::Payload(at, verdict),
+                None => return JobStep::PartDone,
+            },
             Work::Qc(from, qc, committee) => {
                 Finding::Qc(from, Arc::unwrap_or_clone(qc).verify(&committee).map(Box::new))
             }
             Work::Receipts(batch) => Finding::Receipts(batch.prove()),
-            Work::Requests(checker, requests) => {
-                let checked = Request::verify_each_with(
-                    requests,
-                    self.network,
-                    verifier,
-                    &self.signatures,
-                    &mut self.rng,
-                );
-                if matches!(checker, Checker::Mempool { .. }) {
-                    self.signatures.remember(self.began, checked.iter().flatten());
-                }
-                Finding::Requests(checker, checked)
-            }
-            Work::Batch(check) => {
-                Finding::Batch(check.run(self.network, verifier, &self.signatures, &mut self.rng))
-            }
+            Work::Requests(checker, requests) => Finding::Requests(
+                checker,
+                Request::verify_each_with(requests, self.network, verifier, &mut self.rng),
+            ),
+            Work::Batch(check) => Finding::Batch(check.run(self.network, verifier, &mut self.rng)),
             Work::Build(slot, requests, relays) => Finding::Built(slot, BlockBody::new(requests, relays)),
             Work::Entries(from, proved, ledger_head) => {
                 let starts = proved.entries.first().is_some_and(|entry| entry.position == from);

@@ -269,7 +269,7 @@ fn a_verifier_that_wrongly_rejects_cannot_make_a_block_or_a_request_invalid() {
     let requests = [request(NETWORK, 0), request(NETWORK, 1), request(NetworkId::ZERO, 2)];
     assert!(Payload::new(&requests[..2]).is_valid(NETWORK, faulty, rng));
     assert!(!Payload::new(&requests).is_valid(NETWORK, faulty, rng));
-    let verdicts = Request::verify_each_with(requests.to_vec(), NETWORK, faulty, &Default::default(), rng);
+    let verdicts = Request::verify_each_with(requests.to_vec(), NETWORK, faulty, rng);
     assert_eq!(Vec::from_iter(verdicts.iter().map(Result::is_ok)), [true, true, false]);
 }
 

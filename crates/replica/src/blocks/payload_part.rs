@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Payload, Request, SeededRng, SignatureCache};
+use epochal_protocol::{BatchVerifier, NetworkId, Payload, Request, SeededRng};
 
 /// The fewest signatures in a part. In a batch of this size each costs about 1.4 times what it does in a full block, and
 /// in a batch of half the size 1.7 times.
@@ -56,14 +56,8 @@ impl PayloadPart {
     }
 
     /// Verifies this part. If it is the last to finish, returns the verdict on the whole payload.
-    pub fn verify(
-        self,
-        network: NetworkId,
-        verifier: BatchVerifier,
-        cache: &SignatureCache,
-        rng: &mut SeededRng,
-    ) -> Option<Verdict> {
-        if !self.payload.is_valid_in(self.range, network, verifier, cache, rng) {
+    pub fn verify(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> Option<Verdict> {
+        if !self.payload.is_valid_in(self.range, network, verifier, rng) {
             self.tally.has_failed.store(true, Ordering::SeqCst);
         }
         if self.tally.unfinished.fetch_sub(1, Ordering::SeqCst) > 1 {
@@ -96,9 +90,7 @@ mod tests {
     fn verdicts(requests: &[Request], workers: usize) -> Vec<Option<bool>> {
         let rng = &mut SeededRng::seed_from_u64(0);
         let parts = PayloadPart::split(Payload::new(requests), workers).into_iter();
-        let verdicts = parts.map(|part| {
-            part.verify(NetworkId::ZERO, BatchVerifier::Portable, &SignatureCache::default(), rng)
-        });
+        let verdicts = parts.map(|part| part.verify(NetworkId::ZERO, BatchVerifier::Portable, rng));
         verdicts.map(|verdict| verdict.map(|verdict| matches!(verdict, Verdict::Valid(_)))).collect()
     }
 

@@ -19,10 +19,10 @@ pub(crate) struct ReceiptBatch {
 
 impl ReceiptBatch {
     /// Finds the calls that wait on these entries, if any do. The proof is the one that committed the last of them.
-    pub fn gather<W: IntoIterator<Item = CallId>>(
+    pub fn gather(
         executions: &[(Option<BlockId>, Execution)],
         commit_proof: &CommitProof,
-        mut waiting_on: impl FnMut(RequestId) -> W,
+        mut waiting_on: impl FnMut(RequestId) -> Vec<CallId>,
     ) -> Option<Self> {
         let mut awaited = Vec::new();
         for entry in executions.iter().flat_map(|(_, execution)| &execution.entries) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use epochal_flow::Queue;
 use epochal_protocol::{Entry, Payload, Position, Request, RequestId, Time, Verified};
 
-use super::pool::{Pool, Waiters, units};
+use super::pool::{Pool, units};
 use super::window::Window;
 use crate::call::ByConnection;
 use crate::job::{Checker, Work};
@@ -92,9 +92,7 @@ impl Mempool {
             if !(is_full || (self.checking.is_empty() && out.poll(self.next_check))) {
                 return;
             }
-            let most = self.unchecked_units.min(limits::CHECK_BATCH);
-            let (mut calls, mut requests, mut taken) =
-                (Vec::with_capacity(most), Vec::with_capacity(most), 0);
+            let (mut calls, mut requests, mut taken) = (Vec::new(), Vec::new(), 0);
             while taken < limits::CHECK_BATCH
                 && let Some(((call, request), cost)) = self.unchecked.pop(|(_, request)| units(request))
             {
@@ -140,7 +138,7 @@ impl Mempool {
     }
 
     /// Lets a request go, and returns the calls that waited on it.
-    pub fn remove(&mut self, id: RequestId) -> Waiters {
+    pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
         self.pool.remove(id)
     }
 
@@ -240,7 +238,7 @@ mod tests {
         mempool.submit(call(1, 1), requests[0].clone());
         mempool.check_signatures(cx.now, millis(10), &mut out);
         assert!(out.take_actions().is_empty());
-        assert_eq!(mempool.remove(requests[0].id())[..], [CallId(0), CallId(1)]);
+        assert_eq!(mempool.remove(requests[0].id()), [CallId(0), CallId(1)]);
         assert!(mempool.is_empty());
     }
 

@@ -5,7 +5,6 @@ use epochal_protocol::{Receipt, View};
 use super::Replica;
 use crate::mempool::Refusal;
 use crate::queries::{Gate, OpenCall, Routed};
-use crate::sync::Readiness;
 use crate::{CallError, CallId, Response};
 
 impl Replica {
@@ -25,8 +24,8 @@ impl Replica {
         }
     }
 
-    fn serve_call(&mut self, call: OpenCall, readiness: Readiness, gate: Gate) {
-        let call_id = call.id;
+    fn serve_call(&mut self, call: OpenCall, gate: Gate) {
+        let (call_id, readiness) = (call.id, self.readiness());
         if call.depends_on(gate, self.catch_up.executor_mut()) {
             self.want_gate(gate);
             if gate == Gate::Dormant && call.can_wait(self.cx.now) {
@@ -57,16 +56,16 @@ impl Replica {
     }
 
     pub(super) fn serve_new_calls(&mut self) {
-        let (readiness, gate) = (self.readiness(), self.gate());
+        let gate = self.gate();
         for call in self.reads.take_new(&mut self.out) {
-            self.serve_call(call, readiness, gate);
+            self.serve_call(call, gate);
         }
     }
 
     pub(super) fn serve_postponed_calls(&mut self) {
-        let (readiness, gate) = (self.readiness(), self.gate());
-        for call in self.reads.take_postponed(readiness, gate, &mut self.out) {
-            self.serve_call(call, readiness, gate);
+        let gate = self.gate();
+        for call in self.reads.take_postponed(self.readiness(), gate, &mut self.out) {
+            self.serve_call(call, gate);
         }
         self.reads.feed_disk(&mut self.out);
         self.out.wake_at(self.reads.deadline());
@@ -107,7 +106,6 @@ impl Replica {
     }
 
     pub(super) fn send_receipts(&mut self, receipts: Vec<(CallId, Receipt)>) {
-        self.out.reserve(receipts.len() + receipts.len() / 4);
         receipts
             .into_iter()
             .for_each(|(call_id, receipt)| self.reply(call_id, Ok(Response::Receipt(receipt))));

@@ -7,13 +7,13 @@
 //! holds little does not queue at all. The pool refuses nothing, because every request in it holds its caller's credit.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use epochal_flow::{FairLevel, Queue};
 use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
 use foldhash::fast::FixedState;
-use smallvec::SmallVec;
+use indexmap::IndexMap;
 
 use super::overdue;
 use super::window::Placed;
@@ -27,16 +27,13 @@ const LONG_OVERDUE: Duration = Duration::from_millis(1500);
 /// A table this small is not worth shrinking once a backlog has cleared.
 const MIN_CAPACITY: usize = 128;
 
-/// The calls that wait on one request. There is seldom more than one.
-pub(super) type Waiters = SmallVec<[CallId; 1]>;
-
 /// Amounts are in units of credit.
 #[derive(Debug, Default)]
 pub(super) struct Pool {
     /// Hashed, because every entry of every block is looked up here twice.
-    held: HashMap<RequestId, Held, FixedState>,
+    held: IndexMap<RequestId, Held, FixedState>,
     /// What each connection holds. None holds nothing.
-    shares: HashMap<ConnectionId, usize, FixedState>,
+    shares: BTreeMap<ConnectionId, usize>,
     /// Either queue may also name requests that have since left that stage. Those are skipped.
     light: VecDeque<RequestId>,
     queue: ByConnection<FairLevel<Sender, BinaryHeap<Reverse<RequestId>>>>,
@@ -53,7 +50,7 @@ struct Held {
     request: Verified<Request>,
     /// The connection that brought it first.
     connection: ConnectionId,
-    waiters: Waiters,
+    waiters: Vec<CallId>,
     stage: Stage,
     /// When it first went to any leader. Terms are shorter than [`OVERDUE`], so a change of leader must not restart this.
     first_sent: Option<Time>,
@@ -74,7 +71,7 @@ pub(super) fn units(request: &Request) -> usize {
 impl Pool {
     /// The seed must be secret, so that no client can choose sequences that collide.
     pub fn new(seed: u64) -> Self {
-        Self { held: HashMap::with_hasher(FixedState::with_seed(seed)), ..Self::default() }
+        Self { held: IndexMap::with_hasher(FixedState::with_seed(seed)), ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -113,7 +110,7 @@ impl Pool {
         let mut waiters = match self.held.get(&id) {
             Some(held) if held.request.key() == request.key() => return self.join(id, call_id, connection),
             Some(_) => self.remove(id),
-            None => Waiters::new(),
+            None => Vec::new(),
         };
         waiters.push(call_id);
         self.queued += units(&request);
@@ -133,8 +130,8 @@ impl Pool {
     }
 
     /// Lets a request go, and says who was waiting for it.
-    pub fn remove(&mut self, id: RequestId) -> Waiters {
-        let Some(held) = self.held.remove(&id) else { return Waiters::new() };
+    pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
+        let Some(held) = self.held.swap_remove(&id) else { return Vec::new() };
         self.listed.retain(|listed| *listed != id);
         if self.held.capacity() > 8 * self.held.len().max(MIN_CAPACITY) {
             self.held.shrink_to(2 * self.held.len());
@@ -170,7 +167,7 @@ impl Pool {
 
     /// The leader that had some of them will make no more blocks.
     pub fn requeue_sent(&mut self) {
-        let sent = self.in_any_order().filter(|(_, held)| matches!(held.stage, Stage::Sent(_)));
+        let sent = self.held.iter().filter(|(_, held)| matches!(held.stage, Stage::Sent(_)));
         let mut sent = Vec::from_iter(sent.map(|(id, _)| *id));
         sent.sort_unstable();
         for id in sent {
@@ -215,12 +212,8 @@ impl Pool {
         let is_old = |sent: Time| now - sent >= OVERDUE;
         let is_overdue =
             |held: &&Held| held.stage != Stage::Placed && (all || held.first_sent.is_some_and(is_old));
-        let mut overdue = Vec::from_iter(
-            self.in_any_order()
-                .map(|(_, held)| held)
-                .filter(is_overdue)
-                .map(|held| Request::clone(&held.request)),
-        );
+        let mut overdue =
+            Vec::from_iter(self.held.values().filter(is_overdue).map(|held| Request::clone(&held.request)));
         overdue.sort_unstable_by_key(Request::id);
         for id in overdue.iter().map(Request::id) {
             if matches!(self.held[&id].stage, Stage::Sent(at) if all || is_old(at)) {
@@ -240,7 +233,7 @@ impl Pool {
     /// and among those to the oldest request, so none waits for ever.
     pub fn fill_list(&mut self, now: Time) {
         let mut waiting = BTreeMap::<_, BinaryHeap<_>>::new();
-        for (id, held) in self.in_any_order().filter(|(_, held)| held.stage != Stage::Placed) {
+        for (id, held) in self.held.iter().filter(|(_, held)| held.stage != Stage::Placed) {
             if let Some(sent) = held.first_sent.filter(|&sent| now - sent >= LONG_OVERDUE)
                 && !self.listed.contains(id)
             {
@@ -261,11 +254,6 @@ impl Pool {
             self.listed.push(id);
             waiting.entry(credential).or_default().pop();
         }
-    }
-
-    #[expect(clippy::disallowed_methods, reason = "each caller sorts what it finds")]
-    fn in_any_order(&self) -> impl Iterator<Item = (&RequestId, &Held)> {
-        self.held.iter()
     }
 
     /// Returns the stage that the request was at, if it is held.

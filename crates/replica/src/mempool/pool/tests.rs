@@ -134,7 +134,7 @@ fn a_request_that_is_signed_again_with_a_new_key_replaces_the_one_that_is_held()
         Request::verify_each(vec![renewed.clone()], NetworkId::ZERO, &mut SeededRng::seed_from_u64(0));
     rig.pool.insert(verified.into_iter().flatten().next().unwrap(), CallId(9), connection(0, 0));
     assert_eq!(rig.pool.send_next(1, NOW), Some(renewed));
-    assert_eq!(rig.pool.remove(id)[..], [CallId(1), CallId(9)]);
+    assert_eq!(rig.pool.remove(id), [CallId(1), CallId(9)]);
     assert!(rig.pool.unplaced() == 0 && rig.pool.shares.is_empty());
 }
 

@@ -6,20 +6,20 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, SignatureCache, Time, Verified};
-use foldhash::fast::FixedState;
+use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, Time, Verified};
 
+use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
 use crate::mempool::name::{Name, name};
 
 /// The names of the requests that have been verified for one term. The jobs of that term share it, and the ordering
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
 #[derive(Clone, Debug)]
-pub(super) struct VerifiedNames(Arc<Mutex<HashSet<Name, FixedState>>>);
+pub(super) struct VerifiedNames(Arc<Mutex<HashSet<Name, SecretSeed>>>);
 
 impl VerifiedNames {
     pub fn new(seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(HashSet::with_hasher(FixedState::with_seed(seed)))))
+        Self(Arc::new(Mutex::new(HashSet::with_hasher(SecretSeed(seed)))))
     }
 
     /// Adds the names of requests that are known to be valid, and returns true, unless most of them are there already.
@@ -33,7 +33,7 @@ impl VerifiedNames {
         is_mostly_new
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashSet<Name, FixedState>> {
+    fn lock(&self) -> MutexGuard<'_, HashSet<Name, SecretSeed>> {
         self.0.lock().expect("a worker that panics stops the node")
     }
 }
@@ -65,20 +65,14 @@ impl BatchCheck {
         self.requests().map(|request| request.bytes().len()).sum()
     }
 
-    pub fn run(
-        self,
-        network: NetworkId,
-        verifier: BatchVerifier,
-        cache: &SignatureCache,
-        rng: &mut SeededRng,
-    ) -> CheckedBatch {
+    pub fn run(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> CheckedBatch {
         let names = self.names.lock();
         // The costly ones were set apart when they came.
         let is_wanted = |request: &&Request| !request.is_costly() && !names.contains(&name(request));
         let unseen = self.requests().filter(is_wanted).cloned().collect();
         drop(names);
 
-        let verified = Request::verify_each_with(unseen, network, verifier, cache, rng).into_iter().flatten();
+        let verified = Request::verify_each_with(unseen, network, verifier, rng).into_iter().flatten();
         let mut names = self.names.lock();
         let fresh =
             Vec::from_iter(verified.map(Verified::into_inner).filter(|request| names.insert(name(request))));

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, DefaultHasher, Hasher};
 
-/// Keys a hash, so that no peer can foresee its place in the queue.
+/// Keys a hash, so that no peer can choose names that collide, or foresee its place in the queue.
 #[derive(Debug)]
 pub(super) struct SecretSeed(pub u64);
 
