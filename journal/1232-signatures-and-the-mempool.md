@@ -16,9 +16,9 @@ Decompressing the signature's own point takes about 3.8 µs of the rest, and we 
 
 | Commit | Change | µs a transfer, before | After |
 |---|---|---|---|
-|  | A node remembers the requests that it verified for its clients, and does not verify them again in a block | Workers: 16.7, 15.6 | 7.8, 9.4 |
-|  | The fair queues are rings with hashed keys, and not B-trees | Ordering thread: 19.6, 20.0 | 16.7, 18.2 |
-|  | The pool is one hash table | Not measured | |
+| a10826f5 | A node remembers the requests that it verified for its clients, and does not verify them again in a block | Workers: 16.7, 15.6 | 7.8, 9.4 |
+| 1e1d2638 | The fair queues are rings with hashed keys, and not B-trees | Ordering thread: 19.6, 20.0 | 16.7, 18.2 |
+| d8c0e32e | The pool is one hash table | Not measured | |
 
 With the three together, `censors_that_stuff_the_leaders_of_twenty_validators_hold_no_transfer_for_five_seconds` failed on two of three successive versions of the rest of the code. Its longest wait, in seconds, with eight other seeds:
 
