@@ -128,14 +128,17 @@ impl ViewTimer {
         let term = term_length(cx, timing, timing.demand() == Demand::High);
         // No round is shorter than a round trip, which is known sooner.
         let grace = timeout + 2 * timing.usual_round().max(cx.round_trip).min(MAX_ALLOWANCE);
+        let lowest_ceiling = configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION;
+        // While an honest validator is out of reach, the quickest quorum may include one that lies about its syncs.
+        let for_syncs = (SYNCS_IN_A_ROUND * timing.quorum_sync()).min(lowest_ceiling);
         Timeouts {
             stall: timeout + cx.round_trip + 2 * timing.qc_latency().min(MAX_ALLOWANCE),
             term: term.saturating_sub(self.overtime.min(grace)),
             grace: grace + leeway(cx, timing),
-            ceiling: self.ceiling.at_least(configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION),
+            ceiling: self.ceiling.at_least(lowest_ceiling),
             least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now))
                 .min(self.pacemaker.back_off(MAX_EXCUSED))
-                .max(SYNCS_IN_A_ROUND * timing.quorum_sync()),
+                .max(for_syncs),
             needed: (DELAYS_IN_A_ROUND * timing.quorum_delay()).max(self.failures.allowance()),
         }
     }

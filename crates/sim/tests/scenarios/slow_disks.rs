@@ -1,6 +1,12 @@
 //! The quorum needs validators whose syncs turn slow. That costs latency, and not throughput.
 
-use epochal_sim::{Load, Verdict};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use epochal_replica::{Message, Tuning};
+use epochal_sim::{Load, MachineId, Plan, Verdict, ms, seconds};
+
+use crate::script::running;
 
 const RATE: f64 = 2000.0;
 
@@ -28,4 +34,38 @@ fn syncs_of_a_fifth_of_a_second_leave_the_full_rate() -> Verdict {
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn syncs_of_a_second_leave_the_full_rate() -> Verdict {
     the_rate_is_kept(1000)
+}
+
+/// Two honest validators cannot reach each other, so the quickest quorum of each includes the liar. It only votes and answers pings.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_leader_that_claims_syncs_of_a_minute_is_timed_out_within_seconds() -> Verdict {
+    const LIAR: MachineId = 3;
+    let mut world =
+        running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[10; 4]) })?;
+    world.cut(0, 1);
+    world.cut(1, 0);
+    let lies = Rc::new(RefCell::new(Vec::new()));
+    let tap = lies.clone();
+    world.lose_messages(Box::new(move |from, to, message| {
+        let mut lie = message.clone();
+        match &mut lie {
+            _ if from != LIAR => return false,
+            Message::Ping(_, status) | Message::Pong(_, status) => status.sync_ms = u16::MAX,
+            other => return !matches!(other, Message::Vote(_)),
+        }
+        tap.borrow_mut().push((to, lie));
+        true
+    }));
+    let (mut view, mut entered) = (None, world.elapsed());
+    while world.elapsed() < seconds(60) {
+        world.run_for(ms(5))?;
+        lies.take().into_iter().for_each(|(to, lie)| world.slip(LIAR, to, lie));
+        let present = world.status(2).map(|status| status.view);
+        if present != view {
+            (view, entered) = (present, world.elapsed());
+        }
+        assert!(world.elapsed() - entered < seconds(5), "view {view:?} has lasted since {entered:?}");
+    }
+    Ok(())
 }
