@@ -41,6 +41,12 @@ fn saves_all(world: &mut World) -> Verdict {
     world.run_until("all is saved", seconds(10), world.requests_so_far())
 }
 
+/// Only the stream of forwarded requests may have waited, which is how a backlog is slowed. Overdue lists, blocks and pages may not.
+fn only_forwards_waited(world: &World) -> Verdict {
+    assert_eq!(world.coverage.count("link left unread for other traffic"), 0);
+    Ok(())
+}
+
 /// As many as a member may have.
 fn add_observers(world: &mut World) -> Verdict<Vec<MachineId>> {
     let observers = Vec::from_iter((0..8).map(|_| world.add_observer(0)));
@@ -62,8 +68,7 @@ fn a_validator_that_was_paused_holds_up_no_link_for_what_came_meanwhile() -> Ver
     burden(&mut world, &[0, 1], 4);
     world.run_for(seconds(120))?;
     saves_all(&mut world)?;
-    assert_eq!(world.coverage.count("link left unread for other traffic"), 0);
-    Ok(())
+    only_forwards_waited(&world)
 }
 
 /// One validator is down and two have backlogs, while the last reads nothing for 50 s. It matters who leads, so each has its turn as the last.
@@ -73,7 +78,8 @@ fn reads_backlogs_late(hold_up: fn(&mut World, MachineId) -> Verdict) -> Verdict
         world.crash((last + 1) % 4, Crash::Kill);
         burden(&mut world, &[(last + 2) % 4, (last + 3) % 4], 200);
         hold_up(&mut world, last)?;
-        saves_all(&mut world)
+        saves_all(&mut world)?;
+        only_forwards_waited(&world)
     })
 }
 
@@ -110,7 +116,8 @@ fn a_validator_whose_links_stood_still_goes_on_hearing_a_members_observers() -> 
     let [up, _] = begin_outage(&mut world);
     burden(&mut world, &observers, 20);
     stop_links(&mut world, up[0])?;
-    world.run_for(seconds(5))
+    world.run_for(seconds(5))?;
+    only_forwards_waited(&world)
 }
 
 #[test]
@@ -124,8 +131,7 @@ fn the_overdue_lists_of_a_members_observers_keep_within_their_budget_through_an_
         world.submit_ballast(request, observer);
     }
     world.run_for(seconds(90))?;
-    assert_eq!(world.coverage.count("link left unread for other traffic"), 0);
-    Ok(())
+    only_forwards_waited(&world)
 }
 
 #[test]
@@ -134,12 +140,13 @@ fn the_backlogs_of_all_a_members_observers_are_saved_on_their_one_budget() -> Ve
     let mut world = running("--round-trip-ms 200")?;
     let observers = add_observers(&mut world)?;
     burden(&mut world, &observers, 40);
-    world.run_until("all is saved", seconds(60), world.requests_so_far())
+    world.run_until("all is saved", seconds(60), world.requests_so_far())?;
+    only_forwards_waited(&world)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn a_clock_that_leaps_does_not_make_its_node_overdraw() -> Verdict {
+fn a_clock_that_leaps_gets_nothing_but_its_nodes_forwards_held_up() -> Verdict {
     let mut world = running("--round-trip-ms 80")?;
     [2, 3].into_iter().for_each(|id| world.crash(id, Crash::Kill));
     burden(&mut world, &[0, 1], 40);
@@ -147,7 +154,8 @@ fn a_clock_that_leaps_does_not_make_its_node_overdraw() -> Verdict {
         world.run_for(seconds(2))?;
         world.skew_clock(0, n * 20_000_000);
     }
-    world.run_for(seconds(2))
+    world.run_for(seconds(2))?;
+    only_forwards_waited(&world)
 }
 
 #[test]
@@ -164,6 +172,7 @@ fn restarts_in_an_outage_get_no_votes_held_up() -> Verdict {
         }
         world.start(dead[0])?;
         world.run_until("all is saved", seconds(30), world.requests_so_far())?;
+        only_forwards_waited(&world)?;
     }
     Ok(())
 }
@@ -182,7 +191,8 @@ fn quick_restarts_while_the_others_commit_get_no_votes_held_up() -> Verdict {
         burden(&mut world, &[0], 40);
         world.run_for(ms(100))?;
     }
-    world.run_until("all is saved", seconds(120), world.requests_so_far())
+    world.run_until("all is saved", seconds(120), world.requests_so_far())?;
+    only_forwards_waited(&world)
 }
 
 /// The observer's message comes just after its validator's, whose request no other path would place.
