@@ -137,6 +137,44 @@ fn a_dormant_gate_behind_a_clogged_link_denies_no_saved_transfer() -> Verdict {
     Ok(())
 }
 
+/// Five turns are the most that any answer may lag. The fault begins at different points of a lull's long view.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_node_that_loses_touch_in_a_lull_denies_no_transfer_that_is_six_turns_old() -> Verdict {
+    let Tuning { term_ms, timeout_ms, .. } = Tuning::default();
+    let turn = ms(term_ms + 2 * timeout_ms) + 12 * HOP;
+    for fault in ["cut off", "paused", "pings only"] {
+        for (into_lull, was_read) in [(0, false), (1500, true), (4000, false), (6000, true)] {
+            let mut world = at_rest(0)?;
+            world.run_for(ms(into_lull))?;
+            let [victim, other] = [1, 2].map(|nth| (leader(&world, 0) + nth) % SEATS);
+            if was_read {
+                let read = world.read(0, victim, 0);
+                wait(&mut world, "the gate has opened", |world| world.is_finished(read))?;
+            }
+            if fault == "pings only" {
+                world.lose_messages(Box::new(move |_, to, message| {
+                    to == victim && !matches!(message, Message::Ping(..) | Message::Pong(..))
+                }));
+            } else {
+                world.partition(&[victim], false);
+            }
+            if fault == "paused" {
+                world.pause(victim, seconds(100));
+            }
+            let payment = settle(&mut world, Some(other))?.request().expect("a transfer").0.id();
+            world.run_for(6 * turn)?;
+            world.resume(victim);
+            let op = world.look_up(payment, Some(victim));
+            world.run_for(seconds(10))?;
+            assert_eq!(world.coverage.count("client told NotFound"), 0, "{fault} after {into_lull} ms");
+            world.heal_network();
+            wait(&mut world, "it finds the receipt", |world| world.is_finished(op))?;
+        }
+    }
+    Ok(())
+}
+
 /// A third of the seats, who stay connected, are many leaders in a row and often all of a view's collectors.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
