@@ -219,6 +219,8 @@ a transfer's. The files and types that they name may have moved.
 | 1271 | [An idle network rests, and its read gates doze](1271-an-idle-network.md) | |
 | 1272 | [Collectors by site and stake, for one view](1272-collectors-by-site.md) | |
 | 1273 | [The local steps of a round, and what still fails at 1,000 seats](1273-local-steps-and-a-thousand-seats.md) | |
+| 1290 | [A liar with a slow disk, and the attacks that failed](1290-a-liar-with-a-slow-disk.md) | |
+| 1291 | [A second reading of the tests that were changed](1291-the-changed-tests.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 

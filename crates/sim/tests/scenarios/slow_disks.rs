@@ -36,13 +36,12 @@ fn syncs_of_a_second_leave_the_full_rate() -> Verdict {
     the_rate_is_kept(1000)
 }
 
-/// Two honest validators cannot reach each other, so the quickest quorum of each includes the liar. It only votes and answers pings.
-#[test]
-#[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn a_leader_that_claims_syncs_of_a_minute_is_timed_out_within_seconds() -> Verdict {
+/// Two honest validators cannot reach each other, so the quickest quorum of each includes the liar. It never ends its term.
+fn views_stay_short(sync_ms: u16, sends: fn(&Message) -> bool) -> Verdict {
     const LIAR: MachineId = 3;
     let mut world =
         running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[10; 4]) })?;
+    world.retune(LIAR, Tuning { term_ms: 600_000, ..Tuning::default() })?;
     world.cut(0, 1);
     world.cut(1, 0);
     let lies = Rc::new(RefCell::new(Vec::new()));
@@ -51,8 +50,8 @@ fn a_leader_that_claims_syncs_of_a_minute_is_timed_out_within_seconds() -> Verdi
         let mut lie = message.clone();
         match &mut lie {
             _ if from != LIAR => return false,
-            Message::Ping(_, status) | Message::Pong(_, status) => status.sync_ms = u16::MAX,
-            other => return !matches!(other, Message::Vote(_)),
+            Message::Ping(_, status) | Message::Pong(_, status) => status.sync_ms = sync_ms,
+            other => return !sends(other),
         }
         tap.borrow_mut().push((to, lie));
         true
@@ -65,7 +64,26 @@ fn a_leader_that_claims_syncs_of_a_minute_is_timed_out_within_seconds() -> Verdi
         if present != view {
             (view, entered) = (present, world.elapsed());
         }
-        assert!(world.elapsed() - entered < seconds(5), "view {view:?} has lasted since {entered:?}");
+        assert!(world.elapsed() - entered < seconds(5), "a view has lasted for over 5 s, since {entered:?}");
     }
     Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_silent_leader_that_claims_syncs_of_a_minute_is_timed_out_within_seconds() -> Verdict {
+    views_stay_short(u16::MAX, |message| matches!(message, Message::Vote(_)))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_leader_that_outstays_its_term_beside_a_cut_link_is_timed_out_within_seconds() -> Verdict {
+    views_stay_short(0, |message| !matches!(message, Message::Timeout { .. }))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("W90", fails_with = "a view has lasted for over 5 s")]
+fn a_leader_that_claims_slow_syncs_and_outstays_its_term_is_timed_out_within_seconds() -> Verdict {
+    views_stay_short(u16::MAX, |message| !matches!(message, Message::Timeout { .. }))
 }
