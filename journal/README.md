@@ -109,7 +109,8 @@ a transfer's. The files and types that they name may have moved.
 | 1053 | [A payroll goes through the outbox](1053-a-payroll-through-the-outbox.md) | |
 | 1054 | [Proving the governors' freeze from slots that nodes already serve](1054-proving-a-governors-freeze.md) | Superseded by 1200 |
 | 1200 | [The governors' freeze comes with the balance, under the same root](1200-a-freeze-under-the-balances-root.md) | |
-| 1201 | [Clients follow the committee](1201-clients-follow-the-committee.md) | It adds to the rule of 360 |
+| 1201 | [Clients follow the committee](1201-clients-follow-the-committee.md) | Its rule of who vouches is replaced by 1285 |
+| 1285 | [The committee stands in only for endpoints that a client saw depart](1285-the-committee-stands-in.md) | It adds to the rule of 360 |
 | 1210 | [Protocol version 2 changes no byte of version 1](1210-protocol-version-2.md) | |
 | 1211 | [Details wrap an operation, and are sealed once for three readers](1211-sealed-details.md) | |
 | 1212 | [A payee proves a payment before it returns it](1212-checked-returns.md) | |

@@ -1,6 +1,7 @@
 """A client follows the committee, whatever a Byzantine member lists."""
 
 import contextlib
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -28,12 +29,22 @@ def test_a_founding_profile_pays_after_every_founder_has_left_or_moved(tmp_path:
 
     with contextlib.closing(Banks(tmp_path)) as banks:
         banks.found()
+        with Client(Profile.read(tmp_path / "home-0/epochal.toml")) as client:
+            use_until_it_keeps_more(client, tmp_path / "home-0/epochal.endpoints")
         banks.leave(3)
         banks.move(1)
+        pay(1)
         banks.move(2)
-        pay(1)  # This is the profile's first use, and only its own bank is where it was.
-        banks.move(0)
         pay(2)
+        banks.move(0)
+        pay(3)
+
+
+def use_until_it_keeps_more(client: Client, file: Path, kept: bytes = b"") -> None:
+    deadline = time.monotonic() + 60
+    while not file.exists() or file.read_bytes() == kept:
+        assert client.balance(0).account
+        assert time.monotonic() < deadline
 
 
 @pytest.fixture
@@ -41,33 +52,37 @@ def gone(serve: Serve) -> list[str]:
     return [serve(lambda *_: b"gone") for _ in range(2)]
 
 
-def test_only_the_first_endpoint_is_taken_at_its_word_for_the_committee(
-    localnet: Localnet, gone: list[str]
+@pytest.mark.parametrize("place", [0, 2])
+def test_no_single_endpoint_is_taken_at_its_word_for_the_committee(
+    localnet: Localnet, gone: list[str], place: int
 ) -> None:
-    profile, node = (
-        replace(localnet.profile, follow_committee=True, trust_file=None),
-        localnet.profile.endpoints[0],
-    )
-    with Client(replace(profile, endpoints=[node, *gone])) as client:
-        assert client.balance(0).account
-    with Client(replace(profile, endpoints=[*gone, node])) as client, pytest.raises(OutcomeUnknown):
+    gone.insert(place, localnet.profile.endpoints[0])
+    profile = replace(localnet.profile, follow_committee=True, trust_file=None, endpoints=gone)
+    with Client(profile) as client, pytest.raises(OutcomeUnknown, match="put their present endpoints"):
         client.balance(0, deadline=5)
 
 
-def test_a_member_that_lists_junk_and_others_addresses_stops_no_client(
-    steady_localnet: Localnet, steady_client: Client, gone: list[str]
+def test_the_committee_stands_in_only_for_an_endpoint_seen_to_move_whatever_junk_is_listed(
+    steady_localnet: Localnet, steady_client: Client, gone: list[str], tmp_path: Path
 ) -> None:
     nodes, key = steady_localnet.profile.endpoints, SecretKey.read(steady_localnet.folder / "operator-1.key")
-    junk = ApiEndpoint(nodes[3].replace("http:", "https:"), (ApiCertificate(b"junk"),))
-    listing = SetEndpoints((ApiEndpoint("https://[]:1"), junk, ApiEndpoint(nodes[2])))
     operator = Signer(steady_client.light_client.network, key, Sender(Role.OPERATOR, 1), 0)
-    position = steady_client.submit(operator.sign(listing)).entry.position
-    assert (
-        page_of(steady_localnet, {"min_position": str(position)}).listings[1].endpoints == listing.endpoints
-    )
-    with Client(
-        replace(steady_localnet.profile, follow_committee=True, endpoints=[nodes[0], *gone])
-    ) as client:
+    profile = replace(steady_localnet.profile, follow_committee=True, trust_file=tmp_path / "own.trust")
+    file = tmp_path / "own.endpoints"
+
+    def see_listed(*endpoints: ApiEndpoint) -> None:
+        position = steady_client.submit(operator.sign(SetEndpoints(endpoints))).entry.position
+        assert page_of(steady_localnet, {"min_position": str(position)}).listings[1].endpoints == endpoints
+        with Client(replace(profile, endpoints=[nodes[0], nodes[2], gone[0]])) as client:
+            while endpoints[0].url.encode() not in (kept := file.read_bytes() if file.exists() else b""):
+                use_until_it_keeps_more(client, file, kept)
+
+    see_listed(ApiEndpoint(gone[0]))
+    with Client(replace(profile, endpoints=[nodes[0], *gone])) as client, pytest.raises(OutcomeUnknown):
+        client.balance(0, deadline=5)
+    junk = ApiEndpoint(nodes[3].replace("http:", "https:"), (ApiCertificate(b"junk"),))
+    see_listed(ApiEndpoint("https://[]:1"), junk, ApiEndpoint(nodes[2]))
+    with Client(replace(profile, endpoints=[nodes[0], *gone])) as client:
         assert client.balance(0).account
 
 

@@ -64,9 +64,20 @@ fn a_member_that_lists_others_addresses_gets_no_token_for_them_and_stops_no_clie
         cluster.succeeds(&format!("credential other --out other-{node}.token --home node-{node}"));
     }
 
-    // Nodes 8 and 9 do not exist, so the committee must vouch.
+    // The client's only endpoint moves away, so the committee must vouch.
     let token = std::fs::read_to_string(cluster.path().join("service.token")).ok();
-    let client = following(cluster, &[0, 8, 9], Options { token, ca_pem: None });
+    let client = following(cluster, &[3], Options { token, ca_pem: None });
+    let is_vouched_for =
+        |cluster: &Cluster| cluster.runtime.block_on(client.refresh(DEADLINE)).is_ok_and(|enough| enough);
+    until("node 3 takes the credential", || is_vouched_for(cluster));
+    let key = read_key(cluster.path().join("operator-3.key")).unwrap();
+    let signer = Signer::new(open.network().id(), key, Sender::Operator(MemberId(3)), Sequence(0));
+    let endpoints = vec![ApiEndpoint { url: cluster.endpoint(9), certificates: Vec::new() }];
+    let request = signer.sign(&Operation::SetEndpoints { endpoints }).unwrap();
+    assert!(cluster.runtime.block_on(client.submit(&request, DEADLINE)).unwrap().is_done());
+    assert!(is_vouched_for(cluster));
+    cluster.kill(3);
+    until("the committee vouches", || is_vouched_for(cluster));
     cluster.runtime.block_on(client.balance(AccountId(0), DEADLINE)).unwrap();
 
     let token = eventually("member 1 is called", || heard.lock().unwrap().pop());
@@ -79,13 +90,18 @@ fn a_member_that_lists_others_addresses_gets_no_token_for_them_and_stops_no_clie
 }
 
 #[test]
-fn of_endpoints_that_are_too_few_to_vouch_only_the_first_may_say_where_the_committee_is() {
+fn endpoints_that_are_too_few_to_vouch_may_not_say_where_the_committee_is() {
     let cluster = Cluster::running(&[1000; 2], "");
     let read = |nodes: &[usize], deadline| {
         cluster
             .runtime
             .block_on(following(&cluster, nodes, Options::default()).balance(AccountId(0), deadline))
     };
-    assert!(read(&[0, 8, 9], DEADLINE).is_ok());
-    assert!(matches!(read(&[8, 0, 9], Duration::from_secs(5)), Err(Error::Unknown { .. })));
+    for nodes in [[0, 8, 9], [8, 0, 9]] {
+        let error = read(&nodes, Duration::from_secs(5)).unwrap_err();
+        assert!(
+            matches!(&error, Error::Unknown { reason, .. } if reason.contains("put their present endpoints")),
+            "{error}"
+        );
+    }
 }

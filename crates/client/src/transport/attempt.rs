@@ -107,7 +107,8 @@ impl std::fmt::Display for AttemptError {
             Self::Refused(problem) => write!(f, "says: {}", problem.message),
             Self::OutOfStep => write!(f, "answers under a committee other than the trusted one"),
             Self::Unconfirmed => f.write_str(
-                "answers, but too few of the endpoints are up and have caught up to rule out retired keys",
+                "answers, but too few of the endpoints are up and have caught up to rule out retired keys \
+                 (if banks have left or moved, put their present endpoints in the profile)",
             ),
             Self::NotKept(why) => write!(f, "answers, but this client {why}"),
             Self::Invalid(why) => write!(f, "gave a false answer: {why}"),

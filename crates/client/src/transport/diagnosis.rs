@@ -18,6 +18,10 @@ pub struct Failure {
 }
 
 impl Failure {
+    fn has_reason(&self) -> bool {
+        self.error.code().is_some() || matches!(self.error, AttemptError::Unconfirmed)
+    }
+
     /// Whether the validator said that it does not hold the call.
     fn is_not_admitted(&self) -> bool {
         matches!(&self.error, AttemptError::Refused(problem) if !problem.pending)
@@ -57,13 +61,13 @@ impl Diagnosis {
             self.declined = Some(failure.clone());
         }
         // A validator's reason says more than a dead one's silence.
-        if failure.error.code().is_some() || !self.has_code() {
+        if failure.has_reason() || !self.has_reason() {
             self.latest = Some(failure);
         }
     }
 
-    fn has_code(&self) -> bool {
-        self.latest.as_ref().is_some_and(|latest| latest.error.code().is_some())
+    fn has_reason(&self) -> bool {
+        self.latest.as_ref().is_some_and(|latest| latest.has_reason())
     }
 
     /// The error of a call that so many validators turned down.
@@ -86,7 +90,7 @@ impl Diagnosis {
             Stage::NotAdmitted
         };
         let own = self.latest.as_deref();
-        let failure = if self.has_code() { own } else { delay.or(own) };
+        let failure = if self.has_reason() { own } else { delay.or(own) };
         let reason = match failure {
             Some(failure) => format!("{} {}", failure.endpoint.url, failure.error),
             None if was_sent => "no validator answered".into(),

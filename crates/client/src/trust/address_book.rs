@@ -3,13 +3,14 @@
 //! A member can list any address. So a listing speaks only for its own member: it never replaces an endpoint that the client
 //! was given, nor another member's, and the token that goes there is good only at that member's nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{ApiEndpoint, Audience, Checkpoint, Hash, MemberId, NetworkId, Seat, codec};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
@@ -22,8 +23,25 @@ use crate::trust::disk::folder_of;
 
 const MAGIC: &[u8] = b"epochal endpoints 1\n";
 
-/// The digest of each member's listing, and each member's endpoints.
-pub type Listings = (Vec<Hash>, Vec<Vec<ApiEndpoint>>);
+/// What enough endpoints have vouched for.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Listings {
+    /// The digest of each member's listing.
+    digests: Vec<Hash>,
+    members: Vec<Vec<ApiEndpoint>>,
+    /// The committee at that time. A later checkpoint may be forged, and seat only the forger.
+    seats: Vec<Seat>,
+    /// The audiences of the client's own endpoints that it has seen leave or move.
+    departed: BTreeSet<String>,
+}
+
+impl Listings {
+    fn seated(&self) -> impl Iterator<Item = (MemberId, &ApiEndpoint)> {
+        self.seats.iter().flat_map(|seat| {
+            self.members.get(seat.member.0 as usize).into_iter().flatten().map(|each| (seat.member, each))
+        })
+    }
+}
 
 /// A client that sends its calls to the committee too.
 pub trait Subscriber: Send + Sync {
@@ -34,8 +52,8 @@ pub trait Subscriber: Send + Sync {
 /// It is shared by the clients that have the same endpoints and options.
 pub struct AddressBook {
     network: NetworkId,
-    /// Those endpoints. The first is the clients' own bank's.
-    pub given: Vec<Arc<Endpoint>>,
+    /// Those endpoints.
+    given: Vec<Arc<Endpoint>>,
     pub options: Arc<Options>,
     state: Mutex<State>,
 }
@@ -77,26 +95,38 @@ impl AddressBook {
             bytes.strip_prefix(MAGIC).and_then(|bytes| codec::decode::<(NetworkId, Listings)>(bytes).ok());
         let saved =
             saved.filter(|(network, _)| *network == self.network).map(|(_, saved)| saved).unwrap_or_default();
-        if self.holds(&[]) {
-            self.set(saved.clone());
-        }
         let state = &mut *self.state.lock();
+        if state.listings.digests.is_empty() {
+            self.set(state, saved.clone());
+        }
         state.files.insert(path, state.listings == saved);
     }
 
-    /// Whether it has the listings with these digests.
-    pub fn holds(&self, digests: &[Hash]) -> bool {
-        self.state.lock().listings.0 == digests
+    /// Whether it has the listings with these digests, and these seats.
+    pub fn holds(&self, digests: &[Hash], seats: &[Seat]) -> bool {
+        let listings = &self.state.lock().listings;
+        listings.digests == digests && listings.seats == seats
+    }
+
+    /// Takes a directory that was read once enough endpoints had vouched for these seats.
+    pub fn advance(&self, digests: Vec<Hash>, members: Vec<Vec<ApiEndpoint>>, seats: Vec<Seat>) {
+        let state = &mut *self.state.lock();
+        let new = Listings { digests, members, seats, departed: BTreeSet::new() };
+        let unlisted = state.listings.seated().filter(|old| !new.seated().any(|each| each == *old));
+        let unlisted = BTreeSet::from_iter(unlisted.filter_map(|(_, each)| Audience::of(&each.url)));
+        let own = self.given.iter().filter_map(|each| Audience::of(&each.url));
+        let mut departed = state.listings.departed.clone();
+        departed.extend(own.filter(|each| unlisted.contains(each)).map(|each| each.to_string()));
+        self.set(state, Listings { departed, ..new });
     }
 
     /// An endpoint that stays keeps its health and its connections.
-    pub fn set(&self, listings: Listings) {
-        let mut state = self.state.lock();
+    fn set(&self, state: &mut State, listings: Listings) {
         let usable = |(member, listed): (usize, &Vec<ApiEndpoint>)| {
             let old = state.members.get(member).map_or(&[][..], Vec::as_slice);
             listed.iter().filter_map(|each| self.endpoint(MemberId(member as u32), each, old)).collect()
         };
-        state.members = listings.1.iter().enumerate().map(usable).collect();
+        state.members = listings.members.iter().enumerate().map(usable).collect();
         state.listings = listings;
         state.files.values_mut().for_each(|is_saved| *is_saved = false);
     }
@@ -143,21 +173,27 @@ impl AddressBook {
         }
     }
 
-    /// Every member's, whether or not it has a seat. The client may have missed the close that gave it one.
-    pub fn endpoints(&self) -> Vec<Arc<Endpoint>> {
-        self.state.lock().members.concat()
+    /// Every member's that the client was not given, seated or not, since it may have missed the close that gave one a seat.
+    pub fn listed(&self) -> Vec<Arc<Endpoint>> {
+        self.state.lock().members.iter().flatten().filter(|each| each.listed.is_some()).cloned().collect()
     }
 
-    /// Whether these are endpoints of members with at least half of the stake that the checkpoint seats.
-    pub fn are_enough(&self, endpoints: &[Arc<Endpoint>], latest: &Checkpoint) -> bool {
+    /// The client's own endpoints that have departed, if those that have caught up are of two members with half of the stake.
+    pub fn stood_in_for(&self, caught_up: &[Arc<Endpoint>]) -> Vec<Arc<Endpoint>> {
         let state = self.state.lock();
-        let is_there = |seat: &&Seat| {
+        let Listings { seats, departed, .. } = &state.listings;
+        let there = Vec::from_iter(seats.iter().filter(|seat| {
             let mut own = state.members.get(seat.member.0 as usize).into_iter().flatten();
-            own.any(|own| endpoints.iter().any(|each| each.is(own)))
-        };
+            own.any(|own| caught_up.iter().any(|each| each.is(own)))
+        }));
         let stake = |seat: &Seat| u128::from(seat.stake.0);
-        2 * latest.next.iter().filter(is_there).map(stake).sum::<u128>()
-            >= latest.next.iter().map(stake).sum()
+        if there.len() < seats.len().min(2)
+            || 2 * there.into_iter().map(stake).sum::<u128>() < seats.iter().map(stake).sum()
+        {
+            return Vec::new();
+        }
+        let has_departed = |url: &str| Audience::of(url).is_some_and(|it| departed.contains(&it.to_string()));
+        self.given.iter().filter(|each| has_departed(&each.url)).cloned().collect()
     }
 
     /// Gives the subscribers one endpoint of each seat, so that no member counts twice among those that decline a call. It is

@@ -54,34 +54,19 @@ impl Poll {
         heard.any.then_some(is_enough)
     }
 
-    /// Returns whether enough of the committee has caught up.
+    /// Returns whether enough vouch if the committee stands in.
     ///
-    /// A directory that nobody has vouched for may be forged with retired keys, and list the forger under every member's name. So
-    /// such a one is the last resort, and only the client's own bank may give it.
+    /// It stands in only for endpoints that the client has seen depart. One that is merely silent may be honest, and cut off by
+    /// members that hold retired keys.
     async fn turn_to_committee(&self, book: &AddressBook, heard: &mut Heard) -> bool {
-        let mut asked = book.given.clone();
-        if self.ask_committee(book, &mut asked, heard).await {
-            return true;
-        }
-        let own_bank = book.given.first().filter(|first| heard.caught_up.iter().any(|each| each.is(first)));
-        let Some(own_bank) = own_bank else { return false };
-        self.read_directory(book, own_bank.clone()).await.is_some()
-            && self.ask_committee(book, &mut asked, heard).await
-    }
-
-    async fn ask_committee(
-        &self,
-        book: &AddressBook,
-        asked: &mut Vec<Arc<Endpoint>>,
-        heard: &mut Heard,
-    ) -> bool {
-        let mut others = book.endpoints();
-        others.retain(|other| !asked.iter().any(|each| each.is(other)));
-        asked.extend_from_slice(&others);
+        let usable = self.polls.usable();
         let is_enough = |more: &[Arc<Endpoint>]| {
-            book.are_enough(&[&heard.caught_up, more].concat(), self.network.current().latest())
+            let mut vouching = [&heard.caught_up, more].concat();
+            vouching.extend(book.stood_in_for(&vouching));
+            usable.iter().filter(|own| vouching.iter().any(|each| each.is(own))).count()
+                >= enough_of(usable.len())
         };
-        let more = cross_check::ask(&self.network, others, &self.access, is_enough).await;
+        let more = cross_check::ask(&self.network, book.listed(), &self.access, is_enough).await;
         let is_enough = is_enough(&more.caught_up);
         heard.any |= more.any;
         heard.caught_up.extend(more.caught_up);
@@ -102,8 +87,10 @@ impl Poll {
     async fn read_directory(&self, book: &AddressBook, source: Arc<Endpoint>) -> Option<()> {
         let connection = Connection::new(source, &self.access);
         let oldest = self.seen.max(*self.polls.directory_head.lock());
+        let trust = self.network.current();
+        let latest = trust.latest();
         // A position of an epoch that has closed may be forged, and every answer is later than its true ones.
-        let min_position = if oldest.0 > self.network.current().latest().epoch() { oldest.1.0 } else { 0 };
+        let min_position = if oldest.0 > latest.epoch() { oldest.1.0 } else { 0 };
         let (mut digests, mut members) = (None, Vec::new());
         loop {
             let from = MemberId(members.len() as u32);
@@ -121,11 +108,11 @@ impl Poll {
                 return None;
             }
             members.extend(page.listings.into_iter().map(|listing| listing.endpoints));
-            if !book.holds(&page.digests) {
+            if !book.holds(&page.digests, &latest.next) {
                 if members.len() < page.digests.len() {
                     continue;
                 }
-                book.set((page.digests, members));
+                book.advance(page.digests, members, latest.next.clone());
             }
             *self.polls.directory_head.lock() = (head.epoch, head.position);
             return Some(());

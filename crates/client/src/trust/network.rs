@@ -161,14 +161,11 @@ impl Network {
     }
 
     /// The poller that all the clients with this pool's endpoints and token share. Those that follow the committee must also have
-    /// the same first endpoint and certificates.
+    /// the same certificates.
     pub(crate) fn polls_of(&self, pool: &Pool, follows: bool) -> Arc<CheckpointPoller> {
         let (given, options, network) = (pool.given(), &pool.access().options, self.id());
         let (mut endpoints, token) = (given.clone(), &options.token);
-        let is_own = |book: &Arc<AddressBook>| {
-            book.given.first().map(Arc::as_ptr) == given.first().map(Arc::as_ptr)
-                && book.options.ca_pem == options.ca_pem
-        };
+        let is_own = |book: &Arc<AddressBook>| book.options.ca_pem == options.ca_pem;
         endpoints.sort_by_key(Arc::as_ptr);
         let mut all = self.0.polls.lock();
         all.retain(|polls| polls.strong_count() > 0);

@@ -1,4 +1,4 @@
-//! A log with real Merkle proofs and commit proofs, kept by a committee of one.
+//! A log with real Merkle proofs and commit proofs, kept by a committee of one unless a test seats more.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,12 +15,18 @@ pub const NETWORK: NetworkId = NetworkId([7; 32]);
 pub struct History {
     pub entries: Vec<Entry>,
     pub checkpoints: Vec<CertifiedCheckpoint>,
+    /// The members that the next close seats.
+    pub seated: Vec<u32>,
+    /// The directory, which the next block proves.
+    pub listings: Vec<MemberListing>,
     tree: NewNodes,
     commit_proof: CommitProof,
 }
 
-fn voting_key(epoch: Epoch) -> VotingSecret {
-    VotingSecret::from_seed(&[epoch.0 as u8; 64])
+fn voting_key(epoch: Epoch, member: u32) -> VotingSecret {
+    VotingSecret::from_seed(&std::array::from_fn(|nth| {
+        epoch.0 as u8 ^ if nth < 32 { member as u8 } else { 0 }
+    }))
 }
 
 pub fn now() -> Time {
@@ -28,40 +34,52 @@ pub fn now() -> Time {
 }
 
 /// Account 0 holds as much as the log has entries. There are eight clients, whose windows are empty, in the second leaf.
-/// Its zeros serve as their member's slot too. Returns the proofs of those three leaves, and the root.
-fn state(position: Position) -> ([LeafProof; 3], Hash) {
-    let [mut header, mut windows, mut accounts] =
-        [(); 3].map(|()| LeafProof { leaf: Box::new([0; LEAF_BYTES]), path: vec![Hash::ZERO; DEPTH] });
+/// Its zeros serve as their member's slot too. Returns the proofs of the header, that leaf, the directory's and the account's, and the root.
+fn state(position: Position, listings: &[MemberListing]) -> ([LeafProof; 4], Hash) {
+    let [mut header, mut windows, mut directory, mut accounts] =
+        [(); 4].map(|()| LeafProof { leaf: Box::new([0; LEAF_BYTES]), path: vec![Hash::ZERO; DEPTH] });
     let account = Account::new(position.0, ClientId(0), "EUR".parse().unwrap());
     accounts.leaf[..32].copy_from_slice(&account.to_record());
     header.leaf[..40]
         .copy_from_slice(&codec::encode(&[8u64, 1].map(|slots| (slots, vec![RECORDS_PER_LEAF]))));
+    directory.leaf[LEAF_BYTES - 32..].copy_from_slice(&directory_digest(None, &digests(listings)).0);
     let top =
         |proof: &LeafProof, levels| climb(Domain::STATE_LEAF.hash(&*proof.leaf), 0, &proof.path[..levels]);
     (header.path[0], windows.path[0]) = (top(&windows, 0), top(&header, 0));
+    header.path[2] = climb(
+        Domain::STATE_LEAF.hash(&*directory.leaf),
+        DIRECTORY_RECORD / RECORDS_PER_LEAF,
+        &directory.path[..2],
+    );
+    (windows.path[2], directory.path[2]) = (header.path[2], top(&header, 2));
     let (lower, upper) = (top(&header, DEPTH - 1), top(&accounts, DEPTH - 1));
     (header.path[DEPTH - 1], windows.path[DEPTH - 1], accounts.path[DEPTH - 1]) = (upper, upper, lower);
-    ([header, windows, accounts], Domain::STATE_NODE.join(&lower, &upper))
+    directory.path[DEPTH - 1] = upper;
+    ([header, windows, directory, accounts], Domain::STATE_NODE.join(&lower, &upper))
 }
 
-fn ledger_head(epoch: Epoch, log: &Frontier) -> LedgerHead {
+fn digests(listings: &[MemberListing]) -> Vec<Hash> {
+    listings.iter().map(|listing| Domain::LISTING.digest(listing)).collect()
+}
+
+fn ledger_head(epoch: Epoch, log: &Frontier, listings: &[MemberListing]) -> LedgerHead {
     let position = Position(log.leaves());
-    let (log_root, state_root) = (log.root(), state(position).1);
+    let (log_root, state_root) = (log.root(), state(position, listings).1);
     LedgerHead { epoch, position, time: now(), log_root, state_root, effects_hash: Hash::ZERO }
 }
 
-fn checkpoint(ledger_head: LedgerHead, previous: Hash) -> Checkpoint {
-    let seat = Seat {
-        member: MemberId(0),
+fn checkpoint(ledger_head: LedgerHead, previous: Hash, seated: &[u32]) -> Checkpoint {
+    let seat = |&member: &u32| Seat {
+        member: MemberId(member),
         stake: Stake(1),
-        voting_key: voting_key(ledger_head.epoch.next()).public(),
-        node_key: PublicKey::ZERO,
+        voting_key: voting_key(ledger_head.epoch.next(), member).public(),
+        node_key: PublicKey([member as u8; 32]),
         address: "bank:1".into(),
     };
     Checkpoint {
         network: NETWORK,
         ledger_head,
-        next: vec![seat],
+        next: seated.iter().map(seat).collect(),
         next_version: 1,
         trusting_seconds: 3600,
         previous,
@@ -70,14 +88,25 @@ fn checkpoint(ledger_head: LedgerHead, previous: Hash) -> Checkpoint {
 
 impl History {
     pub fn new() -> Self {
-        let ledger_head = ledger_head(Epoch(0), &Frontier::default());
+        Self::seating(vec![0])
+    }
+
+    pub fn seating(seated: Vec<u32>) -> Self {
+        let ledger_head = ledger_head(Epoch(0), &Frontier::default(), &[]);
         let genesis = CertifiedCheckpoint {
-            checkpoint: checkpoint(ledger_head, Hash::ZERO),
+            checkpoint: checkpoint(ledger_head, Hash::ZERO, &seated),
             quorum: QuorumSignature::NONE,
         };
         let (tree, commit_proof) =
             (NewNodes::new(Frontier::default()), CommitProof::Checkpoint(Arc::new(ledger_head)));
-        Self { entries: Vec::new(), checkpoints: vec![genesis], tree, commit_proof }
+        Self {
+            entries: Vec::new(),
+            checkpoints: vec![genesis],
+            seated,
+            listings: Vec::new(),
+            tree,
+            commit_proof,
+        }
     }
 
     pub fn latest(&self) -> &Checkpoint {
@@ -98,24 +127,26 @@ impl History {
             .into_iter()
             .for_each(|request| self.push(Content::Request { request, outcome: Outcome::Done }));
         let block = BlockRef { height: Height(1), id: BlockId::ZERO };
-        let commits = Some(Commit { block, ledger_head: ledger_head(self.epoch(), self.tree.after()) });
+        let commits =
+            Some(Commit { block, ledger_head: ledger_head(self.epoch(), self.tree.after(), &self.listings) });
         let vote_data = VoteData { epoch: self.epoch(), view: View(1), block, last: false, commits };
         self.commit_proof = CommitProof::Commit(Arc::new(self.certify(vote_data)));
     }
 
     pub fn close(&mut self) {
         self.push(Content::RollCall);
-        let ledger_head = ledger_head(self.epoch(), self.tree.after());
-        self.checkpoints.push(self.certify(checkpoint(ledger_head, self.latest().digest())));
+        let ledger_head = ledger_head(self.epoch(), self.tree.after(), &self.listings);
+        self.checkpoints.push(self.certify(checkpoint(ledger_head, self.latest().digest(), &self.seated)));
         self.commit_proof = CommitProof::Checkpoint(Arc::new(ledger_head));
     }
 
     /// Ends the epoch with a recovery checkpoint.
     pub fn recover(&mut self) {
         self.push(Content::DisasterRecovery);
-        let ledger_head = ledger_head(self.epoch(), self.tree.after());
+        let ledger_head = ledger_head(self.epoch(), self.tree.after(), &self.listings);
         let link = Checkpoint::recovery_link(self.latest().digest());
-        self.checkpoints.push(checkpoint(ledger_head, link).certified_by(QuorumSignature::NONE));
+        self.checkpoints
+            .push(checkpoint(ledger_head, link, &self.seated).certified_by(QuorumSignature::NONE));
         self.commit_proof = CommitProof::Checkpoint(Arc::new(ledger_head));
     }
 
@@ -135,19 +166,32 @@ impl History {
     }
 
     pub fn balance(&self) -> Balance {
-        let [.., proof] = state(self.position()).0;
+        let [.., proof] = state(self.position(), &self.listings).0;
         Balance { proof, commit_proof: self.commit_proof.clone() }
     }
 
     /// The first leaf of the state, and that of the windows.
     pub fn freeze_leaves(&self) -> [LeafProof; 2] {
-        let [header, windows, _] = state(self.position()).0;
+        let [header, windows, ..] = state(self.position(), &self.listings).0;
         [header, windows]
     }
 
     pub fn window(&self) -> SlotProof {
-        let [header, windows, _] = state(self.position()).0;
+        let [header, windows, ..] = state(self.position(), &self.listings).0;
         SlotProof { header, leaf: Some(windows), commit_proof: self.commit_proof.clone() }
+    }
+
+    pub fn directory(&self) -> DirectoryPage {
+        let [_, _, leaf, _] = state(self.position(), &self.listings).0;
+        let (listings, commit_proof) = (self.listings.clone(), self.commit_proof.clone());
+        DirectoryPage {
+            overseer: None,
+            digests: digests(&listings),
+            first: MemberId(0),
+            listings,
+            leaf,
+            commit_proof,
+        }
     }
 
     fn push(&mut self, content: Content) {
@@ -158,10 +202,12 @@ impl History {
 
     fn certify<T: Certifiable>(&self, subject: T) -> T::Certificate {
         let committee = self.latest().next_committee().unwrap();
-        let share = voting_key(self.epoch()).share(&subject.message(&committee));
-        SignatureAggregator::new(subject)
-            .add(&committee, SeatIndex(0), &share, &mut BTreeSet::new())
-            .unwrap()
-            .into_inner()
+        let message = subject.message(&committee);
+        let mut aggregator = SignatureAggregator::new(subject);
+        let sign = |(seat, index): (&Seat, _)| {
+            let share = voting_key(self.epoch(), seat.member.0).share(&message);
+            aggregator.add(&committee, SeatIndex(index), &share, &mut BTreeSet::new())
+        };
+        self.latest().next.iter().zip(0..).find_map(sign).unwrap().into_inner()
     }
 }

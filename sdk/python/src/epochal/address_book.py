@@ -12,14 +12,14 @@ import re
 import secrets
 import ssl
 from collections.abc import Awaitable, Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import httpx
 
 from . import limits
 from .access import accepting, audience, certificates_for, token_for
-from .certificates import Checkpoint, LedgerHead
+from .certificates import Checkpoint, LedgerHead, Seat
 from .codec import Hash, decode, encode
 from .directory import DirectoryPage
 from .endpoint import Endpoint, unbase64
@@ -36,6 +36,14 @@ class _Listings:
     network: Hash
     digests: tuple[Hash, ...] = ()
     members: tuple[tuple[ApiEndpoint, ...], ...] = ()
+    seats: tuple[Seat, ...] = ()
+    """The committee when these were vouched for. A later checkpoint may seat only its forger."""
+    departed: tuple[str, ...] = ()
+    """The audiences of the client's own endpoints that it has seen leave or move, in order."""
+
+    def seated(self) -> set[tuple[int, ApiEndpoint]]:
+        seated = {seat.member for seat in self.seats}
+        return {(member, each) for member, own in enumerate(self.members) if member in seated for each in own}
 
 
 class AddressBook:
@@ -56,10 +64,13 @@ class AddressBook:
         """Every member's, seated or not, since the client may have missed the close that gave it a seat."""
         return {endpoint for own in self._members for endpoint in own.values()} - set(self._given)
 
-    def are_enough(self, endpoints: Collection[Endpoint], latest: Checkpoint) -> bool:
-        """Whether these are endpoints of members with at least half of the stake."""
-        there = (seat for seat in latest.next if any(own in endpoints for own in self._of(seat.member)))
-        return 2 * sum(seat.stake for seat in there) >= sum(seat.stake for seat in latest.next)
+    def stood_in_for(self, caught_up: Collection[Endpoint]) -> set[Endpoint]:
+        """The given endpoints that have departed, if these are of two members with half of the stake."""
+        seats = self._listings.seats
+        there = [seat.stake for seat in seats if any(own in caught_up for own in self._of(seat.member))]
+        if len(there) < min(2, len(seats)) or 2 * sum(there) < sum(seat.stake for seat in seats):
+            return set()
+        return {each for each in self._given if audience(each.url) in self._listings.departed}
 
     def announce(self, latest: Checkpoint) -> None:
         """Uses one endpoint of each seat, so that no member counts twice among those that decline a call."""
@@ -71,6 +82,7 @@ class AddressBook:
         self,
         source: Endpoint,
         min_position: int,
+        seats: tuple[Seat, ...],
         verify: Callable[[CommitProof, Endpoint], Awaitable[LedgerHead]],
     ) -> LedgerHead:
         """Brings the book up to date. The first page shows whether anything has changed."""
@@ -86,11 +98,14 @@ class AddressBook:
             page.verify(len(members), head)
             if head.position < min_position or page.contents.digests != pages[0].contents.digests:
                 raise Invalid("the directory is older than was asked, or has changed between pages")
-            if page.contents.digests == self._listings.digests:
+            if (page.contents.digests, seats) == (self._listings.digests, self._listings.seats):
                 return head
             members += (listing.endpoints for listing in page.listings)
         before = self.listed
-        self._listings = _Listings(self._listings.network, page.contents.digests, tuple(members))
+        new = _Listings(self._listings.network, page.contents.digests, tuple(members), seats)
+        unlisted = {audience(each.url) for _, each in self._listings.seated() - new.seated()}
+        departed = filter(None, unlisted & {audience(each.url) for each in self._given})
+        self._listings = replace(new, departed=tuple(sorted({*self._listings.departed, *departed})))
         self._connect()
         await asyncio.gather(*(gone.close() for gone in before - self.listed))
         return head

@@ -16,7 +16,7 @@ from .endpoint import Endpoint, Problem, unbase64
 from .errors import EpochalError, Invalid, OutcomeUnknown
 from .fence import BehindRenewal, Fence
 from .proofs import CommitProof, LogPage, RangeProof
-from .retry_loop import ATTEMPT_ERRORS, LIES
+from .retry_loop import ATTEMPT_ERRORS, LIES, Unconfirmed
 from .seen import Seen
 from .trust import Behind, Conflict, Diverges, Expired, LightClient
 
@@ -97,7 +97,7 @@ class CrossCheck:
         is_fresh = await self._await_fresh_poll()
         head = await self._verify(commit_proof, sender)
         if not is_fresh:
-            raise _unconfirmed()
+            raise Unconfirmed
         return head
 
     async def verify_log(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
@@ -109,7 +109,7 @@ class CrossCheck:
         head = await self._verify(commit_proof, sender)
         if not (is_fresh or await self._is_held_by_enough(head, sender)):
             self.poll_if_due()
-            raise _unconfirmed()
+            raise Unconfirmed
         return head
 
     @property
@@ -202,19 +202,17 @@ class CrossCheck:
         return running
 
     async def _turn_to_committee(self, book: AddressBook, caught_up: list[Endpoint]) -> bool:
-        """Returns whether enough of the committee has caught up, and adds those that have.
+        """Returns whether enough vouch if the committee stands in, and adds those that have caught up.
 
-        A directory that nobody has vouched for may be forged with retired keys, and list the forger under
-        every member's name. So such a one is the last resort, and only the client's own bank may give it.
+        It stands in only for endpoints that the client has seen depart. One that is merely silent may be
+        honest, and cut off by members that hold retired keys.
         """
 
         def is_enough(more: list[Endpoint]) -> bool:
-            return book.are_enough({*caught_up, *more}, self.light_client.latest)
+            heard, usable = {*caught_up, *more}, set(self._endpoints) - self._rejecting
+            return len(usable & (heard | book.stood_in_for(heard))) >= self._enough
 
-        known, own_bank = book.listed, self._endpoints[0]
-        caught_up += await _await_caught_up(self._start_comparing(known), is_enough)
-        if not is_enough([]) and own_bank in caught_up and await self._read_directory(book, own_bank):
-            caught_up += await _await_caught_up(self._start_comparing(book.listed - known), is_enough)
+        caught_up += await _await_caught_up(self._start_comparing(book.listed), is_enough)
         return is_enough([])
 
     async def _update_book(self, book: AddressBook, sources: list[Endpoint]) -> None:
@@ -228,7 +226,7 @@ class CrossCheck:
         # A position of an epoch that has closed may be forged, and every answer is later than its true ones.
         min_position = self.furthest.position if self.furthest.epoch > self.light_client.latest.epoch else 0
         try:
-            head = await book.read(source, min_position, self._verify)
+            head = await book.read(source, min_position, self.light_client.latest.next, self._verify)
         except (EpochalError, TimeoutError):
             return False
         self.furthest = max(self.furthest, Seen(head.epoch, head.position))
@@ -319,7 +317,3 @@ async def _holds_log(endpoint: Endpoint, head: LedgerHead) -> bool:
     except ATTEMPT_ERRORS:
         return False
     return True
-
-
-def _unconfirmed() -> Problem:
-    return Problem("NOT_YET", "too few of the endpoints are up and have caught up to rule out retired keys")

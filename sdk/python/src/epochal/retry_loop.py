@@ -26,6 +26,17 @@ _OF_ONE_ENDPOINT = {"UNAUTHENTICATED", "CERTIFICATE_REJECTED", "WRONG_SCHEME", "
 _HOPELESS = {"MALFORMED", "BAD_SIGNATURE", *_OF_ONE_ENDPOINT}
 
 
+class Unconfirmed(Problem):
+    """An answer verifies, but too few endpoints vouch that its epoch has not closed."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "NOT_YET",
+            "too few of the endpoints are up and have caught up to rule out retired keys"
+            " (if banks have left or moved, put their present endpoints in the profile)",
+        )
+
+
 class RetryLoop(Generic[T]):
     """`seen` is the highest position that the client had verified when the call began.
 
@@ -47,6 +58,7 @@ class RetryLoop(Generic[T]):
         self._pauses: dict[Endpoint, float] = {}
         self._declined: dict[Endpoint, Problem] = {}
         self._failed: set[Endpoint] = set()
+        self._is_unconfirmed = False
         self._reason = "it was never sent, because it was waiting for the calls ahead of it"
 
     async def run(self, deadline: float) -> T:
@@ -132,7 +144,10 @@ class RetryLoop(Generic[T]):
         return answer
 
     def _note(self, endpoint: Endpoint, error: Exception) -> None:
-        self._reason = f"{endpoint.url}: {str(error) or 'it is silent'}"
+        # That too few vouch says more than which of the others is unreachable.
+        if not (self._is_unconfirmed and isinstance(error, Unreachable | TimeoutError)):
+            self._is_unconfirmed = isinstance(error, Unconfirmed)
+            self._reason = f"{endpoint.url}: {str(error) or 'it is silent'}"
         pause = limits.MIN_PAUSE * 2 ** min(self._tries[endpoint] - 1, 8)
         self._failed.discard(endpoint)
         if isinstance(error, Problem):

@@ -36,18 +36,20 @@ fn a_founding_profile_pays_after_every_founder_has_left_or_moved() {
         banks.relocate(bank);
         refresh();
     }
-    banks.run('a', &format!("{PAY} --profile unused/epochal.toml"));
+    let said = banks.run('a', "! epochal balance 0 --timeout 5s --profile unused/epochal.toml 2>&1");
+    assert!(said.contains("put their present endpoints in the profile"), "{said}");
 
     banks.relocate('a');
-    banks.run('a', &format!("{PAY} --profile unused/epochal.toml"));
     banks.run('a', PAY);
     refresh();
     read();
 
     // This profile has missed every move, its own bank's too, so it needs the edit that the guide describes.
     banks.run('b', "! epochal balance 0 --timeout 3s");
-    let (old, new) = (banks.url('b'), banks.home('b').config().unwrap().api_url.unwrap());
-    banks.run('b', &format!("cd home; sed -i 's,{old},{new},' epochal.toml; (echo 'endpoint: {new}'; cat api.pem) >> banks.pem"));
+    for bank in ['a', 'b'] {
+        let (old, new) = (banks.url(bank), banks.home(bank).config().unwrap().api_url.unwrap());
+        banks.run('b', &format!("cd home; sed -i 's,{old},{new},' epochal.toml; (echo 'endpoint: {new}'; cat ../../{bank}/home/api.pem) >> banks.pem"));
+    }
     banks.run('b', "epochal balance 0");
 
     let as_d = format!(

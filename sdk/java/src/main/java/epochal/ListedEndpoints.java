@@ -45,6 +45,11 @@ record ListedEndpoints(Bytes network, Map<URI, Endpoint> given, Function<URI, St
         }
     }
 
+    @Override
+    public String audience(String url) {
+        return Access.audience(url);
+    }
+
     private static boolean isPlain(URI address) {
         return address.getScheme().equals("http");
     }

@@ -12,6 +12,7 @@ import epochal.ledger.Outcome;
 import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,11 +36,16 @@ class CommitteeTest {
                 .redirectError(folder.resolve("banks.log").toFile())
                 .start();
         try {
-            tell(banks, "found", "leave 3", "move 1", "move 2");
-            // This is the profile's first use, and only its own bank is where it was.
+            tell(banks, "found");
+            try (Client client = founder()) {
+                useUntilItKeeps(client, folder.resolve("home-0/epochal.endpoints"), "https");
+            }
+            tell(banks, "leave 3", "move 1");
             pay(1);
-            tell(banks, "move 0");
+            tell(banks, "move 2");
             pay(2);
+            tell(banks, "move 0");
+            pay(3);
         } finally {
             banks.outputWriter().close();
             banks.waitFor();
@@ -47,43 +53,39 @@ class CommitteeTest {
     }
 
     @Test
-    void onlyTheFirstEndpointIsTakenAtItsWordForTheCommittee() throws Exception {
+    void noSingleEndpointIsTakenAtItsWordForTheCommittee() throws Exception {
         Localnet net = Localnet.get();
-        try (Client client = net.through(net.endpoints[0], GONE, ALSO_GONE)
-                .followCommittee(true)
-                .connect()) {
-            assertTrue(client.balance(0).account().isPresent());
-        }
-        try (Client client = net.through(GONE, ALSO_GONE, net.endpoints[0])
-                .followCommittee(true)
-                .timeout(Duration.ofSeconds(10))
-                .connect()) {
-            assertThrows(OutcomeUnknownException.class, () -> client.balance(0));
+        for (ClientBuilder builder : List.of(
+                net.through(net.endpoints[0], GONE, ALSO_GONE), net.through(GONE, ALSO_GONE, net.endpoints[0]))) {
+            assertStops(builder.followCommittee(true));
         }
     }
 
     @Test
-    void aMemberThatListsJunkStopsNoClientAndTheCommandKeepsTheSameFile() throws Exception {
+    void theCommitteeStandsInOnlyForAnEndpointSeenToMoveAndTheCommandKeepsTheSameFile() throws Exception {
         Localnet net = Localnet.steady(8100);
         var junk = List.of(new ApiEndpoint.Certificate(Bytes.of(new byte[] {7})));
         var listing = new Operation.SetEndpoints(List.of(
                 new ApiEndpoint("https://[]:1", List.of()),
                 new ApiEndpoint(net.endpoints[3].replace("http:", "https:"), junk),
                 new ApiEndpoint(net.endpoints[2], List.of())));
-        ClientBuilder builder = net.through(net.endpoints[0], GONE, ALSO_GONE)
-                .followCommittee(true)
-                .trustFile(net.file("epochal.trust"));
-        try (Client client = builder.connect()) {
-            Signer operator = client.signer(SecretKey.read(net.file("operator-1.key")), Sender.operator(1));
+        Path file = net.file("epochal.endpoints");
+        SecretKey key = SecretKey.read(net.file("operator-1.key"));
+        try (Client client = following(net, net.endpoints[2]).connect()) {
+            Signer operator = client.signer(key, Sender.operator(1));
+            client.submit(operator.sign(new Operation.SetEndpoints(List.of(new ApiEndpoint(GONE, List.of())))));
+            useUntilItKeeps(client, file, GONE);
+            assertStops(following(net, ALSO_GONE));
             assertEquals(
                     new Outcome.Done(), client.submit(operator.sign(listing)).outcome());
+            useUntilItKeeps(client, file, "https://[]:1");
         }
-        Path file = net.file("epochal.endpoints");
-        Files.deleteIfExists(file);
-        try (Client client = builder.connect()) {
-            while (!Files.exists(file)) {
-                assertTrue(client.balance(0).account().isPresent());
-            }
+        try (Client client = following(net, ALSO_GONE).connect()) {
+            assertTrue(client.balance(0).account().isPresent());
+        }
+        Files.delete(file);
+        try (Client client = following(net, net.endpoints[2]).connect()) {
+            useUntilItKeeps(client, file, "https://[]:1");
         }
         byte[] written = Files.readAllBytes(file);
         Files.delete(file);
@@ -93,6 +95,25 @@ class CommitteeTest {
         assertArrayEquals(written, Files.readAllBytes(file));
     }
 
+    private static ClientBuilder following(Localnet net, String third) {
+        return net.through(net.endpoints[0], GONE, third).followCommittee(true).trustFile(net.file("epochal.trust"));
+    }
+
+    private static void assertStops(ClientBuilder builder) throws IOException {
+        try (Client client = builder.timeout(Duration.ofSeconds(10)).connect()) {
+            String said = assertThrows(OutcomeUnknownException.class, () -> client.balance(0))
+                    .getMessage();
+            assertTrue(said.contains("put their present endpoints"), said);
+        }
+    }
+
+    private static void useUntilItKeeps(Client client, Path file, String url) throws IOException {
+        while (!Files.exists(file)
+                || !Files.readString(file, StandardCharsets.ISO_8859_1).contains(url)) {
+            assertTrue(client.balance(0).account().isPresent());
+        }
+    }
+
     private void tell(Process banks, String... steps) throws IOException {
         for (String step : steps) {
             banks.outputWriter().append(step).append('\n').flush();
@@ -100,10 +121,10 @@ class CommitteeTest {
         }
     }
 
-    private void pay(long sequence) throws IOException {
+    private Client founder() throws IOException {
         Path home = folder.resolve("home-0");
         String profile = Files.readString(home.resolve("epochal.toml"));
-        try (Client client = Client.builder()
+        return Client.builder()
                 .endpoints(Pattern.compile("https://[^\"]+")
                         .matcher(profile)
                         .results()
@@ -114,7 +135,11 @@ class CommitteeTest {
                 .caFile(home.resolve("banks.pem"))
                 .trustFile(home.resolve("epochal.trust"))
                 .timeout(Localnet.PATIENCE)
-                .connect()) {
+                .connect();
+    }
+
+    private void pay(long sequence) throws IOException {
+        try (Client client = founder()) {
             var signer = new Signer(
                     client.network(), SecretKey.read(folder.resolve("client-0.key")), Localnet.PAYER, sequence);
             client.submit(signer.transfer(Transfer.of(0, 1, 1)));

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -37,16 +38,37 @@ public final class AddressBook implements AutoCloseable {
     private static final Bytes MAGIC = Bytes.of("epochal endpoints 1\n".getBytes(StandardCharsets.US_ASCII));
 
     /** Makes the connection for what a member has listed. */
-    @FunctionalInterface
     public interface Connector {
         /** Returns one of the client's own if that is the same, and none if it cannot be used. */
         Optional<Endpoint> connect(int member, ApiEndpoint listed);
+
+        /** Returns the {@code host:port} of a URL, or null if it has none. */
+        String audience(String url);
     }
 
     private record Member(List<ApiEndpoint> endpoints) {}
 
+    /**
+     * What enough endpoints have vouched for.
+     *
+     * @param seats the committee at that time, since a later checkpoint may be forged, and seat only the forger
+     * @param departed the audiences of the client's own endpoints that it has seen leave or move, in order
+     */
     private record Listings(
-            @Fixed(20) Bytes magic, @Fixed(32) Bytes network, List<Bytes> digests, List<Member> members) {}
+            @Fixed(20) Bytes magic,
+            @Fixed(32) Bytes network,
+            List<Bytes> digests,
+            List<Member> members,
+            List<Seat> seats,
+            List<String> departed) {
+        List<Map.Entry<Integer, ApiEndpoint>> seated() {
+            return seats.stream()
+                    .map(Seat::member)
+                    .filter(member -> member < members.size())
+                    .flatMap(member -> members.get(member).endpoints.stream().map(each -> Map.entry(member, each)))
+                    .toList();
+        }
+    }
 
     private final List<Endpoint> given;
     private final Connector connector;
@@ -80,7 +102,7 @@ public final class AddressBook implements AutoCloseable {
 
     /** They can be read again from the network, so a file that cannot be used counts as none. */
     private Listings load(Bytes network) {
-        var none = new Listings(MAGIC, network, List.of(), List.of());
+        var none = new Listings(MAGIC, network, List.of(), List.of(), List.of(), List.of());
         try {
             Listings found = file == null ? none : Borsh.decode(Listings.class, Files.readAllBytes(file));
             return found.magic.equals(MAGIC) && found.network.equals(network) ? found : none;
@@ -98,7 +120,7 @@ public final class AddressBook implements AutoCloseable {
     }
 
     /** Brings the book up to date. The first page shows whether anything has changed. */
-    LedgerHead read(Endpoint source, long minPosition, Function<CommitProof, LedgerHead> trust) {
+    LedgerHead read(Endpoint source, long minPosition, List<Seat> seats, Function<CommitProof, LedgerHead> trust) {
         var read = new ArrayList<Member>();
         DirectoryPage page = source.directory(0, minPosition);
         List<Bytes> digests = page.contents().digests();
@@ -109,19 +131,37 @@ public final class AddressBook implements AutoCloseable {
                     head.position() >= minPosition && page.contents().digests().equals(digests),
                     "the directory is older than was asked, or has changed between pages");
             page.listings().forEach(listing -> read.add(new Member(listing.endpoints())));
-            if (complete(digests, read)) {
+            if (complete(digests, read, seats)) {
                 return head;
             }
             page = source.directory(read.size(), minPosition);
         }
     }
 
-    /** Takes the listings if they are all there, and returns whether the book now has those with these digests. */
-    private synchronized boolean complete(List<Bytes> digests, List<Member> read) {
+    /** Takes the listings if they are all there, and returns whether the book now has these digests and seats. */
+    private synchronized boolean complete(List<Bytes> digests, List<Member> read, List<Seat> seats) {
         if (read.size() == digests.size() && !isClosed) {
-            set(new Listings(MAGIC, listings.network, digests, List.copyOf(read)));
+            var next = new Listings(MAGIC, listings.network, digests, List.copyOf(read), seats, List.of());
+            set(new Listings(MAGIC, next.network, digests, next.members, seats, departedBy(next)));
         }
-        return isClosed || listings.digests.equals(digests);
+        return isClosed || (listings.digests.equals(digests) && listings.seats.equals(seats));
+    }
+
+    private List<String> departedBy(Listings next) {
+        var staying = Set.copyOf(next.seated());
+        List<String> unlisted = listings.seated().stream()
+                .filter(each -> !staying.contains(each))
+                .map(each -> connector.audience(each.getValue().url()))
+                .toList();
+        Stream<String> own = given.stream().map(this::audienceOf).filter(unlisted::contains);
+        return Stream.concat(listings.departed.stream(), own)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private String audienceOf(Endpoint endpoint) {
+        return connector.audience(endpoint.toString());
     }
 
     /** An endpoint that stays keeps its health and its connection. */
@@ -156,11 +196,18 @@ public final class AddressBook implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns whether these are endpoints of members with at least half of the stake. */
-    synchronized boolean areEnough(Collection<Endpoint> endpoints, Checkpoint latest) {
-        Stream<Seat> there = latest.next().stream()
-                .filter(seat -> of(seat.member()).values().stream().anyMatch(endpoints::contains));
-        return stakeOf(there).shiftLeft(1).compareTo(stakeOf(latest.next().stream())) >= 0;
+    /** Returns the client's own endpoints that have departed, if these are of two members with half of the stake. */
+    synchronized List<Endpoint> stoodInFor(Collection<Endpoint> caughtUp) {
+        List<Seat> there = listings.seats.stream()
+                .filter(seat -> of(seat.member()).values().stream().anyMatch(caughtUp::contains))
+                .toList();
+        if (there.size() < Math.min(2, listings.seats.size())
+                || stakeOf(there.stream()).shiftLeft(1).compareTo(stakeOf(listings.seats.stream())) < 0) {
+            return List.of();
+        }
+        return given.stream()
+                .filter(each -> listings.departed.contains(audienceOf(each)))
+                .toList();
     }
 
     private static BigInteger stakeOf(Stream<Seat> seats) {

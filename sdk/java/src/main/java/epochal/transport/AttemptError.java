@@ -19,6 +19,9 @@ final class AttemptError extends RuntimeException {
             Metadata.Key.of("epochal-needs-tls", Metadata.ASCII_STRING_MARSHALLER);
     private static final Set<String> NOT_YET_KNOWN = Set.of("UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND");
     private static final Set<String> UNAVAILABLE = Set.of("BUSY", "NO_QUORUM", "CATCHING_UP");
+    private static final String UNCONFIRMED =
+            "too few of the endpoints are up and have caught up to rule out retired keys"
+                    + " (if banks have left or moved, put their present endpoints in the profile)";
 
     /** The code of the problem that the validator named, or empty if it named none. */
     final String code;
@@ -76,6 +79,16 @@ final class AttemptError extends RuntimeException {
 
     static AttemptError unnamed(String message, long ejection) {
         return new AttemptError("", message, ejection, 0, 0);
+    }
+
+    /** The answer verifies, but too few endpoints vouch that its epoch has not closed. */
+    static AttemptError unconfirmed() {
+        return unnamed(UNCONFIRMED, 0);
+    }
+
+    /** Returns whether a call reports this in place of an earlier reason. That too few vouch says more than who is down. */
+    boolean replaces(String reason) {
+        return !code.isEmpty() || !reason.endsWith(UNCONFIRMED);
     }
 
     /** Returns whether this validator will never take the call. One that is behind may not yet know a sender. */

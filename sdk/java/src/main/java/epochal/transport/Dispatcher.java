@@ -207,7 +207,9 @@ final class Dispatcher {
         if (!open.containsKey(tag)) {
             return;
         }
-        submission.reason = "endpoint " + validator + ": " + error.getMessage();
+        if (error.replaces(submission.reason)) {
+            submission.reason = "endpoint " + validator + ": " + error.getMessage();
+        }
         submission.tried.set(validator);
         Optional<DeclinedException> declined = submission.declines.note(validator, error);
         if (declined.isPresent()) {

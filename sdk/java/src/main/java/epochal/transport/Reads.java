@@ -243,7 +243,8 @@ public final class Reads {
                 if (began + Limits.CALL_TIMEOUT <= Scheduling.now()) {
                     endpoints.get(result.validator).health.eject(Scheduling.now(), Limits.EJECT_SLOW);
                 }
-                reason = endpoints.get(result.validator) + ": " + onError(result.validator, result.error);
+                String said = endpoints.get(result.validator) + ": " + onError(result.validator, result.error);
+                reason = AttemptError.of(result.error).replaces(reason) ? said : reason;
             }
             // Otherwise the next call would begin with the same silent validators.
             ejectOvertaken(Scheduling.now());

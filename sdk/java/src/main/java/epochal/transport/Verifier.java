@@ -12,6 +12,7 @@ import epochal.trust.LedgerHead;
 import epochal.trust.LightClient;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -179,7 +180,7 @@ public final class Verifier {
         boolean isFresh = awaitFreshPoll();
         LedgerHead head = verifySignatures(proof, sender);
         if (!isFresh) {
-            throw unconfirmed();
+            throw AttemptError.unconfirmed();
         }
         return awaitKept(note(head));
     }
@@ -198,7 +199,7 @@ public final class Verifier {
         LedgerHead head = verifySignatures(proof, sender);
         if (!isFresh && !isHeldByEnough(head, sender)) {
             pollIfDue();
-            throw unconfirmed();
+            throw AttemptError.unconfirmed();
         }
         return note(head);
     }
@@ -220,10 +221,6 @@ public final class Verifier {
         } catch (CompletionException e) {
             throw AttemptError.unnamed(SeenFile.reasonOf(e), 0);
         }
-    }
-
-    private static AttemptError unconfirmed() {
-        return AttemptError.unnamed("too few of the endpoints are up and have caught up to rule out retired keys", 0);
     }
 
     private LedgerHead verifySignatures(CommitProof proof, Endpoint sender) {
@@ -348,23 +345,17 @@ public final class Verifier {
     }
 
     /**
-     * A directory that nobody has vouched for may be forged with retired keys, and list the forger under every member's
-     * name. So such a one is the last resort, and only the client's own bank may give it.
+     * The committee stands in only for endpoints that the client has seen depart. One that is merely silent may be
+     * honest, and cut off by members that hold retired keys.
      */
     private boolean turnToCommittee() {
-        List<Endpoint> known = book.listed();
-        Endpoint ownBank = endpoints.get(0);
-        return askCommittee(known)
-                || (caughtUp().contains(ownBank)
-                        && readDirectory(ownBank)
-                        && askCommittee(book.listed().stream()
-                                .filter(each -> !known.contains(each))
-                                .toList()));
-    }
-
-    private boolean askCommittee(List<Endpoint> asked) {
-        BooleanSupplier isEnough = () -> book.areEnough(Set.copyOf(caughtUp()), lightClient.latest());
-        var answers = asked.stream()
+        BooleanSupplier isEnough = () -> {
+            var vouching = new HashSet<>(caughtUp());
+            vouching.addAll(book.stoodInFor(vouching));
+            List<Endpoint> usable = usable();
+            return usable.stream().filter(vouching::contains).count() >= enoughOf(usable);
+        };
+        var answers = book.listed().stream()
                 .map(each -> CompletableFuture.supplyAsync(
                         () -> compare(each) && isEnough.getAsBoolean(), Scheduling.WORKERS))
                 .toList();
@@ -394,7 +385,8 @@ public final class Verifier {
     private boolean readDirectory(Endpoint source) {
         try {
             long minPosition = Math.max(seen(), reached(directoryHead.get()));
-            LedgerHead head = book.read(source, minPosition, proof -> verifySignatures(proof, source));
+            LedgerHead head = book.read(
+                    source, minPosition, lightClient.latest().next(), proof -> verifySignatures(proof, source));
             directoryHead.accumulateAndGet(Seen.of(head), Seen::max);
             return true;
         } catch (RuntimeException e) {

@@ -1,0 +1,117 @@
+//! Retired keys against a client that follows the committee, and reaches no honest node.
+
+use std::time::Duration;
+
+use epochal_client::{Client, Error, Options};
+use epochal_protocol::{AccountId, ApiEndpoint, MemberListing};
+
+use crate::history::History;
+use crate::{DEADLINE, Scene};
+
+/// Members 0 to 3 are seated, and at the validators of those numbers. Validators 4 to 7 are places to move to.
+fn founded() -> Scene {
+    let scene = Scene::of(8, History::seating(vec![0, 1, 2, 3]));
+    scene.list(&mut scene.chain.lock().history, [0, 1, 2, 3]);
+    scene
+}
+
+impl Scene {
+    fn list(&self, history: &mut History, places: [usize; 4]) {
+        let endpoint = |at: usize| ApiEndpoint { url: self.validators[at].url.clone(), certificates: vec![] };
+        history.listings =
+            places.map(|at| MemberListing { endpoints: vec![endpoint(at)], ..Default::default() }).into();
+        history.commit([self.request()]);
+    }
+
+    fn client_of(&self, validators: &[usize]) -> Client {
+        let urls = validators.iter().map(|&nth| self.validators[nth].url.clone()).collect();
+        Client::new(self.network.clone(), urls, Options::default())
+    }
+
+    /// Closes the epoch. Then only these validators answer, with a history in which its keys did something else.
+    fn leave_only_forgers(&mut self, forgers: &[usize], forge: impl FnOnce(&Self, &mut History)) {
+        let mut rival = self.history();
+        self.chain.lock().history.close();
+        forge(self, &mut rival);
+        rival.commit((0..30).map(|_| self.request()));
+        for nth in 0..self.validators.len() {
+            if forgers.contains(&nth) { self.divert(nth, rival.clone()) } else { self.validators[nth].kill() }
+        }
+    }
+
+    /// A client of the four founders, which has seen all of them move.
+    async fn client_that_saw_all_move(&self) -> Client {
+        let client = self.client_of(&[0, 1, 2, 3]);
+        assert!(is_vouched_for(&client).await);
+        self.list(&mut self.chain.lock().history, [4, 5, 6, 7]);
+        assert!(is_vouched_for(&client).await);
+        client
+    }
+}
+
+/// Whether a poll lets it believe answers for another 30 seconds.
+async fn is_vouched_for(client: &Client) -> bool {
+    client.refresh(DEADLINE).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_first_endpoint_that_lists_itself_as_every_member_is_not_believed() {
+    let mut scene = founded();
+    scene.leave_only_forgers(&[0], |scene, rival| scene.list(rival, [0; 4]));
+    let reading = scene.client_of(&[0, 1, 2, 3]).balance(AccountId(0), Duration::from_secs(5)).await;
+    assert!(matches!(reading, Err(Error::Unknown { .. })), "{:?}", reading.map(|it| it.position));
+}
+
+#[tokio::test]
+async fn members_outside_a_profile_do_not_vouch_while_its_endpoints_are_only_unreachable() {
+    // The second profile names endpoints that were never listed, as those of observers are.
+    for profile in [[0, 1], [4, 5]] {
+        let mut scene = founded();
+        let client = scene.client_of(&profile);
+        assert!(is_vouched_for(&client).await);
+        scene.leave_only_forgers(&[2, 3], |_, _| {});
+        assert!(!is_vouched_for(&client).await, "{profile:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_member_gains_no_weight_by_a_checkpoint_that_it_forges() {
+    let mut scene = founded();
+    let client = scene.client_that_saw_all_move().await;
+    scene.leave_only_forgers(&[7], |_, rival| {
+        rival.seated = vec![3];
+        rival.close();
+    });
+    assert!(!is_vouched_for(&client).await);
+}
+
+#[tokio::test]
+async fn one_member_with_half_of_the_stake_does_not_vouch_alone() {
+    let mut scene = Scene::of(8, History::seating(vec![0, 1]));
+    scene.list(&mut scene.chain.lock().history, [0, 1, 2, 3]);
+    let client = scene.client_that_saw_all_move().await;
+    scene.leave_only_forgers(&[5], |_, _| {});
+    assert!(!is_vouched_for(&client).await);
+}
+
+#[tokio::test]
+async fn half_of_the_committee_vouches_for_endpoints_that_were_seen_to_move() {
+    let mut scene = founded();
+    let client = scene.client_that_saw_all_move().await;
+    scene.validators[..6].iter_mut().for_each(|gone| gone.kill());
+    assert!(is_vouched_for(&client).await);
+    client.submit(&scene.request(), DEADLINE).await.unwrap();
+}
+
+#[tokio::test]
+async fn newcomers_vouch_for_founders_that_were_seen_to_leave() {
+    let mut scene = Scene::of(4, History::seating(vec![0, 1]));
+    scene.list(&mut scene.chain.lock().history, [0, 1, 2, 3]);
+    let client = scene.client_of(&[0, 1]);
+    assert!(is_vouched_for(&client).await);
+    scene.chain.lock().history.seated = vec![2, 3];
+    scene.chain.lock().history.close();
+    assert!(is_vouched_for(&client).await);
+    scene.validators[..2].iter_mut().for_each(|gone| gone.kill());
+    assert!(is_vouched_for(&client).await);
+}
