@@ -11,6 +11,8 @@ The first plan was to delete that rule and keep the other, that members with hal
 | One of two equal members | It had half of the stake, though [360](360-enough-endpoints-must-vouch.md) says that one of two never vouches alone |
 | Two of four members, neither in the profile | They vouched for a client whose own endpoints were all honest |
 
+The Python SDK had a fifth hole. It subtracted every endpoint that rejected its token from the number in the profile, listed ones too. A member that listed two such brought three endpoints down to one, and then vouched alone.
+
 ## Options
 
 | Option | Verdict |

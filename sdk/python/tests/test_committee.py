@@ -30,7 +30,7 @@ def test_a_founding_profile_pays_after_every_founder_has_left_or_moved(tmp_path:
     with contextlib.closing(Banks(tmp_path)) as banks:
         banks.found()
         with Client(Profile.read(tmp_path / "home-0/epochal.toml")) as client:
-            use_until_it_keeps_more(client, tmp_path / "home-0/epochal.endpoints")
+            use_until_it_keeps(client, tmp_path / "home-0/epochal.endpoints", "https")
         banks.leave(3)
         banks.move(1)
         pay(1)
@@ -40,9 +40,9 @@ def test_a_founding_profile_pays_after_every_founder_has_left_or_moved(tmp_path:
         pay(3)
 
 
-def use_until_it_keeps_more(client: Client, file: Path, kept: bytes = b"") -> None:
+def use_until_it_keeps(client: Client, file: Path, url: str) -> None:
     deadline = time.monotonic() + 60
-    while not file.exists() or file.read_bytes() == kept:
+    while not file.exists() or url.encode() not in file.read_bytes():
         assert client.balance(0).account
         assert time.monotonic() < deadline
 
@@ -74,8 +74,7 @@ def test_the_committee_stands_in_only_for_an_endpoint_seen_to_move_whatever_junk
         position = steady_client.submit(operator.sign(SetEndpoints(endpoints))).entry.position
         assert page_of(steady_localnet, {"min_position": str(position)}).listings[1].endpoints == endpoints
         with Client(replace(profile, endpoints=[nodes[0], nodes[2], gone[0]])) as client:
-            while endpoints[0].url.encode() not in (kept := file.read_bytes() if file.exists() else b""):
-                use_until_it_keeps_more(client, file, kept)
+            use_until_it_keeps(client, file, endpoints[0].url)
 
     see_listed(ApiEndpoint(gone[0]))
     with Client(replace(profile, endpoints=[nodes[0], *gone])) as client, pytest.raises(OutcomeUnknown):
@@ -84,6 +83,22 @@ def test_the_committee_stands_in_only_for_an_endpoint_seen_to_move_whatever_junk
     see_listed(ApiEndpoint("https://[]:1"), junk, ApiEndpoint(nodes[2]))
     with Client(replace(profile, endpoints=[nodes[0], *gone])) as client:
         assert client.balance(0).account
+
+
+def test_listed_endpoints_that_reject_the_token_do_not_lower_how_many_must_vouch(
+    steady_localnet: Localnet, steady_client: Client, gone: list[str], serve: Serve, tmp_path: Path
+) -> None:
+    nodes, key = steady_localnet.profile.endpoints, SecretKey.read(steady_localnet.folder / "operator-3.key")
+    rejecting = tuple(
+        ApiEndpoint(serve(lambda *_: {"problem": {"code": "UNAUTHENTICATED"}})) for _ in range(2)
+    )
+    operator = Signer(steady_client.light_client.network, key, Sender(Role.OPERATOR, 3), 0)
+    profile = replace(steady_localnet.profile, follow_committee=True, trust_file=tmp_path / "own.trust")
+    steady_client.submit(operator.sign(SetEndpoints((ApiEndpoint(nodes[3]), *rejecting))))
+    with Client(profile) as client:
+        use_until_it_keeps(client, tmp_path / "own.endpoints", rejecting[0].url)
+    with Client(replace(profile, endpoints=[*gone, nodes[3]])) as client, pytest.raises(OutcomeUnknown):
+        client.balance(0, deadline=5)
 
 
 def page_of(net: Localnet, fields: Json) -> DirectoryPage:

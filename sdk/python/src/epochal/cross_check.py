@@ -118,7 +118,7 @@ class CrossCheck:
 
         Those that reject its token are not its endpoints.
         """
-        usable = len(self._endpoints) - len(self._rejecting)
+        usable = len(set(self._endpoints) - self._rejecting)
         return 1 if usable < 2 else max(2, math.ceil(usable / 2))
 
     def _is_fresh(self, within: float = limits.POLL_STALE) -> bool:
