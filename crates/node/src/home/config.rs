@@ -271,7 +271,7 @@ impl Config {
 
     /// The verifier that workers use for batches of client signatures.
     pub(crate) fn batch_verifier(&self) -> BatchVerifier {
-        if self.simd_verifier { BatchVerifier::fastest() } else { BatchVerifier::fastest_without_ifma() }
+        if self.simd_verifier { BatchVerifier::fastest() } else { BatchVerifier::Portable }
     }
 
     /// How many worker threads to run.
@@ -314,7 +314,7 @@ mod tests {
     fn the_simd_verifier_can_be_switched_off() {
         assert_eq!(Config::parse(LEAST).unwrap().batch_verifier(), BatchVerifier::fastest());
         let config = Config::parse(&format!("{LEAST}simd_verifier = false")).unwrap();
-        assert_eq!(config.batch_verifier(), BatchVerifier::fastest_without_ifma());
+        assert_eq!(config.batch_verifier(), BatchVerifier::Portable);
     }
 
     #[test]
