@@ -9,7 +9,7 @@ import pytest
 from banks import Banks
 from conftest import Json, Localnet, Serve
 
-from epochal import Client, OutcomeUnknown, Profile, Role, SecretKey, Sender, Signer, Transfer
+from epochal import Client, EpochalError, OutcomeUnknown, Profile, Role, SecretKey, Sender, Signer, Transfer
 from epochal.codec import decode
 from epochal.directory import DirectoryPage
 from epochal.endpoint import unbase64
@@ -114,3 +114,27 @@ def test_a_doctored_directory_is_refused(steady_localnet: Localnet, steady_clien
     for lie in (swapped, consistent, replace(page, listings=page.listings[:-1])):
         with pytest.raises(Invalid):
             lie.verify(0, head)
+
+
+def test_a_member_with_a_second_address_neither_declines_a_call_alone_nor_chooses_the_path(
+    steady_localnet: Localnet, steady_client: Client, serve: Serve, tmp_path: Path
+) -> None:
+    net, methods, is_cut_off = steady_localnet, set[str](), False
+
+    def decline(method: str, fields: Json) -> Json:
+        methods.add(method)
+        return {"problem": {"code": "MALFORMED"}}
+
+    liar, second = serve(decline), serve(decline) + "/chosen/path"
+    honest = [serve(lambda *call: b"gone" if is_cut_off else net.forward(*call)) for _ in range(3)]
+    for member, url in enumerate([*honest, second]):
+        key, sender = SecretKey.read(net.folder / f"operator-{member}.key"), Sender(Role.OPERATOR, member)
+        operator = Signer(steady_client.light_client.network, key, sender, 10)
+        steady_client.submit(operator.sign(SetEndpoints((ApiEndpoint(url),))))
+    profile = replace(net.profile, follow_committee=True, trust_file=tmp_path / "own.trust")
+    with Client(replace(profile, endpoints=[*honest, liar])) as client:
+        use_until_it_keeps(client, tmp_path / "own.endpoints", second)
+        is_cut_off = True
+        with pytest.raises(EpochalError) as raised:
+            client.balance(0, deadline=5)
+    assert (raised.type, [each for each in methods if "chosen" in each]) == (OutcomeUnknown, [])

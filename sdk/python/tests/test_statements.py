@@ -112,3 +112,20 @@ def test_a_node_cannot_hide_a_freeze_by_the_governors(
         captive.seen = client.seen
         with pytest.raises(epochal.OutcomeUnknown):
             captive.balance(0, deadline=2)
+
+
+@pytest.mark.parametrize("places", [(0, 1, 1), (0, 2, 2), (0, 2, 1)])
+def test_true_leaves_in_the_wrong_places_prove_no_freeze(
+    localnet: Localnet, serve: Serve, places: tuple[int, ...]
+) -> None:
+    def swap(method: str, fields: Json) -> Json:
+        answer = localnet.forward(method, fields)
+        if leaves := answer.get("freeze_proof"):
+            answer["freeze_proof"] = [leaves[place] for place in places]
+        return answer
+
+    with (
+        Client(dataclasses.replace(localnet.profile, endpoints=[serve(swap)])) as captive,
+        pytest.raises(epochal.OutcomeUnknown),
+    ):
+        captive.balance(0, deadline=2)

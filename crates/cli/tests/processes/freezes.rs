@@ -67,6 +67,17 @@ fn a_node_cannot_hide_a_freeze_by_the_governors_from_the_sdk() {
         }),
         _ => message,
     });
+    let swaps = proxy::start(&cluster, 0, |method, message| match method {
+        "BalanceBatches" => rewrite(message, |batch: &mut BalanceBatch| {
+            for answer in &mut batch.answers {
+                // The client's leaf is true, and has just been verified, but for another address.
+                if let [_, client, member] = &mut answer.freeze_leaves[..] {
+                    *member = *client;
+                }
+            }
+        }),
+        _ => message,
+    });
     let frozen = |endpoint: &String| {
         let client = cluster.client([0]);
         client.set_endpoints(vec![endpoint.clone()]);
@@ -78,7 +89,7 @@ fn a_node_cannot_hide_a_freeze_by_the_governors_from_the_sdk() {
         cluster.succeeds(&format!("freeze --member 0 --debits --as {n} --key governor-{n}.key"));
     }
     assert_eq!(frozen(&cluster.endpoint(0)), Some(Freeze { debits: true, credits: false }));
-    assert_eq!((frozen(&replays), frozen(&omits)), (None, None));
+    assert_eq!((frozen(&replays), frozen(&omits), frozen(&swaps)), (None, None, None));
 }
 
 #[test]

@@ -44,8 +44,8 @@ pub(super) struct History<V> {
     pub tried: Vec<V>,
     /// Validators that are never asked again.
     pub excluded: Vec<V>,
-    /// How many of those said that the call is wrong.
-    pub declines: usize,
+    /// How many of those said that the call is wrong: of the given ones, and of the listed ones. One member can be among both.
+    pub declines: [usize; 2],
     /// The validator at which it was overdue when it was resent as a probe, or that kept putting it off.
     pub overdue_at: Option<V>,
 }
@@ -62,7 +62,7 @@ impl<V: Validator> Call<V> {
     pub fn history_mut(&mut self) -> &mut History<V> {
         self.history.get_or_insert_with(|| {
             let (tried, excluded) = (Vec::new(), Vec::new());
-            Box::new(History { refusals: 0, tried, excluded, declines: 0, overdue_at: None })
+            Box::new(History { refusals: 0, tried, excluded, declines: [0; 2], overdue_at: None })
         })
     }
 
@@ -87,9 +87,10 @@ impl<V: Validator> Call<V> {
         let has_failed = |validator: &V| {
             self.excludes(validator) || self.has_tried(validator) || validator.health().fault().is_some()
         };
-        let is_enough = history.declines >= super::limits::REFUSALS
+        let declines = history.declines[0].max(history.declines[1]);
+        let is_enough = declines >= super::limits::REFUSALS
             || validators.iter().all(|validator| self.excludes(validator))
-            || (history.declines > 1 && validators.iter().all(has_failed));
+            || (declines > 1 && validators.iter().all(has_failed));
         is_enough.then_some(history.excluded.len())
     }
 }

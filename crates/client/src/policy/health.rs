@@ -12,6 +12,11 @@ pub trait Validator: Clone {
     /// What the process knows of it.
     fn health(&self) -> &Health;
 
+    /// Whether the client has it from the directory. It may then be the same member as one that the client was given.
+    fn is_listed(&self) -> bool {
+        false
+    }
+
     /// Whether both handles stand for the same validator.
     fn is(&self, other: &Self) -> bool {
         std::ptr::eq(self.health(), other.health())

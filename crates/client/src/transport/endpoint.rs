@@ -46,4 +46,8 @@ impl Validator for Arc<Endpoint> {
     fn health(&self) -> &Health {
         &self.health
     }
+
+    fn is_listed(&self) -> bool {
+        self.listed.is_some()
+    }
 }

@@ -1,11 +1,13 @@
-//! Retired keys against a client that follows the committee, and reaches no honest node.
+//! Byzantine members and retired keys against a client that follows the committee, and reaches no honest node.
 
 use std::time::Duration;
 
+use epochal_api::problem::Code;
 use epochal_client::{Client, Error, Options};
 use epochal_protocol::{AccountId, ApiEndpoint, MemberListing};
 
 use crate::history::History;
+use crate::validator::Conduct;
 use crate::{DEADLINE, Scene};
 
 /// Members 0 to 3 are seated, and at the validators of those numbers. Validators 4 to 7 are places to move to.
@@ -114,4 +116,18 @@ async fn newcomers_vouch_for_founders_that_were_seen_to_leave() {
     assert!(is_vouched_for(&client).await);
     scene.validators[..2].iter_mut().for_each(|gone| gone.kill());
     assert!(is_vouched_for(&client).await);
+}
+
+#[tokio::test]
+async fn a_member_of_the_profile_that_lists_a_second_address_cannot_decline_a_call_alone() {
+    let mut scene = founded();
+    scene.list(&mut scene.chain.lock().history, [4, 1, 2, 3]);
+    let client = scene.client_of(&[0, 1, 2, 3]);
+    assert!(is_vouched_for(&client).await);
+    scene.validators[1..4].iter_mut().for_each(|honest| honest.kill());
+    for liar in [0, 4] {
+        scene.validators[liar].behave(Conduct::Says(Code::Malformed));
+    }
+    let receipt = client.submit(&scene.request(), Duration::from_secs(5)).await;
+    assert!(matches!(receipt, Err(Error::Unknown { .. })), "{receipt:?}");
 }

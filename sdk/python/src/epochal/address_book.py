@@ -164,8 +164,10 @@ class AddressBook:
                 return given
         named = f"member {member} of {self._listings.network.hex()}"
         token = token_for(listed.url, self._token, is_first=False, member=named)
+        # A member may list a server that is no node, so it does not get to choose the path that is called.
+        origin = f"{'http' if is_plain else 'https'}://{audience(listed.url)}"
         try:
-            return Endpoint(listed.url, token, tls(pem or None))
+            return Endpoint(origin, token, tls(pem or None), is_listed=True)
         except (ssl.SSLError, httpx.InvalidURL, ValueError):
             return None  # A member can list anything, and that must fail no call.
 

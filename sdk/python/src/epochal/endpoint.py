@@ -35,8 +35,10 @@ class Problem(EpochalError):
 
 
 class Endpoint:
-    def __init__(self, url: str, token: str | None, tls: ssl.SSLContext) -> None:
+    def __init__(self, url: str, token: str | None, tls: ssl.SSLContext, *, is_listed: bool = False) -> None:
         self.url = url
+        self.is_listed = is_listed
+        """Whether the client has it from the directory."""
         self.caught_up_at = 0.0
         """When it last said that it had caught up."""
         self._ejected_until = 0.0

@@ -165,10 +165,12 @@ class RetryLoop(Generic[T]):
 
     def _is_declined(self) -> bool:
         """One validator's word is not enough, unless there is no other to ask."""
-        count = len(self._declined)
-        if self._another_may_differ():
-            return all(each in self._declined for each in self._endpoints)
-        return count >= min(limits.REFUSALS, len(self._endpoints)) or (count > 1 and self._others_failed())
+        # One member can be both among the given endpoints and among the listed ones.
+        count = max(Counter(each.is_listed for each in self._declined).values(), default=0)
+        have_all = all(each in self._declined for each in self._endpoints)
+        if have_all or self._another_may_differ():
+            return have_all
+        return count >= limits.REFUSALS or (count > 1 and self._others_failed())
 
     def _another_may_differ(self) -> bool:
         """However many validators keep no statements, or reject this client, another may not."""

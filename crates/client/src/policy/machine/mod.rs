@@ -243,7 +243,8 @@ impl<V: Validator> Policy<V> {
             Refusal::Unsupported | Refusal::Declined => {
                 let history = call.history_mut();
                 history.excluded.push(validator.clone());
-                history.declines += usize::from(refusal == Refusal::Declined);
+                history.declines[usize::from(validator.is_listed())] +=
+                    usize::from(refusal == Refusal::Declined);
             }
         }
         if call.lane != lane_id {

@@ -224,6 +224,7 @@ public final class AddressBook implements AutoCloseable {
                     .ifPresent(each -> best.put(seat.member(), each));
         }
         best.forEach((member, endpoint) -> {
+            endpoint.health.isListed = true;
             Integer place = places.putIfAbsent(member, inUse.size());
             if (place == null) {
                 inUse.add(endpoint);

@@ -13,6 +13,8 @@ final class Declines {
     private final long seen;
     private final Map<Integer, AttemptError> declined = new TreeMap<>();
     private final BitSet failed = new BitSet(0);
+    /** Those that declined and are from the directory. One member can be both among these and among the others. */
+    private final BitSet listed = new BitSet(0);
 
     /** {@code seen} is the highest position that the client had verified when the call began. */
     Declines(IntSupplier inUse, long seen) {
@@ -25,9 +27,10 @@ final class Declines {
     }
 
     /** Notes a failed attempt, and returns the exception to report if enough validators have now declined. */
-    Optional<DeclinedException> note(int validator, AttemptError error) {
+    Optional<DeclinedException> note(int validator, boolean isListed, AttemptError error) {
         if (error.declines(seen)) {
             declined.put(validator, error);
+            listed.set(validator, isListed);
         }
         failed.set(validator, !includes(validator) && error.code.isEmpty() && error.ejection > 0);
         if (!isEnough()) {
@@ -44,6 +47,7 @@ final class Declines {
             return count >= validators;
         }
         boolean othersFailed = count + failed.cardinality() >= validators;
-        return count >= Math.min(Limits.DECLINES, validators) || (count > 1 && othersFailed);
+        int members = Math.max(listed.cardinality(), count - listed.cardinality());
+        return count >= validators || members >= Limits.DECLINES || (members > 1 && othersFailed);
     }
 }

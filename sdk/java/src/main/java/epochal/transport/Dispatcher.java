@@ -211,7 +211,7 @@ final class Dispatcher {
             submission.reason = "endpoint " + validator + ": " + error.getMessage();
         }
         submission.tried.set(validator);
-        Optional<DeclinedException> declined = submission.declines.note(validator, error);
+        Optional<DeclinedException> declined = submission.declines.note(validator, lane.health.isListed, error);
         if (declined.isPresent()) {
             fail(submission, declined.get());
         } else if (wasAwaited) {

@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Health {
     /** It is false for the endpoint of a member that no longer has a seat, which gets no calls. */
     volatile boolean isInUse = true;
+    /** Whether the client has the endpoint from the directory. */
+    volatile boolean isListed;
 
     private final AtomicLong ejectedUntil = new AtomicLong();
 

@@ -299,7 +299,8 @@ public final class Reads {
             AttemptError failure = AttemptError.of(error);
             endpoints.get(validator).health.eject(Scheduling.now(), failure.ejection);
             delays.put(validator, failure.backoff(tries.get(validator), ThreadLocalRandom.current()));
-            Optional<DeclinedException> declined = declines.note(validator, failure);
+            Optional<DeclinedException> declined =
+                    declines.note(validator, endpoints.get(validator).health.isListed, failure);
             if (declined.isPresent()) {
                 throw declined.get();
             }

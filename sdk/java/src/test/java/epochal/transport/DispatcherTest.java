@@ -130,6 +130,19 @@ class DispatcherTest implements Dispatcher.Output {
     }
 
     @Test
+    void aGivenAndAListedEndpointMayBeOneMemberAndCannotDeclineACall() {
+        var declines = new Declines(() -> 4, 0);
+        var malformed = AttemptError.of(
+                Problem.newBuilder().setCode(Problem.Code.MALFORMED).build(), 0);
+        var down = AttemptError.unnamed("it is down", Limits.EJECT_DOWN);
+        declines.note(0, false, down);
+        declines.note(1, false, down);
+        declines.note(2, false, malformed);
+        assertTrue(declines.note(3, true, malformed).isEmpty());
+        assertTrue(declines.note(1, false, malformed).isPresent());
+    }
+
+    @Test
     void aCallIsDeclinedOnlyByThreeValidatorsThatAreNotBehind() {
         dispatcher.submit(REQUEST, 7, TIMEOUT);
         var wrongKey = Problem.newBuilder().setCode(Problem.Code.WRONG_KEY).build();
