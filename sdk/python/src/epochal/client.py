@@ -333,6 +333,7 @@ class AsyncClient:
             "log", start, attempt, lambda left: self._ask(attempt, left), deadline
         )
 
+    @_fenced
     async def payment_proof(self, payment: PaymentId, deadline: float = DEADLINE) -> ProvePayment:
         """What a payee submits before it first returns a payment.
 
