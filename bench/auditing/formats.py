@@ -87,7 +87,8 @@ unknown_observer key_in_use stake_too_small not_seated evicted nothing_to_withdr
 unknown_governor stake_above_ceiling quota_exceeded version_too_old late unknown_currency not_issuer no_issuer
 decimals_fixed unknown_hold not_payee hold_resolved hold_expired terms_differ debits_frozen credits_frozen
 account_closed not_empty unknown_payment not_due disputed no_key_change invalid_rules weak_key key_not_proved
-out_of_bounds not_accused bond_frozen""".split()
+out_of_bounds not_accused bond_frozen invalid_listing unknown_credential role_reserved bic_in_use wrong_recipients
+not_proved too_old return_too_large""".split()
 
 TRANSFER = struct("Transfer", payer="u64", payee="u64", amount="u64", reference=16)
 COUNTER = Option(struct("Counter", payer="u64", payee="u64", amount="u64"))
@@ -133,6 +134,9 @@ OPERATION = Choice([
     struct("RecoverOperatorKey", key=32, proof=64),
     struct("CancelKeyChange"),
     struct("RequestRekey"),
+    *(struct(name) for name in "SetEndpoints SetSettlementAccounts SetEncryptionKey SetCredential".split()),
+    *(struct(name) for name in "RevokeCredential Detailed Message".split()),
+    struct("ProvePayment", nth="u32", entry="bytes"),
 ])  # fmt: skip
 REQUEST = struct("Signed", key=32, role="u8", number="u32", sequence="u64", operation=OPERATION)
 OUTCOME = Choice([
@@ -146,6 +150,7 @@ OUTCOME = Choice([
     struct("Held", hold="u64", expires="u64"),
     struct("Resolved", hold=HOLD),
     struct("Scheduled", due="u64"),
+    struct("Pinned"),
 ])  # fmt: skip
 SEAT = struct("Seat", member="u32", stake="u64", voting_key=128, node_key=32, address="bytes")
 CONTENT = Choice([

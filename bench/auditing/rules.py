@@ -36,6 +36,7 @@ class Ledger:
         self.accounts, self.opened = ChainMap(), self.founding
         self.members, self.issuers, self.frozen, self.supply = {}, {}, {}, Counter()
         self.holds, self.ended = {}, {}
+        self.payments, self.returnable = {}, {}
         self.recovery_keys, self.key_changes, self.unbonding = {}, {}, 0
 
     def account(self, number):
@@ -106,7 +107,7 @@ class Ledger:
     def on_Void(self, *_):
         return DONE
 
-    def on_Transfers(self, client, batch, _):
+    def on_Transfers(self, client, batch, entry):
         refused = []
         for nth, transfer in enumerate(batch.transfers):
             try:
@@ -118,11 +119,32 @@ class Ledger:
                     self.accounts.maps[0].clear()
                     return "BatchRefused", nth, refusal.args[0]
                 refused.append((nth, refusal.args[0]))
+        for nth in set(range(len(batch.transfers))) - dict(refused).keys():
+            self.payments[entry.position, nth] = batch.transfers[nth]
         return ("PartlyRefused", refused) if refused else DONE
 
+    def on_ProvePayment(self, client, operation, entry):
+        """Only the lab proves payments, and its proofs are true. bench/outsider tries false ones."""
+        key = int.from_bytes(operation.entry[:8], "little"), operation.nth
+        refuse_if(key not in self.payments, "unknown_payment")
+        refuse_if(self.account(self.payments[key].payee).owner != client, "not_payee")
+        if entry.content.outcome.kind == "Pinned":
+            return ("Pinned",)
+        self.returnable.setdefault((self.member_of(client), key), self.payments[key].amount)
+        return DONE
+
     def on_Return(self, client, operation, entry):
-        # The traders prove no payment.
-        refuse_if(True, "unknown_payment")
+        back, key = operation.transfer, (operation.position, operation.nth)
+        note = self.member_of(client), key
+        refuse_if(note not in self.returnable, "unknown_payment")
+        paid = self.payments[key]
+        refuse_if((paid.payer, paid.payee) != (back.payee, back.payer), "unknown_payment")
+        refuse_if(self.account(back.payer).owner != client, "not_payee")
+        refuse_if(back.amount > self.returnable[note], "return_too_large")
+        self.pay(client, back)
+        self.returnable[note] -= back.amount
+        self.payments[entry.position, 0] = back
+        return DONE
 
     def on_OpenAccount(self, client, operation, entry):
         # Only a joining member's treasury is opened in a currency that no motion has registered.
@@ -194,6 +216,8 @@ class Ledger:
             self.holds[hold.id] = hold
             del self.ended[hold.id]
             raise
+        for nth, leg in enumerate(filter(None, [hold.transfer, hold.counter])):
+            self.payments[entry.position, nth] = leg
         return "Resolved", hold
 
     def on_Reject(self, client, operation, entry):

@@ -1,0 +1,126 @@
+package proof
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// The operations of protocol version 2 that move money, or say who may. Those between are not decoded.
+const (
+	OpProvePayment    Op = iota + 39 // Seconds is the index
+	OpSetAllowance                   // Account, Client and Caps
+	OpSetTreasury                    // Client, if Some
+	OpRequireApproval                // Account, and if Some, Client and the amount in Number
+	OpApprovePayment                 // Client is the spender
+	OpQueue
+	OpUnqueue // Number is the position
+	OpSettleNet
+)
+
+// Caps are those of an allowance.
+type Caps struct{ PerPayment, PerDay uint64 }
+
+// Claim is an entry and its range proof, which need not be true.
+type Claim struct {
+	Raw           []byte
+	Before, After []Hash
+}
+
+// ClaimOf takes one from a receipt.
+func ClaimOf(receipt []byte) *Claim {
+	r := &reader{data: receipt}
+	readEntry(r)
+	return &Claim{slices.Clone(r.since(0)), list(r, (*reader).hash), list(r, (*reader).hash)}
+}
+
+// Entry decodes what is claimed.
+func (c *Claim) Entry() (Entry, error) {
+	r := &reader{data: c.Raw}
+	e := readEntry(r)
+	return e, r.end()
+}
+
+// Payment gives the one that an entry made at an index, if any.
+func (e Entry) Payment(index uint32) (t Transfer, made bool) {
+	q, o := e.Request, e.Outcome
+	switch {
+	case e.Kind != EntryRequest:
+	case q.Op == OpAccept && o.Kind == Resolved && index == 0:
+		return o.Hold.Transfer, true
+	case q.Op == OpAccept && o.Kind == Resolved && index == 1 && o.Hold.Counter != nil:
+		return *o.Hold.Counter, true
+	case q.Op != OpTransfers && q.Op != OpReturn && q.Op != OpSettleNet, int(index) >= len(q.Transfers):
+	default:
+		return q.Transfers[index], o.Kind == Done ||
+			o.Kind == PartlyRefused && !slices.ContainsFunc(o.Refusals, func(r Refusal) bool { return r.Index == index })
+	}
+	return t, false
+}
+
+// Deal is the hash that binds some transfers to each other.
+func Deal(legs []Transfer) Hash {
+	c := coder{}
+	c.count(len(legs))
+	for _, t := range slices.SortedFunc(slices.Values(legs), func(a, b Transfer) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Amount, b.Amount), bytes.Compare(a.Reference[:], b.Reference[:]))
+	}) {
+		c.transfer(&t)
+	}
+	return hash("net set", c.out)
+}
+
+// sized codes a list's length, and gives the list for its items to be coded.
+func sized[T any](c *coder, items *[]T) []T {
+	if n := c.count(len(*items)); c.in != nil {
+		*items = make([]T, n)
+	}
+	return *items
+}
+
+func (b *Body) optionalClient(c *coder) bool {
+	if b.Some = c.flag(b.Some); b.Some {
+		c.u32(&b.Client)
+	}
+	return b.Some
+}
+
+func (b *Body) codeForBanks(c *coder) {
+	switch b.Op {
+	case OpProvePayment:
+		c.u32(&b.Seconds)
+		c.fixed(sized(c, &made(&b.Claim).Raw))
+		for _, hashes := range []*[]Hash{&b.Claim.Before, &b.Claim.After} {
+			for i := range sized(c, hashes) {
+				c.fixed((*hashes)[i][:])
+			}
+		}
+	case OpSetAllowance:
+		c.u64(&b.Account)
+		if c.u32(&b.Client); c.flag(b.Caps != nil) {
+			c.u64(&made(&b.Caps).PerPayment, &made(&b.Caps).PerDay)
+		}
+	case OpSetTreasury:
+		b.optionalClient(c)
+	case OpRequireApproval:
+		if c.u64(&b.Account); b.optionalClient(c) {
+			c.u64(&b.Number)
+		}
+	case OpApprovePayment:
+		c.u32(&b.Client)
+		c.transfer(&b.transfers(1)[0])
+		c.u32(&b.Seconds)
+	case OpQueue:
+		c.transfer(&b.transfers(1)[0])
+		if c.u32(&b.Seconds); c.flag(b.Deal != nil) {
+			c.fixed(made(&b.Deal)[:])
+		}
+	case OpUnqueue:
+		c.u64(&b.Number)
+	case OpSettleNet:
+		for i := range b.transfers(len(sized(c, &b.Positions))) {
+			c.u64(&b.Positions[i])
+			c.transfer(&b.Transfers[i])
+		}
+	}
+}
