@@ -134,8 +134,8 @@ OPERATION = Choice([
     struct("RecoverOperatorKey", key=32, proof=64),
     struct("CancelKeyChange"),
     struct("RequestRekey"),
-    *(struct(name) for name in "SetEndpoints SetSettlementAccounts SetEncryptionKey SetCredential".split()),
-    *(struct(name) for name in "RevokeCredential Detailed Message".split()),
+    *map(struct, ["SetEndpoints", "SetSettlementAccounts", "SetEncryptionKey", "SetCredential"]),
+    *map(struct, ["RevokeCredential", "Detailed", "Message"]),
     struct("ProvePayment", nth="u32", entry="bytes"),
 ])  # fmt: skip
 REQUEST = struct("Signed", key=32, role="u8", number="u32", sequence="u64", operation=OPERATION)

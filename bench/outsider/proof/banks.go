@@ -6,13 +6,20 @@ import (
 	"slices"
 )
 
-// The operations of protocol version 2 that move money, or say who may. Those between are not decoded.
+// The operations of protocol version 2.
 const (
-	OpProvePayment    Op = iota + 39 // Seconds is the index
-	OpSetAllowance                   // Account, Client and Caps
-	OpSetTreasury                    // Client, if Some
-	OpRequireApproval                // Account, and if Some, Client and the amount in Number
-	OpApprovePayment                 // Client is the spender
+	OpSetEndpoints Op = iota + 32
+	OpSetSettlementAccounts
+	OpSetEncryptionKey
+	OpSetCredential
+	OpRevokeCredential
+	OpDetailed
+	OpMessage
+	OpProvePayment    // Seconds is the index
+	OpSetAllowance    // Account, Client and Caps
+	OpSetTreasury     // Client, if Some
+	OpRequireApproval // Account, and if Some, Client and the amount in Number
+	OpApprovePayment  // Client is the spender
 	OpQueue
 	OpUnqueue // Number is the position
 	OpSettleNet
@@ -85,8 +92,46 @@ func (b *Body) optionalClient(c *coder) bool {
 	return b.Some
 }
 
+// readFields takes those of an operation of the directory, or of one with details, as they are.
+func readFields(r *reader, op Op) []byte {
+	start := r.at
+	switch op {
+	case OpSetEndpoints:
+		list(r, func(r *reader) [][]byte { r.bytes(); return list(r, (*reader).bytes) })
+	case OpSetSettlementAccounts:
+		list(r, (*reader).u64)
+	case OpSetEncryptionKey, OpRevokeCredential:
+		r.hash()
+	case OpSetCredential:
+		if r.hash(); r.choice(3) == 0 {
+			r.u32()
+		}
+		if r.flag() {
+			r.u64()
+		}
+	case OpDetailed:
+		if r.flag() {
+			r.bytes()
+		}
+		if r.flag() {
+			r.take(r.count()*(32+32+48) + 32)
+			r.bytes()
+		}
+		new(Body).codeOperation(&coder{in: r})
+	case OpMessage:
+		r.take(8 + 8 + 16)
+	}
+	return r.since(start)
+}
+
 func (b *Body) codeForBanks(c *coder) {
 	switch b.Op {
+	default:
+		if c.in != nil {
+			b.Fields = append(b.Fields, readFields(c.in, b.Op)...)
+		} else {
+			c.fixed(b.Fields)
+		}
 	case OpProvePayment:
 		c.u32(&b.Seconds)
 		c.fixed(sized(c, &made(&b.Claim).Raw))
