@@ -1,6 +1,28 @@
 # 1106. What the cosigner costs, and a lighter scale model
 
-[The performance page](../docs/performance.md#on-one-machine) has the commands, and every run of 1b93e7e4 and ead17edc.
+## The runs
+
+These are three alternating runs of each commit, on an idle 32-core EPYC without IFMA. Times are in milliseconds.
+
+| | ead17edc | 1b93e7e4 | Target |
+|---|---|---|---|
+| The scale model, with five validators in three sites at 30,000 a second: worst-window p99 | 431, 433, 408 | 6,516, 8,302, 5,998 | |
+| The same: p50 | 228, 228, 228 | 230, 227, 230 | |
+| Four validators in one site at 30,000 a second, while a newcomer falls 8 s behind: worst-window p99 | 122, 105, 121 | **5,332, 5,332, 6,123** | 400 |
+| The same: p50 | 56, 55, 58 | 56, 54, 65 | |
+| Four validators in one site at 2,000 a second, with syncs of 0.3 ms: p50 | 23.9, 23.7, 24.4 | 23.1, 22.5, 22.8 | At most 3 more |
+| The same, with syncs of 5 ms | 55.8, 55.5, 56.3 | 56.3, 55.9, 58.3 | At most 3 more |
+
+1b93e7e4 has no cosigner, so the last two rows give the cosigner's cost: about 1 ms with fast syncs, and none that shows with slow ones. A cosigner on another machine adds its round trip, which was not measured.
+
+```text
+taskset -c 0-15 bench/main-job
+
+printf 'at_ms,action,validators,value\n2000,join,4,1000\n12000,pause,4,\n20000,resume,4,\n34000,close-epoch,,\n' > join.csv
+epochal-lab run --out DIR --validators 4 --rate 30000 --seconds 40 --threads 2 --events join.csv
+
+bench/slow-syncs/run --sync-ms 0.3 5 --bin NEW OLD --validators 4 --rate 2000 --seconds 8 --data /dev/shm/homes
+```
 
 ## The cosigner
 

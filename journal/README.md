@@ -215,6 +215,7 @@ a transfer's. The files and types that they name may have moved.
 | 1101 | [The tests that went with accepted loss, the throttle and U24, checked by a second reader](1101-the-tests-that-went-with-three-mechanisms.md) | |
 | 1131 | [A slow disk costs latency, and not throughput](1131-slow-disks.md) | |
 | 1132 | [The main job with site relays and a faster ledger](1132-the-main-job-with-site-relays.md) | |
+| 1133 | [On one machine, the faster parts do not show in the whole](1133-the-same-work-on-one-machine.md) | |
 | 1130 | [Epochs must close while block time is far ahead](1130-block-time-that-is-far-ahead.md) | |
 | 1120 | [A third reading of changed tests](1120-a-third-reading-of-changed-tests.md) | By reading only |
 | 1012 | [The read gate without chatter: a measurement and a design](1012-the-gate-without-chatter.md) | Its first two options are built in [1271](1271-an-idle-network.md) |
