@@ -49,6 +49,8 @@ pub(crate) struct Members {
     awaited_since: BTreeMap<MemberId, u64>,
     /// The same for those that have then asked for less, until a close at which no stake is missing.
     withdrawn: BTreeMap<MemberId, u64>,
+    /// How much new stake the governors let a close do without.
+    spare: Stake,
 }
 
 struct Answer {
@@ -221,6 +223,7 @@ impl Members {
                 }
                 self.cap(member);
             }
+            (_, Operation::Approve(Motion::SetSpareStake { stake })) => self.spare = stake,
             (_, Operation::Accuse(evidence)) => {
                 let sits = self.seats.values().any(|seat| seat.voting_key == evidence.key);
                 let charged = if sits { &mut self.evicted } else { &mut self.accused };
@@ -258,7 +261,7 @@ impl Members {
     }
 
     /// The joins and rises that must wait: those that are unanswered, and those whose ceilings may count on one that waits
-    /// or was withdrawn, unless all that were answered could give no minority a third.
+    /// or was withdrawn, unless all that were answered could give no minority a third. None is missing if all can be spared.
     fn missing(&self) -> BTreeSet<MemberId> {
         let is_expelled = |member: &MemberId| {
             self.evicted.contains(member)
@@ -266,11 +269,16 @@ impl Members {
         };
         let gains = || self.gains().filter(|member| !is_expelled(member));
         let mut missing: BTreeSet<_> = gains().filter(|member| !self.answers.contains_key(member)).collect();
-        missing.extend(self.dropped.difference(&self.evicted).filter(|it| self.withdrawn.contains_key(it)));
         let weigh = |stake: Stake| u128::from(stake.0);
+        let gain = |member: MemberId| weigh(self.frozen[&member]) - weigh(self.stake(member));
+        let dropped = || self.dropped.difference(&self.evicted).filter(|it| self.withdrawn.contains_key(it));
+        if dropped().next().is_none() && missing.iter().copied().map(gain).sum::<u128>() <= weigh(self.spare)
+        {
+            missing.clear();
+        }
+        missing.extend(dropped());
         let answered = gains().filter(|member| !missing.contains(member));
-        let gained: u128 =
-            answered.map(|member| weigh(self.frozen[&member]) - weigh(self.stake(member))).sum();
+        let gained: u128 = answered.map(gain).sum();
         let kept = self.seats.values().filter(|seat| !self.evicted.contains(&seat.member));
         if 3 * (self.largest_minority() + gained) < kept.map(|seat| weigh(seat.stake)).sum::<u128>() + gained
         {

@@ -56,6 +56,14 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Let joins and leaves go ahead although newcomers with up to this much stake in all miss the roll call
+    ///
+    /// Members that might fail together must hold under a third even without that much of the others' stake.
+    SetSpareStake {
+        stake: Stake,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// Set how much a member may add to the state. `epochal status --json` shows its present quota
     SetQuota {
         member: MemberId,
@@ -228,6 +236,7 @@ impl Command {
             Self::SetCeiling { member, ceiling, signing } => {
                 (Motion::SetCeiling { member, ceiling }, signing)
             }
+            Self::SetSpareStake { stake, signing } => (Motion::SetSpareStake { stake }, signing),
             Self::SetQuota { member, clients, accounts, windows, holds, signing } => {
                 (Motion::SetQuota { member, quota: Quota { clients, accounts, windows, holds } }, signing)
             }

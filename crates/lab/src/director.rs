@@ -124,6 +124,10 @@ impl Director {
                 let call = self.clone().call_close(index);
                 lanes.close = Some(self.after(earlier, action.to_string(), call));
             }
+            Action::SpareStake { stake } => {
+                let motion = self.clone().spare(stake);
+                lanes.close = Some(self.after(lanes.close.take(), action.to_string(), motion));
+            }
             _ => validators.iter().for_each(|&validator| self.dispatch_to(validator, action, lanes)),
         }
     }
@@ -166,6 +170,11 @@ impl Director {
     async fn call_close(self: Arc<Self>, index: usize) -> Result<()> {
         let Some((_, governance)) = &self.chair else { return Ok(()) };
         governance.call_close(index as u64).await
+    }
+
+    async fn spare(self: Arc<Self>, stake: u64) -> Result<()> {
+        let Some((_, governance)) = &self.chair else { return Ok(()) };
+        governance.spare(stake).await
     }
 
     async fn request(self: Arc<Self>, validator: u32, action: Action) -> Result<()> {
@@ -232,9 +241,12 @@ impl Director {
                 }
                 Ok(())
             }
-            Action::Leave | Action::Stake { .. } | Action::Isolate | Action::Heal | Action::CloseEpoch => {
-                Ok(())
-            }
+            Action::Leave
+            | Action::Stake { .. }
+            | Action::Isolate
+            | Action::Heal
+            | Action::CloseEpoch
+            | Action::SpareStake { .. } => Ok(()),
         }
     }
 

@@ -76,6 +76,10 @@ impl Governance {
         self.carry(Motion::EarlyClose { call }).await.map(drop)
     }
 
+    pub async fn spare(&self, stake: u64) -> Result<()> {
+        self.carry(Motion::SetSpareStake { stake: Stake(stake) }).await.map(drop)
+    }
+
     /// A newcomer has no genesis balance, so it registers a client, opens an account, and is paid into it.
     async fn open_treasury(&self, validator: u32) -> Result<AccountId> {
         let treasurer = Holder::Treasurer(validator);

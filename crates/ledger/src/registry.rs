@@ -86,6 +86,10 @@ pub struct Header {
     /// The first epoch whose returns were counted, or 0 until that has closed. The close before it cannot write this,
     /// since nodes that know only version 1 must reach its root too.
     pub returns_counted_from: Epoch,
+    /// How much of the stake that was asked for may be missing at a close, and hold up no other change.
+    pub spare_stake: Stake,
+    /// How often the governors have changed that.
+    pub spare_revision: u64,
 }
 
 impl Header {
@@ -170,6 +174,8 @@ impl Registry {
             motions: Table::default(),
             profiles: ProfileTable::default(),
             returns_counted_from: Epoch(0),
+            spare_stake: Stake(0),
+            spare_revision: 0,
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),
@@ -402,9 +408,12 @@ impl Registry {
 
     /// Whether the sitting members for which the test holds are a quorum.
     pub fn is_quorum(&self, test: impl Fn(&Member) -> bool) -> bool {
-        let stake = |member: &Arc<Member>| u128::from(member.stake().0);
-        let total: u128 = self.members.iter().map(stake).sum();
-        self.members.iter().filter(|member| test(member)).map(stake).sum::<u128>() > 2 * total / 3
+        self.stake_of(test) > 2 * self.stake_of(|_| true) / 3
+    }
+
+    /// The seated stake of the members that pass the test.
+    pub fn stake_of(&self, test: impl Fn(&Member) -> bool) -> u128 {
+        self.members.iter().filter(|member| test(member)).map(|member| u128::from(member.stake().0)).sum()
     }
 }
 

@@ -49,6 +49,11 @@ impl Snapshot {
         self.registry.header.allowed_version
     }
 
+    /// How much new stake the governors let a close do without.
+    pub fn spare_stake(&self) -> epochal_protocol::Stake {
+        self.registry.header.spare_stake
+    }
+
     /// The nodes that may connect: those of every member, including members that have left, but not those of
     /// an evicted or removed member whose seat has ended and whose history others hold.
     pub fn contacts(&self) -> Vec<Contact> {

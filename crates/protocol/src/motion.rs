@@ -150,6 +150,12 @@ pub enum Motion {
         /// The overseer from now on.
         overseer: Option<Overseer>,
     },
+    /// Declares that members which might fail together would stay under a third even without this much honest stake.
+    /// Newcomers that miss a roll call then hold up no other change, unless together they would have brought more.
+    SetSpareStake {
+        /// At most a tenth of the seated stake.
+        stake: Stake,
+    },
 }
 
 /// One of the two offline keys of a member. Each can replace the other, after a delay.
@@ -273,6 +279,9 @@ impl Display for Motion {
                 credentials.iter().try_for_each(|key| write!(f, ", credential {key}"))
             }
             Self::SetOverseer { overseer: None } => f.write_str("having no overseer"),
+            Self::SetSpareStake { stake } => {
+                write!(f, "changing seats although up to {stake} of new stake is missing")
+            }
         }
     }
 }

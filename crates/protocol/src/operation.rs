@@ -438,7 +438,7 @@ impl Operation {
             | Queue { .. }
             | Unqueue { .. }
             | SettleNet { .. }
-            | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. }) => 2,
+            | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. } | Motion::SetSpareStake { .. }) => 2,
             _ => 1,
         }
     }

@@ -70,6 +70,8 @@ pub struct Status {
     pub version: u32,
     /// The newest version that the governors consent to, if this node has a ledger to tell.
     pub allowed_version: Option<u32>,
+    /// How much new stake the governors let a close do without.
+    pub spare_stake: Option<epochal_protocol::Stake>,
     /// The state sync that is under way, or else the last one since the node started.
     pub copy: Option<StateSyncProgress>,
     /// The lowest range of old entries that has yet to be backfilled.

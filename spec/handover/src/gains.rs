@@ -11,6 +11,8 @@
 //! Any number of disasters may unseat any of the four, if the Byzantine members are then still under a third. They ask for their
 //! seats back, but for an honest one that was about to leave, having counted on the stake that the other had asked for.
 //!
+//! The honest founders may have *spare stake*, on which the governors never count. That much may then be missing and hold up nothing.
+//!
 //! The flaws `NeverWait` and `WaitForAll` are the two rules that need no record of the past. One breaks the bound, and
 //! the other lets each Byzantine member in turn keep a bank out.
 
@@ -52,6 +54,12 @@ pub enum Flaw {
     RecoveryKeepsDates,
     /// The same, but every ceiling counts on the stake that it unseats.
     OnlyReturnsAreAwaited,
+    /// Each absentee is set against the spare stake alone.
+    SpareForEach,
+    /// The successor of one that is removed during a roll call is taken to bring no stake.
+    SpareCoversTheUncalled,
+    /// The governors declare spare stake that the honest members do not have.
+    SpareIsMadeUp,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -80,8 +88,12 @@ pub struct State {
 impl State {
     /// Whether the Byzantine stake is under a third, if the two sides are weighed like this.
     fn is_sound(&self, honest: fn(Member) -> u32, byzantine: fn(Member) -> u32) -> bool {
+        self.is_sound_with(0, honest, byzantine)
+    }
+
+    fn is_sound_with(&self, spare: u32, honest: fn(Member) -> u32, byzantine: fn(Member) -> u32) -> bool {
         let weigh = |side: [usize; 2], weight: fn(Member) -> u32| side.map(|m| weight(self.members[m]));
-        let honest = FOUNDERS.0 + weigh(HONEST, honest).iter().sum::<u32>();
+        let honest = FOUNDERS.0 + spare + weigh(HONEST, honest).iter().sum::<u32>();
         2 * (FOUNDERS.1 + weigh(BYZANTINE, byzantine).iter().sum::<u32>()) < honest
     }
 
@@ -101,9 +113,28 @@ impl State {
     }
 }
 
-pub struct Gains(pub Option<Flaw>);
+/// Enough for either honest member's join, and not for both.
+pub const SPARE: u32 = 25;
+
+/// A flaw, and the spare stake.
+pub struct Gains(pub Option<Flaw>, pub u32);
 
 impl Gains {
+    fn sits_soundly(&self, state: &State) -> bool {
+        let spare = if self.has(Flaw::SpareIsMadeUp) { 0 } else { self.1 };
+        state.is_sound_with(spare, |member| member.stake, |member| member.stake)
+    }
+
+    fn can_spare(&self, state: &State, answered: [bool; MEMBERS]) -> bool {
+        let absent = state.members.iter().zip(answered).filter(|(_, answered)| !answered);
+        let mut missing = absent.map(|(member, _)| member.wants.saturating_sub(member.stake));
+        if self.has(Flaw::SpareForEach) {
+            missing.all(|it| it <= self.1)
+        } else {
+            missing.sum::<u32>() <= self.1
+        }
+    }
+
     fn has(&self, flaw: Flaw) -> bool {
         self.0 == Some(flaw)
     }
@@ -139,10 +170,11 @@ impl Gains {
         }
     }
 
-    fn close(&self, state: &mut State, answered: [bool; MEMBERS], are_harmless: bool) {
+    fn close(&self, state: &mut State, answered: [bool; MEMBERS], are_harmless: bool, can_spare: bool) {
+        let are_harmless = are_harmless || can_spare;
         let members = state.members;
         let gains = |m: usize| members[m].wants > members[m].stake;
-        let lacks_stake = (0..MEMBERS).any(|m| gains(m) && !answered[m]);
+        let lacks_stake = !can_spare && (0..MEMBERS).any(|m| gains(m) && !answered[m]);
         // Any stake that is missing may be meant to replace what was taken back.
         let is_replaced = |m: usize| members[m].withdrew && lacks_stake;
         let is_absent = |m: usize| gains(m) && !answered[m];
@@ -205,7 +237,9 @@ impl Rules for Gains {
                 next.members[m] = changed;
                 next
             };
-            if let Some(&ceiling) = STEPS[m].iter().find(|&&ceiling| ceiling > member.ceiling) {
+            // Spare stake would otherwise cover all that the Byzantine members can ask for.
+            let more = if m == BYZANTINE[0] { self.1 / 2 } else { 0 };
+            if let Some(ceiling) = STEPS[m].iter().map(|step| step + more).find(|&it| it > member.ceiling) {
                 let next = with(Member { ceiling, ceiling_dates_from: None, is_capped: false, ..member });
                 if next.is_sound(|member| member.wants, |member| member.ceiling) {
                     step(who, "has its ceiling raised", next);
@@ -232,7 +266,7 @@ impl Rules for Gains {
             let mut next = *state;
             self.recover(&mut next, lost);
             let sits = |m: usize| state.members[m].stake > 0;
-            if (0..MEMBERS).any(|m| lost[m] && !sits(m)) || !next.is_sound(|it| it.stake, |it| it.stake) {
+            if (0..MEMBERS).any(|m| lost[m] && !sits(m)) || !self.sits_soundly(&next) {
                 continue;
             }
             step("a disaster", "unseats some", next);
@@ -262,7 +296,10 @@ impl Rules for Gains {
                 if self.has(Flaw::ReadmissionEndsTheWait) {
                     next.members[removed].wants = 0;
                 }
-                self.close(&mut next, std::array::from_fn(|m| absent >> m & 1 == 0), false);
+                let answered = std::array::from_fn(|m| absent >> m & 1 == 0);
+                let others = std::array::from_fn(|m| answered[m] || m == removed);
+                let can_spare = self.has(Flaw::SpareCoversTheUncalled) && self.can_spare(&next, others);
+                self.close(&mut next, answered, false, can_spare);
                 step("a roll call", "ends after a newcomer was removed in it", replace(next));
             }
         }
@@ -270,11 +307,12 @@ impl Rules for Gains {
             let mut next = *state;
             self.open(&mut next);
             let (answered, mut hasty) = (std::array::from_fn(|m| absent >> m & 1 == 0), next);
-            self.close(&mut hasty, answered, true);
-            if hasty.is_sound(|member| member.stake, |member| member.stake) {
+            let can_spare = self.can_spare(&next, answered);
+            self.close(&mut hasty, answered, true, can_spare);
+            if self.sits_soundly(&hasty) {
                 step("a roll call", "ends with gains that are harmless", hasty);
             }
-            self.close(&mut next, answered, false);
+            self.close(&mut next, answered, false, can_spare);
             step(
                 "a roll call",
                 if absent == 0 { "ends with every answer" } else { "ends with absences" },
@@ -285,8 +323,7 @@ impl Rules for Gains {
     }
 
     fn broken(&self, state: &State) -> Option<&'static str> {
-        let is_sound = state.is_sound(|member| member.stake, |member| member.stake);
-        state.broken.or((!is_sound).then_some(THIRD))
+        state.broken.or((!self.sits_soundly(state)).then_some(THIRD))
     }
 
     fn settled(&self, _: &State) -> bool {

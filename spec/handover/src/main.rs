@@ -70,7 +70,9 @@ fn check_seating(cases: &mut Cases) {
         Flaw::*, HASTY, HELD, RETRAPPED, SHRUNK, STRANDED, Seating, TAKEOVER, TRAPPED, UNREMOVED, UNREPLACED,
         USURPED,
     };
-    cases.check("seating", Seating(None), None);
+    cases.check("seating", Seating(None, 0), None);
+    cases.check("seating, with spare stake", Seating(None, seating::SPARE), None);
+    cases.check("seating/SpareForEach", Seating(Some(SpareForEach), seating::SPARE), Some(UNREPLACED));
     for (flaw, failure) in [
         (NoCeiling, TAKEOVER),
         (CeilingIsAShare, HELD),
@@ -91,7 +93,7 @@ fn check_seating(cases: &mut Cases) {
         (RekeyingLiftsRemoval, UNREMOVED),
         (RekeyingAgesLeaves, HASTY),
     ] {
-        cases.check(&format!("seating/{flaw:?}"), Seating(Some(flaw)), Some(failure));
+        cases.check(&format!("seating/{flaw:?}"), Seating(Some(flaw), 0), Some(failure));
     }
 }
 
@@ -105,7 +107,11 @@ fn check_summons(cases: &mut Cases) {
 
 fn check_gains(cases: &mut Cases) {
     use gains::{BARRED, Flaw::*, Gains, THIRD};
-    cases.check("gains", Gains(None), None);
+    cases.check("gains", Gains(None, 0), None);
+    cases.check("gains, with spare stake", Gains(None, gains::SPARE), None);
+    for flaw in [SpareForEach, SpareCoversTheUncalled, SpareIsMadeUp] {
+        cases.check(&format!("gains/{flaw:?}"), Gains(Some(flaw), gains::SPARE), Some(THIRD));
+    }
     for (flaw, failure) in [
         (NeverWait, THIRD),
         (WaitForAll, BARRED),
@@ -119,7 +125,7 @@ fn check_gains(cases: &mut Cases) {
         (RecoveryKeepsDates, THIRD),
         (OnlyReturnsAreAwaited, THIRD),
     ] {
-        cases.check(&format!("gains/{flaw:?}"), Gains(Some(flaw)), Some(failure));
+        cases.check(&format!("gains/{flaw:?}"), Gains(Some(flaw), 0), Some(failure));
     }
 }
 

@@ -5,6 +5,8 @@
 //! set of members may miss any roll call. The governors may remove the Byzantine member and readmit
 //! it, and cancel its rise. Evidence may evict it, and it may accuse anyone with a retired key. Any number of rekeying closes may come between two ordinary ones.
 //!
+//! Missing stake holds up nothing while it is within the *spare stake* that the governors have declared.
+//!
 //! Each promise is judged from the committees before and after a close, and from counters that the
 //! rules do not read. The progress of a leave is a bound on closes, so it is checked as safety.
 
@@ -68,6 +70,8 @@ pub enum Flaw {
     RekeyingLiftsRemoval,
     /// A rekeying close counts as one at which a leave has waited.
     RekeyingAgesLeaves,
+    /// Each absentee is set against the spare stake alone.
+    SpareForEach,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -157,7 +161,11 @@ fn with(mut stakes: [u32; MEMBERS], member: usize, stake: u32) -> [u32; MEMBERS]
     stakes
 }
 
-pub struct Seating(pub Option<Flaw>);
+/// Enough for the honest rise or the join, and not for both.
+pub const SPARE: u32 = 30;
+
+/// A flaw, and the spare stake.
+pub struct Seating(pub Option<Flaw>, pub u32);
 
 impl Seating {
     fn has(&self, flaw: Flaw) -> bool {
@@ -179,7 +187,7 @@ impl Seating {
     fn close(&self, before: &State, answered: Answers, late: Option<Wish>) -> State {
         let mut next = *before;
         let removal_waits = before.sanction != Sanction::Evicted
-            && before.missing(answered, |_| true) > 0
+            && before.missing(answered, |_| true) > self.1
             && !self.has(Flaw::RemovalDoesNotWait);
         for member in 0..MEMBERS {
             if before.is_expelled(member, answered) {
@@ -236,7 +244,13 @@ impl Seating {
         let missing =
             before.missing(answered, |member| before.stakes[member] == 0 || !self.has(Flaw::RisesIgnored));
         let intended: u32 = (0..MEMBERS).map(|member| before.wants(member)).sum();
-        let lacks_stake = missing > if self.has(Flaw::SmallRisesIgnored) { intended / 20 } else { 0 };
+        let lacks_stake = match self.0 {
+            Some(Flaw::SmallRisesIgnored) => missing > intended / 20,
+            Some(Flaw::SpareForEach) => {
+                (0..MEMBERS).any(|one| before.missing(answered, |m| m == one) > self.1)
+            }
+            _ => missing > self.1,
+        };
         let mut cutters = before.cutters(answered);
         cutters.sort_by_key(|&member| {
             let waited = before.wishes[member].map_or(0, |wish| wish.waited_for_members);
@@ -271,13 +285,13 @@ impl Seating {
 }
 
 /// The promises. It notes in `next` the one that this close broke, if any.
-fn judge(before: &State, answered: Answers, late: Option<Wish>, next: &mut State) {
+fn judge(before: &State, answered: Answers, late: Option<Wish>, spare: u32, next: &mut State) {
     let (many_absent, has_quorum) = attendance(next.stakes, answered);
     let mut broken = Vec::new();
     let mut demand = |holds: bool, promise| broken.extend((!holds).then_some(promise));
     demand(next.stakes[BYZANTINE] <= next.allowed, TAKEOVER);
     demand(before.sanction != Sanction::Evicted || next.stakes[BYZANTINE] == 0, HELD);
-    let lacks_stake = before.missing(answered, |_| true) > 0;
+    let lacks_stake = before.missing(answered, |_| true) > spare;
     if before.is_last_chance && !answered[BYZANTINE] && before.sanction != Sanction::Evicted {
         // The ledger cannot tell that it is not an honest member that was kept out.
         demand(!lacks_stake || next.stakes[BYZANTINE] == before.stakes[BYZANTINE], UNREPLACED);
@@ -285,10 +299,10 @@ fn judge(before: &State, answered: Answers, late: Option<Wish>, next: &mut State
     }
     next.is_last_chance = next.sanction == Sanction::RemovalDue;
     demand(!before.is_capped || before.missing(answered, |member| member == BYZANTINE) == 0, RETRAPPED);
-    // By induction, the honest stake never falls below the least that it was or was asked to be.
+    // By induction, the honest stake never falls below the least that it was or was asked to be, less the spare.
     let honest =
         |stake: &dyn Fn(usize) -> u32| (0..MEMBERS).filter(|&m| m != BYZANTINE).map(stake).sum::<u32>();
-    let least = honest(&|m| before.stakes[m]).min(honest(&|m| before.wants(m)));
+    let least = honest(&|m| before.stakes[m]).min(honest(&|m| before.wants(m)).saturating_sub(spare));
     demand(honest(&|m| next.stakes[m]) >= least, SHRUNK);
     for member in before.cutters(answered) {
         let asked = before.wishes[member].expect("it asked for a cut");
@@ -393,7 +407,7 @@ impl Rules for Seating {
             };
             for late in std::iter::once(None).chain(rejoin.map(Some)) {
                 let mut next = self.close(state, answered, late);
-                judge(state, answered, late, &mut next);
+                judge(state, answered, late, self.1, &mut next);
                 step("a roll call", does, next);
             }
         }

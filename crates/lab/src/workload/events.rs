@@ -39,6 +39,7 @@ pub enum Action {
     Leave,
     Stake { stake: u64 },
     CloseEpoch,
+    SpareStake { stake: u64 },
     Lie(Lie),
 }
 
@@ -129,7 +130,7 @@ pub fn parse(text: &str, founders: u32) -> Result<Vec<Event>> {
         ensure!(events.last().is_none_or(|last| last.at_us <= at_us), "the rows must be in time order");
         let action = Action::parse(action, value)?;
         let whom = match action {
-            Action::Heal | Action::CloseEpoch => Whom::default(),
+            Action::Heal | Action::CloseEpoch | Action::SpareStake { .. } => Whom::default(),
             _ => Whom::parse(validators)?,
         };
         events.push(Event { at_us, action, whom });
@@ -245,6 +246,7 @@ impl Action {
             "stake" if value == "0" => Self::Leave,
             "stake" => Self::Stake { stake: stake()? },
             "close-epoch" => Self::CloseEpoch,
+            "spare-stake" => Self::SpareStake { stake: stake()? },
             "lie" => Self::Lie(value.parse().map_err(Error::msg)?),
             _ => bail!("`{name}` is not an action; docs/lab.md lists them"),
         })
@@ -271,6 +273,7 @@ impl fmt::Display for Action {
             Self::Leave => "leave",
             Self::Stake { .. } => "stake",
             Self::CloseEpoch => "close-epoch",
+            Self::SpareStake { .. } => "spare-stake",
             Self::Lie(lie) => return write!(f, "lie {lie}"),
         })
     }

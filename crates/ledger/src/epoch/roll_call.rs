@@ -159,9 +159,10 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
     let weighed = registry.select(|member| member.call.is_some() || member.awaited.is_withdrawn());
     let candidates: Vec<_> =
         weighed.iter().map(|&id| candidate(&registry[id], departure.epoch, rekeys_only)).collect();
-    let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove);
+    let spare = registry.header.spare_stake;
+    let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove, spare);
     let newest_used = seating::newest_ceiling_used(&candidates, &decisions);
-    let has_all_stake = !rekeys_only && !seating::is_new_stake_missing(&candidates);
+    let has_all_stake = !rekeys_only && !seating::is_new_stake_missing(&candidates, spare);
     for (&id, decision) in weighed.iter().zip(decisions) {
         let member = &mut registry[id];
         take_seat(member, decision, departure);
@@ -251,9 +252,10 @@ fn candidate(member: &Member, epoch: Epoch, rekeys_only: bool) -> Candidate {
         withdrew: member.awaited.is_withdrawn(),
     };
     // A newcomer that was removed during this roll call is missing from it, since its successor may have asked too late to be called.
-    // That is so even if it has been readmitted, since it has then asked too late itself.
+    // That is so even if it has been readmitted, since it has then asked too late itself. No spare stake covers
+    // a successor, whose stake is not known.
     if candidate.withdrew && member.call.is_some() && member.seat.is_none() && frozen.is_none() {
-        return Candidate { wants: Stake(1), answered: false, ..candidate };
+        return Candidate { wants: Stake(u64::MAX), answered: false, ..candidate };
     }
     candidate
 }

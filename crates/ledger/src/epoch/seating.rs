@@ -43,9 +43,10 @@ pub struct Decision {
 /// One decision for each candidate. At least one of them must be sitting, and at least one will be.
 ///
 /// A leave or a cut that has waited for absent members at `patience` closes is overdue.
-pub fn seat(candidates: &[Candidate], patience: u32) -> Vec<Decision> {
+pub fn seat(candidates: &[Candidate], patience: u32, spare: Stake) -> Vec<Decision> {
+    let new_stake_missing = is_new_stake_missing(candidates, spare);
     let mut decisions: Vec<_> = candidates.iter().map(before_cuts).collect();
-    if !are_gains_harmless(candidates, &decisions) {
+    if new_stake_missing && !are_gains_harmless(candidates, &decisions) {
         hold_back_gains(candidates, &mut decisions);
     }
     if decisions.iter().all(|decision| decision.stake == Stake(0)) {
@@ -61,7 +62,6 @@ pub fn seat(candidates: &[Candidate], patience: u32) -> Vec<Decision> {
     let seats = || candidates.iter().zip(&decisions);
     let mut total = sum(seats().map(|(_, decision)| decision.stake));
     let mut unanswered = sum(seats().filter(|(c, _)| !c.answered).map(|(_, decision)| decision.stake));
-    let new_stake_missing = is_new_stake_missing(candidates);
 
     // Cuts by those who did not answer go first, since they make room for the others. Then go those
     // that have waited longest, so that a recent one is judged with every overdue one already made.
@@ -143,8 +143,7 @@ fn hold_back_gains(candidates: &[Candidate], decisions: &mut [Decision]) {
     let mut gains: Vec<_> = candidates.iter().zip(decisions).filter(|(c, _)| c.gains()).collect();
     // A gain that is put off is missing too, so the newest ceilings, which wait for most, are judged first.
     gains.sort_by_key(|(candidate, _)| (candidate.answered, Reverse(candidate.ceiling_dates_from)));
-    let lacks_stake = is_new_stake_missing(candidates);
-    let withdrawn = candidates.iter().filter(|c| c.withdrew && lacks_stake);
+    let withdrawn = candidates.iter().filter(|c| c.withdrew);
     let mut missing_since = withdrawn.map(|c| c.awaited_since).min().unwrap_or(NEVER);
     for (candidate, decision) in gains {
         if candidate.answered && missing_since <= candidate.ceiling_dates_from {
@@ -165,14 +164,14 @@ pub fn newest_ceiling_used(candidates: &[Candidate], decisions: &[Decision]) -> 
     gains.map(|(candidate, _)| candidate.ceiling_dates_from).max()
 }
 
-/// Whether any join or rise went unanswered. It may have been meant to replace a leaver, whose leave would then raise
-/// the Byzantine share.
+/// Whether the joins and rises that went unanswered come to more than the `spare` stake. They may have been meant to
+/// replace a leaver, whose leave would then raise the Byzantine share.
 ///
-/// No amount is too small, no wait too long and no absent leaver exempt. Byzantine members may hold just under a third,
-/// and whoever delays messages decides who is absent, so any allowance would take them past it. The governors end the
-/// wait by cancelling the request.
-pub fn is_new_stake_missing(candidates: &[Candidate]) -> bool {
-    candidates.iter().any(|c| !c.expelled && !c.answered && c.wants > c.stake)
+/// Byzantine members may hold just under a third, and whoever delays messages decides who is absent. So the ledger cannot
+/// make any allowance by itself: no amount is too small, no wait too long and no absent leaver exempt.
+pub fn is_new_stake_missing(candidates: &[Candidate], spare: Stake) -> bool {
+    let absent = candidates.iter().filter(|c| !c.expelled && !c.answered && c.wants > c.stake);
+    sum(absent.map(|c| Stake(c.wants.0 - c.stake.0))) > u128::from(spare.0)
 }
 
 fn sum(stakes: impl Iterator<Item = Stake>) -> u128 {
@@ -202,7 +201,7 @@ mod tests {
 
     /// What the first candidate waits for.
     fn wait(candidates: &[Candidate]) -> Option<Wait> {
-        seat(candidates, PATIENCE)[0].waits_for
+        seat(candidates, PATIENCE, Stake(0))[0].waits_for
     }
 
     #[test]
@@ -231,6 +230,21 @@ mod tests {
     }
 
     #[test]
+    fn absentees_hold_up_nothing_while_together_they_are_within_the_spare_stake() {
+        let all = [
+            candidate(9, 0, true),
+            join(1, 1, true),
+            join(1, 1, false),
+            candidate(1, 6, false),
+            candidate(10, 10, true),
+        ];
+        let waits =
+            |spare| Vec::from_iter(seat(&all, PATIENCE, Stake(spare)).iter().take(3).map(|it| it.waits_for));
+        assert_eq!(waits(15), [None, None, Some(Wait::OwnAnswer)]);
+        assert_eq!(waits(14), [Wait::AbsentNewcomers, Wait::AbsentNewcomers, Wait::OwnAnswer].map(Some));
+    }
+
+    #[test]
     fn an_overdue_leave_needs_only_a_quorum_that_answered() {
         let leaver = |waited_for_members| Candidate { waited_for_members, ..candidate(50, 0, true) };
         let wait =
@@ -244,7 +258,8 @@ mod tests {
     fn a_recent_leave_does_not_take_the_room_of_an_overdue_one() {
         let overdue = Candidate { waited_for_members: PATIENCE, ..candidate(80, 0, true) };
         let all = [candidate(20, 0, true), overdue, candidate(10, 10, false), candidate(10, 10, true)];
-        let waits: Vec<_> = seat(&all, PATIENCE).iter().map(|decision| decision.waits_for).collect();
+        let waits: Vec<_> =
+            seat(&all, PATIENCE, Stake(0)).iter().map(|decision| decision.waits_for).collect();
         assert_eq!(waits[..2], [Some(Wait::AbsentMembers), None]);
     }
 
@@ -308,15 +323,17 @@ mod tests {
             byzantine in 1..100u64,
             honest in prop::collection::vec((prop_oneof![Just(0), 1..100u64], prop_oneof![Just(0), 1..100u64]), 1..8),
             absences in prop::collection::vec(any::<u8>(), 1..12),
+            spare in prop_oneof![Just(0), 1..100u64],
         ) {
             let first = std::iter::once((byzantine, byzantine)).chain(honest);
             let mut members: Vec<_> = first.map(|(stake, wants)| candidate(stake, wants, true)).collect();
-            let least = sum(members.iter().map(|c| c.stake)).min(sum(members.iter().map(|c| c.wants)));
+            let asked = sum(members.iter().map(|c| c.wants));
+            let least = sum(members.iter().map(|c| c.stake)).min(asked.saturating_sub(spare.into()));
             for absent in absences {
                 for (index, member) in members.iter_mut().enumerate() {
                     member.answered = absent >> index & 1 == 0;
                 }
-                let decisions = seat(&members, PATIENCE);
+                let decisions = seat(&members, PATIENCE, Stake(spare));
                 for (member, decision) in members.iter_mut().zip(decisions) {
                     member.stake = decision.stake;
                     member.waited_for_members += u32::from(decision.waits_for == Some(Wait::AbsentMembers));
@@ -335,7 +352,7 @@ mod tests {
             let new = |(stake, more)| Candidate { ceiling_dates_from: Epoch(1), ..candidate(stake, stake + more, true) };
             let all: Vec<_> = wishes.map(new).chain([join(1, 1, false)]).collect();
             let before: Vec<_> = all.iter().map(|c| c.stake).collect();
-            let after: Vec<_> = seat(&all, PATIENCE).iter().map(|decision| decision.stake).collect();
+            let after: Vec<_> = seat(&all, PATIENCE, Stake(0)).iter().map(|decision| decision.stake).collect();
             for set in 0..1u32 << all.len() {
                 let is_minority = |stakes: &[Stake]| {
                     let theirs = (0..stakes.len()).filter(|m| set >> m & 1 == 1).map(|m| stakes[m]);
@@ -347,7 +364,7 @@ mod tests {
 
         #[test]
         fn seating_keeps_its_promises(candidates in candidates()) {
-            let decisions = seat(&candidates, PATIENCE);
+            let decisions = seat(&candidates, PATIENCE, Stake(0));
             let seats = || candidates.iter().zip(&decisions);
             let total = sum(seats().map(|(_, decision)| decision.stake));
             let unanswered = sum(seats().filter(|(c, _)| !c.answered).map(|(_, decision)| decision.stake));

@@ -127,6 +127,7 @@ fn digest(registry: &Registry, motion: &Motion) -> Hash {
         Motion::FreezeMember { member, .. } => registry.member(*member).map(|member| member.freeze_revision),
         Motion::SetRules(_) => Some(registry.header.rules_revision),
         Motion::SetBic { member, .. } => Some(registry.profiles.get(*member).map_or(0, |it| it.bic_revision)),
+        Motion::SetSpareStake { .. } => Some(registry.header.spare_revision),
         Motion::SetOverseer { .. } => Some(registry.profiles.oversight().revision),
         Motion::UpholdKeyChange { member, replaces, .. } => registry
             .member(*member)
@@ -169,6 +170,10 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         Motion::SetQuota { member, quota } => {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
             require(member.quota != *quota, Refusal::AlreadyApproved)
+        }
+        Motion::SetSpareStake { stake } => {
+            require(10 * u128::from(stake.0) <= registry.stake_of(|_| true), Refusal::OutOfBounds)?;
+            require(*stake != registry.header.spare_stake, Refusal::AlreadyApproved)
         }
         Motion::AllowVersion { version } => {
             require(*version >= registry.header.version, Refusal::VersionTooOld)?;
@@ -277,6 +282,10 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
         Motion::SetQuota { member, quota } => {
             registry[member].quota = quota;
             registry[member].quota_revision += 1;
+        }
+        Motion::SetSpareStake { stake } => {
+            registry.header.spare_stake = stake;
+            registry.header.spare_revision += 1;
         }
         Motion::AllowVersion { version } => {
             registry.header.allowed_version = version;

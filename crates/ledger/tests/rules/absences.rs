@@ -577,3 +577,54 @@ fn governors_that_go_by_the_status_end_every_wait_with_two_motions_for_each_atta
         }
     }
 }
+
+fn ten_of_the_newest_version() -> Net {
+    let mut net = founded(&[100; 10]);
+    net.upgrade();
+    net
+}
+
+fn spare(stake: u64) -> Motion {
+    Motion::SetSpareStake { stake: Stake(stake) }
+}
+
+#[test]
+fn a_newcomer_within_the_spare_stake_holds_up_nobody_until_another_is_missing_too() {
+    let mut net = ten_of_the_newest_version();
+    net.enact(spare(60));
+    let [absent, present] = [50, 400].map(|stake| net.newcomer(stake));
+    net.does(operator(0), Operation::Leave);
+    net.hand_over_without(&[absent]);
+    let seats = Vec::from_iter((1..10).map(|member| (member, 100)).chain([(present, 400)]));
+    assert_eq!(net.seats(), seats);
+
+    let [second, held] = [11, 400].map(|stake| net.newcomer(stake));
+    net.does(operator(1), Operation::Leave);
+    net.hand_over_without(&[absent, second]);
+    assert_eq!(net.seats(), seats);
+    net.hand_over_without(&[second]);
+    assert_eq!(net.seats()[0], (2, 100));
+    assert_eq!(net.seats()[8..], [(absent, 50), (present, 400), (held, 400)]);
+}
+
+#[test]
+fn spare_stake_does_not_cover_the_successor_of_a_newcomer_that_is_removed_in_its_roll_call() {
+    let mut net = ten_of_the_newest_version();
+    net.enact(spare(100));
+    let [removed, _] = [10, 400].map(|stake| net.newcomer(stake));
+    net.open_roll_call();
+    net.enact(Motion::Remove { member: MemberId(removed) });
+    net.close_without(&[removed]);
+    assert_eq!(net.seats().len(), 10);
+}
+
+#[test]
+fn spare_stake_of_over_a_tenth_is_refused() {
+    let mut net = ten_of_the_newest_version();
+    net.refuses(governor(0), Operation::Approve(spare(101)), Refusal::OutOfBounds);
+    net.refuses(governor(0), Operation::Approve(spare(0)), Refusal::AlreadyApproved);
+    for stake in [100, 0, 100] {
+        net.enact(spare(stake));
+        assert_eq!(net.ledger.committed().spare_stake(), Stake(stake));
+    }
+}

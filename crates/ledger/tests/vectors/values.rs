@@ -133,6 +133,7 @@ fn of_version_2() -> Vec<(Sender, Operation)> {
         (governor(3), Approve(Motion::SetBic { member: MemberId(2), bic: Some("BANKDEFFXXX".into()) })),
         (governor(3), Approve(Motion::SetOverseer { overseer: Some(overseer()) })),
         (governor(3), Approve(Motion::SetOverseer { overseer: None })),
+        (governor(3), Approve(Motion::SetSpareStake { stake: Stake(7) })),
         (client(1), pay(1, 2, 3).with(sealed_to(&[1, 2, 3], 4))),
         (client(1), Reject { hold: HOLD }.with(reason("AC04"))),
         (client(1), message(1, 2)),

@@ -168,6 +168,7 @@ impl Replica {
             checkpoint: cx.committee.checkpoint(),
             version: cx.checkpoint.checkpoint.next_version,
             allowed_version: ledger.map(|ledger| ledger.allowed_version()),
+            spare_stake: ledger.map(|ledger| ledger.spare_stake()),
             view,
             leader: cx.committee[cx.committee.leader(view)].member,
             height: self.ordering.committed_height(),

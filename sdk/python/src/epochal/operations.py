@@ -361,6 +361,13 @@ class SetOverseer:
 
 
 @dataclass(frozen=True)
+class SetSpareStake:
+    """Sets how much new stake may miss a roll call and hold up no other change."""
+
+    stake: U64
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -383,6 +390,7 @@ class Approve:
         | WaiveCheckpoints
         | SetBic
         | SetOverseer
+        | SetSpareStake
     )
 
 

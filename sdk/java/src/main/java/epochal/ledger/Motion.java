@@ -121,6 +121,10 @@ public sealed interface Motion {
     @Variant(19)
     record SetOverseer(Optional<Overseer> overseer) implements Motion {}
 
+    /** Sets how much new stake may miss a roll call and hold up no other change. */
+    @Variant(20)
+    record SetSpareStake(BigInteger stake) implements Motion {}
+
     /** A member's two offline keys, in the order of their numbers. */
     enum KeyRole {
         /** The key that signs its administrative requests. */
