@@ -171,8 +171,6 @@ pub const DEFAULT_THREADS: usize = 8;
 pub const CLIENT_READERS: usize = 8;
 /// How often an idle store runs its maintenance: closing segments, repairing, archiving and pruning.
 pub const UPKEEP: Duration = Duration::from_secs(1);
-/// The pause after each 4 MiB that is read again before a claim to the history, which is then read no faster than a newcomer fetches it.
-pub const REREAD_PAUSE: Duration = Duration::from_millis(50);
 /// The pause after the archive fails.
 pub const ARCHIVE_RETRY: Duration = Duration::from_secs(15);
 

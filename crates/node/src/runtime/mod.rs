@@ -25,6 +25,7 @@ pub mod moderation;
 pub mod pending;
 pub mod probation;
 pub mod queue;
+pub mod scrub_pace;
 pub mod shares;
 pub mod signals;
 pub mod threads;

@@ -20,6 +20,7 @@ use crate::runtime::clock::Clock;
 use crate::runtime::contention::Contention;
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::queue::Queue;
+use crate::runtime::scrub_pace::ScrubPace;
 use crate::runtime::turns::Turns;
 use crate::runtime::waiters::credential_of;
 use crate::telemetry::stalls::Stalls;
@@ -259,13 +260,18 @@ fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, stalls: &Stalls, inb
 }
 
 fn run_scrub(store: &Store, stop: &Queue<()>) -> Result<()> {
+    let (mut pace, mut next_search) = (ScrubPace::default(), Instant::now());
     while !stop.is_closed() {
         let is_protecting = store.protect().map_err(Error::DiskFailed)?;
         let is_busy = store.reread().map_err(Error::DiskFailed)? || is_protecting;
         if !is_busy {
-            store.scrub().map_err(Error::DiskFailed)?;
+            pace = ScrubPace::default();
         }
-        stop.take_all(Some(Instant::now() + if is_busy { limits::REREAD_PAUSE } else { limits::UPKEEP }));
+        if !pace.is_at_full_speed() && Instant::now() >= next_search {
+            store.scrub().map_err(Error::DiskFailed)?;
+            next_search = Instant::now() + limits::UPKEEP;
+        }
+        stop.take_all(Some(Instant::now() + if is_busy { pace.next_pause() } else { limits::UPKEEP }));
     }
     Ok(())
 }
