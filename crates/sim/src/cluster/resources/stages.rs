@@ -62,7 +62,7 @@ impl World {
         if self.queue(id, Stage::Thread(thread)).idle_for(now) >= COLD {
             cost += self.costs().cold_wake;
         }
-        let slowdown = self.host(id).spec.slowdown;
+        let slowdown = self.host(id).spec.slowdown * f64::from(self.machines[id].starvation);
         let mut work = if slowdown == 1.0 { cost } else { cost.mul_f64(slowdown) };
         if matches!(thread, Thread::Worker(_) | Thread::Lane(_)) {
             work *= self.machines[id].slowness;

@@ -21,6 +21,8 @@ pub(super) struct ScriptedEvent {
     validators: Vec<MachineId>,
     /// Whether it also strikes whoever leads just then.
     leader: bool,
+    /// How many of the leaders that follow it strikes.
+    successors: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +39,7 @@ enum Action {
         keys: bool,
     },
     SlowSyncs(Duration),
+    Starve(u32),
     Isolate,
     Heal,
     Join {
@@ -84,6 +87,7 @@ impl FromStr for ScriptedEvent {
             "backup-cosigner" => Action::Cosigner(World::back_up_cosigner),
             "restore-cosigner" => Action::Cosigner(World::restore_cosigner),
             "slow-syncs" => Action::SlowSyncs(ms(number(value)?)),
+            "starve" => Action::Starve(number(value)?.clamp(1, 10_000) as u32),
             "isolate" => Action::Isolate,
             "heal" => Action::Heal,
             "join" => Action::Join { stake: number(value)? },
@@ -93,11 +97,12 @@ impl FromStr for ScriptedEvent {
             "lie" => Action::Lie(value.parse()?),
             _ => return Err(format!("`{name}` is not an action; docs/lab.md lists them")),
         };
-        let (leader, listed): (Vec<_>, Vec<_>) =
-            validators.split_whitespace().partition(|&word| word == "leader");
+        let (roles, listed): (Vec<_>, Vec<_>) =
+            validators.split_whitespace().partition(|word| ["leader", "successor"].contains(word));
         let validators =
             listed.into_iter().map(|word| Ok(number(word)? as MachineId)).collect::<Result<_, String>>()?;
-        Ok(Self { at: ms(number(at_ms)?), action, validators, leader: !leader.is_empty() })
+        let successors = roles.iter().filter(|&&word| word == "successor").count();
+        Ok(Self { at: ms(number(at_ms)?), action, validators, leader: roles.contains(&"leader"), successors })
     }
 }
 
@@ -121,8 +126,10 @@ impl ScriptedEvent {
 
     pub fn apply(&self, world: &mut World) -> Verdict {
         let mut ids = self.validators.clone();
-        if self.leader {
-            ids.extend(leader(world).filter(|leader| !self.validators.contains(leader)));
+        for id in leaders(world).take(1 + self.successors).skip(usize::from(!self.leader)) {
+            if !ids.contains(&id) {
+                ids.push(id);
+            }
         }
         match self.action {
             Action::Isolate => world.partition(&ids, false),
@@ -147,6 +154,7 @@ impl ScriptedEvent {
             }
             Action::Cosigner(act) => act(world, id),
             Action::SlowSyncs(delay) => world.machines[id].sync_delay = delay,
+            Action::Starve(times) => world.machines[id].starvation = times,
             Action::Backup => world.back_up(id),
             Action::Restore { keys } => world.restore(id, keys),
             Action::Join { stake } if id == world.machines().len() => {
@@ -172,9 +180,13 @@ impl ScriptedEvent {
     }
 }
 
-/// Who leads, in the view of the machine that has got furthest.
-fn leader(world: &World) -> Option<MachineId> {
-    let statuses = world.machines().filter_map(|id| world.status(id));
-    let leader = statuses.max_by_key(|status| (status.epoch, status.view))?.leader;
-    world.machines().find(|&id| world.member(id) == Some(leader))
+/// Who leads and who will, in the view of the machine that has got furthest.
+fn leaders(world: &World) -> impl Iterator<Item = MachineId> {
+    let statuses = world.machines().filter_map(|id| Some((id, world.status(id)?)));
+    statuses.max_by_key(|(_, status)| (status.epoch, status.view)).into_iter().flat_map(
+        |(furthest, status)| {
+            let leader = world.machines().find(|&id| world.member(id) == Some(status.leader));
+            leader.into_iter().chain(world.next_leaders(furthest))
+        },
+    )
 }
