@@ -126,6 +126,8 @@ pub enum Milestone {
     TimedOut {
         /// The view that it gave up on.
         view: View,
+        /// The member that led it.
+        leader: MemberId,
         /// Whether the leader had said that it would not lead, so that nobody waited for it.
         declined: bool,
     },

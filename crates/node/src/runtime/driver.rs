@@ -199,7 +199,9 @@ fn log(milestone: Milestone) {
     use tracing::{debug, info, trace, warn};
     match milestone {
         Milestone::Recovered => info!("a quorum has answered, and the node has caught up with it"),
-        Milestone::TimedOut { view, declined: false } => info!(view = view.0, "timed out"),
+        Milestone::TimedOut { view, leader, declined: false } => {
+            info!(view = view.0, leader = leader.0, "timed out")
+        }
         Milestone::ReplayBegan => info!("far behind; replaying the log"),
         Milestone::ReplayEnded => info!("finished replaying"),
         Milestone::RollCallOpened => info!("the roll call is open"),

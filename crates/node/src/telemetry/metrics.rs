@@ -69,7 +69,8 @@ impl Metrics {
             milestones: Labelled::default(),
         };
         // An alert on an increase would miss the first, unless the series had been there at zero.
-        let timed_out = Milestone::TimedOut { view: Default::default(), declined: false };
+        let timed_out =
+            Milestone::TimedOut { view: Default::default(), leader: Default::default(), declined: false };
         for milestone in [Milestone::FoundEvidence, timed_out] {
             drop(metrics.milestones.get_or_create(&[("milestone", milestone_name(milestone))]));
         }

@@ -656,7 +656,8 @@ impl Orderer {
                 leader if leader == env.cx.me => self.declines_to_lead(env.pacemaker),
                 leader => env.peers.has_declined(&leader, env.cx.epoch(), env.cx.now),
             };
-            env.out.reached(Milestone::TimedOut { view, declined });
+            let leader = env.cx.committee[env.cx.committee.leader(view)].member;
+            env.out.reached(Milestone::TimedOut { view, leader, declined });
         }
     }
 
