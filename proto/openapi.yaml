@@ -269,6 +269,30 @@ paths:
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/get_records:
+    post:
+      operationId: getRecords
+      summary: Read some of the ledger's own records
+      description: |
+        Allowances, approval rules and the queue are read from these.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/GetRecordsRequest"}
+            example: {from: "0", count: 16, min_position: "1"}
+      responses:
+        "200":
+          description: The node's answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RecordsResponse"}
+        "400": {$ref: "#/components/responses/Rejected"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/get_status:
     get:
       operationId: getStatus
@@ -484,6 +508,20 @@ components:
           $ref: "#/components/schemas/Uint64"
           description: The highest position that the caller has seen. The answer is never older.
 
+    GetRecordsRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        from:
+          $ref: "#/components/schemas/Uint64"
+          description: The address of the first record. All must be below 2^40, where the accounts begin.
+        count:
+          $ref: "#/components/schemas/Uint32"
+          description: At most 1,024, which is also what 0 stands for.
+        min_position:
+          $ref: "#/components/schemas/Uint64"
+          description: The highest position that the caller has seen. The answer is never older.
+
     ReceiptResponse:
       type: object
       required: [epoch, position, tag, receipt, outcome]
@@ -658,6 +696,18 @@ components:
           items:
             $ref: "#/components/schemas/Base64"
           description: Consecutive `CertifiedCheckpoint`s. There are none if that epoch has not closed.
+    RecordsResponse:
+      type: object
+      required: [epoch, position, records]
+      properties:
+        epoch:
+          $ref: "#/components/schemas/Uint64"
+        position:
+          $ref: "#/components/schemas/Uint64"
+        records:
+          $ref: "#/components/schemas/Base64"
+          description: A `Records`.
+
     DirectoryResponse:
       type: object
       required: [epoch, position, page]

@@ -32,6 +32,9 @@ pub enum Command {
     },
     /// List the payments that are waiting
     List {
+        /// Only those that would debit this account. They are read from the state, however long the log is
+        #[arg(long, value_parser = AccountId::parse, conflicts_with = "from")]
+        account: Option<AccountId>,
         #[command(flatten)]
         start: Start,
         #[command(flatten)]
@@ -114,8 +117,8 @@ impl Command {
             Self::Cancel { position, signing } => {
                 signing.send_as_client(Operation::Unqueue { position }, output).await
             }
-            Self::List { start, network } => {
-                network.session(async |session| list(&start, session, output).await).await
+            Self::List { account, start, network } => {
+                network.session(async |session| list(account, &start, session, output).await).await
             }
             Self::Settle { positions, signing } => {
                 let payments =
@@ -166,10 +169,13 @@ impl AddArgs {
     }
 }
 
-async fn list(start: &Start, session: &Session, output: Output) -> Result<()> {
-    for &Waiting { payment: QueuedPayment { position, transfer }, expires, set } in
-        start.read_queue(session).await?.waiting()
-    {
+async fn list(account: Option<AccountId>, start: &Start, session: &Session, output: Output) -> Result<()> {
+    let waiting = match account {
+        Some(account) => session.client.queued(account, session.timeout).await?.items,
+        None => start.read_queue(session).await?.waiting().copied().collect(),
+    };
+    session.save_progress()?;
+    for Waiting { payment: QueuedPayment { position, transfer }, expires, set } in waiting {
         let Transfer { from, to, amount, .. } = transfer;
         let amount = money(amount.into(), &session.currency_of(from).await?);
         let deal = set.map(|set| format!(", in the deal {set:.8}")).unwrap_or_default();

@@ -8,12 +8,21 @@ use epochal_protocol::{
     AccountId, ApprovalRule, Caps, ClientId, MemberId, Operation, Reference, Sender, Transfer,
 };
 
-use crate::output::Output;
+use crate::output::{Output, money};
+use crate::profile::NetworkArgs;
 use crate::sending::SigningArgs;
+use crate::session::Session;
 use crate::values::parse_reference;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Show an account's allowances, its approval rule and its bank's treasury, with proof that none is left out
+    Show {
+        #[arg(value_parser = AccountId::parse)]
+        account: AccountId,
+        #[command(flatten)]
+        network: NetworkArgs,
+    },
     /// Let another client of your bank pay from an account, or change its caps
     Allow {
         /// The most in one transfer or hold, like 2.50 or 250minor
@@ -113,6 +122,9 @@ fn operator(number: u32) -> Sender {
 impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
         match self {
+            Self::Show { account, network } => {
+                network.session(async |session| show(account, session, output).await).await
+            }
             Self::Allow { allowance, per_payment, per_day } => {
                 let read = |amount| allowance.signing.network.minor_units(allowance.account, amount);
                 let caps = Caps { per_payment: read(per_payment).await?, per_day: read(per_day).await? };
@@ -140,4 +152,35 @@ impl Command {
             }
         }
     }
+}
+
+async fn show(account: AccountId, session: &Session, output: Output) -> Result<()> {
+    let currency = session.currency_of(account).await?;
+    let limits = session.client.limits(account, session.timeout).await?;
+    session.save_progress()?;
+    let money = |units: u64| money(units.into(), &currency);
+    let mut lines = vec![format!(
+        "Account {} (proved at position {}, epoch {})",
+        account.printed(),
+        limits.position,
+        limits.epoch
+    )];
+    lines.extend(limits.allowances.iter().map(|it| {
+        let [each, daily, spent] = [it.caps.per_payment, it.caps.per_day, it.spent_today].map(money);
+        format!(
+            "allowance   client {}: {each} a payment and {daily} a day, of which {spent} is spent",
+            it.client
+        )
+    }));
+    if limits.allowances.is_empty() {
+        lines.push("allowance   none".into());
+    }
+    let approval =
+        limits.approval.map(|rule| format!("by client {}, above {}", rule.approver, money(rule.above)));
+    lines.push(format!("approval    {}", approval.as_deref().unwrap_or("none")));
+    lines.push(format!(
+        "treasury    {}",
+        limits.treasury.map_or("none".into(), |client| format!("client {client}"))
+    ));
+    output.show(&limits, lines.join("\n"))
 }

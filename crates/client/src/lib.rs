@@ -53,6 +53,8 @@ mod follower;
 #[cfg(feature = "transport")]
 mod limits;
 #[cfg(feature = "transport")]
+mod notes;
+#[cfg(feature = "transport")]
 mod outbox;
 #[cfg(feature = "transport")]
 mod paging;
@@ -86,6 +88,7 @@ pub use {
     error::{Error, Rejection, Stage},
     feed::{Feed, FeedItem},
     follower::Follower,
+    notes::{AccountLimits, Allowance},
     outbox::{Outbox, OutboxError, Pick, reference_of},
     sealing::{DecryptionKey, SealError, seal},
     signer::Signer,

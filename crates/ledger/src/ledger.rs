@@ -12,7 +12,7 @@ use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
     Account, AccountId, ClientId, CommitProof, CurrencyStatus, DIRECTORY_PAGE_LISTINGS, DIRECTORY_RECORD,
     DirectoryPage, Entry, Epoch, FreezeProof, Hash, Hold, LedgerHead, List, ListId, MemberId, PublicKey,
-    Request, RequestId, Sender, Slot, SlotProof, Time,
+    RecordRange, Request, RequestId, Sender, Slot, SlotProof, Time,
 };
 
 use crate::context::ExecutionContext;
@@ -280,6 +280,24 @@ impl Ledger {
         meter::note(Usage::Prove(addresses.len()));
         let mut proofs = self.state.prove(&addresses)?;
         Ok(SlotProof { header: proofs.remove(0), leaf: proofs.pop(), commit_proof })
+    }
+
+    /// Proves some of the ledger's own records under the committed state root, which `commit_proof` must make final.
+    pub fn prove_records(
+        &mut self,
+        range: RecordRange,
+        commit_proof: CommitProof,
+    ) -> Result<epochal_protocol::Records, Damage> {
+        meter::note(Usage::Prove(2));
+        let addresses = range.in_whole_leaves();
+        let mut ends = self.state.prove(&[addresses.start, addresses.end - 1])?;
+        let records = addresses.map(|address| self.state.committed(address)).collect::<Result<_, _>>()?;
+        Ok(epochal_protocol::Records {
+            records,
+            first_path: ends.remove(0).path,
+            last_path: ends.remove(0).path,
+            commit_proof,
+        })
     }
 
     /// Proves a page of the members' listings under the committed state root, which `commit_proof` must make final.

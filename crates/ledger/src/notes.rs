@@ -5,53 +5,33 @@
 //! ever moved or rehashed, so a request reads at most one bucket of each segment. A slot whose note has expired is free.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{
-    AccountId, ClientId, Domain, Hash, MemberId, PaymentId, Position, Refusal, Time, codec,
-};
+pub use epochal_protocol::notes::Key;
+use epochal_protocol::notes::{BUCKET_SLOTS, LIMITS_TABLE, SLOT_RECORDS, WAITING_TABLE, buckets_in};
+use epochal_protocol::{Domain, MemberId, Refusal, Time, codec};
 
 use crate::context::{ExecutionContext, Failure, require};
 use crate::layout::{Records, spread};
 use crate::state::Damage;
 
-const SLOT_RECORDS: u64 = 2;
-const BUCKET_SLOTS: u64 = 16;
-
 /// The expiry of a note that stays until it is removed.
 pub const NEVER: Time = Time(u64::MAX);
 
-/// What a note is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Key {
-    Pin(Position),
-    Payment(PaymentId),
-    Allowance(AccountId, ClientId),
-    ApprovalRule(AccountId),
-    Approval(Hash),
-    Queued(Position),
-}
-
-impl Key {
-    /// The number of its table, and the most segments that this may have.
-    fn table(self) -> (usize, usize) {
-        match self {
-            Self::Pin(_) | Self::Payment(_) => (0, 9),
-            Self::Allowance(..) | Self::ApprovalRule(_) => (1, 7),
-            Self::Approval(_) | Self::Queued(_) => (2, 7),
-        }
-    }
-
-    /// The addresses of the slots that it may take, in order.
-    fn slots(self, segments: &[u64]) -> impl Iterator<Item = u64> {
-        let hash = u64::from_le_bytes(Domain::NOTE.digest(&self).0.as_chunks().0[0]);
-        segments.iter().enumerate().flat_map(move |(nth, base)| {
-            let first = hash % buckets_in(nth) * BUCKET_SLOTS;
-            (first..first + BUCKET_SLOTS).map(move |slot| base + slot * SLOT_RECORDS)
-        })
+/// The number of a key's table, and the most segments that this may have.
+fn table_of(key: Key) -> (usize, usize) {
+    match key {
+        Key::Pin(_) | Key::Payment(_) => (0, 9),
+        Key::Allowance(..) | Key::ApprovalRule(_) => (LIMITS_TABLE, 7),
+        Key::Approval(_) | Key::Queued(_) => (WAITING_TABLE, 7),
     }
 }
 
-fn buckets_in(segment: usize) -> u64 {
-    4 << (2 * segment)
+/// The addresses of the slots that a key may take, in order.
+fn slots_of(key: Key, segments: &[u64]) -> impl Iterator<Item = u64> {
+    let hash = u64::from_le_bytes(Domain::NOTE.digest(&key).0.as_chunks().0[0]);
+    segments.iter().enumerate().flat_map(move |(nth, base)| {
+        let first = hash % buckets_in(nth) * BUCKET_SLOTS;
+        (first..first + BUCKET_SLOTS).map(move |slot| base + slot * SLOT_RECORDS)
+    })
 }
 
 /// A note that has not expired, and where it is.
@@ -104,7 +84,7 @@ pub fn get<T: BorshDeserialize>(
 ) -> Result<Option<Note<T>>, Damage> {
     let Some(profile) = context.registry.profiles.get(member) else { return Ok(None) };
     let encoded = codec::encode(&key);
-    for address in key.slots(&profile.notes[key.table().0]) {
+    for address in slots_of(key, &profile.notes[table_of(key).0]) {
         let record = context.state.get(address)?;
         // The first record holds enough of the key to rule out every note of another kind.
         if context.time < expiry_in(&record) && record[8..].iter().zip(&encoded).all(|(a, b)| a == b) {
@@ -125,7 +105,7 @@ pub fn add(
     expires: Time,
     value: impl BorshSerialize,
 ) -> Result<(), Failure> {
-    let (table, most_segments) = key.table();
+    let (table, most_segments) = table_of(key);
     loop {
         let segments = context
             .registry
@@ -133,7 +113,7 @@ pub fn add(
             .get(member)
             .map(|profile| profile.notes[table].clone())
             .unwrap_or_default();
-        for address in key.slots(&segments) {
+        for address in slots_of(key, &segments) {
             if expiry_in(&context.state.get(address)?) <= context.time {
                 return Ok(Note { address, key, expires, value }.save(context)?);
             }
@@ -173,7 +153,7 @@ fn expiry_in(record: &[u8; 32]) -> Time {
 mod tests {
     use std::sync::Arc;
 
-    use epochal_protocol::Stake;
+    use epochal_protocol::{Position, Stake};
 
     use super::*;
     use crate::registry::Registry;
@@ -185,8 +165,9 @@ mod tests {
         let mut state = State::open(Arc::new(MemoryPages::new()), [], 1 << 20, Position(0));
         let registry = Registry::new(Rules::default(), 1, Stake(1), Time(0));
         let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
-        let collides = |key: &Key| key.slots(&[0; 7]).last() < Some(BUCKET_SLOTS * SLOT_RECORDS);
-        let keys = (0..).map(|at| Key::Queued(Position(at))).filter(|key| key.slots(&[0]).next() == Some(0));
+        let collides = |key: &Key| slots_of(*key, &[0; 7]).last() < Some(BUCKET_SLOTS * SLOT_RECORDS);
+        let keys =
+            (0..).map(|at| Key::Queued(Position(at))).filter(|key| slots_of(*key, &[0]).next() == Some(0));
         let keys = Vec::from_iter(keys.filter(collides).take(7 * BUCKET_SLOTS as usize + 1));
         let (&last, fitting) = keys.split_last().unwrap();
         assert!(fitting.iter().all(|&key| add(context, MemberId(0), key, Time(2), key).is_ok()));

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::notes::PROFILE_RECORDS;
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
     ClientId, DIRECTORY_RECORD, Domain, Hash, ListedCredential, MemberId, MemberListing, Overseer,
@@ -15,7 +16,6 @@ use epochal_protocol::{
 use crate::layout::{Heap, Records, Table, differences, list_differences};
 use crate::state::Damage;
 
-const PROFILE_RECORDS: u64 = 768;
 const OVERSEER_RECORDS: u64 = 16;
 
 /// Where the header finds all this.
@@ -33,6 +33,7 @@ pub struct Oversight {
     pub overseer: Option<Overseer>,
 }
 
+/// Clients read it as a [`ProfilePrefix`](epochal_protocol::notes::ProfilePrefix), so new fields go last.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
     /// How many motions have set its BIC.

@@ -32,6 +32,7 @@ const GOVERNOR_RECORDS: u64 = GOVERNOR_SLOT_RECORDS - 1;
 const MOTION_RECORDS: u64 = 14;
 
 /// The ledger's global settings and counters, and the locations of its tables. It is stored at address 0.
+/// Clients read it as a [`HeaderPrefix`](epochal_protocol::notes::HeaderPrefix), so new fields go last.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     /// Each client's replay window and status, then its key. Its lists are in the annex, so that those who need only

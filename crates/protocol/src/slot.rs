@@ -71,7 +71,7 @@ impl Segments<'_> {
 
     /// The address of an element of `width` records, in an array that follows `skip` records for each slot of its segment.
     #[inline]
-    fn address(self, index: u32, skip: u64, width: u64) -> Option<u64> {
+    pub(crate) fn address(self, index: u32, skip: u64, width: u64) -> Option<u64> {
         let (segment, place) = (u64::from(index) < self.0).then(|| Self::locate(index.into()))?;
         self.1.get(segment)?.checked_add((FIRST_SEGMENT << segment) * skip + place * width)
     }

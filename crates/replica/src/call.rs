@@ -7,7 +7,7 @@ use epochal_flow::FairLevel;
 use epochal_ledger::{Skip, Snapshot};
 use epochal_protocol::{
     AccountId, Balance, CertifiedCheckpoint, CommitProof, DirectoryPage, Epoch, FreezeProof, LogPage,
-    MemberId, Position, Receipt, Request, RequestId, Slot, SlotProof,
+    MemberId, Position, Receipt, RecordRange, Records, Request, RequestId, Slot, SlotProof,
 };
 
 use crate::Status;
@@ -99,6 +99,13 @@ pub enum Call {
         /// The response is never older than this position.
         min_position: Position,
     },
+    /// Some of the ledger's own records, with a Merkle proof.
+    Records {
+        /// Their addresses.
+        range: RecordRange,
+        /// The response is never older than this position.
+        min_position: Position,
+    },
     /// The node's view of itself and the committee.
     Status,
     /// The same for the node's own use. It asks no quorum, so in a large committee `ready` says only that nothing speaks against it.
@@ -140,6 +147,8 @@ pub enum Response {
     Slot(SlotProof),
     /// For [`Call::Directory`].
     Directory(Box<DirectoryPage>),
+    /// For [`Call::Records`].
+    Records(Box<Records>),
     /// For [`Call::Status`]. It has no proof.
     Status(Box<Status>),
     /// For [`Call::Floor`].
@@ -156,6 +165,7 @@ impl Response {
             | Self::Balance(Balance { commit_proof, .. }, _)
             | Self::Slot(SlotProof { commit_proof, .. })
             | Self::Log(LogPage { commit_proof, .. }) => Some(commit_proof),
+            Self::Records(records) => Some(&records.commit_proof),
             Self::Directory(page) => Some(&page.commit_proof),
             Self::Checkpoints { .. } | Self::Status(_) | Self::Floor(_) | Self::Snapshot(_) => None,
         }

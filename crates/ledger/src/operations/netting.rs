@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::notes::Queued;
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{
     Account, AccountId, ClientId, Domain, Hash, Outcome, Position, PublicKey, QueuedPayment, Refusal,
@@ -16,14 +16,6 @@ use epochal_protocol::{
 use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::notes::{self, Key, Savepoint};
 use crate::operations::{accounts, clients, spending};
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Queued {
-    sender: ClientId,
-    /// The owner of the account that it debits.
-    owner: ClientId,
-    terms: Hash,
-}
 
 /// They include the sender's key, so that replacing or revoking a stolen key also stops what the thief has queued.
 fn terms(key: Option<PublicKey>, transfer: &Transfer, set: Option<Hash>) -> Hash {

@@ -5,11 +5,10 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::notes::{Allowance, Guard};
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    Account, AccountId, ApprovalRule, Caps, ClientId, Domain, MemberId, Outcome, Position, Refusal, Time,
-    Transfer,
+    Account, AccountId, ApprovalRule, Caps, ClientId, Domain, MemberId, Outcome, Position, Refusal, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
@@ -18,26 +17,8 @@ use crate::notes::{self, Key, NEVER, Note};
 use crate::operations::clients;
 use crate::state::Damage;
 
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Allowance {
-    /// The cut-off of the business day in which `spent` was spent.
-    day: Time,
-    spent: u64,
-    /// A revoked allowance stays until its day ends, so that granting it again does not start the count afresh.
-    caps: Option<Caps>,
-}
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Guard {
-    rule: ApprovalRule,
-    /// The position at which the rule was set. Approvals name it, so a new rule voids them.
-    since: Position,
-}
-
-impl Guard {
-    fn approval(self, spender: ClientId, transfer: &Transfer) -> Key {
-        Key::Approval(Domain::APPROVAL.digest(&(self.since, spender, transfer)))
-    }
+fn approval_key(guard: Guard, spender: ClientId, transfer: &Transfer) -> Key {
+    Key::Approval(Domain::APPROVAL.digest(&(guard.since, spender, transfer)))
 }
 
 /// What a payment uses up.
@@ -110,7 +91,7 @@ fn permit(
         notes::get::<Guard>(context, member, Key::ApprovalRule(transfer.from))?
         && transfer.amount > guard.rule.above
     {
-        let approval = notes::get(context, member, guard.approval(client, transfer))?;
+        let approval = notes::get(context, member, approval_key(guard, client, transfer))?;
         permit.approval = Some(approval.ok_or(Refusal::NotApproved)?);
     }
     Ok(permit)
@@ -193,5 +174,5 @@ pub fn approve(
     let guard = guard.ok_or(Refusal::NotApprover)?.value;
     require(guard.rule.approver == client && spender != client, Refusal::NotApprover)?;
     let approval = (seconds > 0).then(|| (context.time + Duration::from_secs(seconds.into()), ()));
-    notes::set(context, member, guard.approval(spender, transfer), approval).map(|()| Outcome::Done)
+    notes::set(context, member, approval_key(guard, spender, transfer), approval).map(|()| Outcome::Done)
 }

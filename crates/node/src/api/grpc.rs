@@ -123,6 +123,10 @@ impl Ledger for Grpc {
         call(request, methods::get_directory).await
     }
 
+    async fn get_records(&self, request: Request<GetRecordsRequest>) -> Answer<RecordsResponse> {
+        call(request, methods::get_records).await
+    }
+
     async fn get_sequence(&self, request: Request<GetSequenceRequest>) -> Answer<SequenceResponse> {
         call(request, methods::get_sequence).await
     }

@@ -27,6 +27,7 @@ pub fn routes() -> Router {
         .route("/v1/get_accounts", method(index_methods::get_accounts))
         .route("/v1/get_checkpoints", method(methods::get_checkpoints))
         .route("/v1/get_directory", method(methods::get_directory))
+        .route("/v1/get_records", method(methods::get_records))
         .route("/v1/get_sequence", method(methods::get_sequence))
         .route("/v1/get_status", post(status).get(status))
         .method_not_allowed_fallback(async || error(StatusCode::METHOD_NOT_ALLOWED, "use POST"))

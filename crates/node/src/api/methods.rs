@@ -4,7 +4,7 @@ use bytes::Bytes;
 use epochal_api::problem::Code;
 use epochal_api::*;
 use epochal_protocol::{
-    AccountId, Epoch, MemberId, Position, Request, RequestId, Sequence, Slot, state_tree,
+    AccountId, Epoch, MemberId, Position, RecordRange, Request, RequestId, Sequence, Slot, state_tree,
 };
 use epochal_replica::Call;
 
@@ -120,6 +120,15 @@ pub async fn get_sequence(caller: Caller, call: GetSequenceRequest) -> SequenceR
 pub async fn get_directory(caller: Caller, call: GetDirectoryRequest) -> DirectoryResponse {
     let (from, min_position) = (MemberId(call.from_member), Position(call.min_position));
     responses::directory(caller.ask(Call::Directory { from, min_position }).await)
+}
+
+/// Reads some of the ledger's own records, with their proof.
+pub async fn get_records(caller: Caller, call: GetRecordsRequest) -> RecordsResponse {
+    let min_position = Position(call.min_position);
+    match RecordRange::new(call.from, if call.count == 0 { RecordRange::MAX } else { call.count }) {
+        Some(range) => responses::records(caller.ask(Call::Records { range, min_position }).await),
+        None => malformed(&caller, format!("ask for at most {} records, all below 2^40", RecordRange::MAX)),
+    }
 }
 
 /// Reads the node's status. Returns `None` if the replica is stuck or the connection has no credit.

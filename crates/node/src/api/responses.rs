@@ -2,7 +2,7 @@
 
 use epochal_api::{
     self as api, AccountsResponse, BalanceResponse, CheckpointsResponse, DirectoryResponse, FeedResponse,
-    LogResponse, ReceiptResponse, SequenceResponse, StatementResponse, statement_response,
+    LogResponse, ReceiptResponse, RecordsResponse, SequenceResponse, StatementResponse, statement_response,
 };
 use epochal_protocol::state_tree::LeafProof;
 use epochal_protocol::{
@@ -46,6 +46,7 @@ responses!(
     AccountsResponse,
     CheckpointsResponse,
     DirectoryResponse,
+    RecordsResponse,
     SequenceResponse
 );
 
@@ -153,6 +154,13 @@ pub fn directory(reply: Reply) -> DirectoryResponse {
     let Ok(Response::Directory(page)) = &reply.answer else { return unanswered(reply) };
     let (epoch, position) = proven_at(&page.commit_proof);
     DirectoryResponse { epoch, position, problem: None, page: codec::encode(page).into() }
+}
+
+/// The response to a read of the ledger's own records.
+pub fn records(reply: Reply) -> RecordsResponse {
+    let Ok(Response::Records(records)) = &reply.answer else { return unanswered(reply) };
+    let (epoch, position) = proven_at(&records.commit_proof);
+    RecordsResponse { epoch, position, problem: None, records: codec::encode(records).into() }
 }
 
 /// Reads an account and what the governors have frozen of its bank, without verifying the proofs.

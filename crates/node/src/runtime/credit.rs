@@ -40,6 +40,7 @@ impl Class {
             }
             Call::Balance { .. } | Call::Receipt { .. } | Call::Floor => (Self::Reads, 1),
             Call::Slot { .. } => (Self::Reads, 2),
+            Call::Records { .. } => (Self::Reads, 16),
             Call::Directory { .. } => (Self::Reads, limits::PAGE_BYTES.div_ceil(limits::READ_UNIT_BYTES)),
             Call::Checkpoints { .. } | Call::Status | Call::OwnStatus | Call::Snapshot => (Self::Control, 1),
         }

@@ -170,4 +170,6 @@ pub enum Subject {
     Slot(Slot),
     /// The members' listings, from this one on.
     Directory(epochal_protocol::MemberId),
+    /// Some of the ledger's own records.
+    Records(epochal_protocol::RecordRange),
 }

@@ -372,7 +372,12 @@ impl OpenLedger {
                     Subject::Account(account) => address_of(account),
                     Subject::Slot(slot) => self.ledger.address_of(slot),
                     Subject::Directory(_) => Some(epochal_protocol::DIRECTORY_RECORD),
+                    Subject::Records(_) => None,
                 })
+                .chain(calls.iter().flat_map(|&(_, subject)| match subject {
+                    Subject::Records(range) => range.in_whole_leaves(),
+                    _ => 0..0,
+                }))
                 .collect(),
             Query::Pages(pages) => pages.iter().map(|page| page.0 * RECORDS_PER_PAGE).collect(),
         };
@@ -403,6 +408,10 @@ impl OpenLedger {
                 Subject::Directory(from) => {
                     let page = self.ledger.prove_directory(from, commit_proof.clone())?;
                     answers.push((call, Ok(Response::Directory(Box::new(page)))));
+                }
+                Subject::Records(range) => {
+                    let records = self.ledger.prove_records(range, commit_proof.clone())?;
+                    answers.push((call, Ok(Response::Records(Box::new(records)))));
                 }
                 Subject::Slot(slot) => {
                     answers.push((

@@ -154,6 +154,7 @@ impl Reads {
             Call::Balance { min_position, .. } => min_position,
             Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
             Call::Directory { min_position, .. } => min_position,
+            Call::Records { min_position, .. } => min_position,
             Call::Submit(..) | Call::Log { .. } | Call::Floor => Position(0),
         };
         let Some(executor) = executor else { return Routed::Reply(Err(gate.why_not())) };
@@ -200,6 +201,12 @@ impl Reads {
             }
             Call::Directory { from, .. } if is_fresh => Routed::Balance(BalanceQuery {
                 subject: Subject::Directory(from),
+                position,
+                call_id,
+                connection,
+            }),
+            Call::Records { range, .. } if is_fresh => Routed::Balance(BalanceQuery {
+                subject: Subject::Records(range),
                 position,
                 call_id,
                 connection,

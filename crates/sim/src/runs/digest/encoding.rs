@@ -76,6 +76,7 @@ impl Encoder {
             Ok(Response::Checkpoints { page, is_caught_up }) => self.put((4u8, page, is_caught_up)),
             Ok(Response::Floor(floor)) => self.put((7u8, floor)),
             Ok(Response::Snapshot(_)) => unreachable!("only a node's shell asks for it"),
+            Ok(Response::Records(records)) => self.put((9u8, records)),
             Ok(Response::Slot(proof)) => self.put((5u8, proof)),
             Ok(Response::Directory(page)) => self.put((8u8, page)),
             Ok(Response::Status(status)) => self.put((6u8, status.view, status.height, status.serving)),

@@ -1,0 +1,166 @@
+//! Reads back what a bank has set on an account, and what waits to be paid from it.
+//!
+//! The state keeps these in hash tables, one for each bank. So a list is proved complete by reading the whole table. That can
+//! take several calls, each under a later root, which is sound because no note ever moves.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_api::GetRecordsRequest;
+use epochal_protocol::notes::{self, Guard, HeaderPrefix, Key, ProfilePrefix, Queued};
+use epochal_protocol::state_tree::Record;
+use epochal_protocol::{
+    AccountId, ApprovalRule, Caps, ClientId, DIRECTORY_RECORD, Epoch, Invalid, LedgerHead, Position,
+    RecordRange, Records, Time, codec,
+};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use crate::resolver::{Resolver, Waiting};
+use crate::transport::attempt::AttemptError;
+use crate::transport::connection::Connection;
+use crate::{Client, Error, Listing};
+
+/// How many calls are made at once for one list.
+const READS_AT_ONCE: usize = 8;
+
+/// Who may pay from an account besides its owner, and which of its payments need a second key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AccountLimits {
+    /// In the order of their clients.
+    pub allowances: Vec<Allowance>,
+    /// Which payments need approval, if any do.
+    pub approval: Option<ApprovalRule>,
+    /// The client that may sweep all the accounts of its bank.
+    pub treasury: Option<ClientId>,
+    /// The epoch of a proved point of the log that none of this is older than.
+    pub epoch: Epoch,
+    /// Its position.
+    pub position: Position,
+}
+
+/// One client's right to pay from an account that it does not own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Allowance {
+    /// The client.
+    pub client: ClientId,
+    /// The most that it may pay.
+    pub caps: Caps,
+    /// What it has paid in this business day, in minor units, with open holds counted.
+    pub spent_today: u64,
+}
+
+/// The way to an account's notes.
+struct Bank {
+    owner: ClientId,
+    profile: ProfilePrefix,
+    cutoff: Time,
+    head: LedgerHead,
+}
+
+impl Client {
+    /// An account's allowances, its approval rule and its bank's treasury, with proof that none is left out. One that is set or
+    /// ended during the call may be shown or not. `deadline` applies to each read.
+    pub async fn limits(&self, account: AccountId, deadline: Duration) -> Result<AccountLimits, Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let Bank { profile, cutoff, head, .. } = self.bank_of(account, deadline).await?;
+        let table = self.table(profile.segments(notes::LIMITS_TABLE), deadline).await?;
+        let granted = notes::find::<_, notes::Allowance>(&table, head.time, |key| match key {
+            Key::Allowance(of, client) if of == account => Some(client),
+            _ => None,
+        });
+        let in_force = |(client, notes::Allowance { day, spent, caps })| {
+            Some(Allowance { client, caps: caps?, spent_today: if day >= cutoff { spent } else { 0 } })
+        };
+        let allowances =
+            BTreeMap::from_iter(granted.map_err(unreadable)?).into_iter().filter_map(in_force).collect();
+        let guards = notes::find::<_, Guard>(&table, head.time, |key| {
+            (key == Key::ApprovalRule(account)).then_some(())
+        });
+        let approval = guards.map_err(unreadable)?.last().map(|((), guard)| guard.rule);
+        let LedgerHead { epoch, position, .. } = head;
+        self.release(
+            admitted_at,
+            Ok(AccountLimits { allowances, approval, treasury: profile.treasury, epoch, position }),
+        )
+    }
+
+    /// The queued payments that would debit an account, oldest first, with the same proof. One whose sender's key has since been
+    /// replaced is listed until it expires or is cancelled, though it cannot settle.
+    pub async fn queued(&self, account: AccountId, deadline: Duration) -> Result<Listing<Waiting>, Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let Bank { owner, profile, head, .. } = self.bank_of(account, deadline).await?;
+        let table = self.table(profile.segments(notes::WAITING_TABLE), deadline).await?;
+        let queued = notes::find::<_, Queued>(&table, head.time, |key| match key {
+            Key::Queued(position) => Some(position),
+            _ => None,
+        });
+        let of_owner = queued.map_err(unreadable)?.into_iter().filter(|(_, note)| note.owner == owner);
+        let positions = Vec::from_iter(of_owner.map(|(position, _)| position));
+        let mut entries =
+            stream::iter(positions).map(|position| self.log(position, 1, deadline)).buffered(READS_AT_ONCE);
+        let mut queue = Resolver::default();
+        while let Some(page) = entries.try_next().await? {
+            queue.follow(&page[0]);
+        }
+        let items =
+            queue.waiting().filter(|waiting| waiting.payment.transfer.from == account).copied().collect();
+        self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
+    }
+
+    async fn bank_of(&self, account: AccountId, deadline: Duration) -> Result<Bank, Error> {
+        let found = self.balance(account, deadline).await?.account;
+        let owner = found.ok_or_else(|| Error::Usage(format!("there is no account {account}")))?.owner;
+        let member = self.member_of(owner, deadline).await?;
+        let (header, head) = self.records(0..DIRECTORY_RECORD, deadline).await?;
+        let header: HeaderPrefix = notes::gather(&header).map_err(unreadable)?;
+        let profile = match header.profile_of(member) {
+            Some(addresses) => {
+                notes::gather(&self.records(addresses, deadline).await?.0).map_err(unreadable)?
+            }
+            None => ProfilePrefix::default(),
+        };
+        Ok(Bank { owner, profile, cutoff: header.cutoff, head })
+    }
+
+    async fn table(&self, segments: Vec<Range<u64>>, deadline: Duration) -> Result<Vec<Record>, Error> {
+        let most = u64::from(RecordRange::MAX);
+        let pages = |Range { start, end }| {
+            (start..end).step_by(most as usize).map(move |from: u64| from..end.min(from + most))
+        };
+        let pages = Vec::from_iter(segments.into_iter().flat_map(pages));
+        let read = |page| async move { Ok(self.records(page, deadline).await?.0) };
+        stream::iter(pages).map(read).buffered(READS_AT_ONCE).try_concat().await
+    }
+
+    async fn records(
+        &self,
+        addresses: Range<u64>,
+        deadline: Duration,
+    ) -> Result<(Vec<Record>, LedgerHead), Error> {
+        let (from, count, seen) =
+            (addresses.start, (addresses.end - addresses.start) as u32, self.min_position()?);
+        let range = RecordRange::new(from, count).ok_or_else(|| unreadable(Invalid::Proof))?;
+        let attempt = |connection: Arc<Connection>| async move {
+            let answer = connection
+                .api()?
+                .get_records(GetRecordsRequest { from, count, min_position: seen.0 })
+                .await?
+                .into_inner();
+            AttemptError::if_any(answer.problem)?;
+            let proof: Records = codec::decode(&answer.records)?;
+            let head = self.verify_fresh(&proof.commit_proof, seen, &connection).await?;
+            let records = proof.verify(range, &head.state_root)?.to_vec();
+            self.has_verified(head.position);
+            Ok((records, head))
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+}
+
+/// The records were proved, so no other node would give better ones.
+fn unreadable(_: Invalid) -> Error {
+    Error::Usage("this release cannot read the ledger's records; upgrade it".into())
+}

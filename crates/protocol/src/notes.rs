@@ -1,0 +1,165 @@
+//! *Notes*: small values that the state keeps for a member under a key, each until a time of its own.
+//!
+//! Each kind of note has a hash table for each member. This module has what the ledger, which writes the tables, must share
+//! with a client, which reads them from proved [`Records`](crate::Records).
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::state_tree::Record;
+use crate::{
+    AccountId, ApprovalRule, Caps, ClientId, Hash, Invalid, ListedCredential, MemberId, MemberListing,
+    PaymentId, Position, Quota, Segments, Time,
+};
+
+/// The records in a member's profile.
+pub const PROFILE_RECORDS: u64 = 768;
+/// The records in a note's slot. It holds the expiry, the key and the value.
+pub const SLOT_RECORDS: u64 = 2;
+/// The slots that a key may take in each segment.
+pub const BUCKET_SLOTS: u64 = 16;
+/// The number of the table of allowances and approval rules.
+pub const LIMITS_TABLE: usize = 1;
+/// The number of the table of approvals and queued payments.
+pub const WAITING_TABLE: usize = 2;
+
+/// How many buckets a table's segment has.
+pub fn buckets_in(segment: usize) -> u64 {
+    4 << (2 * segment)
+}
+
+/// What a note is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Key {
+    /// A peak of the log that a payment's proof may reach.
+    Pin(Position),
+    /// A payment that its payee has proved.
+    Payment(PaymentId),
+    /// A client's [`Allowance`] on an account.
+    Allowance(AccountId, ClientId),
+    /// An account's [`Guard`].
+    ApprovalRule(AccountId),
+    /// The approval of one payment.
+    Approval(Hash),
+    /// The payment that was [`Queued`] at this position.
+    Queued(Position),
+}
+
+/// What a client may pay from an account that it does not own, and what it has.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Allowance {
+    /// The cut-off of the business day in which `spent` was spent.
+    pub day: Time,
+    /// In minor units.
+    pub spent: u64,
+    /// A revoked allowance stays until its day ends, so that granting it again does not start the count afresh.
+    pub caps: Option<Caps>,
+}
+
+/// An account's need of a second key.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Guard {
+    /// Which payments need it.
+    pub rule: ApprovalRule,
+    /// The position at which the rule was set. Approvals name it, so a new rule voids them.
+    pub since: Position,
+}
+
+/// A payment in the queue.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Queued {
+    /// Who queued it.
+    pub sender: ClientId,
+    /// The owner of the account that it debits.
+    pub owner: ClientId,
+    /// The digest of what was signed, and of the key that signed it.
+    pub terms: Hash,
+}
+
+/// Decodes the value at the start of some records.
+pub fn gather<T: BorshDeserialize>(records: &[Record]) -> Result<T, Invalid> {
+    T::deserialize(&mut records.as_flattened()).or(Err(Invalid::Proof))
+}
+
+/// The notes in these slots that have not expired at `now`, and whose keys `select` takes.
+pub fn find<K, T: BorshDeserialize>(
+    slots: &[Record],
+    now: Time,
+    select: impl Fn(Key) -> Option<K>,
+) -> Result<Vec<(K, T)>, Invalid> {
+    let mut found = Vec::new();
+    for slot in slots.chunks(SLOT_RECORDS as usize) {
+        let (expires, key): (Time, Key) = gather(slot)?;
+        if now < expires
+            && let Some(selected) = select(key)
+        {
+            found.push((selected, gather::<(Time, Key, T)>(slot)?.2));
+        }
+    }
+    Ok(found)
+}
+
+type Table = (u64, Vec<u64>);
+type Rules = ([u8; 40], Quota, [u64; 4]);
+
+/// The ledger's header, as far as its table of profiles.
+#[derive(Debug, BorshDeserialize)]
+pub struct HeaderPrefix {
+    _senders: [Table; 3],
+    _rules: Rules,
+    _threshold_to_since: [u8; 44],
+    _roll_call: Phase,
+    _forfeited_to_spare_rings: [u8; 32],
+    _enacted_to_seats: [Table; 3],
+    /// When the current business day ends.
+    pub cutoff: Time,
+    _holds: ([u64; 2], [Table; 2]),
+    _closed_at: Position,
+    _archives: Vec<(Hash, Position)>,
+    _dropped: u64,
+    _waived: Vec<Range<Position>>,
+    _reseated_at_to_rekeyings: [u64; 3],
+    _next_rules: Option<Rules>,
+    _rules_revision: u64,
+    _motions: Table,
+    _oversight: u64,
+    profiles: Table,
+}
+
+#[derive(Debug, BorshDeserialize)]
+enum Phase {
+    Pending { _called: bool },
+    Open { _flags: [bool; 2] },
+    Requested,
+}
+
+impl HeaderPrefix {
+    /// The addresses of a member's profile, if it has one. It never moves.
+    pub fn profile_of(&self, member: MemberId) -> Option<Range<u64>> {
+        let first = Segments(self.profiles.0, &self.profiles.1).address(member.0, 0, PROFILE_RECORDS)?;
+        Some(first..first.checked_add(PROFILE_RECORDS)?)
+    }
+}
+
+/// What a reader of notes needs of a member's profile.
+#[derive(Debug, Default, BorshDeserialize)]
+pub struct ProfilePrefix {
+    _bic_revision: u64,
+    /// The client that may sweep the member's accounts.
+    pub treasury: Option<ClientId>,
+    _digest: [u8; 32],
+    _listing: MemberListing,
+    _credentials: Vec<ListedCredential>,
+    notes: [Vec<u64>; 3],
+}
+
+impl ProfilePrefix {
+    /// The addresses of each segment of a table. None ever moves, and nor does a note.
+    pub fn segments(&self, table: usize) -> Vec<Range<u64>> {
+        let segment = |(nth, &base): (usize, &u64)| {
+            base..base.saturating_add(buckets_in(nth) * BUCKET_SLOTS * SLOT_RECORDS)
+        };
+        self.notes[table].iter().enumerate().map(segment).collect()
+    }
+}
