@@ -22,6 +22,16 @@ impl Currency {
         self.0
     }
 
+    /// Writes minor units as major units, given the currency's decimals.
+    pub fn major_units(minor_units: i128, decimals: u8) -> String {
+        let (sign, places) = (if minor_units < 0 { "-" } else { "" }, usize::from(decimals));
+        let digits = format!("{:0>width$}", minor_units.unsigned_abs(), width = places + 1);
+        match digits.split_at(digits.len() - places) {
+            (whole, "") => format!("{sign}{whole}"),
+            (whole, fraction) => format!("{sign}{whole}.{fraction}"),
+        }
+    }
+
     /// Reads an amount in major units as minor units, given the currency's decimals. Further decimals are refused even if
     /// they are zeros, since `2.500` is how much of the world writes 2500.
     pub fn minor_units(self, text: &str, decimals: u8) -> Result<u64, String> {
@@ -105,12 +115,7 @@ impl CurrencyStatus {
 
     /// Writes minor units with the currency's decimals: 250 cents are `2.50`.
     pub fn format(&self, minor_units: i128) -> String {
-        let (sign, places) = (if minor_units < 0 { "-" } else { "" }, usize::from(self.decimals));
-        let digits = format!("{:0>width$}", minor_units.unsigned_abs(), width = places + 1);
-        match digits.split_at(digits.len() - places) {
-            (whole, "") => format!("{sign}{whole}"),
-            (whole, fraction) => format!("{sign}{whole}.{fraction}"),
-        }
+        Currency::major_units(minor_units, self.decimals)
     }
 
     /// Reads an amount in major units, such as `2.50` or `2`, as minor units. It never rounds.

@@ -1,0 +1,35 @@
+//! Reads, checks and writes the ISO 20022 messages that the gateway speaks. `docs/iso20022.md` is the guide.
+//!
+//! It has no clock and no socket. A message is kept as a tree of texts, so every element that a bank sends reaches the other
+//! bank, and no amount is ever a floating-point number.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `element`, `xml` | the tree, and its bytes, by way of `quick-xml` |
+//! | `components` | checks of parties, accounts and the like, by the types of `mx20022-model` |
+//! | `kind`, `shape` | which components each message is made of |
+//! | `message`, `transaction` | splitting a message into transactions that stand alone, and the bytes that are sealed |
+//! | `status`, `statement` | the messages that are written from the ledger alone |
+
+#![warn(missing_docs)]
+
+mod components;
+mod element;
+mod flaw;
+mod kind;
+mod message;
+pub mod samples;
+mod shape;
+mod statement;
+mod status;
+mod transaction;
+mod values;
+mod xml;
+
+pub use flaw::Flaw;
+pub use kind::Kind;
+pub use message::{Message, Refused, Unreadable};
+pub use statement::{Booking, Report, held_change};
+pub use status::{Ids, Reason, State, Status, refusal, status_report};
+pub use transaction::Transaction;
+pub use values::{Bic, Stamp, Uetr, Unit};

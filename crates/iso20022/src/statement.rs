@@ -1,0 +1,197 @@
+//! Writes camt.053 and camt.054 from the lines of a proved statement.
+//!
+//! The ledger takes a hold out of the payer's balance when it is placed. A bank books it when it is accepted. So the booked
+//! balance here is the ledger's balance and what is on hold, and a hold that was rejected or expired is no entry.
+
+use epochal_protocol::{AccountId, Movement, MovementKind, PaymentId, Time};
+
+use crate::element::Element;
+use crate::transaction::Transaction;
+use crate::values::{Bic, Stamp, Uetr, Unit, date, date_time};
+use crate::xml;
+
+/// By how much a movement changes what an account has on hold.
+pub fn held_change(movement: &Movement, account: AccountId) -> i128 {
+    let amount = if movement.from == Some(account) { i128::from(movement.amount) } else { 0 };
+    match movement.kind {
+        MovementKind::Hold => amount,
+        MovementKind::Accept | MovementKind::Reject | MovementKind::Expire => -amount,
+        _ => 0,
+    }
+}
+
+/// A line of an account's statement.
+pub struct Booking {
+    /// Its id.
+    pub id: PaymentId,
+    /// Its entry's time.
+    pub time: Time,
+    /// What moved.
+    pub movement: Movement,
+    /// The banks of the payer and the payee, where they are known.
+    pub banks: [Option<Bic>; 2],
+    /// The pacs.008 or pacs.009 that it settles or returns, if that was checked against the ledger.
+    pub payment: Option<Transaction>,
+}
+
+/// A statement or a notification that is being written. It keeps text and no tree, since a day may have a million entries.
+pub struct Report {
+    account: AccountId,
+    unit: Unit,
+    opening: i128,
+    available: i128,
+    held: i128,
+    /// The count and the sum of credits, and of debits.
+    totals: [(u64, u128); 2],
+    entries: String,
+    /// Whether some amount was too large or too fine for ISO 20022.
+    is_unfit: bool,
+}
+
+impl Report {
+    /// Begins with the ledger's balance, and what is on hold, before the first line.
+    pub fn new(account: AccountId, unit: Unit, balance: u64, held: u64) -> Self {
+        let (available, held) = (i128::from(balance), i128::from(held));
+        let (opening, totals, entries) = (available + held, [(0, 0); 2], String::new());
+        Self { account, unit, opening, available, held, totals, entries, is_unfit: unit.number(0).is_none() }
+    }
+
+    /// By how much a movement changes the booked balance. It is an entry unless that is zero.
+    pub fn booked_change(&self, movement: &Movement) -> i128 {
+        movement.change(self.account) + held_change(movement, self.account)
+    }
+
+    /// Adds the next line. Every line must be added, in order.
+    pub fn add(&mut self, line: &Booking) {
+        self.available += line.movement.change(self.account);
+        self.held += held_change(&line.movement, self.account);
+        let change = self.booked_change(&line.movement);
+        if change != 0 {
+            let (count, sum) = &mut self.totals[usize::from(change < 0)];
+            (*count, *sum) = (*count + 1, *sum + change.unsigned_abs());
+            match self.entry(line, change) {
+                Some(entry) => xml::write(&entry, &mut self.entries),
+                None => self.is_unfit = true,
+            }
+        }
+    }
+
+    fn entry(
+        &self,
+        Booking { id, time, movement, banks, payment }: &Booking,
+        change: i128,
+    ) -> Option<Element> {
+        let id = id.to_string();
+        let amount = self.unit.amount("Amt", change.unsigned_abs())?;
+        let side = Element::leaf("CdtDbtInd", if change < 0 { "DBIT" } else { "CRDT" });
+        let is_return = movement.kind == MovementKind::Return;
+        let part = |path| payment.as_ref().and_then(|payment| payment.body.get(path)).cloned();
+
+        let domain = (movement.from.is_some() && movement.to.is_some()).then(|| {
+            let family = Element::leaf("Fmly/Cd", if (change < 0) != is_return { "ICDT" } else { "RCDT" });
+            Element::leaf("Domn/Cd", "PMNT")
+                .with(family.with_text("SubFmlyCd", if is_return { "RRTN" } else { "OTHR" }))
+        });
+        let uetr = payment.as_ref().map(Transaction::uetr).or(movement.reference.and_then(Uetr::of));
+        let other = |kind, text: String| Element::leaf("Prtry/Tp", kind).with_text("Ref", &*text);
+        let references = Element::leaf("Refs/AcctSvcrRef", &id)
+            .with(part("PmtId/InstrId"))
+            .with(part("PmtId/EndToEndId"))
+            .with(uetr.map(|uetr| Element::leaf("UETR", uetr.to_string())))
+            .with(part("PmtId/TxId"))
+            .with(
+                movement
+                    .reference
+                    .filter(|it| Uetr::of(*it).is_none())
+                    .map(|it| other("reference", it.to_string())),
+            )
+            .with(movement.original.map(|original| other("returns", original.to_string())));
+        let agents = banks
+            .iter()
+            .zip(["InstgAgt", "InstdAgt"])
+            .filter_map(|(bic, name)| Some(bic.as_ref()?.agent(name)));
+        let parties = [("Dbtr", "DbtrAcct"), ("Cdtr", "CdtrAcct")].into_iter().flat_map(|(name, account)| {
+            let party = part(name).map(|party| {
+                let form = if party.get("FinInstnId").is_some() { "Agt" } else { "Pty" };
+                Element::new(name).with(Element { name: form.into(), ..party })
+            });
+            party.into_iter().chain(part(account))
+        });
+        let unless_empty = |element: Element| Some(element).filter(|it| !it.children.is_empty());
+        let details = Element::new("TxDtls")
+            .with(references)
+            .with(amount.clone())
+            .with(side.clone())
+            .with(unless_empty(Element::new("RltdPties").with_all(parties)))
+            .with(unless_empty(Element::new("RltdAgts").with_all(agents)))
+            .with(part("RmtInf"));
+        let entry = Element::leaf("Ntry/NtryRef", &id)
+            .with(amount)
+            .with(side)
+            .with_text("Sts/Cd", "BOOK")
+            .with(Element::leaf("BookgDt/DtTm", date_time(*time)))
+            .with(Element::leaf("ValDt/Dt", date(*time)))
+            .with_text("AcctSvcrRef", &*id)
+            .with(Element::new("BkTxCd").with(domain).with_text("Prtry/Cd", movement.kind.name()))
+            .with(Element::new("NtryDtls").with(details));
+        Some(entry)
+    }
+
+    /// The camt.053 for a period. Its last balances are interim ones unless the period is over. Returns `None` if ISO 20022
+    /// cannot state one of the amounts.
+    pub fn statement(self, stamp: &Stamp, [from, to]: [Time; 2], is_over: bool) -> Option<String> {
+        let balance = |code, amount: i128, time| {
+            let amount = self.unit.amount("Amt", amount.try_into().ok()?)?;
+            let balance =
+                Element::leaf("Bal/Tp/CdOrPrtry/Cd", code).with(amount).with_text("CdtDbtInd", "CRDT");
+            Some(balance.with(Element::leaf("Dt/DtTm", date_time(time))))
+        };
+        let [booked, available] = if is_over { ["CLBD", "CLAV"] } else { ["ITBD", "ITAV"] };
+        let parts = vec![
+            Element::leaf("FrToDt/FrDtTm", date_time(from)).with(Element::leaf("ToDtTm", date_time(to))),
+            self.account(),
+            balance("OPBD", self.opening, from)?,
+            balance(booked, self.available + self.held, to)?,
+            balance(available, self.available, to)?,
+        ];
+        self.finish(["camt.053.001.08", "BkToCstmrStmt", "Stmt"], stamp, parts)
+    }
+
+    /// The camt.054, which has the same entries and no balances.
+    pub fn notification(self, stamp: &Stamp) -> Option<String> {
+        let parts = vec![self.account()];
+        self.finish(["camt.054.001.08", "BkToCstmrDbtCdtNtfctn", "Ntfctn"], stamp, parts)
+    }
+
+    fn account(&self) -> Element {
+        Element::leaf("Acct/Id/Othr/Id", self.account.0.to_string())
+            .with(Element::leaf("Ccy", self.unit.currency.to_string()))
+    }
+
+    fn finish(
+        mut self,
+        [name, root, report]: [&'static str; 3],
+        stamp: &Stamp,
+        parts: Vec<Element>,
+    ) -> Option<String> {
+        let total = |name, (count, sum): (u64, u128)| {
+            let total = Element::new(name).with(Element::leaf("NbOfNtries", count.to_string()));
+            total.with_text("Sum", self.unit.number(sum).as_deref())
+        };
+        let [credits, debits] = self.totals;
+        let summary = Element::leaf("TxsSummry/TtlNtries/NbOfNtries", (credits.0 + debits.0).to_string())
+            .with(total("TtlCdtNtries", credits))
+            .with(total("TtlDbtNtries", debits));
+        let content = Element::new(report)
+            .with_text("Id", &*stamp.id)
+            .with(Element::leaf("CreDtTm", date_time(stamp.time)))
+            .with_all(parts)
+            .with(summary);
+        let frame =
+            xml::file("Document", name, &[Element::new(root).with(stamp.group_header()).with(content)]);
+        let (before, after) = frame.split_at(frame.len() - format!("</{report}></{root}></Document>").len());
+        self.entries.insert_str(0, before);
+        self.entries.push_str(after);
+        (!self.is_unfit).then_some(self.entries)
+    }
+}

@@ -1,0 +1,225 @@
+//! One transaction with all that its message said of it, as it travels through the log.
+
+use std::io::Write;
+
+use epochal_protocol::limits::MAX_DETAILS_BYTES;
+use epochal_protocol::{Currency, is_reason};
+use flate2::Compression;
+use flate2::write::GzEncoder;
+
+use crate::element::Element;
+use crate::flaw::Flaw;
+use crate::kind::Kind;
+use crate::status::{Ids, Reason};
+use crate::values::{Bic, Stamp, Uetr, Unit, date, date_time};
+use crate::xml;
+
+/// The most that sealed details may inflate to. It bounds the work that another bank can cause with one entry.
+pub const MAX_UNPACKED_BYTES: usize = 64 << 10;
+
+/// A transaction that is valid as a message by itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transaction {
+    pub(crate) kind: Kind,
+    pub(crate) uetr: Uetr,
+    /// The message's root, without transactions.
+    pub(crate) head: Element,
+    pub(crate) body: Element,
+}
+
+impl Transaction {
+    /// The pacs.004 for a return that came with none, or with a false one. Returns `None` if the original has no UETR, or if
+    /// ISO 20022 cannot state the amount.
+    pub fn plain_return(
+        stamp: &Stamp,
+        original: &Ids,
+        unit: Unit,
+        amount: u64,
+        reason: &Reason,
+    ) -> Option<Self> {
+        let header = stamp.group_header().with_text("NbOfTxs", "1").with_text("SttlmInf/SttlmMtd", "CLRG");
+        let body = original
+            .append_to(Element::leaf("TxInf/RtrId", &stamp.id))
+            .with(unit.amount("RtrdIntrBkSttlmAmt", amount.into())?)
+            .with(Element::leaf("IntrBkSttlmDt", date(stamp.time)))
+            .with(reason.named("RtrRsnInf"));
+        let head = Element::new(Kind::Return.layout().root).with(header);
+        Some(Self { kind: Kind::Return, uetr: original.uetr?, head, body })
+    }
+
+    /// The kind of its message.
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// The UETR of the payment that it is, or concerns.
+    pub fn uetr(&self) -> Uetr {
+        self.uetr
+    }
+
+    /// What names it.
+    pub fn ids(&self) -> Ids {
+        Ids::of(self.kind, self.head.text_at(self.kind.layout().stamp[0]).unwrap_or_default(), &self.body)
+    }
+
+    /// The text at a path within the transaction, such as `Cdtr/Nm`.
+    pub fn text(&self, path: &str) -> Option<&str> {
+        self.body.text_at(path)
+    }
+
+    /// A flaw at a path within the transaction.
+    pub fn flaw(&self, code: &'static str, path: &str, problem: impl std::fmt::Display) -> Flaw {
+        Flaw::new(path, problem).within(&self.body.name).coded(code)
+    }
+
+    /// A flaw in the amount that it moves.
+    pub fn flaw_in_amount(&self, code: &'static str, problem: impl std::fmt::Display) -> Flaw {
+        self.flaw(code, self.kind.layout().amount.unwrap_or_default(), problem)
+    }
+
+    fn amount(&self) -> Option<&Element> {
+        self.body.get(self.kind.layout().amount?)
+    }
+
+    /// The currency that it moves, if it moves money.
+    pub fn currency(&self) -> Option<Currency> {
+        self.amount()?.currency.as_ref()?.parse().ok()
+    }
+
+    /// The amount that it moves, in minor units of this currency. It never rounds.
+    pub fn minor_units(&self, unit: Unit) -> Result<u64, Flaw> {
+        let Some(amount) = self.amount().filter(|_| self.currency() == Some(unit.currency)) else {
+            return Err(self.flaw_in_amount("AM03", format_args!("the payment is in {}", unit.currency)));
+        };
+        match unit.read(amount) {
+            Ok(0) => Err(self.flaw_in_amount("AM01", "it is zero")),
+            Ok(minor_units) => Ok(minor_units),
+            Err(problem) => Err(self.flaw_in_amount("AM12", problem)),
+        }
+    }
+
+    /// The bank that a payment is for, and the element that names it: the first agent on the way to the creditor.
+    pub fn next_agent(&self) -> Result<(Bic, &'static str), Flaw> {
+        let way = ["InstdAgt", "IntrmyAgt1", "CdtrAgt", "Cdtr"];
+        let name = way.into_iter().find(|name| self.body.get(name).is_some()).unwrap_or(way[0]);
+        match self.body.get(name).and_then(|agent| agent.text_at("FinInstnId/BICFI")) {
+            Some(bic) => Ok((Bic::new(bic), name)),
+            None => Err(self.flaw("RC01", name, "it needs a FinInstnId/BICFI, since banks are found by it")),
+        }
+    }
+
+    /// Checks that it names no other sender or receiver than these banks, and names them where it was silent.
+    pub fn address(&mut self, from: &Bic, to: &Bic) -> Result<(), Flaw> {
+        for (bank, instructs, assigns) in [(from, "InstgAgt", "Assgnr"), (to, "InstdAgt", "Assgne")] {
+            let assignment = self.head.get("Assgnmt");
+            if assignment.is_none() {
+                self.kind.layout().shape.fill(&mut self.body, [bank.agent(instructs)]);
+            }
+            let places = [(Some(&self.body), instructs), (Some(&self.body), assigns), (assignment, assigns)];
+            for (parent, name) in places {
+                let Some((parent, party)) = parent.and_then(|it| Some((it, it.get(name)?))) else { continue };
+                let bic = party.get("Agt").unwrap_or(party).text_at("FinInstnId/BICFI");
+                if bic.map(Bic::new).as_ref() != Some(bank) {
+                    let problem = format!("its BICFI must be {bank}, and is {}", bic.unwrap_or("missing"));
+                    return Err(Flaw::new(name, problem).within(&parent.name).coded("RC01"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The reasons that it gives.
+    pub fn reasons(&self) -> Vec<Reason> {
+        self.body.all(self.kind.layout().reasons).map(|reason| Reason(reason.children.clone())).collect()
+    }
+
+    /// The first of its reason codes, if the ledger can carry that.
+    pub fn reason_code(&self) -> Option<&str> {
+        let first = self.body.all(self.kind.layout().reasons).find_map(|reason| reason.text_at("Rsn/Cd"));
+        first.filter(|code| is_reason(code))
+    }
+
+    /// Checks that whatever it says of the original payment is true. Its reader may go by any of that, and not by the UETR.
+    pub fn check_original(&self, original: &Ids, unit: Unit, amount: u64) -> Result<(), Flaw> {
+        let differs = |path| Err(self.flaw("NOOR", path, "it is not that of the payment with this UETR"));
+        for (path, known) in [("OrgnlEndToEndId", &original.end_to_end), ("OrgnlTxId", &original.transaction)]
+        {
+            if self
+                .text(path)
+                .zip(known.as_ref())
+                .is_some_and(|(id, known)| id != known && id != "NOTPROVIDED")
+            {
+                return differs(path);
+            }
+        }
+        for path in ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"] {
+            let is_true =
+                |it: &Element| it.currency == Some(unit.currency.to_string()) && unit.read(it) == Ok(amount);
+            if !self.body.get(path).is_none_or(is_true) {
+                return differs(path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it is one that was sent, once more. It may have come in a new message.
+    pub fn repeats(&self, sent: &Self) -> bool {
+        let mut body = self.body.clone();
+        for agent in ["InstgAgt", "InstdAgt"] {
+            self.kind.layout().shape.fill(&mut body, sent.body.get(agent).cloned());
+        }
+        self.kind == sent.kind && body == sent.body
+    }
+
+    /// Gives its message another id and time.
+    pub fn restamp(&mut self, stamp: &Stamp) {
+        for (path, text) in
+            self.kind.layout().stamp.into_iter().zip([stamp.id.clone(), date_time(stamp.time)])
+        {
+            self.head.get_mut(path).expect("the header was checked").text = text;
+        }
+    }
+
+    /// If it names the message of the original payment, makes it name this one, which is the one that its reader knows.
+    pub fn refer_to(&mut self, original: &Ids) {
+        let mut named = original.append_to(Element::default()).take("OrgnlGrpInf");
+        if let Some((group, known)) = self.body.get_mut("OrgnlGrpInf").zip(named.pop()) {
+            *group = known;
+        }
+    }
+
+    /// A message with this one transaction.
+    pub fn to_xml(&self) -> String {
+        let body = match self.kind.layout().group {
+            Some(group) => Element::new(group).with(self.body.clone()),
+            None => self.body.clone(),
+        };
+        xml::file("Document", self.kind.name(), &[self.head.clone().with(body)])
+    }
+
+    /// The details to seal: its XML, which is compressed with gzip only if it must be, so that any tool can read most.
+    pub fn pack(&self) -> Result<Vec<u8>, Flaw> {
+        let xml = self.to_xml().into_bytes();
+        if xml.len() <= MAX_DETAILS_BYTES {
+            return Ok(xml);
+        }
+        let too_long = |size, form, most| {
+            let largest = self.body.children.iter().max_by_key(|child| xml::size(child));
+            let problem = format!(
+                "this is the largest part of a transaction that takes {size} bytes {form}, and the ledger carries {most}"
+            );
+            Err(self.flaw("FF01", largest.map_or("", |child| &child.name), problem))
+        };
+        if xml.len() > MAX_UNPACKED_BYTES {
+            return too_long(xml.len(), "as XML", MAX_UNPACKED_BYTES);
+        }
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
+        let packed =
+            encoder.write_all(&xml).and_then(|()| encoder.finish()).expect("memory takes every write");
+        if packed.len() > MAX_DETAILS_BYTES {
+            too_long(packed.len(), "compressed", MAX_DETAILS_BYTES)
+        } else {
+            Ok(packed)
+        }
+    }
+}

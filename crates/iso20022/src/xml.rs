@@ -1,0 +1,177 @@
+//! Turns the events of `quick-xml` into a tree, and a tree into text.
+//!
+//! That parser opens no file and does not recurse. A document type is refused, so no entity of a sender's is ever expanded.
+
+use quick_xml::escape::{partial_escape, resolve_xml_entity};
+use quick_xml::events::{BytesStart, Event};
+use quick_xml::name::ResolveResult;
+use quick_xml::{NsReader, XmlVersion};
+
+use crate::components::Notation;
+use crate::element::Element;
+use crate::flaw::Flaw;
+
+/// A message's namespace is this and its name.
+pub const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
+/// No message is half as deep. The bound keeps every walk of the tree within its stack.
+const MAX_DEPTH: usize = 40;
+const SPACE: [char; 4] = [' ', '\t', '\r', '\n'];
+
+/// What matters of a file, whatever envelope is round it.
+pub struct Parsed {
+    /// Such as `pacs.008.001.08`.
+    pub name: String,
+    pub document: Element,
+    pub business_header: Option<Element>,
+}
+
+#[derive(Default)]
+struct Builder {
+    open: Vec<Element>,
+    /// The namespace of the document, and its depth while it is open.
+    namespace: String,
+    document_depth: Option<usize>,
+    document: Option<Element>,
+    business_header: Option<Element>,
+}
+
+pub fn parse(bytes: &[u8]) -> Result<Parsed, Flaw> {
+    let text = epochal_input::text(bytes).map_err(|error| Flaw::new("Document", error))?;
+    let (mut reader, mut builder) = (NsReader::from_str(&text), Builder::default());
+    reader.config_mut().expand_empty_elements = true;
+    if let Err(problem) = builder.read(&mut reader) {
+        let line = 1 + text.bytes().take(reader.buffer_position() as usize).filter(|it| *it == b'\n').count();
+        let inner = builder.open.iter().skip(builder.document_depth.map_or(0, |depth| depth + 2));
+        let path = Vec::from_iter(inner.map(|element| &*element.name)).join("/");
+        return Err(Flaw::new(path, format_args!("{problem} (line {line})")));
+    }
+    let absent = || Flaw::new("Document", format_args!("there is none whose namespace begins {NAMESPACE}"));
+    Ok(Parsed {
+        document: builder.document.ok_or_else(absent)?,
+        name: builder.namespace.split_off(NAMESPACE.len()),
+        business_header: builder.business_header,
+    })
+}
+
+type Problem = Box<dyn std::error::Error>;
+
+impl Builder {
+    fn read(&mut self, reader: &mut NsReader<&[u8]>) -> Result<(), Problem> {
+        loop {
+            match reader.read_resolved_event()? {
+                (ResolveResult::Bound(namespace), Event::Start(tag)) => self.start(namespace.0, &tag)?,
+                (_, Event::Start(tag)) => self.start("", &tag)?,
+                (_, Event::End(_)) => self.end(),
+                (_, Event::Text(text)) => self.text(&text.xml10_content())?,
+                (_, Event::CData(text)) => self.text(&text.xml10_content())?,
+                (_, Event::GeneralRef(name)) => match name.resolve_char_ref()? {
+                    Some(character) => self.text(character.encode_utf8(&mut [0; 4]))?,
+                    None => self.text(resolve_xml_entity(&name).ok_or("it has an unknown entity")?)?,
+                },
+                (_, Event::DocType(_)) => return Err("a message may have no DOCTYPE".into()),
+                (_, Event::Eof) if self.open.is_empty() => return Ok(()),
+                (_, Event::Eof) => return Err("the message is cut short".into()),
+                _ => {}
+            }
+        }
+    }
+
+    fn start(&mut self, namespace: &str, tag: &BytesStart) -> Result<(), Problem> {
+        let (name, depth) = (tag.local_name().into_inner(), self.open.len());
+        self.open.push(Element { name: name.to_owned().into(), ..Element::default() });
+        if depth == MAX_DEPTH {
+            return Err("it is nested too deeply".into());
+        }
+        if self.document_depth.is_none() {
+            if name == "Document" && namespace.starts_with(NAMESPACE) {
+                if self.document.is_some() {
+                    return Err("there is a second Document; send each by itself".into());
+                }
+                (self.namespace, self.document_depth) = (namespace.into(), Some(depth));
+            }
+            return Ok(());
+        }
+        // Supplementary data may hold anything. It is refused later, for its own transaction alone.
+        let is_free = |open: &[Element]| open.iter().any(|element| element.name == "SplmtryData");
+        if namespace != self.namespace && !is_free(&self.open) {
+            return Err("it is not in the namespace of its Document".into());
+        }
+        for attribute in tag.attributes() {
+            let attribute = attribute?;
+            match attribute.key.0 {
+                "Ccy" => {
+                    self.open[depth].currency =
+                        Some(attribute.normalized_value(XmlVersion::Implicit1_0)?.into());
+                }
+                other if other == "xmlns" || other.contains(':') || is_free(&self.open) => {}
+                other => return Err(format!("it may have no attribute `{other}`").into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn text(&mut self, text: &str) -> Result<(), Problem> {
+        if text.contains(is_forbidden) {
+            return Err("it has a character that XML does not allow".into());
+        }
+        match self.open.last_mut() {
+            Some(element) => element.text.push_str(text),
+            None if text.trim_matches(SPACE).is_empty() => {}
+            None => return Err("this is not XML: there is text outside any element".into()),
+        }
+        Ok(())
+    }
+
+    fn end(&mut self) {
+        let mut element = self.open.pop().expect("the parser matches each end with a start");
+        let trimmed = element.text.trim_matches(SPACE);
+        if trimmed.len() < element.text.len()
+            && (trimmed.is_empty() && element.text.contains('\n')
+                || !element.children.is_empty()
+                || Notation::of(&element).is_some())
+        {
+            element.text = trimmed.into();
+        }
+        if self.document_depth == Some(self.open.len()) {
+            (self.document, self.document_depth) = (Some(element), None);
+        } else if self.document_depth.is_none() && element.name == "AppHdr" {
+            self.business_header = Some(element);
+        } else if let Some(parent) = self.open.last_mut() {
+            parent.children.push(element);
+        }
+    }
+}
+
+/// Writes a file whose root is in the namespace of the message with this name.
+pub fn file(root: &str, name: &str, children: &[Element]) -> String {
+    let mut out = String::with_capacity(2048);
+    out.extend([r#"<?xml version="1.0" encoding="UTF-8"?><"#, root, " xmlns=\"", NAMESPACE, name, "\">"]);
+    children.iter().for_each(|child| write(child, &mut out));
+    out.extend(["</", root, ">"]);
+    out
+}
+
+pub fn write(element: &Element, out: &mut String) {
+    out.extend(["<", &element.name]);
+    if let Some(currency) = &element.currency {
+        out.extend([" Ccy=\"", &quick_xml::escape::escape(currency), "\""]);
+    }
+    out.push('>');
+    // A parser would read a bare carriage return as a line feed.
+    match partial_escape(&element.text) {
+        text if text.contains('\r') => out.push_str(&text.replace('\r', "&#13;")),
+        text => out.push_str(&text),
+    }
+    element.children.iter().for_each(|child| write(child, out));
+    out.extend(["</", &element.name, ">"]);
+}
+
+/// Roughly the bytes that an element takes.
+pub fn size(element: &Element) -> usize {
+    2 * element.name.len() + element.text.len() + element.children.iter().map(size).sum::<usize>()
+}
+
+/// Whether XML has no way to write a character.
+pub fn is_forbidden(c: char) -> bool {
+    (c < ' ' && !SPACE.contains(&c)) || c == '\u{fffe}' || c == '\u{ffff}'
+}
