@@ -17,6 +17,7 @@ mod evidence;
 mod exit;
 mod files;
 mod founding;
+mod gateway;
 mod governing;
 mod heap;
 mod holding;
@@ -154,6 +155,8 @@ enum Command {
     Genesis(founding::Command),
     /// Run a validator or an observer
     Node(home::NodeArgs),
+    /// Run a bank's gateway, which signs and verifies for programs that speak plain JSON
+    Gateway(gateway::Args),
     /// Run, make or pair a cosigner: the second machine without which a validator cannot vote
     Cosigner(cosigner::Args),
     /// Bring a stopped validator's home from the release before to this one
@@ -262,6 +265,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Keygen(args) => args.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Node(args) => args.run(),
+        Command::Gateway(args) => args.run(output),
         Command::Cosigner(args) => args.run(output),
         Command::Migrate(args) => args.run(output),
         Command::Apply(args) => args.run(output),

@@ -42,6 +42,20 @@ pub struct FeedItem {
 }
 
 impl FeedItem {
+    /// The items of one entry of a feed.
+    pub fn all_of(Notice { receipt, accounts }: &Notice) -> Vec<Self> {
+        let (entry, mut items) = (&receipt.entry, Vec::new());
+        let (position, epoch, time, placed) = (entry.position, entry.epoch, entry.time, entry.hold_placed());
+        for movement in entry.movements() {
+            for account in movement.accounts().filter(|account| accounts.binary_search(account).is_ok()) {
+                let (change, incoming_hold) =
+                    (movement.change(account), placed.filter(|hold| hold.transfer.to == account));
+                items.push(Self { position, epoch, time, account, movement, change, incoming_hold });
+            }
+        }
+        items
+    }
+
     /// Its id. That of a payment is what a return names.
     pub fn id(&self) -> PaymentId {
         PaymentId { position: self.position, index: self.movement.index }
@@ -56,6 +70,7 @@ pub struct Feed {
     owner: ClientId,
     next: Position,
     as_of: Option<(Epoch, Position)>,
+    through: Position,
     /// Keeps a connection to each endpoint open from one poll to the next.
     witnesses: Vec<Arc<Connection>>,
 }
@@ -72,7 +87,14 @@ struct Page {
 impl Client {
     /// The feed of a client's accounts from a position on. Some endpoint must keep statements.
     pub fn feed(&self, owner: ClientId, from: Position) -> Feed {
-        Feed { client: self.clone(), owner, next: from, as_of: None, witnesses: Vec::new() }
+        Feed {
+            client: self.clone(),
+            owner,
+            next: from,
+            as_of: None,
+            through: Position(0),
+            witnesses: Vec::new(),
+        }
     }
 
     /// Raises [`Self::seen`] to the newest ledger head that any of these proves in time.
@@ -98,6 +120,11 @@ impl Feed {
         self.as_of
     }
 
+    /// The position through which the latest page proves that nothing is left out.
+    pub fn through(&self) -> Position {
+        self.through
+    }
+
     /// Waits for at least one item, however long that takes. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Vec<FeedItem>, Error> {
         loop {
@@ -111,6 +138,11 @@ impl Feed {
 
     /// The next items, or none if there is nothing new. All the items of one entry come together.
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
+        Ok(self.poll_notices(deadline).await?.iter().flat_map(FeedItem::all_of).collect())
+    }
+
+    /// The same as whole entries, each with its receipt.
+    pub async fn poll_notices(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
         let began = Instant::now();
         let left = || deadline.saturating_sub(began.elapsed());
         let admitted_at = self.client.admit(deadline).await?;
@@ -134,7 +166,8 @@ impl Feed {
         let page = self.client.release(admitted_at, Ok::<_, Error>(page))?;
         self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
         self.as_of = Some((page.head.epoch, page.head.position));
-        Ok(page.notices.iter().flat_map(items).collect())
+        self.through = if page.is_last { page.head.position } else { Position(self.next.0 - 1) };
+        Ok(page.notices)
     }
 
     async fn fetch(&self, deadline: Duration) -> Result<Page, Error> {
@@ -163,17 +196,4 @@ impl Feed {
         });
         fetched.await
     }
-}
-
-fn items(Notice { receipt, accounts }: &Notice) -> Vec<FeedItem> {
-    let (entry, mut items) = (&receipt.entry, Vec::new());
-    let (position, epoch, time, placed) = (entry.position, entry.epoch, entry.time, entry.hold_placed());
-    for movement in entry.movements() {
-        for account in movement.accounts().filter(|account| accounts.binary_search(account).is_ok()) {
-            let (change, incoming_hold) =
-                (movement.change(account), placed.filter(|hold| hold.transfer.to == account));
-            items.push(FeedItem { position, epoch, time, account, movement, change, incoming_hold });
-        }
-    }
-    items
 }

@@ -7,11 +7,13 @@
 
 mod amount;
 mod table;
+mod values;
 
 use std::borrow::Cow;
 
 pub use amount::{Amount, AmountColumn};
 pub use table::{Column, Flaw, Table};
+pub use values::{parse_reference, parse_time};
 
 /// The text of a file in UTF-8, or in the encoding that its byte order mark names. The mark is left out.
 pub fn text(bytes: &[u8]) -> std::io::Result<Cow<'_, str>> {

@@ -62,3 +62,4 @@ fn entropy(bytes: &mut [u8]) {
     getrandom::fill(bytes).expect("the operating system has randomness");
 }
 pub use telemetry::admin::account_json;
+pub use telemetry::logging::start as start_logging;

@@ -1,11 +1,12 @@
 //! What an entry did with money. Every entry states all of it, so a receipt alone proves a movement.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{AccountId, Content, Entry, Hold, HoldId, Operation, Outcome, PaymentId, Reference, Transfer};
 
 /// Why money moved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MovementKind {
     /// A plain transfer, or the counter-transfer of a hold.
@@ -60,7 +61,7 @@ impl MovementKind {
 
 /// One movement of money. It is one line in the statement of each account that it names, even where it leaves
 /// the balance as it was, and adds one to that account's count of postings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Movement {
     /// Why it moved.
     pub kind: MovementKind,

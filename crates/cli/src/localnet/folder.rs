@@ -185,7 +185,7 @@ fn new_key(path: &Path) -> Result<PublicKey> {
 }
 
 /// The first free ports from that one on.
-fn free_addresses(first: SocketAddr, count: usize) -> Result<Vec<SocketAddr>> {
+pub fn free_addresses(first: SocketAddr, count: usize) -> Result<Vec<SocketAddr>> {
     let all = (first.port().max(1)..=u16::MAX).map(|port| SocketAddr::new(first.ip(), port));
     let free: Vec<_> = all.filter(|address| TcpListener::bind(address).is_ok()).take(count).collect();
     ensure!(free.len() == count, "there are not {count} free ports from {first} on; give another --listen");

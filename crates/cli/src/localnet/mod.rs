@@ -1,6 +1,7 @@
 //! `epochal localnet`: a whole network on this machine, each validator and each cosigner a process of its own.
 
 mod folder;
+mod gateway;
 mod validators;
 
 use std::net::SocketAddr;
@@ -47,6 +48,9 @@ pub struct Args {
     /// Stop after the first transfer
     #[arg(long)]
     once: bool,
+    /// Start no gateway
+    #[arg(long)]
+    no_gateway: bool,
 }
 
 /// A bare number is in seconds.
@@ -89,8 +93,22 @@ impl Args {
             saved = first_transfer(folder) => saved.context("the first transfer did not settle")?,
             casualty = validators.casualty() => bail!(casualty),
         };
+        let mut suggestions = self.suggestions(folder, &saved);
+        if !self.once && !self.no_gateway {
+            let address = gateway::start(folder, validators).context("cannot start the gateway")?;
+            tokio::select! {
+                () = gateway::listens(address) => {}
+                casualty = validators.casualty() => bail!(casualty),
+            }
+            suggestions += &format!(
+                "
+Or pay in plain JSON, through the gateway:
+  {}",
+                gateway::curl(folder, address)
+            );
+        }
         receipt::show(&saved.receipt(), output)?;
-        output.remark(self.suggestions(folder, &saved));
+        output.remark(suggestions);
         if self.once {
             return Ok(());
         }

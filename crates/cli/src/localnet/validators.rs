@@ -21,6 +21,7 @@ pub struct Validators(Vec<Running>);
 pub enum Kind {
     Node,
     Cosigner,
+    Gateway,
 }
 
 struct Running {
@@ -35,9 +36,17 @@ impl Validators {
     pub fn start(&mut self, kind: Kind, home: &Path) -> Result<u32> {
         let log = home.with_extension("log");
         let file = File::options().create(true).append(true).open(&log)?;
-        let child = Command::new(std::env::current_exe()?)
-            .args([if kind == Kind::Node { "node" } else { "cosigner" }, "--stop-with-stdin", "--home"])
-            .arg(home)
+        let mut command = Command::new(std::env::current_exe()?);
+        match kind {
+            Kind::Node => command.args(["node", "--stop-with-stdin", "--home"]).arg(home),
+            Kind::Cosigner => command.args(["cosigner", "--stop-with-stdin", "--home"]).arg(home),
+            Kind::Gateway => {
+                command.args(["gateway", "--stop-with-stdin", "--config"]).arg(home.with_extension("toml"));
+                command.arg("--profile").arg(home.with_file_name(crate::profile::FILE_NAME));
+                command.arg("--trust-file").arg(home.with_extension("trust"))
+            }
+        };
+        let child = command
             .stdin(Stdio::piped())
             .stdout(file.try_clone()?)
             .stderr(file)
@@ -53,7 +62,7 @@ impl Validators {
 
     /// Whether no node is left.
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|running| running.kind == Kind::Cosigner)
+        self.0.iter().all(|running| running.kind != Kind::Node)
     }
 
     /// Waits for one to stop of its own accord, and says why it did.

@@ -25,19 +25,22 @@ fn once_settles_a_transfer_and_a_second_run_resumes_the_same_log() {
 
 /// Returns once the first transfer has settled, with the validators' API addresses and the suggested commands.
 pub fn start(folder: &Path) -> (Child, Vec<String>, String) {
+    let (child, validators, suggestions) = start_in_full(folder);
+    let apis = validators.iter().map(|one| one["api"].as_str().unwrap().replace("http://", ""));
+    (child, apis.collect(), suggestions)
+}
+
+/// The same with all that it says of each validator.
+pub fn start_in_full(folder: &Path) -> (Child, Vec<Value>, String) {
     let mut command = epochal(folder, &format!("localnet --json --listen {}:17200", own_address()));
     let (remarks, stderr) = std::io::pipe().unwrap();
     let mut child = Child(command.stdout(Stdio::piped()).stderr(stderr).spawn().unwrap());
     drop(command);
     let parse = |line: std::io::Result<String>| serde_json::from_str::<Value>(&line.unwrap()).unwrap();
     let started = BufReader::new(child.0.stdout.as_mut().unwrap()).lines().map(parse).next().unwrap();
-    let apis = started["validators"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .map(|one| one["api"].as_str().unwrap().replace("http://", ""));
+    let validators = started["validators"].as_array().unwrap().clone();
     let suggestions = BufReader::new(remarks).lines().map(parse).nth(1).unwrap();
-    (child, apis.collect(), suggestions["remark"].as_str().unwrap_or_else(|| panic!("{suggestions}")).into())
+    (child, validators, suggestions["remark"].as_str().unwrap_or_else(|| panic!("{suggestions}")).into())
 }
 
 #[test]

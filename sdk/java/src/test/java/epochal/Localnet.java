@@ -37,7 +37,14 @@ final class Localnet {
 
     private Localnet(String epochLength, int port) throws Exception {
         Process process = new ProcessBuilder(
-                        EPOCHAL, "--json", "localnet", "--epoch-length", epochLength, "--listen", HOST + ":" + port)
+                        EPOCHAL,
+                        "--json",
+                        "localnet",
+                        "--no-gateway",
+                        "--epoch-length",
+                        epochLength,
+                        "--listen",
+                        HOST + ":" + port)
                 .directory(folder.toFile())
                 .redirectError(folder.resolve("log").toFile())
                 .start();

@@ -1,0 +1,91 @@
+//! `epochal gateway`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use epochal_client::DecryptionKey;
+use epochal_gateway::{Config, Identity, Server};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::{self, Output};
+use crate::profile::{NetworkArgs, Profile};
+use crate::session::Session;
+use crate::{home, keygen};
+
+/// How often the trust and the verified position are saved.
+const SAVE_GAP: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Its listener, store and callers. The profile names the network, and the client and key that sign
+    #[arg(long, default_value = "gateway.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// Print the OpenAPI description of the JSON API, and stop
+    #[arg(long)]
+    openapi: bool,
+    /// Stop when standard input ends, so as not to outlive the process that started it
+    #[arg(long)]
+    stop_with_stdin: bool,
+    #[command(flatten)]
+    network: NetworkArgs,
+}
+
+impl Args {
+    pub fn run(self, output: Output) -> Result<()> {
+        if self.openapi {
+            return output::print(epochal_gateway::openapi().trim_end());
+        }
+        let (config, profile) = (Config::read(&self.config)?, self.network.profile()?);
+        let open = |path: &PathBuf| Ok(DecryptionKey::new(&keygen::read_file(path)?));
+        let identity = Identity {
+            client: profile.client.context("the profile must name the `client` that the gateway signs as")?,
+            key: keygen::open(&profile.key()?.context("the profile must name the client's `key`")?)?,
+            decryption_keys: config.decryption_keys.iter().map(open).collect::<Result<_>>()?,
+        };
+        if self.stop_with_stdin {
+            home::stop_with_stdin();
+        }
+        epochal_node::start_logging(if output.json {
+            epochal_node::LogFormat::Json
+        } else {
+            epochal_node::LogFormat::Text
+        });
+        // Each call in progress over HTTP/1 has a connection of its own.
+        _ = rlimit::increase_nofile_limit(u64::MAX);
+        tokio::runtime::Runtime::new()?.block_on(self.serve(config, profile, identity, output))
+    }
+
+    async fn serve(
+        &self,
+        config: Config,
+        profile: Profile,
+        identity: Identity,
+        output: Output,
+    ) -> Result<()> {
+        let session = Session::open(profile, self.network.timeout).await?;
+        let server = Server::open(config, session.client.clone(), identity).await?;
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let url = server.url()?;
+        output.show(
+            json!({ "url": url, "admin_url": server.admin_url() }),
+            format!("The gateway listens at {url}"),
+        )?;
+        let stop = async {
+            while session.stop_on_conflict().is_ok() {
+                if let Err(error) = session.save_progress() {
+                    tracing::warn!("cannot save the trust: {error:#}");
+                }
+                tokio::select! {
+                    _ = interrupt.recv() => break,
+                    _ = terminate.recv() => break,
+                    () = tokio::time::sleep(SAVE_GAP) => {}
+                }
+            }
+        };
+        let result = server.run(stop).await;
+        session.close(result)
+    }
+}

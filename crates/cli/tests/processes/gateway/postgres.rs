@@ -1,0 +1,82 @@
+//! A PostgreSQL server of the test's own.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tempfile::TempDir;
+
+use crate::command::{own_address, until};
+
+/// PostgreSQL refuses to run as root.
+const NOBODY: u32 = 65_534;
+const PORT: &str = "15432";
+
+pub struct Postgres {
+    folder: TempDir,
+    host: Ipv4Addr,
+    server: Option<std::process::Child>,
+}
+
+impl Postgres {
+    pub fn new() -> Self {
+        // Another folder for temporary files may be closed to that user.
+        let mut postgres =
+            Self { folder: TempDir::new_in("/tmp").unwrap(), host: own_address(), server: None };
+        if geteuid().is_root() {
+            std::os::unix::fs::chown(postgres.folder.path(), Some(NOBODY), Some(NOBODY)).unwrap();
+        }
+        let mut initdb = postgres.program("initdb");
+        initdb.args(["--no-sync", "--auth=trust", "--username=bank", "--locale=C", "data"]);
+        crate::shell::succeeds(initdb);
+        postgres.start();
+        postgres
+    }
+
+    /// Debian keeps the server's programs off the path.
+    fn program(&self, name: &str) -> Command {
+        let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
+        let debians =
+            versions.map(|version| version.path().join("bin")).filter(|bin| bin.join("initdb").exists());
+        let mut command = Command::new(debians.max().unwrap_or_default().join(name));
+        command.current_dir(self.folder.path());
+        if geteuid().is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        command
+    }
+
+    /// Its defaults are the worst for a gateway: commits that a crash loses, and reads from before a lock.
+    pub fn start(&mut self) {
+        let (host, mut server) = (self.host.to_string(), self.program("postgres"));
+        server.args(["-D", "data", "-h", &host, "-p", PORT, "-k", ""]);
+        server.args(["-c", "synchronous_commit=off", "-c", "default_transaction_isolation=repeatable read"]);
+        self.server =
+            Some(server.stderr(File::create(self.folder.path().join("log")).unwrap()).spawn().unwrap());
+        until("PostgreSQL is ready", || {
+            let has_ended = self.server.as_mut().unwrap().try_wait().unwrap().is_some();
+            assert!(!has_ended, "{}", fs::read_to_string(self.folder.path().join("log")).unwrap());
+            self.program("pg_isready").args(["-q", "-h", &host, "-p", PORT]).status().unwrap().success()
+        });
+    }
+
+    /// Ends it at once, with nothing more written.
+    pub fn crash(&mut self) {
+        if let Some(mut server) = self.server.take() {
+            _ = kill_process(Pid::from_child(&server), Signal::QUIT);
+            _ = server.wait();
+        }
+    }
+
+    pub fn setting(&self) -> String {
+        format!("store = 'postgres://bank@{}:{PORT}/postgres'", self.host)
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}

@@ -1,0 +1,87 @@
+//! Who is calling, and which accounts its token reaches.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use epochal_protocol::{AccountId, ClientId};
+
+use crate::config::{CallerConfig, read_text};
+
+const MIN_TOKEN_BYTES: usize = 20;
+
+/// One of the bank's systems. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Caller(Arc<Grant>);
+
+#[derive(Debug)]
+struct Grant {
+    name: String,
+    accounts: BTreeSet<AccountId>,
+    clients: BTreeSet<ClientId>,
+    is_read_only: bool,
+}
+
+impl Caller {
+    /// Its name in the configuration, to which its idempotency keys belong.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// Whether it may give no orders.
+    pub fn is_read_only(&self) -> bool {
+        self.0.is_read_only
+    }
+
+    /// Whether it may use an account that has this owner.
+    pub fn reaches(&self, account: AccountId, owner: ClientId) -> bool {
+        self.0.clients.contains(&owner) || self.0.accounts.contains(&account)
+    }
+
+    /// The accounts that it was given one by one.
+    pub(crate) fn accounts(&self) -> &BTreeSet<AccountId> {
+        &self.0.accounts
+    }
+
+    /// The clients whose accounts it reaches.
+    pub(crate) fn clients(&self) -> &BTreeSet<ClientId> {
+        &self.0.clients
+    }
+}
+
+#[derive(Default)]
+pub struct Callers {
+    pub all: Vec<Caller>,
+    /// By the token's hash, so that the time of a search tells nothing of any token.
+    by_token: HashMap<blake3::Hash, Caller>,
+}
+
+impl Callers {
+    pub fn read(configs: &[CallerConfig]) -> Result<Self> {
+        let mut callers = Self::default();
+        for config in configs {
+            let text = read_text(&config.token_file)?;
+            let token = text.trim();
+            ensure!(
+                token.len() >= MIN_TOKEN_BYTES && token.bytes().all(|byte| byte.is_ascii_graphic()),
+                "{} must hold one word of at least {MIN_TOKEN_BYTES} characters; make one with `openssl rand -hex 32`",
+                config.token_file.display()
+            );
+            let caller = Caller(Arc::new(Grant {
+                name: config.name.clone(),
+                accounts: config.accounts.clone(),
+                clients: config.clients.clone(),
+                is_read_only: config.read_only,
+            }));
+            if let Some(other) = callers.by_token.insert(blake3::hash(token.as_bytes()), caller.clone()) {
+                bail!("the callers `{}` and `{}` have the same token", other.name(), caller.name());
+            }
+            callers.all.push(caller);
+        }
+        Ok(callers)
+    }
+
+    pub fn with_token(&self, token: &str) -> Option<Caller> {
+        self.by_token.get(&blake3::hash(token.as_bytes())).cloned()
+    }
+}

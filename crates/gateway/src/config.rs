@@ -1,0 +1,167 @@
+//! `gateway.toml`.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use epochal_protocol::{AccountId, ClientId, is_name};
+use serde::{Deserialize, Deserializer};
+
+/// A gateway's settings. Relative paths start from the file's folder.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where callers reach it.
+    pub listen: SocketAddr,
+    pub(crate) admin_listen: Option<SocketAddr>,
+    pub(crate) tls: Option<Tls>,
+    pub(crate) store: Place,
+    /// The files of the bank's encryption keys, old ones included.
+    #[serde(default)]
+    pub decryption_keys: Vec<PathBuf>,
+    pub(crate) callers: Vec<CallerConfig>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// Where the store is.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub enum Place {
+    Folder(PathBuf),
+    Postgres(String),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CallerConfig {
+    pub name: String,
+    pub token_file: PathBuf,
+    #[serde(default, deserialize_with = "read_accounts")]
+    pub accounts: BTreeSet<AccountId>,
+    /// It also reaches every account that these own.
+    #[serde(default)]
+    pub clients: BTreeSet<ClientId>,
+    #[serde(default)]
+    pub read_only: bool,
+    pub webhook: Option<WebhookConfig>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WebhookConfig {
+    pub url: String,
+    pub secret_file: PathBuf,
+    /// The cursor up to which no event is delivered.
+    #[serde(default)]
+    pub after: u64,
+}
+
+impl Config {
+    /// Reads and checks the file.
+    pub fn read(path: &Path) -> Result<Self> {
+        Self::parse(&read_text(path)?, path.parent().unwrap_or(path))
+            .with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn parse(text: &str, folder: &Path) -> Result<Self> {
+        let mut config: Self = toml::from_str(text)?;
+        config.check()?;
+        let mut paths = Vec::from_iter(&mut config.decryption_keys);
+        paths.extend(config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
+        if let Place::Folder(store) = &mut config.store {
+            paths.push(store);
+        }
+        for caller in &mut config.callers {
+            paths.push(&mut caller.token_file);
+            paths.extend(caller.webhook.iter_mut().map(|webhook| &mut webhook.secret_file));
+        }
+        for path in paths {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(
+            self.tls.is_some() || self.listen.ip().is_loopback(),
+            "callers' tokens would cross the network in the clear; add `tls`, or listen on 127.0.0.1"
+        );
+        let mut names = BTreeSet::new();
+        for CallerConfig { name, accounts, clients, .. } in &self.callers {
+            ensure!(is_name(name), "a caller's name is 1 to 64 printable bytes");
+            ensure!(names.insert(name), "two callers are named `{name}`");
+            ensure!(
+                accounts.len() + clients.len() > 0,
+                "give the caller `{name}` some `accounts` or `clients`"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl TryFrom<String> for Place {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        match text.split_once("://") {
+            Some(("postgres" | "postgresql", _)) => Ok(Self::Postgres(text)),
+            // A mistyped database must not become a folder, since each site would then have keys of its own.
+            _ if text.is_empty() || text.contains([':', '=', '@', '$']) => {
+                Err("the store is a folder, or a URL that begins with postgres://")
+            }
+            _ => Ok(Self::Folder(text.into())),
+        }
+    }
+}
+
+fn read_accounts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeSet<AccountId>, D::Error> {
+    let read = |value| match value {
+        toml::Value::String(text) => AccountId::parse(&text),
+        number => AccountId::parse(&number.to_string()),
+    };
+    let values = Vec::<toml::Value>::deserialize(deserializer)?;
+    values.into_iter().map(read).collect::<Result<_, _>>().map_err(serde::de::Error::custom)
+}
+
+pub fn read_text(path: &Path) -> Result<String> {
+    let text = std::fs::read(path).and_then(|bytes| Ok(epochal_input::text(&bytes)?.into_owned()));
+    text.with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SOUND: &str = "listen = '127.0.0.1:0'\nstore = 'data'\n\
+                         [[callers]]\nname = 'a'\ntoken_file = 'a.token'\naccounts = [0, 'EP95-1']\n";
+
+    #[test]
+    fn paths_start_from_the_folder_and_an_account_has_either_form() {
+        let config = Config::parse(SOUND, Path::new("/etc")).unwrap();
+        assert!(matches!(config.store, Place::Folder(folder) if folder == Path::new("/etc/data")));
+        assert_eq!(config.callers[0].accounts, [0, 1].map(AccountId).into());
+    }
+
+    #[test]
+    fn a_mistake_is_refused_by_name() {
+        for (right, wrong, complaint) in [
+            ("127.0.0.1", "0.0.0.0", "in the clear"),
+            ("'data'", "'postgress://db/bank'", "postgres://"),
+            ("'data'", "'host=db user=bank'", "postgres://"),
+            ("'data'", "'$DATABASE_URL'", "postgres://"),
+            ("EP95-1", "EP95-2", "typing error"),
+            ("[0, 'EP95-1']", "[]", "some `accounts`"),
+            ("accounts", "acounts", "unknown field"),
+        ] {
+            let error = Config::parse(&SOUND.replace(right, wrong), Path::new("")).err().unwrap();
+            assert!(error.to_string().contains(complaint), "{error}");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Decides whether a caller may give an order, and makes the operation that carries it out.
+
+use epochal_client::{reference_of, seal};
+use epochal_protocol::{
+    AccountId, Currency, Details, HoldId, Operation, PaymentId, Reference, Refusal, Sender, Transfer, codec,
+};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::events::stream::Stream;
+use crate::ledger::{Ledger, TIMEOUT};
+use crate::order::{Action, Kind, Money, Order, Payee, State};
+use crate::outbox::{Draft, Outbox, Terms};
+use crate::store::keys::{Key, Table};
+
+pub fn fingerprint(order: &Order) -> [u8; 32] {
+    blake3::hash(&codec::encode(order)).into()
+}
+
+pub struct Drafter<'a> {
+    pub ledger: &'a Ledger,
+    pub stream: &'a Stream,
+    pub outbox: &'a Outbox,
+    pub sender: Sender,
+    pub caller: &'a Caller,
+    pub key: &'a str,
+    /// Where the order with that key is stored.
+    pub place: &'a Key,
+}
+
+impl Drafter<'_> {
+    pub async fn draft(&self, order: &Order) -> Result<Draft, Error> {
+        let (transfer, currency) = match &order.action {
+            Action::Pay { from, to, money, reference } | Action::Hold { from, to, money, reference, .. } => {
+                self.outgoing(*from, to, Some(*money), *reference).await?
+            }
+            Action::Message { from, to, reference } => self.outgoing(*from, to, None, *reference).await?,
+            Action::Accept { hold } | Action::Reject { hold } => Box::pin(self.incoming_hold(*hold)).await?,
+            Action::Return { payment, money } => Box::pin(self.way_back(*payment, *money)).await?,
+        };
+        let Transfer { from, to, reference, .. } = transfer;
+        let (kind, bare) = match order.action {
+            Action::Pay { .. } => {
+                (Kind::Pay, Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] })
+            }
+            Action::Hold { seconds, .. } => {
+                (Kind::Hold, Operation::Hold { transfer, counter: None, seconds })
+            }
+            Action::Message { .. } => (Kind::Message, Operation::Message { from, to, reference }),
+            Action::Accept { hold } => (Kind::Accept, Operation::Accept { hold, exchange: None }),
+            Action::Reject { hold } => (Kind::Reject, Operation::Reject { hold }),
+            Action::Return { payment, .. } => {
+                (Kind::Return, Operation::Return { transfer, original: payment })
+            }
+        };
+        let operation = match (&order.reason, &order.details) {
+            (None, None) => bare,
+            (reason, None) => bare.with(Details { reason: reason.clone(), sealed: None }),
+            (reason, Some(text)) => {
+                let banks = [self.ledger.bank_of(from).await?, self.ledger.bank_of(to).await?];
+                let network = self.ledger.client().network().id();
+                let sealed = self.ledger.consult(|directory| {
+                    seal(network, self.sender, bare.clone(), reason.clone(), text, directory, banks)
+                        .map_err(|error| error.to_string())
+                });
+                sealed.await?
+            }
+        };
+        let terms = Terms { fingerprint: fingerprint(order), kind, transfer, currency };
+        if let Action::Return { payment, .. } = order.action
+            && self.outbox.stored(self.place).await?.is_none()
+        {
+            Box::pin(self.prove(payment, terms)).await?;
+        }
+        Ok(Draft { terms, operation, deadline: order.deadline })
+    }
+
+    async fn outgoing(
+        &self,
+        from: AccountId,
+        to: &Payee,
+        money: Option<Money>,
+        reference: Option<Reference>,
+    ) -> Result<(Transfer, Currency), Error> {
+        let (_, currency) = self.ledger.own_account(self.caller, from).await?;
+        let amount = money.map_or(Ok(0), |money| minor_units(money, currency))?;
+        let to = match to {
+            Payee::Account(account) => *account,
+            Payee::Bic(bic) => self.ledger.account_at(bic, currency).await?,
+        };
+        let derived = || reference_of(&format!("{}\0{}\0{}", self.sender, self.caller.name(), self.key));
+        Ok((Transfer { from, to, amount, reference: reference.unwrap_or_else(derived) }, currency))
+    }
+
+    /// The transfer and its currency, if it pays one of the caller's accounts.
+    async fn if_incoming(&self, transfer: Option<Transfer>) -> Result<Option<(Transfer, Currency)>, Error> {
+        let Some(transfer) = transfer else { return Ok(None) };
+        Ok(match self.ledger.account(transfer.to).await? {
+            Some((owner, currency)) if self.caller.reaches(transfer.to, owner) => Some((transfer, currency)),
+            _ => None,
+        })
+    }
+
+    /// The same for what `find` gives. The caller may have heard of it before the gateway has, so only a search after catching up can fail.
+    async fn find_incoming<F>(
+        &self,
+        what: String,
+        find: impl Fn() -> F,
+    ) -> Result<(Transfer, Currency), Error>
+    where
+        F: Future<Output = Result<Option<Transfer>, Error>>,
+    {
+        if let Some(found) = self.if_incoming(find().await?).await? {
+            return Ok(found);
+        }
+        self.stream.catch_up().await?;
+        let unknown = || {
+            Error::NotFound(format!("no account of the caller `{}` has received {what}", self.caller.name()))
+        };
+        self.if_incoming(find().await?).await?.ok_or_else(unknown)
+    }
+
+    async fn incoming_hold(&self, id: HoldId) -> Result<(Transfer, Currency), Error> {
+        let find = || async { Ok(self.stream.hold(id).await?.map(|hold| hold.transfer)) };
+        self.find_incoming(format!("a hold {id}"), find).await
+    }
+
+    async fn way_back(&self, id: PaymentId, money: Option<Money>) -> Result<(Transfer, Currency), Error> {
+        let (paid, currency) =
+            self.find_incoming(format!("a payment {id}"), || self.ledger.payment(id)).await?;
+        let amount = money.map_or(Ok(paid.amount), |money| minor_units(money, currency))?;
+        Ok((Transfer { from: paid.to, to: paid.from, amount, ..paid }, currency))
+    }
+
+    /// Proves a payment to the ledger, which moves no money. The log may outgrow the first proof, but not the second.
+    async fn prove(&self, id: PaymentId, terms: Terms) -> Result<(), Error> {
+        for _ in 0..2 {
+            let operation = self.ledger.client().payment_proof(id, TIMEOUT).await?;
+            let key = Table::Proofs.at(getrandom::u64().expect("the operating system has randomness"));
+            let signed = self.outbox.place(key.clone(), Draft { terms, operation, deadline: None }).await?;
+            match self.outbox.settle(key, signed, TIMEOUT).await?.state {
+                State::Done(_) => return Ok(()),
+                State::Refused(_, why) if why != Refusal::NotProved => {
+                    return Err(Error::Invalid(format!("{id} cannot be returned: {why}")));
+                }
+                _ => {}
+            }
+        }
+        Err(Error::Unavailable(format!("the ledger has not taken the proof of {id}")))
+    }
+}
+
+fn minor_units(money: Money, of_account: Currency) -> Result<u64, Error> {
+    match money {
+        Money { currency, .. } if currency != of_account => {
+            Err(Error::Invalid(format!("the amount is in {currency}, but the account is in {of_account}")))
+        }
+        Money { minor_units: 0, .. } => Err(Error::Invalid("the amount must be above 0".into())),
+        Money { minor_units, .. } => Ok(minor_units),
+    }
+}

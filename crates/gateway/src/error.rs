@@ -1,0 +1,42 @@
+//! Why a call has no answer.
+
+use epochal_protocol::codec::Malformed;
+
+/// Why a call has no answer. After any but [`Unavailable`](Self::Unavailable), the call has sent nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The token is missing or unknown.
+    #[error("send a caller's token in the header `Authorization: Bearer TOKEN`")]
+    Unauthorized,
+    /// The caller may not do that.
+    #[error("{0}")]
+    Forbidden(String),
+    /// There is no such thing, or it is another caller's.
+    #[error("{0}")]
+    NotFound(String),
+    /// The call cannot be carried out as it stands.
+    #[error("{0}")]
+    Invalid(String),
+    /// The idempotency key belongs to another order.
+    #[error("the idempotency key was already used for another order; this one was not sent")]
+    KeyReused,
+    /// The ledger, the store or the signing key did not answer. An order may have been stored, and would then be carried out.
+    #[error("no answer yet, so repeat the same call, with the same idempotency key if it has one ({0})")]
+    Unavailable(String),
+}
+
+impl From<epochal_client::Error> for Error {
+    fn from(error: epochal_client::Error) -> Self {
+        match error {
+            epochal_client::Error::Usage(why) => Self::Invalid(why),
+            epochal_client::Error::Unknown { reason, .. } => Self::Unavailable(reason),
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<Malformed> for Error {
+    fn from(error: Malformed) -> Self {
+        Self::Unavailable(format!("a record of the store is damaged: {error}"))
+    }
+}

@@ -1,0 +1,177 @@
+//! Copies the feeds of the clients that own the callers' accounts into the store.
+//!
+//! A feed's position is written with its events, under one lock. So each event is stored once and in order, however many gateways copy it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_client::{Feed, FeedItem};
+use epochal_protocol::{AccountId, ClientId, MovementKind, Notice, Position, codec};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::error::Error;
+use crate::events::event::{Cursor, Event};
+use crate::events::stream::{Progress, Stream};
+use crate::ledger::Ledger;
+use crate::metrics::Metrics;
+use crate::store::keys::{Lock, Table, Writes, count};
+
+/// The least time from one round to the next, however many callers wait.
+const MIN_GAP: Duration = Duration::from_millis(5);
+/// The pause between rounds while there has been an event within `BUSY_FOR`, and otherwise.
+const BUSY_GAP: Duration = Duration::from_millis(20);
+const BUSY_FOR: Duration = Duration::from_secs(2);
+const IDLE_GAP: Duration = Duration::from_millis(200);
+const FAILURE_GAP: Duration = Duration::from_secs(1);
+/// A silent endpoint holds a poll up for half of this.
+const POLL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Events are committed once there are so many, even if the feed has more.
+const MAX_BATCH: usize = 512;
+
+pub struct Copier {
+    pub stream: Arc<Stream>,
+    pub ledger: Arc<Ledger>,
+    pub metrics: Arc<Metrics>,
+    pub owners: BTreeSet<ClientId>,
+    /// Accounts whose owners are to be followed too, once they are known.
+    pub accounts: BTreeSet<AccountId>,
+}
+
+impl Copier {
+    pub async fn run(mut self) {
+        let (mut feeds, mut busy_until) = (BTreeMap::new(), Instant::now());
+        loop {
+            let (began, last) = (Instant::now(), *self.stream.last.borrow());
+            if let Err(error) = self.round(&mut feeds).await {
+                tracing::warn!(%error, "cannot read new events");
+                self.stream.progress.send_modify(|progress| progress.failure = Some(error));
+                // A feed may have gone past events that were not stored.
+                feeds.clear();
+                sleep(FAILURE_GAP).await;
+                continue;
+            }
+            self.stream.progress.send_replace(Progress { as_of: Some(began), failure: None });
+            let now = Duration::from_micros(epochal_client::now().0);
+            self.metrics.events_as_of.set(now.saturating_sub(began.elapsed()).as_secs() as i64);
+            if *self.stream.last.borrow() > last {
+                busy_until = began + BUSY_FOR;
+            }
+            _ = timeout(if began < busy_until { BUSY_GAP } else { IDLE_GAP }, self.stream.hurry.notified())
+                .await;
+            sleep_until(began + MIN_GAP).await;
+        }
+    }
+
+    /// Copies all that was final when it began.
+    async fn round(&mut self, feeds: &mut BTreeMap<ClientId, Feed>) -> Result<(), Error> {
+        let found = join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await;
+        for (account, found) in self.accounts.clone().into_iter().zip(found) {
+            if let Some((owner, _)) = found? {
+                self.owners.insert(owner);
+                self.accounts.remove(&account);
+            }
+        }
+        for &owner in &self.owners {
+            if let std::collections::btree_map::Entry::Vacant(place) = feeds.entry(owner) {
+                let from = count(self.stream.store.get(Table::Feeds.at(owner.0.into())).await?)?;
+                place.insert(self.ledger.client().feed(owner, Position(from)));
+            }
+        }
+        join_all(feeds.iter_mut().map(|(&owner, feed)| self.copy(owner, feed))).await.into_iter().collect()
+    }
+
+    async fn copy(&self, owner: ClientId, feed: &mut Feed) -> Result<(), Error> {
+        let (mut from, mut events, mut goal) = (feed.position(), Vec::new(), None);
+        loop {
+            for notice in feed.poll_notices(POLL_TIMEOUT).await? {
+                self.add_events(owner, &notice, &mut events).await?;
+            }
+            let is_done = feed.through() >= *goal.get_or_insert(self.ledger.client().seen());
+            if events.len() >= MAX_BATCH || (is_done && !events.is_empty()) {
+                from = self.commit(owner, from..feed.position(), std::mem::take(&mut events)).await?;
+                if from > feed.position() {
+                    *feed = self.ledger.client().feed(owner, from);
+                }
+            }
+            if is_done {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn add_events(
+        &self,
+        owner: ClientId,
+        notice: &Notice,
+        events: &mut Vec<Event>,
+    ) -> Result<(), Error> {
+        let entry = &notice.receipt.entry;
+        let request = entry.request().map(|(request, _)| request);
+        let details = request.and_then(|request| request.details()).map(|it| *it).unwrap_or_default();
+        for FeedItem { account, position, time, movement, .. } in FeedItem::all_of(notice) {
+            let unknown = || Error::Unavailable(format!("the ledger does not show account {account} yet"));
+            events.push(Event {
+                cursor: Cursor::default(),
+                account,
+                owner,
+                currency: self.ledger.account(account).await?.ok_or_else(unknown)?.1,
+                position,
+                time,
+                movement,
+                placed: entry.hold_placed(),
+                reason: details.reason.clone(),
+                sealed: details.sealed.as_ref().and(request).cloned(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Stores the events of these positions, but for those that another gateway has. Returns where the stored feed now ends.
+    async fn commit(
+        &self,
+        owner: ClientId,
+        read: std::ops::Range<Position>,
+        events: Vec<Event>,
+    ) -> Result<Position, Error> {
+        let (feed_key, cursor_key) = (Table::Feeds.at(owner.0.into()), Table::LastCursor.key(&[]));
+        let transaction = self.stream.store.begin(Lock::Events).await?;
+        let mut stored = transaction.get_many(vec![cursor_key.clone(), feed_key.clone()]).await?;
+        let copied_before = Position(count(stored.pop().flatten())?);
+        let (mut last, mut writes) = (Cursor(count(stored.pop().flatten())?), Writes::new());
+        if copied_before < read.start {
+            return Err(Error::Unavailable("the store has lost events that it had confirmed".into()));
+        }
+        for event in events.into_iter().filter(|event| event.position >= copied_before) {
+            last.0 += 1;
+            write(&Event { cursor: last, ..event }, &mut writes);
+        }
+        if read.end > copied_before {
+            writes.extend([
+                (feed_key, Some(codec::encode(&read.end))),
+                (cursor_key, Some(codec::encode(&last))),
+            ]);
+        }
+        transaction.commit(writes).await?;
+        self.stream.last.send_modify(|known| *known = last.max(*known));
+        self.metrics.cursor.set(last.0 as i64);
+        Ok(read.end.max(copied_before))
+    }
+}
+
+/// Adds an event and its rows in the indexes.
+fn write(event: &Event, writes: &mut Writes) {
+    let Event { cursor, account, movement, placed, .. } = event;
+    writes.insert(Table::Events.at(cursor.0), Some(codec::encode(event)));
+    if let Some(reference) = movement.reference {
+        writes.insert(
+            Table::References.key(&[&reference.0, &cursor.0.to_be_bytes()]),
+            Some(codec::encode(cursor)),
+        );
+    }
+    let Some(hold) = movement.hold else { return };
+    let open = Table::OpenHolds.key(&[&hold.0.to_be_bytes(), &account.0.to_be_bytes()]);
+    writes.insert(open, (movement.kind == MovementKind::Hold).then(|| codec::encode(event)));
+    writes.extend(placed.map(|terms| (Table::Holds.at(hold.0), Some(codec::encode(&terms)))));
+}

@@ -1,0 +1,394 @@
+//! The core that every interface calls. Each call names its caller, and reaches only that caller's accounts and keys.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_client::resolver::Waiting;
+use epochal_client::{
+    AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
+};
+use epochal_protocol::{
+    Account, AccountId, AccountStatement, ClientId, Mark, Position, Receipt, Reference, Sender, Time,
+};
+use futures_util::future::try_join_all;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::caller::{Caller, Callers};
+use crate::config::Config;
+use crate::drafting::{Drafter, fingerprint};
+use crate::error::Error;
+use crate::events::copier::Copier;
+use crate::events::stream::Stream;
+use crate::events::{Cursor, Event, Events};
+use crate::ledger::{Ledger, TIMEOUT};
+use crate::metrics::Metrics;
+use crate::order::{Order, State, Status};
+use crate::outbox::{Outbox, Signed, Terms};
+use crate::store::keys::{Key, Table, count};
+use crate::store::records::Records;
+use crate::store::transactions::Store;
+
+const MAX_KEY_BYTES: usize = 255;
+/// How long an order's caller is still kept waiting once the gateway is stopping.
+const LAST_WAIT: Duration = Duration::from_secs(2);
+const SEARCH_PAGE: usize = 1000;
+
+/// In whose name a gateway acts.
+pub struct Identity {
+    /// The client that signs.
+    pub client: ClientId,
+    /// Its key.
+    pub key: SigningKey,
+    /// The keys that open what is sealed to its bank.
+    pub decryption_keys: Vec<DecryptionKey>,
+}
+
+/// An account, with proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Balance {
+    /// Its number.
+    pub id: AccountId,
+    /// Its record.
+    pub account: Account,
+    /// The last entry that it reflects.
+    pub position: Position,
+    /// The ledger's time there.
+    pub time: Time,
+}
+
+impl Balance {
+    fn of(id: AccountId, read: VerifiedBalance) -> Option<Self> {
+        Some(Self { id, account: read.account?, position: read.position, time: read.time })
+    }
+}
+
+/// A running gateway. It is cheap to clone.
+#[derive(Clone)]
+pub struct Gateway(Arc<Parts>);
+
+struct Parts {
+    sender: Sender,
+    decryption_keys: Vec<DecryptionKey>,
+    callers: Callers,
+    ledger: Arc<Ledger>,
+    outbox: Arc<Outbox>,
+    stream: Arc<Stream>,
+    records: Records,
+    metrics: Arc<Metrics>,
+    is_stopping: watch::Sender<bool>,
+}
+
+impl Gateway {
+    /// Opens the store. The gateway works for as long as `tasks` is kept.
+    pub(crate) async fn start(
+        config: &Config,
+        client: Client,
+        Identity { client: id, key, decryption_keys }: Identity,
+        tasks: &mut JoinSet<()>,
+    ) -> anyhow::Result<Self> {
+        let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
+        let store = Store::open(&config.store, client.network().id(), id).await?;
+        let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
+        let outbox = Outbox::start(store.clone(), client, (sender, key), metrics.clone(), tasks);
+        let stream = Arc::new(Stream::new(store.clone()));
+        let copier = Copier {
+            stream: stream.clone(),
+            ledger: ledger.clone(),
+            metrics: metrics.clone(),
+            owners: callers.all.iter().flat_map(Caller::clients).copied().chain([id]).collect(),
+            accounts: callers.all.iter().flat_map(Caller::accounts).copied().collect(),
+        };
+        tasks.spawn(copier.run());
+        let (records, writer) = Records::new(store);
+        tasks.spawn(writer);
+        let is_stopping = watch::Sender::new(false);
+        let parts =
+            Parts { sender, decryption_keys, callers, ledger, outbox, stream, records, metrics, is_stopping };
+        Ok(Self(Arc::new(parts)))
+    }
+
+    /// Every caller in the configuration.
+    pub fn callers(&self) -> &[Caller] {
+        &self.0.callers.all
+    }
+
+    /// The caller with this name.
+    pub fn caller_named(&self, name: &str) -> Option<Caller> {
+        self.callers().iter().find(|caller| caller.name() == name).cloned()
+    }
+
+    /// The caller with this token.
+    pub fn authenticate(&self, token: &str) -> Result<Caller, Error> {
+        self.0.callers.with_token(token).ok_or(Error::Unauthorized)
+    }
+
+    /// Currencies, accounts' owners and the directory.
+    pub fn ledger(&self) -> &Ledger {
+        &self.0.ledger
+    }
+
+    /// An interface's own records in the store.
+    pub fn records(&self, space: &str) -> Records {
+        self.0.records.space(space)
+    }
+
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    pub(crate) fn stop(&self) {
+        self.0.is_stopping.send_replace(true);
+    }
+
+    /// Returns once the gateway has been told to stop.
+    pub async fn stopping(&self) {
+        _ = self.0.is_stopping.subscribe().wait_for(|&is_stopping| is_stopping).await;
+    }
+
+    /// Has the order carried out once, however often it is given under this key, and at whichever gateway of the store.
+    ///
+    /// It waits so long for the outcome, and then says that it is pending. The gateway goes on sending it.
+    pub async fn submit(
+        &self,
+        caller: &Caller,
+        key: &str,
+        order: &Order,
+        wait: Duration,
+    ) -> Result<Status, Error> {
+        let (Parts { ledger, stream, outbox, sender, .. }, place) = (&*self.0, place_of(caller, key)?);
+        let draft = match caller.is_read_only() {
+            true => Err(Error::Forbidden(format!("the caller `{}` may only read", caller.name()))),
+            false => {
+                Drafter { ledger, stream, outbox, sender: *sender, caller, key, place: &place }
+                    .draft(order)
+                    .await
+            }
+        };
+        let signed = match draft {
+            Ok(draft) => outbox.place(place.clone(), draft).await?,
+            // The order may have been sound when it was first given, and an error would then say that it was never sent.
+            Err(error) => outbox.stored(&place).await?.ok_or(error)?,
+        };
+        if signed.terms.fingerprint != fingerprint(order) {
+            return Err(Error::KeyReused);
+        }
+        Ok(self.await_outcome(key, place, signed, wait).await)
+    }
+
+    /// How the order with this key stands, if one has been stored. It waits as [`Self::submit`] does.
+    pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
+        let place = place_of(caller, key)?;
+        let Some(signed) = self.0.outbox.stored(&place).await? else { return Ok(None) };
+        Ok(Some(self.await_outcome(key, place, signed, wait).await))
+    }
+
+    async fn await_outcome(&self, key: &str, place: Key, mut signed: Signed, wait: Duration) -> Status {
+        if signed.state == State::Pending {
+            // A task of its own sends it at once even if the caller does not wait.
+            let (outbox, pending) = (self.0.outbox.clone(), signed.clone());
+            let sending = tokio::spawn(async move { outbox.settle(place, pending, wait.max(TIMEOUT)).await });
+            tokio::select! {
+                biased;
+                settled = sending => signed = settled.ok().and_then(Result::ok).unwrap_or(signed),
+                () = sleep(wait) => {}
+                () = async { self.stopping().await; sleep(LAST_WAIT).await } => {}
+            }
+        }
+        let Signed { terms: Terms { kind, transfer, currency, .. }, request, state } = signed;
+        // Another gateway may have verified it. No balance that this one gives from now on may be older.
+        if let Some(logged) = state.logged() {
+            self.ledger().client().has_seen(logged.position);
+        }
+        Status { key: key.into(), kind, transfer, currency, request: request.id(), state }
+    }
+
+    /// The receipt of an order that has an outcome, under the present committee's certificate.
+    pub async fn receipt(&self, status: &Status) -> Result<Receipt, Error> {
+        let found = self.ledger().client().receipt(status.request, TIMEOUT).await?;
+        Ok(found.ok_or_else(|| Error::Unavailable("no validator has given the receipt".into()))?.receipt())
+    }
+
+    /// The receipt of an entry that names one of the caller's accounts.
+    pub async fn receipt_at(
+        &self,
+        caller: &Caller,
+        account: AccountId,
+        position: Position,
+    ) -> Result<Receipt, Error> {
+        let (owner, _) = self.ledger().own_account(caller, account).await?;
+        let notices = self.ledger().client().feed(owner, position).poll_notices(TIMEOUT).await?;
+        match notices.into_iter().next() {
+            Some(notice)
+                if notice.receipt.entry.position == position && notice.accounts.contains(&account) =>
+            {
+                Ok(notice.receipt)
+            }
+            _ => Err(Error::NotFound(format!("{} has no line at position {position}", account.printed()))),
+        }
+    }
+
+    /// Up to `limit` of the caller's events after a cursor. It waits so long for the first.
+    pub async fn events(
+        &self,
+        caller: &Caller,
+        after: Cursor,
+        limit: usize,
+        wait: Duration,
+    ) -> Result<Events, Error> {
+        let (stream, until) = (&self.0.stream, Instant::now() + wait);
+        let mut last = stream.last.subscribe();
+        if after > *last.borrow() && after > self.last_cursor().await? {
+            return Err(Error::Invalid(format!("this gateway's store never gave the cursor {}", after.0)));
+        }
+        let mut page = stream.page(caller, None, after, limit).await?;
+        while page.events.is_empty() {
+            tokio::select! {
+                biased;
+                () = sleep_until(until) => break,
+                () = self.stopping() => break,
+                _ = last.changed() => page = stream.page(caller, None, page.next, limit).await?,
+            }
+        }
+        Ok(page)
+    }
+
+    /// The cursor of the last event in the store.
+    pub async fn last_cursor(&self) -> Result<Cursor, Error> {
+        Ok(Cursor(count(self.0.stream.store.get(Table::LastCursor.key(&[])).await?)?))
+    }
+
+    /// Waits until the stream has every event that is final now.
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        self.0.stream.catch_up().await
+    }
+
+    /// Whether the stream has caught up once, and the ledger has answered since.
+    pub(crate) fn is_following(&self) -> bool {
+        let progress = self.0.stream.progress.borrow();
+        progress.as_of.is_some() && progress.failure.is_none()
+    }
+
+    /// Opens an event's details, if it has any.
+    pub fn details(&self, event: &Event) -> Option<Result<Vec<u8>, SealError>> {
+        let (request, network) = (event.sealed.as_ref()?, self.ledger().client().network().id());
+        let mut tries = self.0.decryption_keys.iter().map(|key| key.open(network, request));
+        Some(
+            tries
+                .find(|opened| *opened != Err(SealError::NotARecipient))
+                .unwrap_or(Err(SealError::NotARecipient)),
+        )
+    }
+
+    /// All the caller's events with this reference that are final now.
+    pub async fn search(&self, caller: &Caller, reference: Reference) -> Result<Vec<Event>, Error> {
+        self.catch_up().await?;
+        self.search_so_far(caller, reference).await
+    }
+
+    /// Those of them that the stream has already. It asks no validator.
+    pub async fn search_so_far(&self, caller: &Caller, reference: Reference) -> Result<Vec<Event>, Error> {
+        let (mut found, mut after) = (Vec::new(), Cursor(0));
+        loop {
+            let Events { events, next } = self.search_page(caller, reference, after, SEARCH_PAGE).await?;
+            let is_last = events.len() < SEARCH_PAGE;
+            found.extend(events);
+            if is_last {
+                return Ok(found);
+            }
+            after = next;
+        }
+    }
+
+    /// One page of those.
+    pub async fn search_page(
+        &self,
+        caller: &Caller,
+        reference: Reference,
+        after: Cursor,
+        limit: usize,
+    ) -> Result<Events, Error> {
+        self.0.stream.page(caller, Some(reference), after, limit).await
+    }
+
+    /// The events that placed the caller's holds which are open now, incoming and outgoing.
+    pub async fn open_holds(&self, caller: &Caller) -> Result<Vec<Event>, Error> {
+        self.catch_up().await?;
+        self.0.stream.open_holds(caller).await
+    }
+
+    /// One of the caller's accounts.
+    pub async fn balance(&self, caller: &Caller, id: AccountId) -> Result<Balance, Error> {
+        self.ledger().own_account(caller, id).await?;
+        Balance::of(id, self.ledger().client().balance(id, TIMEOUT).await?)
+            .ok_or_else(|| Error::NotFound(format!("there is no account {}", id.printed())))
+    }
+
+    /// All of them, in the order of their numbers. Each is read by itself, so they may be of different positions.
+    pub async fn balances(&self, caller: &Caller) -> Result<Vec<Balance>, Error> {
+        let (client, named) = (self.ledger().client(), caller.accounts());
+        let reads = try_join_all(named.iter().map(|&id| client.balance(id, TIMEOUT))).await?;
+        let mut all = BTreeMap::from_iter(named.iter().copied().zip(reads));
+        for &owner in caller.clients() {
+            let mut from = Some(AccountId(0));
+            while let Some(first) = from {
+                let page = client.balances(owner, first, TIMEOUT).await?.items;
+                from = page.last().map(|(id, _)| id.next());
+                all.extend(page);
+            }
+        }
+        Ok(all.into_iter().filter_map(|(id, read)| Balance::of(id, read)).collect())
+    }
+
+    /// The proved statement of a period. It reads all of the account's lines after the mark.
+    pub async fn statement(
+        &self,
+        caller: &Caller,
+        id: AccountId,
+        mark: Mark,
+        since: Option<Time>,
+        until: Option<Time>,
+    ) -> Result<AccountStatement, Error> {
+        self.ledger().own_account(caller, id).await?;
+        let mut statement = self.ledger().client().proved_statement(id, mark, TIMEOUT).await.map_err(
+            |error| match error {
+                StatementError::Call(error) => error.into(),
+                error if mark == Mark::default() => Error::Unavailable(error.to_string()),
+                error => Error::Invalid(error.to_string()),
+            },
+        )?;
+        if let Some(until) = until {
+            statement = statement.before(until).map_err(|why| Error::Invalid(why.to_string()))?;
+        }
+        if let Some(since) = since {
+            statement = statement.since(since).map_err(|why| Error::Invalid(why.to_string()))?;
+        }
+        Ok(statement)
+    }
+
+    /// The payments that wait to be netted from the caller's accounts, oldest first.
+    pub async fn queued(&self, caller: &Caller) -> Result<Vec<Waiting>, Error> {
+        let mut queued = Vec::new();
+        for Balance { id, .. } in self.balances(caller).await? {
+            queued.extend(self.ledger().client().queued(id, TIMEOUT).await?.items);
+        }
+        queued.sort_by_key(|waiting| waiting.payment.position);
+        Ok(queued)
+    }
+
+    /// The allowances and the approval rule of one of the caller's accounts.
+    pub async fn limits(&self, caller: &Caller, id: AccountId) -> Result<AccountLimits, Error> {
+        self.ledger().own_account(caller, id).await?;
+        Ok(self.ledger().client().limits(id, TIMEOUT).await?)
+    }
+}
+
+/// Where the order with a caller's idempotency key is stored. No name has a zero byte, so no two callers share a place.
+fn place_of(caller: &Caller, key: &str) -> Result<Key, Error> {
+    if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+        return Err(Error::Invalid(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
+    }
+    Ok(Table::Orders.key(&[caller.name().as_bytes(), &[0], key.as_bytes()]))
+}

@@ -1,0 +1,65 @@
+//! What every HTTP interface shares: who is calling, and how an error is told.
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::request::Parts;
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::gateway::Gateway;
+
+impl FromRequestParts<Gateway> for Caller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Error> {
+        match parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' ')) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
+                gateway.authenticate(token.trim())
+            }
+            _ => Err(Error::Unauthorized),
+        }
+    }
+}
+
+/// Why a call has no answer.
+#[derive(Serialize, ToSchema)]
+pub struct Problem {
+    error: ProblemCode,
+    /// The cause, and what to do.
+    message: String,
+}
+
+/// After `unavailable` (503), an order may yet be carried out, so repeat the call. After any other, the call has sent nothing.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ProblemCode {
+    Invalid,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    KeyReused,
+    Unavailable,
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let (status, error, header) = match self {
+            Self::Invalid(_) => (StatusCode::BAD_REQUEST, ProblemCode::Invalid, None),
+            Self::Unauthorized => {
+                (StatusCode::UNAUTHORIZED, ProblemCode::Unauthorized, Some((WWW_AUTHENTICATE, "Bearer")))
+            }
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, ProblemCode::Forbidden, None),
+            Self::NotFound(_) => (StatusCode::NOT_FOUND, ProblemCode::NotFound, None),
+            Self::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, ProblemCode::KeyReused, None),
+            Self::Unavailable(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, ProblemCode::Unavailable, Some((RETRY_AFTER, "1")))
+            }
+        };
+        (status, AppendHeaders(header), Json(Problem { error, message: self.to_string() })).into_response()
+    }
+}

@@ -1,0 +1,171 @@
+//! Balances, statements, and the receipts of their lines.
+
+use axum::Json;
+use axum::extract::State;
+use epochal_input::parse_time;
+use epochal_protocol::{AccountId, PaymentId};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::gateway::{Balance, Gateway};
+use crate::http::Problem;
+use crate::json::input::{Named, Options, field, optional};
+use crate::json::views::{self, Movement};
+
+/// An account. Amounts are in major units.
+#[derive(Serialize, ToSchema)]
+pub struct Account {
+    #[schema(example = "EP95-1")]
+    account: String,
+    currency: String,
+    /// What can be spent.
+    balance: String,
+    /// What its open holds have set aside, besides that.
+    held: String,
+    debits_frozen: bool,
+    credits_frozen: bool,
+    closed: bool,
+    /// The last entry of the log that it reflects.
+    position: u64,
+    /// The ledger's time there.
+    #[schema(format = DateTime)]
+    time: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Accounts {
+    accounts: Vec<Account>,
+}
+
+impl Account {
+    async fn new(gateway: &Gateway, Balance { id, account, position, time }: Balance) -> Result<Self, Error> {
+        let currency = gateway.ledger().currency(account.currency).await?;
+        Ok(Self {
+            account: id.printed(),
+            currency: account.currency.to_string(),
+            balance: currency.format(account.balance.into()),
+            held: currency.format(account.held.into()),
+            debits_frozen: account.frozen.debits,
+            credits_frozen: account.frozen.credits,
+            closed: account.closed,
+            position: position.0,
+            time: views::time(time),
+        })
+    }
+}
+
+/// List the caller's accounts, with their balances
+#[utoipa::path(get, path = "/v1/accounts", tag = "accounts", responses(
+    (status = 200, description = "The accounts", body = Accounts),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn list_accounts(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Accounts>, Error> {
+    let mut accounts = Vec::new();
+    for balance in gateway.balances(&caller).await? {
+        accounts.push(Account::new(&gateway, balance).await?);
+    }
+    Ok(Json(Accounts { accounts }))
+}
+
+/// Read a balance
+#[utoipa::path(get, path = "/v1/accounts/{account}", tag = "accounts", params(("account" = String, Path)), responses(
+    (status = 200, description = "The account", body = Account),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn get_account(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Named(account): Named,
+) -> Result<Json<Account>, Error> {
+    let balance = gateway.balance(&caller, field("account", &account, AccountId::parse)?).await?;
+    Account::new(&gateway, balance).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Period {
+    /// The first moment of the period, such as `2027-01-31` or `2027-01-31T17:00:00Z`.
+    since: Option<String>,
+    /// The first moment after it, which must have passed.
+    until: Option<String>,
+    /// The `mark` of an earlier statement, after which this one begins. Without one, the gateway reads the account's whole history.
+    mark: Option<String>,
+}
+
+/// A statement. It is proved that each line happened, that each balance is true, and that no line is left out.
+#[derive(Serialize, ToSchema)]
+pub struct Statement {
+    account: String,
+    currency: String,
+    /// The balance before the first line.
+    opening: String,
+    /// The balance after the last line.
+    closing: String,
+    /// Where it ends. Keep it for the next statement.
+    mark: String,
+    lines: Vec<Line>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Line {
+    #[serde(flatten)]
+    movement: Movement,
+    /// The balance afterwards.
+    balance: String,
+}
+
+/// Read a proved statement
+#[utoipa::path(get, path = "/v1/accounts/{account}/statement", tag = "accounts", params(("account" = String, Path), Period), responses(
+    (status = 200, description = "The statement", body = Statement),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn get_statement(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Named(account): Named,
+    Options(period): Options<Period>,
+) -> Result<Json<Statement>, Error> {
+    let id = field("account", &account, AccountId::parse)?;
+    let (since, until) =
+        (optional("since", &period.since, parse_time)?, optional("until", &period.until, parse_time)?);
+    let mark = optional("mark", &period.mark, str::parse)?.unwrap_or_default();
+    let statement = gateway.statement(&caller, id, mark, since, until).await?;
+    let currency = gateway.ledger().currency(gateway.ledger().own_account(&caller, id).await?.1).await?;
+    let lines = statement.lines.iter().map(|line| Line {
+        movement: Movement::new(&line.movement, (line.position, line.time), id, &currency),
+        balance: currency.format(line.balance.into()),
+    });
+    Ok(Json(Statement {
+        account: id.printed(),
+        currency: currency.currency.to_string(),
+        opening: currency.format(statement.opening.into()),
+        closing: currency.format(statement.closing.into()),
+        mark: statement.mark.to_string(),
+        lines: lines.collect(),
+    }))
+}
+
+/// Saved as a file, this is what `epochal receipt verify` takes.
+#[derive(Serialize, ToSchema)]
+pub struct Receipt {
+    /// The whole entry and the proof that it is final, in Base64.
+    receipt: String,
+}
+
+/// Fetch the receipt of an event or of a statement's line
+#[utoipa::path(get, path = "/v1/accounts/{account}/receipts/{id}", tag = "accounts", params(("account" = String, Path), ("id" = String, Path)), responses(
+    (status = 200, description = "The receipt, under the present committee's certificate", body = Receipt),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn get_receipt(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Named((account, id)): Named<(String, String)>,
+) -> Result<Json<Receipt>, Error> {
+    let (account, id) =
+        (field("account", &account, AccountId::parse)?, field("id", &id, str::parse::<PaymentId>)?);
+    Ok(Json(Receipt { receipt: views::receipt(&gateway.receipt_at(&caller, account, id.position).await?) }))
+}

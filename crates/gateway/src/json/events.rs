@@ -1,0 +1,240 @@
+//! The stream of events, the search by reference, and open holds.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::sse::{self, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use epochal_input::parse_reference;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::events::{self, Cursor};
+use crate::gateway::Gateway;
+use crate::http::Problem;
+use crate::json::input::{self, Options, field, number, optional};
+use crate::json::views::{self, Movement};
+
+const DEFAULT_PAGE: usize = 100;
+const MAX_PAGE: usize = 1000;
+
+/// Something that happened to one of the caller's accounts. Its `id` and its `account` together name it for good.
+#[derive(Serialize, ToSchema)]
+pub struct Event {
+    /// Its place in the stream.
+    cursor: String,
+    /// The caller's account.
+    account: String,
+    #[serde(flatten)]
+    movement: Movement,
+    /// When the hold that it placed expires.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false, format = DateTime)]
+    expires: Option<String>,
+    /// Whether that hold asks its payee for a payment in return. The gateway cannot accept such a hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    is_exchange: Option<bool>,
+    /// The reason code that came with it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    reason: Option<String>,
+    /// The sealed details, opened, if they are text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    details: Option<String>,
+    /// The same in Base64, if they are not text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    details_base64: Option<String>,
+    /// Why the sealed details do not open.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    details_error: Option<String>,
+}
+
+impl Event {
+    pub async fn new(gateway: &Gateway, event: &events::Event) -> Result<Self, Error> {
+        let currency = gateway.ledger().currency(event.currency).await?;
+        let (details, details_base64, details_error) =
+            match gateway.details(event).map(|it| it.map(String::from_utf8)) {
+                None => (None, None, None),
+                Some(Ok(Ok(text))) => (Some(text), None, None),
+                Some(Ok(Err(binary))) => (None, Some(BASE64_STANDARD.encode(binary.as_bytes())), None),
+                Some(Err(why)) => (None, None, Some(why.to_string())),
+            };
+        Ok(Self {
+            cursor: event.cursor.0.to_string(),
+            account: event.account.printed(),
+            movement: Movement::new(&event.movement, (event.position, event.time), event.account, &currency),
+            expires: event.placed.map(|hold| views::time(hold.expires)),
+            is_exchange: event.placed.map(|hold| hold.counter.is_some()),
+            reason: event.reason.clone(),
+            details,
+            details_base64,
+            details_error,
+        })
+    }
+
+    async fn all(gateway: &Gateway, events: &[events::Event]) -> Result<Vec<Self>, Error> {
+        let mut all = Vec::with_capacity(events.len());
+        for event in events {
+            all.push(Self::new(gateway, event).await?);
+            // Opening a page of details takes long enough to hold payments up.
+            tokio::task::consume_budget().await;
+        }
+        Ok(all)
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Events {
+    /// The oldest is first.
+    events: Vec<Event>,
+    /// The `after` of the next page. Store it together with what you did about these events.
+    next: String,
+}
+
+impl Events {
+    async fn new(gateway: &Gateway, page: events::Events) -> Result<Json<Self>, Error> {
+        Ok(Json(Self { events: Event::all(gateway, &page.events).await?, next: page.next.0.to_string() }))
+    }
+}
+
+fn cursor(after: &Option<String>) -> Result<Cursor, Error> {
+    Ok(Cursor(optional("after", after, number)?.unwrap_or(0)))
+}
+
+fn limit(limit: Option<usize>) -> Result<usize, Error> {
+    match limit.unwrap_or(DEFAULT_PAGE) {
+        limit @ 1..=MAX_PAGE => Ok(limit),
+        _ => Err(Error::Invalid(format!("limit: it is from 1 to {MAX_PAGE}"))),
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// The cursor after which to begin. Without one, it begins with the accounts' first event.
+    after: Option<String>,
+    /// The most events to give: 100 by default, and at most 1,000.
+    limit: Option<usize>,
+    /// How many seconds to wait for a first event: 0 by default, and at most 60.
+    wait: Option<u32>,
+}
+
+/// Read the caller's events from a cursor
+///
+/// Each comes once, and those of one account come in the log's order. A page that is not full has all that was final when the call began.
+#[utoipa::path(get, path = "/v1/events", tag = "events", params(Page), responses(
+    (status = 200, description = "A page of events", body = Events),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn list_events(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(asked): Options<Page>,
+) -> Result<Json<Events>, Error> {
+    let (after, limit, wait) =
+        (cursor(&asked.after)?, limit(asked.limit)?, input::wait(asked.wait.unwrap_or(0))?);
+    let mut page = gateway.events(&caller, after, limit, Duration::ZERO).await?;
+    if page.events.len() < limit {
+        gateway.catch_up().await?;
+        let wait = if page.events.is_empty() { wait } else { Duration::ZERO };
+        let rest = gateway.events(&caller, page.next, limit - page.events.len(), wait).await?;
+        page.events.extend(rest.events);
+        page.next = rest.next;
+    }
+    Events::new(&gateway, page).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Start {
+    /// The cursor after which to begin. The header `Last-Event-ID` takes its place.
+    after: Option<String>,
+}
+
+/// Follow the caller's events, as server-sent events
+#[utoipa::path(get, path = "/v1/events/stream", tag = "events", params(Start), responses(
+    (status = 200, description = "Each message's `data` is an `Event`, and its `id` is that event's cursor", body = String, content_type = "text/event-stream"),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn stream_events(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(start): Options<Start>,
+    headers: HeaderMap,
+) -> Result<Response, Error> {
+    let resumed = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
+    // The first page is read now, so that a wrong cursor gets an error.
+    let first = gateway.events(&caller, cursor(&resumed.or(start.after))?, MAX_PAGE, Duration::ZERO).await?;
+    let pages =
+        stream::try_unfold((gateway.clone(), caller, first), |(gateway, caller, mut page)| async move {
+            if page.events.is_empty() {
+                page = gateway.events(&caller, page.next, MAX_PAGE, Duration::from_secs(60)).await?;
+            }
+            let events = Event::all(&gateway, &std::mem::take(&mut page.events)).await?;
+            let messages = events
+                .into_iter()
+                .map(|event| Ok(sse::Event::default().id(&event.cursor).json_data(event)?));
+            Ok::<_, axum::BoxError>(Some((stream::iter(messages), (gateway, caller, page))))
+        });
+    let messages = pages.try_flatten().map_err(|error: axum::BoxError| error);
+    let messages = messages.take_until(async move { gateway.stopping().await });
+    Ok(Sse::new(messages).keep_alive(KeepAlive::default()).into_response())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Search {
+    /// A UUID, with or without its hyphens.
+    reference: String,
+    /// The `next` of the page before.
+    after: Option<String>,
+    /// The most events to give: 100 by default, and at most 1,000.
+    limit: Option<usize>,
+}
+
+/// Find the caller's events by their reference
+///
+/// A hold's answer and a payment's returns keep its reference. What the ledger refused moved nothing, so it has no event.
+#[utoipa::path(get, path = "/v1/search", tag = "events", params(Search), responses(
+    (status = 200, description = "A page of events. One that is not full has all that was final when the call began", body = Events),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn search(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(asked): Options<Search>,
+) -> Result<Json<Events>, Error> {
+    let reference = field("reference", &asked.reference, parse_reference)?;
+    let (after, limit) = (cursor(&asked.after)?, limit(asked.limit)?);
+    gateway.catch_up().await?;
+    Events::new(&gateway, gateway.search_page(&caller, reference, after, limit).await?).await
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Holds {
+    /// The events that placed them, oldest first.
+    holds: Vec<Event>,
+}
+
+/// List the caller's open holds, incoming and outgoing
+#[utoipa::path(get, path = "/v1/holds", tag = "events", responses(
+    (status = 200, description = "The open holds", body = Holds),
+    (status = "default", description = "No answer", body = Problem),
+))]
+pub async fn list_holds(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Holds>, Error> {
+    Ok(Json(Holds { holds: Event::all(&gateway, &gateway.open_holds(&caller).await?).await? }))
+}

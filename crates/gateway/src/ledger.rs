@@ -1,0 +1,178 @@
+//! Proved facts that many calls need. All but the directory never change, so they are read once.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_client::Client;
+use epochal_protocol::{
+    AccountId, ClientId, Currency, CurrencyStatus, MemberDirectory, MemberId, PaymentId, Transfer, is_bic,
+};
+use parking_lot::RwLock;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::order::Money;
+
+/// How long each read of the ledger may take.
+pub const TIMEOUT: Duration = Duration::from_secs(10);
+const DIRECTORY_LIFE: Duration = Duration::from_secs(1);
+const MAX_FACTS: usize = 1 << 20;
+
+/// The ledger, as the gateway has verified it. Its public calls do not ask who the caller is.
+pub struct Ledger {
+    client: Client,
+    accounts: Facts<AccountId, (ClientId, Currency)>,
+    members: Facts<ClientId, MemberId>,
+    currencies: Facts<Currency, CurrencyStatus>,
+    /// With the time at which its reading began.
+    directory: Mutex<Option<(Instant, Arc<MemberDirectory>)>>,
+}
+
+struct Facts<K, V>(RwLock<HashMap<K, V>>);
+
+impl<K: Eq + Hash, V: Copy> Facts<K, V> {
+    /// An absence is not kept, since the thing may yet be made.
+    async fn get<F>(&self, key: K, read: impl FnOnce() -> F) -> Result<Option<V>, Error>
+    where
+        F: Future<Output = Result<Option<V>, epochal_client::Error>>,
+    {
+        if let Some(&known) = self.0.read().get(&key) {
+            return Ok(Some(known));
+        }
+        let found = Box::pin(read()).await?;
+        let mut facts = self.0.write();
+        if facts.len() >= MAX_FACTS {
+            facts.clear();
+        }
+        facts.extend(found.map(|value| (key, value)));
+        Ok(found)
+    }
+}
+
+/// The form in which the directory lists a BIC, or `None` if the text is not one.
+pub fn long_bic(text: &str) -> Option<String> {
+    Some(text.to_ascii_uppercase() + if text.len() == 8 { "XXX" } else { "" }).filter(|bic| is_bic(bic))
+}
+
+impl Ledger {
+    pub(crate) fn new(client: Client) -> Self {
+        Self {
+            client,
+            accounts: Facts(RwLock::default()),
+            members: Facts(RwLock::default()),
+            currencies: Facts(RwLock::default()),
+            directory: Mutex::default(),
+        }
+    }
+
+    /// The SDK's client, for any other proved read.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// An account's owner and currency, if it has been opened.
+    pub async fn account(&self, id: AccountId) -> Result<Option<(ClientId, Currency)>, Error> {
+        let read = || async {
+            Ok(self.client.balance(id, TIMEOUT).await?.account.map(|it| (it.owner, it.currency)))
+        };
+        self.accounts.get(id, read).await
+    }
+
+    /// The same for an account of the caller's. The error does not show whether anyone else has it.
+    pub async fn own_account(&self, caller: &Caller, id: AccountId) -> Result<(ClientId, Currency), Error> {
+        match self.account(id).await? {
+            Some((owner, currency)) if caller.reaches(id, owner) => Ok((owner, currency)),
+            _ => Err(Error::Forbidden(format!(
+                "the caller `{}` has no account {}",
+                caller.name(),
+                id.printed()
+            ))),
+        }
+    }
+
+    /// The bank at which an account is kept.
+    pub async fn bank_of(&self, account: AccountId) -> Result<MemberId, Error> {
+        let unknown = || Error::Invalid(format!("there is no account {}", account.printed()));
+        let (owner, _) = self.account(account).await?.ok_or_else(unknown)?;
+        let read = || async { self.client.member_of(owner, TIMEOUT).await.map(Some) };
+        self.members.get(owner, read).await?.ok_or_else(unknown)
+    }
+
+    /// A currency as it was when it was first read, so only its decimals can be relied on.
+    pub async fn currency(&self, code: Currency) -> Result<CurrencyStatus, Error> {
+        let found = self.currencies.get(code, || self.client.currency(code, TIMEOUT)).await?;
+        found.ok_or_else(|| Error::Invalid(format!("the ledger has no currency {code}")))
+    }
+
+    /// Reads an amount in major units, such as `2.50`. It never rounds.
+    pub async fn money(&self, amount: &str, currency: &str) -> Result<Money, Error> {
+        let status = self.currency(currency.parse().map_err(Error::Invalid)?).await?;
+        Ok(Money { minor_units: status.parse(amount).map_err(Error::Invalid)?, currency: status.currency })
+    }
+
+    /// The directory, as it was at most a second ago.
+    pub async fn directory(&self) -> Result<Arc<MemberDirectory>, Error> {
+        self.directory_within(DIRECTORY_LIFE).await
+    }
+
+    async fn directory_within(&self, age: Duration) -> Result<Arc<MemberDirectory>, Error> {
+        let asked = Instant::now();
+        let late = |_| Error::Unavailable("no validator has given the directory".into());
+        let mut kept = timeout(TIMEOUT, self.directory.lock()).await.map_err(late)?;
+        match &*kept {
+            Some((read, directory)) if *read + age >= asked => Ok(directory.clone()),
+            _ => {
+                let began = Instant::now();
+                let directory = Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?);
+                Ok(kept.insert((began, directory)).1.clone())
+            }
+        }
+    }
+
+    /// Looks something up in the directory. Only a fresh copy can make that fail.
+    pub(crate) async fn consult<T>(
+        &self,
+        find: impl Fn(&MemberDirectory) -> Result<T, String>,
+    ) -> Result<T, Error> {
+        if let Ok(found) = find(&*self.directory().await?) {
+            return Ok(found);
+        }
+        find(&*self.directory_within(Duration::ZERO).await?).map_err(Error::Invalid)
+    }
+
+    /// The account at which the bank with this BIC is paid in a currency.
+    pub async fn account_at(&self, bic: &str, currency: Currency) -> Result<AccountId, Error> {
+        let long = long_bic(bic).ok_or_else(|| Error::Invalid(format!("`{bic}` is not a BIC")))?;
+        self.consult(|directory| {
+            let bank = directory.members.iter().find(|listing| listing.bic.as_ref() == Some(&long));
+            let accounts = &bank.ok_or_else(|| format!("no bank has the BIC {long}"))?.accounts;
+            let listed = accounts.iter().find(|listed| listed.currency == currency);
+            Ok(listed
+                .ok_or_else(|| format!("{long} has listed no settlement account in {currency}"))?
+                .account)
+        })
+        .await
+    }
+
+    /// The BIC of an account's bank, in its long form.
+    pub async fn bic_of(&self, account: AccountId) -> Result<Option<String>, Error> {
+        let bank = self.bank_of(account).await?;
+        let find = |directory: Arc<MemberDirectory>| directory.member(bank)?.bic.clone();
+        match find(self.directory().await?) {
+            None => Ok(find(self.directory_within(Duration::ZERO).await?)),
+            listed => Ok(listed),
+        }
+    }
+
+    /// The payment with this id, if it was made.
+    pub(crate) async fn payment(&self, id: PaymentId) -> Result<Option<Transfer>, Error> {
+        if !(1..=self.client.seen().0).contains(&id.position.0) {
+            return Ok(None);
+        }
+        Ok(self.client.log(id.position, 1, TIMEOUT).await?.first().and_then(|entry| entry.payment(id.index)))
+    }
+}

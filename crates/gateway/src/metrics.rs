@@ -1,0 +1,65 @@
+//! What the gateway tells Prometheus.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+pub struct Metrics {
+    pub responses: Family<[(&'static str, u16); 1], Counter>,
+    pub signed: Counter,
+    pub commits: Counter,
+    pub storing: Histogram,
+    pub settling: Histogram,
+    pub overdue: Gauge,
+    pub cursor: Gauge,
+    pub events_as_of: Gauge,
+    pub webhook_failures: Family<[(&'static str, String); 1], Counter>,
+    registry: Registry,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+            registry.register(name, help, metric.clone());
+            metric
+        }
+        let mut registry = Registry::with_prefix("epochal_gateway");
+        let (to, times) = (&mut registry, || Histogram::new(exponential_buckets(0.000_312_5, 2.0, 16)));
+        Self {
+            responses: add(to, "responses", "Answers, by their HTTP status", Family::default()),
+            signed: add(to, "signed", "Requests that were signed and stored", Counter::default()),
+            commits: add(to, "commits", "Group commits of orders", Counter::default()),
+            storing: add(to, "storing_seconds", "The time to queue, sign and store an order", times()),
+            settling: add(to, "settling_seconds", "The time from sending an order to its receipt", times()),
+            overdue: add(
+                to,
+                "overdue_orders",
+                "Orders pending for over a second, up to 4,096",
+                Gauge::default(),
+            ),
+            cursor: add(to, "cursor", "The cursor of the last event", Gauge::default()),
+            events_as_of: add(
+                to,
+                "events_as_of_seconds",
+                "When the stream last had every event",
+                Gauge::default(),
+            ),
+            webhook_failures: add(
+                to,
+                "webhook_failures",
+                "Deliveries that failed, by caller",
+                Family::default(),
+            ),
+            registry,
+        }
+    }
+
+    pub fn text(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+            .expect("a string takes any text");
+        text
+    }
+}

@@ -1,0 +1,128 @@
+//! What a caller asks the gateway to sign, and what came of it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{
+    AccountId, Currency, HoldId, PaymentId, Position, Reference, Refusal, RequestId, Time, Transfer,
+};
+
+/// An amount in a currency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Money {
+    /// Such as cents.
+    pub minor_units: u64,
+    /// It must be the paying account's.
+    pub currency: Currency,
+}
+
+/// Whom an order addresses.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum Payee {
+    /// That account.
+    Account(AccountId),
+    /// The settlement account, in the payer's currency, of the bank with this BIC of 8 or 11 characters.
+    Bic(String),
+}
+
+/// What an order does. A reference that is left out follows from the idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[allow(missing_docs, reason = "the fields are those of the ledger's operations")]
+pub enum Action {
+    /// Makes a transfer.
+    Pay { from: AccountId, to: Payee, money: Money, reference: Option<Reference> },
+    /// Sets money aside for the payee to accept or reject within so many seconds.
+    Hold { from: AccountId, to: Payee, money: Money, reference: Option<Reference>, seconds: u32 },
+    /// Settles an incoming hold.
+    Accept { hold: HoldId },
+    /// Gives an incoming hold back.
+    Reject { hold: HoldId },
+    /// Pays back part of an incoming payment, or all of it.
+    Return { payment: PaymentId, money: Option<Money> },
+    /// Carries a reason or details, and moves no money.
+    Message { from: AccountId, to: Payee, reference: Option<Reference> },
+}
+
+/// All that an idempotency key stands for. An order that differs in any field is another order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Order {
+    /// What it does.
+    pub action: Action,
+    /// A code such as `AC04`, which every validator can read.
+    pub reason: Option<String>,
+    /// What the gateway seals to the two banks and the overseer.
+    pub details: Option<Vec<u8>>,
+    /// From this time on, the ledger can only refuse it.
+    pub deadline: Option<Time>,
+}
+
+impl From<Action> for Order {
+    fn from(action: Action) -> Self {
+        Self { action, reason: None, details: None, deadline: None }
+    }
+}
+
+/// Which action an order has.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, utoipa::ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = OrderKind)]
+#[allow(missing_docs, reason = "the variants are those of `Action`")]
+pub enum Kind {
+    Pay,
+    Hold,
+    Accept,
+    Reject,
+    Return,
+    Message,
+}
+
+/// How an order stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Its idempotency key.
+    pub key: String,
+    /// What it does.
+    pub kind: Kind,
+    /// Its accounts, amount and reference. Those of an acceptance or a rejection are the hold's.
+    pub transfer: Transfer,
+    /// The currency of that amount.
+    pub currency: Currency,
+    /// The request that carries it. While it is pending, that can change.
+    pub request: RequestId,
+    /// What came of it.
+    pub state: State,
+}
+
+/// What came of an order. All but `Pending` are certified, and final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum State {
+    /// It is stored, and the gateway sends it until it has an outcome.
+    Pending,
+    /// It was carried out.
+    Done(Logged),
+    /// The ledger refused it.
+    Refused(Logged, Refusal),
+    /// A void got its sequence.
+    CalledOff(Logged),
+}
+
+/// The entry that decided an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Logged {
+    /// Its position. A payment's id is this, with the index 0.
+    pub position: Position,
+    /// Its time.
+    pub time: Time,
+    /// The hold that it placed or resolved, and that hold's deadline.
+    pub hold: Option<(HoldId, Time)>,
+}
+
+impl State {
+    /// The entry that decided it, unless it is pending.
+    pub fn logged(self) -> Option<Logged> {
+        match self {
+            Self::Pending => None,
+            Self::Done(logged) | Self::Refused(logged, _) | Self::CalledOff(logged) => Some(logged),
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! Ties each idempotency key to one signed request, for all the gateways on a store.
+//!
+//! The ledger runs each sequence once, so an order is carried out twice only if two requests are sent for it and both get an entry.
+//! These rules prevent that:
+//!
+//! - An order is looked up, signed and stored under one lock, and a request is sent only once the store has it.
+//! - A stored request is replaced only when a receipt shows that another request got its sequence.
+//!
+//! The sequences come from the store, in the same transaction, so a crash leaves no gap. Whichever gateway is up sends what is pending.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_client::{Client, SignError, Signer, SigningKey, VerifiedReceipt};
+use epochal_protocol::{
+    Currency, Operation, Outcome, Refusal, Request, Sender, Sequence, Time, Transfer, codec,
+};
+use futures_util::future::join_all;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep};
+
+use crate::error::Error;
+use crate::ledger::TIMEOUT;
+use crate::metrics::Metrics;
+use crate::order::{Kind, Logged, State};
+use crate::store::keys::{Key, Lock, Table, Value, Writes, count};
+use crate::store::transactions::Store;
+
+/// The most orders in one commit.
+const MAX_BATCH: usize = 1024;
+/// A hardware module takes milliseconds for each signature, and the lock is held meanwhile.
+const MAX_BATCH_IN_MODULE: usize = 32;
+/// Outcomes are gathered for this long. No caller waits for their commit.
+const OUTCOMES_GAP: Duration = Duration::from_millis(20);
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+/// The most pending orders that one sweep sends, and the time that it gives them.
+const MAX_SWEPT: usize = 4096;
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What an order's status says of it, whichever request carries it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    /// The hash of the order as its caller gave it, since a BIC's account can change and no two seals are alike.
+    pub fingerprint: [u8; 32],
+    pub kind: Kind,
+    pub transfer: Transfer,
+    pub currency: Currency,
+}
+
+/// An order that is ready to be signed.
+pub struct Draft {
+    pub terms: Terms,
+    pub operation: Operation,
+    pub deadline: Option<Time>,
+}
+
+/// An order as it is stored.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Signed {
+    pub terms: Terms,
+    pub request: Request,
+    pub state: State,
+}
+
+struct Placing {
+    key: Key,
+    draft: Draft,
+    /// The request that has lost its sequence.
+    lost: Option<Request>,
+}
+
+type Placed = Result<Signed, Error>;
+
+pub struct Outbox {
+    store: Store,
+    client: Client,
+    sender: Sender,
+    key: SigningKey,
+    metrics: Arc<Metrics>,
+    placings: mpsc::Sender<(Placing, oneshot::Sender<Placed>)>,
+    outcomes: mpsc::Sender<(Key, Signed)>,
+    /// Lower sequences may have been used, by another holder of the key if not by a gateway.
+    unused_from: AtomicU64,
+    /// Whether the ledger has been asked for that.
+    has_read_sequences: Mutex<bool>,
+}
+
+impl Outbox {
+    pub fn start(
+        store: Store,
+        client: Client,
+        (sender, key): (Sender, SigningKey),
+        metrics: Arc<Metrics>,
+        tasks: &mut JoinSet<()>,
+    ) -> Arc<Self> {
+        let ((placings, unsigned), (outcomes, unwritten)) =
+            (mpsc::channel(MAX_BATCH), mpsc::channel(64 * MAX_BATCH));
+        let (unused_from, has_read_sequences) = Default::default();
+        let outbox = Arc::new(Self {
+            store,
+            client,
+            sender,
+            key,
+            metrics,
+            placings,
+            outcomes,
+            unused_from,
+            has_read_sequences,
+        });
+        tasks.spawn(outbox.clone().sign_in_groups(unsigned));
+        tasks.spawn(outbox.clone().write_outcomes(unwritten));
+        tasks.spawn(outbox.clone().sweep());
+        outbox
+    }
+
+    pub async fn stored(&self, key: &Key) -> Result<Option<Signed>, Error> {
+        Ok(self.store.get(key.clone()).await?.map(|bytes| codec::decode(&bytes)).transpose()?)
+    }
+
+    /// What is stored under the key. If nothing is, the draft is signed and stored first.
+    pub async fn place(&self, key: Key, draft: Draft) -> Placed {
+        self.read_sequences(None).await?;
+        self.enqueue(Placing { key, draft, lost: None }).await
+    }
+
+    async fn enqueue(&self, placing: Placing) -> Placed {
+        let ((reply, answer), began) = (oneshot::channel(), Instant::now());
+        _ = self.placings.send((placing, reply)).await;
+        let placed =
+            answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the gateway is stopping".into())));
+        self.metrics.storing.observe(began.elapsed().as_secs_f64());
+        placed
+    }
+
+    /// Asks the ledger which sequences are used: at first, and whenever one that seemed unused was `taken`.
+    async fn read_sequences(&self, taken: Option<Sequence>) -> Result<(), Error> {
+        let read = async {
+            let mut has_read = self.has_read_sequences.lock().await;
+            if !*has_read || taken.is_some_and(|taken| taken.0 >= self.unused_from.load(Ordering::Relaxed)) {
+                let used = Box::pin(self.client.sequences(self.sender, TIMEOUT)).await?;
+                self.unused_from.fetch_max(used.next.max(used.floor).0, Ordering::Relaxed);
+                *has_read = true;
+            }
+            Ok(())
+        };
+        let late = |_| Err(Error::Unavailable("no validator has said which sequences are used".into()));
+        tokio::time::timeout(2 * TIMEOUT, read).await.unwrap_or_else(late)
+    }
+
+    /// Sends a stored order until it has an outcome.
+    pub async fn settle(&self, key: Key, mut signed: Signed, timeout: Duration) -> Placed {
+        let began = Instant::now();
+        while signed.state == State::Pending {
+            signed.state =
+                match self.client.submit(&signed.request, timeout.saturating_sub(began.elapsed())).await {
+                    Ok(receipt) => state_of(&receipt),
+                    Err(epochal_client::Error::CalledOff(void)) => State::CalledOff(logged(&void)),
+                    Err(epochal_client::Error::SequenceTaken(_)) => {
+                        signed = Box::pin(self.sign_again(key.clone(), signed)).await?;
+                        continue;
+                    }
+                    Err(error) => return Err(Error::Unavailable(error.to_string())),
+                };
+            self.metrics.settling.observe(began.elapsed().as_secs_f64());
+            // If there is no room, a sweep finds the outcome again.
+            _ = self.outcomes.try_send((key.clone(), signed.clone()));
+        }
+        Ok(signed)
+    }
+
+    async fn sign_again(&self, key: Key, Signed { terms, request, .. }: Signed) -> Placed {
+        self.read_sequences(Some(request.id().sequence)).await?;
+        let operation = match request.details() {
+            Some(details) => request.operation().with(*details),
+            None => request.operation(),
+        };
+        let draft = Draft { terms, operation, deadline: request.deadline() };
+        self.enqueue(Placing { key, draft, lost: Some(request) }).await
+    }
+
+    /// The orders that arrive during one commit share the next.
+    async fn sign_in_groups(self: Arc<Self>, mut queue: mpsc::Receiver<(Placing, oneshot::Sender<Placed>)>) {
+        let limit = if matches!(self.key, SigningKey::Local(_)) { MAX_BATCH } else { MAX_BATCH_IN_MODULE };
+        let (mut batch, mut pen) = (Vec::new(), None);
+        while queue.recv_many(&mut batch, limit).await > 0 {
+            let (placings, replies): (_, Vec<_>) = batch.drain(..).unzip();
+            let placed = self.sign_and_store(placings, &mut pen).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot store orders");
+                vec![Err(error); replies.len()]
+            });
+            for (reply, placed) in replies.into_iter().zip(placed) {
+                _ = reply.send(placed);
+            }
+        }
+    }
+
+    async fn sign_and_store(
+        &self,
+        placings: Vec<Placing>,
+        kept: &mut Option<Pen>,
+    ) -> Result<Vec<Placed>, Error> {
+        let counter = Table::NextSequence.key(&[]);
+        let keys = placings.iter().map(|placing| placing.key.clone()).chain([counter.clone()]).collect();
+        let transaction = self.store.begin(Lock::Signing).await?;
+        let mut stored = transaction.get_many(keys).await?;
+        let first = Sequence(count(stored.pop().flatten())?.max(self.unused_from.load(Ordering::Relaxed)));
+        let mut pen = kept.take().filter(|pen| pen.next == first).unwrap_or_else(|| Pen {
+            signer: Signer::new(self.client.network().id(), self.key.clone(), self.sender, first),
+            next: first,
+        });
+        let sign = move || {
+            let mut writes = Writes::new();
+            let each = placings.into_iter().zip(stored);
+            let placed =
+                Vec::from_iter(each.map(|(placing, stored)| pen.place(placing, stored, &mut writes)));
+            (pen, placed, writes)
+        };
+        let (pen, placed, mut writes) =
+            spawn_blocking(sign).await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        if pen.next > first {
+            writes.insert(counter, Some(codec::encode(&pen.next)));
+        }
+        transaction.commit(writes).await?;
+        self.metrics.commits.inc();
+        self.metrics.signed.inc_by(pen.next.0 - first.0);
+        *kept = Some(pen);
+        Ok(placed)
+    }
+
+    async fn write_outcomes(self: Arc<Self>, mut queue: mpsc::Receiver<(Key, Signed)>) {
+        let mut batch = Vec::new();
+        while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
+            let (mut writes, is_full) = (Writes::new(), batch.len() == MAX_BATCH);
+            for (key, signed) in batch.drain(..) {
+                writes.insert(Table::Pending.at(signed.request.id().sequence.0), None);
+                writes.insert(key, Some(codec::encode(&signed)));
+            }
+            if let Err(error) = async { self.store.begin(Lock::Outcomes).await?.commit(writes).await }.await {
+                tracing::warn!(%error, "cannot store outcomes, so they will be fetched again");
+            }
+            if !is_full {
+                sleep(OUTCOMES_GAP).await;
+            }
+        }
+    }
+
+    /// Sends whatever has been pending since the sweep before. Its caller may have gone, or its gateway.
+    async fn sweep(self: Arc<Self>) {
+        let mut due = 0..0;
+        loop {
+            match self.send_overdue(&mut due).await {
+                Ok(MAX_SWEPT) => continue,
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, "orders may be pending"),
+            }
+            sleep(SWEEP_GAP).await;
+        }
+    }
+
+    /// Sends the first of the pending orders with these sequences, says how many they were, and moves the range on.
+    async fn send_overdue(&self, due: &mut std::ops::Range<u64>) -> Result<usize, Error> {
+        let next = count(self.store.get(Table::NextSequence.key(&[])).await?)?;
+        let rows =
+            self.store.scan(Table::Pending.at(due.start)..Table::Pending.at(due.end), MAX_SWEPT).await?;
+        let lowest = rows.first().and_then(|(key, _)| key.last_chunk().copied()).map(u64::from_be_bytes);
+        *due = lowest.unwrap_or(due.end).min(next)..next;
+        self.metrics.overdue.set(rows.len() as i64);
+
+        let keys = Vec::from_iter(rows.into_iter().map(|(_, key)| key));
+        let stored = self.store.get_many(keys.clone()).await?;
+        let send = |(key, stored): (Key, Option<Value>)| async {
+            self.settle(key, codec::decode(&stored.unwrap_or_default())?, SWEEP_TIMEOUT).await
+        };
+        let sent = join_all(keys.into_iter().zip(stored).map(send)).await;
+        sent.into_iter().try_fold(0, |count, sent| sent.map(|_| count + 1))
+    }
+}
+
+/// A signer, and the sequence that it will use next. It is kept between commits, since making one costs as much as a signature.
+struct Pen {
+    signer: Signer,
+    next: Sequence,
+}
+
+impl Pen {
+    fn place(
+        &mut self,
+        Placing { key, draft, lost }: Placing,
+        stored: Option<Value>,
+        writes: &mut Writes,
+    ) -> Placed {
+        if let Some(bytes) = writes.get(&key).unwrap_or(&stored) {
+            let earlier: Signed = codec::decode(bytes)?;
+            if lost.as_ref() != Some(&earlier.request) {
+                return Ok(earlier);
+            }
+        }
+        let request =
+            self.signer.sign_until(&draft.operation, draft.deadline).map_err(|error| match error {
+                SignError::Malformed(flaw) => Error::Invalid(flaw.0),
+                SignError::Key(_) => Error::Unavailable(error.to_string()),
+            })?;
+        let signed = Signed { terms: draft.terms, request, state: State::Pending };
+        writes.extend(lost.map(|lost| (Table::Pending.at(lost.id().sequence.0), None)));
+        writes.insert(Table::Pending.at(self.next.0), Some(key.clone()));
+        writes.insert(key, Some(codec::encode(&signed)));
+        self.next = self.next.next();
+        Ok(signed)
+    }
+}
+
+fn logged(receipt: &VerifiedReceipt) -> Logged {
+    let hold = match receipt.outcome() {
+        Outcome::Held { hold, expires } => Some((*hold, *expires)),
+        Outcome::Resolved(hold) => Some((hold.id, hold.expires)),
+        _ => None,
+    };
+    Logged { position: receipt.entry.position, time: receipt.entry.time, hold }
+}
+
+fn state_of(receipt: &VerifiedReceipt) -> State {
+    match receipt.is_done() {
+        true => State::Done(logged(receipt)),
+        // Only a payment's proof that the log has outgrown is neither done nor refused.
+        false => State::Refused(logged(receipt), receipt.refusal_of(0).unwrap_or(Refusal::NotProved)),
+    }
+}

@@ -1,0 +1,91 @@
+//! The layout of the store. Numbers in keys are big-endian, so that they sort, and values are in Borsh.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use epochal_protocol::codec::{self, Malformed};
+
+pub type Key = Vec<u8>;
+pub type Value = Vec<u8>;
+/// What a transaction changes. `None` deletes.
+pub type Writes = BTreeMap<Key, Option<Value>>;
+
+/// The first byte of a key.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Table {
+    /// The format, the network and the client.
+    Identity = b'i',
+    /// The next sequence to sign under.
+    NextSequence = b's',
+    /// A caller's name and idempotency key, to its signed order.
+    Orders = b'k',
+    /// A random number, to a signed proof of a payment that is to be returned.
+    Proofs = b'x',
+    /// A sequence that has no outcome yet, to its key in `Orders` or `Proofs`.
+    Pending = b'p',
+    /// The cursor of the last event.
+    LastCursor = b'c',
+    /// A client, to the position from which its feed has yet to be copied.
+    Feeds = b'f',
+    /// A cursor, to its event.
+    Events = b'e',
+    /// A reference and a cursor, to that cursor.
+    References = b'r',
+    /// A hold's number, to its terms.
+    Holds = b'h',
+    /// An open hold's number and one of its accounts, to the event that placed it.
+    OpenHolds = b'o',
+    /// The name of a space and a key in it, to an interface's own record.
+    Records = b'u',
+}
+
+/// What a transaction excludes. Of all the gateways on a store, one at a time holds each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lock {
+    Signing,
+    Outcomes,
+    Events,
+    Records,
+}
+
+impl Lock {
+    pub const COUNT: usize = 4;
+
+    /// Whether a commit waits for the disk. An outcome that is lost is fetched from the ledger again.
+    pub fn is_durable(self) -> bool {
+        self != Self::Outcomes
+    }
+}
+
+impl Table {
+    pub fn key(self, parts: &[&[u8]]) -> Key {
+        let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
+        key.push(self as u8);
+        parts.iter().for_each(|part| key.extend_from_slice(part));
+        key
+    }
+
+    pub fn at(self, number: u64) -> Key {
+        self.key(&[&number.to_be_bytes()])
+    }
+}
+
+/// The keys that begin with `prefix`, and come after `after` if that is given.
+pub fn under(prefix: Key, after: Option<Key>) -> Range<Key> {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("a key begins with a letter");
+    let end = [&prefix[..last], &[prefix[last] + 1]].concat();
+    let above = after.map(|key| [&key[..], &[0]].concat()).unwrap_or_default();
+    above.clamp(prefix, end.clone())..end
+}
+
+/// A stored count, which is 0 until it is first written.
+pub fn count(value: Option<Value>) -> Result<u64, Malformed> {
+    value.map_or(Ok(0), |bytes| codec::decode(&bytes))
+}
+
+#[test]
+fn a_prefix_that_ends_in_the_highest_byte_covers_just_its_own_keys() {
+    let range = under(vec![b'r', 7, 255], Some(vec![b'r', 7, 255, 3]));
+    assert_eq!(range, vec![b'r', 7, 255, 3, 0]..vec![b'r', 8]);
+}

@@ -1,0 +1,116 @@
+//! What the rest of the gateway sees of either store.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use epochal_protocol::{ClientId, NetworkId, codec};
+
+use crate::config::Place;
+use crate::error::Error;
+use crate::store::embedded::{self, Embedded};
+use crate::store::keys::{Key, Lock, Table, Value, Writes};
+use crate::store::postgres::{self, Postgres};
+
+const FORMAT: u32 = 1;
+/// Longer than a frozen gateway can hold a lock.
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone)]
+pub enum Store {
+    Embedded(Embedded),
+    Postgres(Postgres),
+}
+
+/// Holds a [`Lock`]. It reads all that earlier holders wrote, and its writes take effect together, and only if it has held the
+/// lock throughout.
+pub enum Transaction {
+    Embedded(embedded::Transaction),
+    Postgres(Box<postgres::Connection>),
+}
+
+impl Store {
+    /// Opens it, or makes it. It fails if the store is another network's or another client's.
+    pub async fn open(place: &Place, network: NetworkId, client: ClientId) -> anyhow::Result<Self> {
+        let store = match place {
+            Place::Folder(folder) => Self::Embedded(
+                Embedded::open(folder)
+                    .with_context(|| format!("cannot open the store {}", folder.display()))?,
+            ),
+            Place::Postgres(url) => Self::Postgres(
+                in_time(Postgres::open(url)).await.context("cannot open the store in PostgreSQL")?,
+            ),
+        };
+        let (key, own) = (Table::Identity.key(&[]), codec::encode(&(FORMAT, network, client)));
+        let transaction = store.begin(Lock::Records).await?;
+        let found = transaction.get_many(vec![key.clone()]).await?.pop().flatten().unwrap_or(own.clone());
+        ensure!(
+            found.starts_with(&codec::encode(&FORMAT)),
+            "a later release wrote the store, so run that one"
+        );
+        let (_, its_network, its_client): (u32, NetworkId, ClientId) = codec::decode(&found)?;
+        ensure!(
+            found == own,
+            "the store belongs to client {its_client} of network {its_network:.16}, and the profile names client {client} \
+             of network {network:.16}; give each its own store"
+        );
+        transaction.commit([(key, Some(own))].into()).await?;
+        Ok(store)
+    }
+
+    pub async fn get(&self, key: Key) -> Result<Option<Value>, Error> {
+        Ok(self.get_many(vec![key]).await?.pop().flatten())
+    }
+
+    pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>, Error> {
+        match self {
+            Self::Embedded(store) => attempt(store.get_many(keys)).await,
+            Self::Postgres(store) => attempt(store.get_many(keys)).await,
+        }
+    }
+
+    /// The first rows of the range, in order.
+    pub async fn scan(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
+        match self {
+            _ if range.is_empty() => Ok(Vec::new()),
+            Self::Embedded(store) => attempt(store.scan(range, limit)).await,
+            Self::Postgres(store) => attempt(store.scan(range, limit)).await,
+        }
+    }
+
+    pub async fn begin(&self, lock: Lock) -> Result<Transaction, Error> {
+        Ok(match self {
+            Self::Embedded(store) => {
+                Transaction::Embedded(attempt(async { Ok(store.begin(lock).await) }).await?)
+            }
+            Self::Postgres(store) => Transaction::Postgres(attempt(store.begin(lock)).await?.into()),
+        })
+    }
+}
+
+impl Transaction {
+    pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>, Error> {
+        match self {
+            Self::Embedded(transaction) => attempt(transaction.store.get_many(keys)).await,
+            Self::Postgres(transaction) => attempt(transaction.get_many(keys)).await,
+        }
+    }
+
+    /// After an error, the writes may or may not have taken effect.
+    pub async fn commit(self, writes: Writes) -> Result<(), Error> {
+        match self {
+            Self::Embedded(transaction) => attempt(transaction.commit(writes)).await,
+            Self::Postgres(transaction) => attempt(transaction.commit(writes)).await,
+        }
+    }
+}
+
+async fn in_time<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::time::timeout(TIMEOUT, work).await.context("it does not answer")?
+}
+
+/// The work is boxed, or the future of every payment would have room for that of a new connection.
+fn attempt<T>(work: impl Future<Output = anyhow::Result<T>>) -> impl Future<Output = Result<T, Error>> {
+    let work = Box::pin(in_time(work));
+    async { work.await.map_err(|error| Error::Unavailable(format!("the store failed: {error:#}"))) }
+}

@@ -1,0 +1,201 @@
+//! Posts a caller's events to its URL, as the Standard Webhooks specification has it.
+//!
+//! Events go one at a time and in order, and each is repeated until it is taken. The store keeps how far that has come. Of the gateways
+//! on a store, the one that last wrote that record delivers, and another takes over when it stops writing. That only saves duplicates.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::codec;
+use hmac::{Hmac, KeyInit, Mac};
+use reqwest::Url;
+use serde_json::json;
+use sha2::Sha256;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::caller::Caller;
+use crate::config::{WebhookConfig, read_text};
+use crate::error::Error;
+use crate::events::{Cursor, Event};
+use crate::gateway::Gateway;
+use crate::store::records::Records;
+
+const MIN_SECRET_BYTES: usize = 24;
+const POST_TIMEOUT: Duration = Duration::from_secs(15);
+/// The pause after a failure doubles, from the first of these to the second.
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LAST_RETRY: Duration = Duration::from_secs(30);
+/// How often the deliverer writes its progress, and how long the others bear with its silence.
+const HEARTBEAT: Duration = Duration::from_millis(500);
+const TAKEOVER: Duration = Duration::from_secs(3);
+const PAGE: usize = 256;
+
+pub struct Webhook {
+    gateway: Gateway,
+    caller: Caller,
+    records: Records,
+    http: reqwest::Client,
+    url: Url,
+    secret: Secret,
+    skipped: Cursor,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Progress {
+    delivered: Cursor,
+    /// Makes each write differ from the last.
+    heartbeats: u64,
+}
+
+struct Secret(Hmac<Sha256>);
+
+impl Secret {
+    fn parse(text: &str) -> Option<Self> {
+        let bytes = BASE64_STANDARD.decode(text.strip_prefix("whsec_").unwrap_or(text)).ok()?;
+        (bytes.len() >= MIN_SECRET_BYTES)
+            .then(|| Self(Hmac::new_from_slice(&bytes).expect("it takes any length")))
+    }
+
+    fn sign(&self, id: &str, timestamp: u64, body: &str) -> String {
+        let tag = self.0.clone().chain_update(format!("{id}.{timestamp}.{body}")).finalize();
+        format!("v1,{}", BASE64_STANDARD.encode(tag.into_bytes()))
+    }
+}
+
+impl Webhook {
+    pub fn new(gateway: &Gateway, caller: &Caller, config: &WebhookConfig) -> anyhow::Result<Self> {
+        let url: Url = config.url.parse().context("its `url` is not one")?;
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let is_local = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+        ensure!(
+            url.scheme() == "https" || (url.scheme() == "http" && is_local),
+            "payments' details would cross the network in the clear; use an https:// URL"
+        );
+        let secret = Secret::parse(read_text(&config.secret_file)?.trim()).with_context(|| {
+            let file = config.secret_file.display();
+            format!("{file} must hold {MIN_SECRET_BYTES} or more bytes in Base64, as `openssl rand -base64 32` gives")
+        })?;
+        // Events go only where the configuration says.
+        let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).no_proxy();
+        Ok(Self {
+            gateway: gateway.clone(),
+            caller: caller.clone(),
+            records: gateway.records("webhooks"),
+            http: http.timeout(POST_TIMEOUT).build()?,
+            url,
+            secret,
+            skipped: Cursor(config.after),
+        })
+    }
+
+    /// Returns once the gateway is stopping, and the progress is stored.
+    pub async fn run(self) {
+        loop {
+            let turn = tokio::select! {
+                turn = self.await_turn() => turn,
+                () = self.gateway.stopping() => return,
+            };
+            if let Err(error) = async { self.take_turn(turn?).await }.await {
+                tracing::warn!(caller = self.caller.name(), %error, "a webhook is held up");
+            }
+            sleep(FIRST_RETRY).await;
+        }
+    }
+
+    /// Waits until no other gateway is delivering, and returns the record as it then is.
+    async fn await_turn(&self) -> Result<Option<Vec<u8>>, Error> {
+        let (mut seen, mut since) = (None, Instant::now());
+        loop {
+            let record = self.records.get(self.caller.name().as_bytes()).await?;
+            if record != seen {
+                (seen, since) = (record, Instant::now());
+            } else if record.is_none() || since.elapsed() >= TAKEOVER {
+                return Ok(record);
+            }
+            sleep(HEARTBEAT).await;
+        }
+    }
+
+    /// Delivers until another gateway writes the record, or this one stops.
+    async fn take_turn(&self, mut record: Option<Vec<u8>>) -> Result<(), Error> {
+        let mut progress: Progress = record.as_deref().map(codec::decode).transpose()?.unwrap_or_default();
+        let delivered = watch::Sender::new(progress.delivered.max(self.skipped));
+        let mut delivering = std::pin::pin!(self.deliver_all(&delivered));
+        let mut end = None;
+        loop {
+            progress = Progress { delivered: *delivered.borrow(), heartbeats: progress.heartbeats + 1 };
+            let before = record.replace(codec::encode(&progress));
+            let is_own = self.records.swap(self.caller.name().as_bytes(), before, record.clone()).await?;
+            if !is_own || end.is_some() {
+                return end.unwrap_or(Ok(()));
+            }
+            tokio::select! {
+                failure = &mut delivering => end = Some(failure),
+                () = self.gateway.stopping() => end = Some(Ok(())),
+                () = sleep(HEARTBEAT) => {}
+            }
+        }
+    }
+
+    async fn deliver_all(&self, delivered: &watch::Sender<Cursor>) -> Result<(), Error> {
+        loop {
+            let after = *delivered.borrow();
+            let page = self.gateway.events(&self.caller, after, PAGE, LAST_RETRY).await?;
+            for event in &page.events {
+                self.deliver(event).await?;
+                delivered.send_replace(event.cursor);
+            }
+            delivered.send_replace(page.next);
+        }
+    }
+
+    async fn deliver(&self, event: &Event) -> Result<(), Error> {
+        let data = json!(crate::json::events::Event::new(&self.gateway, event).await?);
+        let direction = if event.is_incoming() { "incoming" } else { "outgoing" };
+        let kind = format!("{}.{direction}", event.movement.kind.name());
+        let body = json!({ "type": kind, "timestamp": data["time"], "data": data }).to_string();
+        let (id, mut pause) = (format!("{}_{}", event.id(), event.account.printed()), FIRST_RETRY);
+        while let Err(error) = self.post(&id, &body).await {
+            tracing::warn!(
+                caller = self.caller.name(),
+                cursor = event.cursor.0,
+                "a webhook failed: {error:#}"
+            );
+            self.gateway
+                .metrics()
+                .webhook_failures
+                .get_or_create(&[("caller", self.caller.name().into())])
+                .inc();
+            sleep(pause).await;
+            pause = LAST_RETRY.min(2 * pause);
+        }
+        Ok(())
+    }
+
+    async fn post(&self, id: &str, body: &str) -> anyhow::Result<()> {
+        let timestamp = Duration::from_micros(epochal_client::now().0).as_secs();
+        let request = self
+            .http
+            .post(self.url.clone())
+            .header("content-type", "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", timestamp)
+            .header("webhook-signature", self.secret.sign(id, timestamp, body))
+            .body(body.to_owned());
+        // A URL may hold a secret, so it stays out of the log.
+        let status = request.send().await.map_err(reqwest::Error::without_url)?.status();
+        ensure!(status.is_success(), "the answer was {status}");
+        Ok(())
+    }
+}
+
+#[test]
+fn a_signature_is_that_of_the_standards_own_example() {
+    let secret = Secret::parse("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw").unwrap();
+    let signature = secret.sign("msg_p5jXN8AQM9LWM0D4loKWxJek", 1_614_265_330, r#"{"test": 2432232314}"#);
+    assert_eq!(signature, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
+}
