@@ -58,7 +58,8 @@ a transfer's. The files and types that they name may have moved.
 | 1250 | [Only the view's budget left the pipeline empty](1250-which-cap-empties-the-pipeline.md) | Revises the budget of 293 |
 | 1251 | [Declared sites, and relays in each](1251-site-relays.md) | Revises 003 |
 | 1252 | [A steady beat, and a slow disk as distance](1252-a-beat-and-slow-rounds.md) | Revises 024 |
-| 1253 | [How lanes should be built on the relays](1253-how-to-build-lanes.md) | Not built |
+| 1253 | [How lanes should be built on the relays](1253-how-to-build-lanes.md) | Revised by 1300 |
+| 1300 | [Lanes are only a way to carry a payload](1300-lanes-as-a-way-to-carry-a-payload.md) | |
 
 ## Handover, keys and membership
 

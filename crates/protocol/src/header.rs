@@ -21,6 +21,12 @@ pub struct ErasureCoding {
 }
 
 impl ErasureCoding {
+    /// A decoder makes room for every shard, so all of them together must stay near the payload's size.
+    pub fn is_possible(&self) -> bool {
+        (self.total.div_ceil(2)..self.total).contains(&self.needed)
+            && usize::from(self.total) <= limits::MAX_SHARDS
+    }
+
     /// The length of each shard. It is even, because the coder works on pairs of bytes.
     pub fn shard_len(payload_len: usize, needed: usize) -> usize {
         payload_len.div_ceil(needed.max(1)).max(1).next_multiple_of(2)
@@ -151,11 +157,10 @@ impl Proposal {
             header.payload_len as usize <= limits::MAX_PAYLOAD_BYTES,
             Invalid::Shape("too large a block"),
         )?;
-        // A decoder makes room for every shard, so all of them together must stay near the payload's size.
-        let sane = |s: &ErasureCoding| {
-            (s.total.div_ceil(2)..s.total).contains(&s.needed) && usize::from(s.total) <= limits::MAX_SHARDS
-        };
-        require(header.coding.as_ref().is_none_or(sane), Invalid::Shape("impossible shards"))?;
+        require(
+            header.coding.as_ref().is_none_or(ErasureCoding::is_possible),
+            Invalid::Shape("impossible shards"),
+        )?;
         let fewest = ErasureCoding::fewest_needed(header.payload_len as usize, committee.seats().len());
         let light = header.coding.as_ref().is_none_or(|coding| usize::from(coding.needed) >= fewest);
         require(light, Invalid::Shape("shards too long to relay"))?;

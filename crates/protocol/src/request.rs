@@ -241,13 +241,13 @@ impl Request {
     }
 
     /// Whether every signature is valid. If `verifier` rejects them, the portable one has the last word.
-    pub fn all_signed(
-        requests: &[Self],
+    pub fn all_signed<'a>(
+        requests: impl IntoIterator<Item = &'a Self>,
         network: NetworkId,
         verifier: BatchVerifier,
         rng: &mut SeededRng,
     ) -> bool {
-        let signed_messages: Vec<_> = requests.iter().map(Self::signed_message).collect();
+        let signed_messages: Vec<_> = requests.into_iter().map(Self::signed_message).collect();
         verifier.all_hold(&signed_messages, network, rng)
     }
 

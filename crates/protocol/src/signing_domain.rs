@@ -31,6 +31,8 @@ pub enum SigningDomain {
     StandIn,
     /// A cosigner's answer to its own node. No other party sees it.
     Cosigner,
+    /// A batch of requests, by its hub's node key.
+    Batch,
 }
 
 impl SigningDomain {
@@ -48,6 +50,7 @@ impl SigningDomain {
             Self::Recovery => b"epochal/recovery/",
             Self::StandIn => b"epochal/stand-in/",
             Self::Cosigner => b"epochal/cosigner/",
+            Self::Batch => b"epochal/batch/",
         };
         [label, &network.0].concat()
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
-    BatchVerifier, BlockRef, Committee, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
+    BatchVerifier, BlockRef, Committee, Hash, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
     ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, Time, Verified,
 };
 use rand::SeedableRng;
@@ -15,6 +15,7 @@ use rand::SeedableRng;
 use crate::CallId;
 use crate::blocks::{self, BlockBody, PayloadPart, Relays, Slot, Verdict};
 use crate::execution::ReceiptBatch;
+use crate::lanes::{LaneCheck, LaneVerdicts, join};
 use crate::mempool::{BatchCheck, CheckedBatch};
 use crate::sync::state::{StateSyncJob, StateSyncJobResult};
 
@@ -42,6 +43,13 @@ pub(crate) enum Work {
     Batch(BatchCheck),
     /// The requests of our own next block, and its relays.
     Build(Slot, Vec<Request>, Relays),
+    /// Requests that were sent to this node as a hub.
+    ForHub(BatchCheck),
+    /// The requests of our own next batch, and its relays.
+    Cut(Vec<Request>, Relays),
+    Lanes(LaneCheck),
+    /// A block's batches, and the hash and the length of its payload.
+    Join(BlockRef, Vec<Payload>, (Hash, u32)),
     Entries(Position, ProvedEntries, LedgerHead),
     StateSync(StateSyncJob),
 }
@@ -83,6 +91,10 @@ pub(crate) enum Finding {
     Requests(Checker, Vec<Result<Verified<Request>, Request>>),
     Batch(CheckedBatch),
     Built(Slot, BlockBody),
+    ForHub(CheckedBatch),
+    Cut(BlockBody),
+    Lanes(LaneVerdicts),
+    Joined(BlockRef, Option<Payload>),
     /// The entries from this position on, unless their proof failed.
     Entries(Position, Option<ProvedEntries>),
     StateSync(StateSyncJobResult),
@@ -101,7 +113,10 @@ impl Job {
                 | Work::Shards(..)
                 | Work::CertifiedShards(..)
                 | Work::PayloadPart(..)
+                | Work::Lanes(_)
                 | Work::Build(..)
+                | Work::Cut(..)
+                | Work::Join(..)
                 | Work::Receipts(_)
                 | Work::Qc(..)
         )
@@ -114,10 +129,13 @@ impl Job {
             // Its requests are not known yet, and may be up to this long.
             Work::Shards(_, header, _) => MAX_EXPANSION * header.payload_len as usize,
             Work::Requests(_, requests) => requests.iter().map(|request| request.bytes().len()).sum(),
-            Work::Batch(check) => check.bytes(),
+            Work::Batch(check) | Work::ForHub(check) => check.bytes(),
+            Work::Lanes(check) => MAX_EXPANSION * check.bytes(),
             Work::PayloadPart(_, part) => part.bytes(),
             Work::CertifiedShards(..)
             | Work::Build(..)
+            | Work::Cut(..)
+            | Work::Join(..)
             | Work::Receipts(_)
             | Work::Qc(..)
             | Work::Entries(..)
@@ -175,6 +193,10 @@ impl Job {
             ),
             Work::Batch(check) => Finding::Batch(check.run(self.network, verifier, &mut self.rng)),
             Work::Build(slot, requests, relays) => Finding::Built(slot, BlockBody::new(requests, relays)),
+            Work::ForHub(check) => Finding::ForHub(check.run(self.network, verifier, &mut self.rng)),
+            Work::Cut(requests, relays) => Finding::Cut(BlockBody::new(requests, relays)),
+            Work::Lanes(check) => Finding::Lanes(check.run(self.network, verifier, &mut self.rng)),
+            Work::Join(at, batches, payload) => Finding::Joined(at, join(&batches, payload)),
             Work::Entries(from, proved, ledger_head) => {
                 let starts = proved.entries.first().is_some_and(|entry| entry.position == from);
                 Finding::Entries(from, (starts && proved.verify(&ledger_head).is_ok()).then_some(proved))

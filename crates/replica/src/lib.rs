@@ -47,6 +47,7 @@ mod blocks;
 mod cosigner_link;
 mod epoch;
 mod execution;
+mod lanes;
 mod mempool;
 mod ordering;
 mod peers;
@@ -61,6 +62,7 @@ pub use execution::{
     Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report, Subject,
 };
 pub use job::{Job, JobResult, JobStep};
+pub use lanes::{BatchHeader, BatchName, BatchShard};
 pub use message::*;
 pub use peers::Activity;
 pub use replica::{Replica, Setup};

@@ -10,6 +10,7 @@ use epochal_protocol::{
     ProvedEntries, Qc, Request, SeatIndex, SignatureShare, StandIn, Time, Timeout, View, Vote,
 };
 
+use crate::lanes::{BatchName, BatchShard, MAX_NAMES};
 use crate::limits;
 use crate::site::{Audience, MAX_SITES};
 use crate::streams::TrafficClass;
@@ -148,6 +149,31 @@ pub enum Message {
         /// The seats.
         seats: Vec<SeatIndex>,
     },
+    /// Requests from the sender's mempool, for its hub.
+    ForHub {
+        /// The requests, which the hub verifies again.
+        requests: Payload,
+        /// As in [`Self::Forward`].
+        light: u32,
+    },
+    /// A small batch, from its hub.
+    Batch(Payload),
+    /// One shard of a large batch, from its hub to a relay or from a relay to everyone.
+    BatchShard(BatchShard),
+    /// A block from its leader, with the names of some batches in place of its payload.
+    Names {
+        /// The signed header.
+        proposal: Box<Proposal>,
+        /// The batches whose requests make the payload, in order.
+        names: Vec<BatchName>,
+    },
+    /// The sender lacks a batch that the recipient has named.
+    Lacking {
+        /// The block's epoch.
+        epoch: Epoch,
+        /// The block.
+        block: BlockRef,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -191,7 +217,11 @@ impl Message {
                 Err(Invalid::Shape("a report holds at most three certificates"))
             }
             Self::Relayers { seats, .. } if seats.len() > MAX_SEATS => Err(Invalid::Shape("too many relays")),
-            Self::Shard(Shard { audience: Audience::Outside(sites), .. }) if sites.len() > MAX_SITES => {
+            Self::Names { names, .. } if names.len() > MAX_NAMES => Err(Invalid::Shape("too many batches")),
+            Self::Shard(Shard { audience: Audience::Outside(sites), .. })
+            | Self::BatchShard(BatchShard { audience: Audience::Outside(sites), .. })
+                if sites.len() > MAX_SITES =>
+            {
                 Err(Invalid::Shape("too many sites"))
             }
             _ => Ok(()),
@@ -201,7 +231,9 @@ impl Message {
     /// The requests that it asks the recipient to propose, if it is of a kind that does.
     pub fn forwarded(&self) -> Option<&Payload> {
         match self {
-            Self::Forward { requests, .. } | Self::Overdue(requests) => Some(requests),
+            Self::Forward { requests, .. } | Self::ForHub { requests, .. } | Self::Overdue(requests) => {
+                Some(requests)
+            }
             _ => None,
         }
     }
@@ -209,8 +241,10 @@ impl Message {
     /// The stream that it takes, and the budget that pays for it.
     pub fn class(&self) -> TrafficClass {
         match self {
-            Self::Block(_) | Self::Shard(_) | Self::Overdue(_) => TrafficClass::Payloads,
-            Self::Forward { .. } => TrafficClass::Requests,
+            Self::Block(_) | Self::Shard(_) | Self::Overdue(_) | Self::Batch(_) | Self::BatchShard(_) => {
+                TrafficClass::Payloads
+            }
+            Self::Forward { .. } | Self::ForHub { .. } => TrafficClass::Requests,
             Self::FetchEntries { .. } | Self::Entries { .. } | Self::StateSync(_) => TrafficClass::CatchUp,
             _ => TrafficClass::Votes,
         }
@@ -245,7 +279,7 @@ impl Message {
         Some(match self {
             Self::Block(block) => block.header().epoch,
             Self::Shard(shard) => shard.proposal.header.epoch,
-            Self::Header(proposal) => proposal.header.epoch,
+            Self::Header(proposal) | Self::Names { proposal, .. } => proposal.header.epoch,
             Self::Vote(vote) => vote.vote_data.epoch,
             Self::Certificate(ViewCertificate::Qc(qc)) => qc.vote_data.epoch,
             Self::Certificate(ViewCertificate::Tc(tc)) => tc.high_qc.vote_data.epoch,
@@ -257,6 +291,7 @@ impl Message {
             | Self::FetchBlocks { epoch, .. }
             | Self::RollCall { epoch, .. }
             | Self::Relayers { epoch, .. }
+            | Self::Lacking { epoch, .. }
             | Self::Backlog { epoch, .. } => *epoch,
             _ => return None,
         })

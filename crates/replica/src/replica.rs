@@ -6,6 +6,7 @@
 
 mod calls;
 mod inputs;
+mod lanes;
 mod links;
 mod questions;
 mod signing;
@@ -27,6 +28,7 @@ use crate::context::Context;
 use crate::cosigner_link::CosignerLink;
 use crate::epoch::{Laggards, Lagging, Reconfiguration, Standing};
 use crate::execution::{ExecutorHandle, Fatal};
+use crate::lanes::Lanes;
 use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
@@ -74,6 +76,7 @@ pub struct Replica {
     out: Outbox,
 
     requests: Requests,
+    lanes: Lanes,
     ordering: Orderer,
     pacemaker: Pacemaker,
     epoch: Reconfiguration,
@@ -135,6 +138,7 @@ impl Replica {
         let last_commit = catch_up.executor().and_then(ExecutorHandle::commit_proof).cloned();
         let mut replica = Self {
             requests,
+            lanes: Lanes::default(),
             ordering: Orderer::new(&cx, &safety, last_commit.as_ref()),
             pacemaker: Pacemaker::new(safety.view(), now),
             epoch: Reconfiguration::new(entropy),
@@ -264,6 +268,7 @@ impl Replica {
         // Bring the ledger up to date, since all that follows depends on where it stands.
         if self.may_follow_epoch() {
             self.replay()?;
+            self.join_batches();
             self.assemble_blocks();
             self.commit()?;
         }
@@ -288,6 +293,7 @@ impl Replica {
         self.keep_gate();
         self.serve_new_calls();
         self.run_mempool();
+        self.run_hub();
         self.check_proposal_queue();
         self.exchange_overdue();
         self.serve_postponed_calls();
@@ -336,11 +342,14 @@ impl Replica {
         self.requests.announce_credit(&self.cx, is_stalled, &mut self.out);
         self.requests.check_signatures(now, pace, &mut self.out);
         if !self.requests.holds_any() {
-            return;
+            return self.lanes.choice.on_idle();
         }
         let (lag, is_live) = (self.catch_up.lag(now), self.catch_up.is_live());
         for refusal in self.requests.review(now, lag, is_live, self.catch_up.executor_mut(), &mut self.out) {
             self.refuse(refusal);
+        }
+        if self.forward_to_hub(pace) {
+            return;
         }
         let (route, scale) = (self.route(), |full| self.ordering.scale(full));
         for message in self.requests.forward(&self.cx, route, pace, scale, &mut self.out) {
@@ -387,10 +396,16 @@ impl Replica {
         let result = call(&mut self.ordering, &mut env);
         for outcome in env.outcomes {
             match outcome {
-                Outcome::TermBegan => self.requests.begin_term(self.epoch.answers(), self.cx.now),
+                Outcome::TermBegan => {
+                    self.requests.begin_term(self.epoch.answers(), self.cx.now);
+                    self.begin_term_in_lanes();
+                }
                 Outcome::TermEnded => self.requests.end_term(),
                 Outcome::Published { bytes } => self.budgets.on_published(self.cx.now, bytes),
-                Outcome::Proposed { bytes } => self.budgets.on_proposed(self.cx.now, bytes),
+                Outcome::Proposed { bytes } => {
+                    self.budgets.on_proposed(self.cx.now, bytes);
+                    self.lanes.store.on_proposed(self.cx.now, bytes);
+                }
                 // The QCs that a node meets while it starts up may be of any age.
                 Outcome::HighQc { .. } if !self.is_ready() => {}
                 Outcome::HighQc { qc, is_own } => self.participation.on_qc(&self.cx, &qc, is_own),
@@ -423,20 +438,18 @@ impl Replica {
         if self.ordering.is_resting() {
             return;
         }
-        let (supply, backlog) = (self.requests.supply(self.is_closed()), self.requests.backlog());
+        let (supply, backlog) = (self.supply(), self.requests.backlog());
         let body = match self.order(|ordering, env| ordering.next_block(env, supply, backlog)) {
             None => None,
             Some(Next::Built(body)) => Some(body),
-            Some(Next::Open(slot @ (_, parent))) => {
-                let executor = self.catch_up.executor_mut().expect("a node that can vote is live");
-                let on_branch = self.ordering.is_on_branch(executor, parent);
-                let requests = self.requests.fill_block(executor, on_branch, self.ordering.block_bytes());
-                let is_backlogged = self.requests.supply(self.is_closed()).has_full_block;
+            Some(Next::Open(slot)) => {
+                let requests = self.fill_block(slot);
+                let is_backlogged = self.supply().has_full_block;
                 self.order(|ordering, env| ordering.build(env, slot, requests, is_backlogged))
             }
         };
         if let Some(body) = body {
-            let left = self.requests.supply(self.is_closed());
+            let left = self.supply();
             self.order(|ordering, env| ordering.propose(env, body, left));
         }
     }
@@ -553,6 +566,7 @@ impl Replica {
     /// Follows up on what the ledger has just committed, from blocks or from a replay.
     fn on_committed(&mut self, committed: Committed) {
         if let Some(CommitProof::Commit(qc)) = &committed.commit_proof {
+            self.retire_batches(qc);
             self.order(|ordering, env| ordering.on_commit(env, qc, &committed.executions));
         }
         if !committed.executions.is_empty() {

@@ -33,6 +33,9 @@ pub struct Tuning {
     /// millisecond. It is off because a QC then waits behind any job that has begun. Turn it on if the ordering thread is the
     /// busiest and workers are idle. See journal 1273.
     pub qcs_on_workers: bool,
+    /// Sends requests to a hub in this site, which spreads them in batches that blocks only name. It is off while it is being
+    /// measured. Set it on every node or on none. See journal 1300.
+    pub lanes: bool,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
     /// Blocks that are this far below the last commit are not fetched, and their signatures are not checked. A node that
@@ -75,6 +78,7 @@ impl Default for Tuning {
             relay_bytes: 512 << 10,
             confirm: Confirm::Gainful,
             qcs_on_workers: false,
+            lanes: false,
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 80 << 20,

@@ -18,6 +18,11 @@ const INLINE_BYTES_PER_MS: u128 = 8 << 10;
 /// Every worker may be in the middle of a slow check. A leader that waited for one would fall silent, and be timed out.
 const WORKER_PATIENCE: Duration = Duration::from_millis(50);
 
+/// Whether the ordering thread should itself encode so many bytes, where payloads follow one another at this pace.
+pub(crate) fn is_built_inline(bytes: usize, pace: Duration) -> bool {
+    bytes as u128 <= INLINE_BYTES_PER_MS * pace.as_millis()
+}
+
 /// Builds one block at a time. A body is good only for the slot that it was built for, since its requests were chosen
 /// on that branch. If the leader moves on meanwhile it is dropped, and those who forwarded its requests send them again.
 #[derive(Debug, Default)]
@@ -40,7 +45,7 @@ impl BlockBuilder {
         out: &mut Outbox,
     ) -> Option<BlockBody> {
         let bytes: usize = requests.iter().map(Request::weight).sum();
-        if bytes as u128 <= INLINE_BYTES_PER_MS * pace.as_millis() {
+        if is_built_inline(bytes, pace) {
             return Some(BlockBody::new(requests, relays));
         }
         self.handed_over = Some((slot, None));

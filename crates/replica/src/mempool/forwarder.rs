@@ -45,6 +45,7 @@ impl Leader {
 #[derive(Debug, Default)]
 pub(crate) struct Forwarder {
     leader: Option<Leader>,
+    hub: Option<PublicKey>,
     next_forward: Time,
     next_return: Time,
 }
@@ -69,7 +70,14 @@ impl Forwarder {
 
     /// Returns whether this is another leader than the one who has what was forwarded.
     pub fn follow(&mut self, leader: Leader) -> bool {
+        self.hub = None;
         self.leader.replace(leader) != Some(leader)
+    }
+
+    /// The same for a hub.
+    pub fn follow_hub(&mut self, hub: PublicKey) -> bool {
+        self.leader = None;
+        self.hub.replace(hub) != Some(hub)
     }
 
     /// Until then, only a vote or a new leader makes us forward.

@@ -25,8 +25,8 @@ use super::unverified::Unverified;
 use super::view_budget::ViewBudget;
 use super::voter::Voter;
 use crate::blocks::{
-    self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, PendingBlocks, RelayDuty, Shard,
-    Shortfall, Slot, Verdict,
+    self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, Parcel, PendingBlocks, RelayDuty,
+    Relays, Shard, Shortfall, Slot, Verdict,
 };
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, Fatal};
@@ -231,16 +231,28 @@ impl Orderer {
         requests: Vec<Request>,
         is_backlogged: bool,
     ) -> Option<BlockBody> {
+        let relays = Self::relays_for(env, requests.iter().map(Request::weight).sum(), is_backlogged);
+        self.epoch.builder.build(
+            slot,
+            requests,
+            relays,
+            env.cx.now,
+            env.pacemaker.timing().pace(env.cx),
+            env.out,
+        )
+    }
+
+    /// The relays for a payload of this weight.
+    pub fn relays_for(env: &mut Env, bytes: usize, is_backlogged: bool) -> Relays {
         let Env { cx, safety, pacemaker, peers, out, .. } = env;
-        let (bytes, timeout) = (requests.iter().map(Request::weight).sum(), pacemaker.peer_timeout(cx));
+        let timeout = pacemaker.peer_timeout(cx);
         let quickest = match safety.view_certificate() {
             ViewCertificate::Tc(tc) if safety.high_qc().vote_data.view <= tc.view => {
                 tc.timeouts.iter().map(|timeout| timeout.0).collect()
             }
             _ => safety.high_qc().quorum.signers().collect(),
         };
-        let relays = Choice { cx, peers, quickest, timeout, bytes, is_backlogged }.relays(&mut out.rng);
-        self.epoch.builder.build(slot, requests, relays, cx.now, pacemaker.timing().pace(cx), out)
+        Choice { cx, peers, quickest, timeout, bytes, is_backlogged }.relays(&mut out.rng)
     }
 
     pub fn on_built(&mut self, slot: Slot, body: BlockBody) {
@@ -264,15 +276,16 @@ impl Orderer {
         env.out.wake();
     }
 
-    /// Our own block needs no checking, but takes the same way into the tree as any other.
-    pub fn publish(&mut self, env: &mut Env, proposal: Proposal) {
-        let published = self.epoch.proposer.publish(env.safety.view(), proposal, env.peers, env.out);
-        let Some(Block { proposal, payload }) = published else { return };
+    /// Our own block needs no checking, but takes the same way into the tree as any other. The caller sends it out.
+    pub fn publish(&mut self, env: &mut Env, proposal: Proposal) -> Option<Parcel> {
+        let parcel = self.epoch.proposer.publish(env.safety.view(), proposal, env.peers, env.out)?;
+        let Block { proposal, payload } = parcel.block.clone();
         let at = proposal.header.reference();
         env.outcomes.push(Outcome::Published { bytes: payload.bytes().len() });
         if self.on_header(env, at, &proposal) == Ok(true) {
             self.epoch.pending.on_checked(at, Verdict::Valid(payload));
         }
+        Some(parcel)
     }
 
     /// The payloads that have missed the close since the last call.
@@ -371,6 +384,16 @@ impl Orderer {
 
     pub fn on_payload_checked(&mut self, at: BlockRef, verdict: Verdict) {
         self.epoch.pending.on_checked(at, verdict);
+    }
+
+    /// A block's valid payload has been put together from batches. Any shards that it still lacks are not missed.
+    pub fn on_joined(&mut self, at: BlockRef, payload: Payload) {
+        if let Some((held, needed)) = self.epoch.pending.gathered(at)
+            && (1..needed).contains(&held)
+        {
+            self.shortfall.on_shard(needed, needed);
+        }
+        self.on_payload_checked(at, Verdict::Valid(payload));
     }
 
     /// Takes back the blocks that our own disk holds above the last commit.
@@ -768,10 +791,13 @@ impl Orderer {
         undone
     }
 
-    /// A block has led to this ledger head, on a branch where the epoch `is_closed` or is not.
-    pub fn on_executed(&mut self, at: BlockRef, ledger_head: LedgerHead, is_closed: bool) {
+    /// A block has led to this ledger head, on a branch where the epoch `is_closed` or is not. A payload that `is_in_lanes` again
+    /// need not be carried over.
+    pub fn on_executed(&mut self, at: BlockRef, ledger_head: LedgerHead, is_closed: bool, is_in_lanes: bool) {
         self.epoch.tree.executed(at, ledger_head);
-        if let Some(node) = self.epoch.tree.get(at) {
+        if let Some(node) = self.epoch.tree.get(at)
+            && !is_in_lanes
+        {
             self.carryover.on_executed(&node.block, is_closed);
         }
     }

@@ -11,7 +11,7 @@ use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View
 use super::slew;
 use super::timing::Timing;
 use super::view_budget::TermBudget;
-use crate::blocks::{BlockBody, Shard, Shards, is_long_stall};
+use crate::blocks::{BlockBody, Parcel, Shards, is_long_stall};
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
 use crate::peers::{MAX_ROUND_TRIP, Peers};
@@ -382,14 +382,14 @@ impl Proposer {
         Proposed { is_last: term.is_over, signed: safety.propose(header) }
     }
 
-    /// Sends the block whose proposal is now on record, unless `view` has moved on, and returns it.
+    /// The block to send, now that its proposal is on record, unless `view` has moved on.
     pub fn publish(
         &mut self,
         view: View,
         proposal: Proposal,
         peers: &Peers,
         out: &mut Outbox,
-    ) -> Option<Block> {
+    ) -> Option<Parcel> {
         if proposal.header.view != view {
             return None;
         }
@@ -401,19 +401,6 @@ impl Proposer {
         if term.handover == Some(HandoverBlock::Carried) {
             out.send_all(peers.connected(), Message::Header(Box::new(block.proposal.clone())));
         }
-        match shards {
-            Some(shards) => {
-                for shard in shards.under(&block.proposal) {
-                    for (relay, audience) in relays.of_shard(shard.index) {
-                        out.send(
-                            relay,
-                            Message::Shard(Shard { audience: audience.clone(), ..shard.clone() }),
-                        );
-                    }
-                }
-            }
-            None => out.send_all(peers.connected(), Message::Block(block.clone())),
-        }
-        Some(block)
+        Some(Parcel::new(block, shards, relays))
     }
 }

@@ -33,6 +33,10 @@ impl VerifiedNames {
         is_mostly_new
     }
 
+    pub fn clear(&self) {
+        self.lock().clear();
+    }
+
     fn lock(&self) -> MutexGuard<'_, HashSet<Name, SecretSeed>> {
         self.0.lock().expect("a worker that panics stops the node")
     }

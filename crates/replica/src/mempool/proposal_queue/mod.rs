@@ -35,7 +35,7 @@ const SHELF_LIFE: Duration = Duration::from_secs(2);
 /// A batch this large is about as cheap per signature as any, so it is not worth waiting for more.
 const FULL_BATCH: usize = 256;
 /// In a block this large, what the block costs in itself no longer matters, so it is not worth waiting for more.
-const FULL_BLOCK_BYTES: usize = 512 << 10;
+pub(crate) const FULL_BLOCK_BYTES: usize = 512 << 10;
 /// A request for one transfer is over twice this long, and can change two pages of accounts.
 const BYTES_PER_PAGE: usize = 64;
 const MAX_JOBS: usize = 3;
@@ -115,6 +115,16 @@ impl ProposalQueue {
 
     fn names(&mut self, rng: &mut SeededRng) -> &VerifiedNames {
         self.names.get_or_insert_with(|| VerifiedNames::new(rng.next_u64()))
+    }
+
+    /// Lets the requests that have been verified so far be queued again.
+    pub fn forget_names(&mut self) {
+        self.names.iter().for_each(VerifiedNames::clear);
+    }
+
+    /// The weight of the requests that have been checked.
+    pub fn ready_bytes(&self) -> usize {
+        self.ready_bytes
     }
 
     /// Whether the next block will repeat a payload of the last epoch.
@@ -245,7 +255,14 @@ impl ProposalQueue {
     }
 
     /// Has signatures checked, a few blocks of `block_bytes` ahead of those that are being proposed at this `pace`.
-    pub fn check_signatures(&mut self, cx: &Context, pace: Duration, block_bytes: usize, out: &mut Outbox) {
+    pub fn check_signatures(
+        &mut self,
+        cx: &Context,
+        pace: Duration,
+        block_bytes: usize,
+        work: fn(BatchCheck) -> Work,
+        out: &mut Outbox,
+    ) {
         self.unchecked.set_seats(cx.seats());
         // Blocks shrink when views fail, and a term then has few. What has been checked is served in order, so a member that
         // forwarded early could fill them all.
@@ -257,7 +274,7 @@ impl ProposalQueue {
         {
             self.next_check = cx.now + pace / 8;
             let check = self.next_job(cx.now, block_bytes, &mut out.rng);
-            out.work(Work::Batch(check));
+            out.work(work(check));
         }
     }
 
@@ -304,18 +321,27 @@ impl ProposalQueue {
         on_branch: bool,
         block_bytes: usize,
     ) -> Vec<Request> {
-        let room = executor.room_for_block().saturating_mul(BYTES_PER_PAGE).min(block_bytes);
-        let directory = executor.directory();
-        let mut skipped = |request: &Request| {
-            let skip = if on_branch {
-                directory.why_skipped_speculatively(request)
-            } else {
-                directory.why_skipped(request)
-            };
-            skip.is_some()
-        };
+        let (room, mut skipped) = (room(executor, block_bytes), screen(executor, on_branch));
         let first = if self.has_carried() { Vec::new() } else { overdue.take(room / 4, &mut skipped) };
         self.take_ready(first, room, |request| skipped(request) || overdue.has_taken(request))
+    }
+}
+
+/// How much of `block_bytes` the executor has room for.
+pub(crate) fn room(executor: &ExecutorHandle, block_bytes: usize) -> usize {
+    executor.room_for_block().saturating_mul(BYTES_PER_PAGE).min(block_bytes)
+}
+
+/// Tells whether the ledger would skip a request, after its speculative blocks if those are `on_branch`.
+pub(crate) fn screen(executor: &mut ExecutorHandle, on_branch: bool) -> impl FnMut(&Request) -> bool {
+    let directory = executor.directory();
+    move |request| {
+        let skip = if on_branch {
+            directory.why_skipped_speculatively(request)
+        } else {
+            directory.why_skipped(request)
+        };
+        skip.is_some()
     }
 }
 

@@ -60,7 +60,10 @@ impl Scene {
         let content = Content { body, left: IDLE, handover };
         self.proposer.propose(cx, safety, &self.timing, content).signed.unwrap();
         let Some(Signed::Proposal(proposal)) = cosigner.serve(safety).pop() else { panic!("no proposal") };
-        self.proposer.publish(safety.view(), proposal, peers, out).unwrap()
+        let parcel = self.proposer.publish(safety.view(), proposal, peers, out).unwrap();
+        let block = parcel.block.clone();
+        parcel.send_to_all(peers, out);
+        block
     }
 
     fn propose(&mut self) -> Block {

@@ -26,6 +26,9 @@ pub struct Load {
     observers: usize,
     #[command(flatten)]
     pub(super) offer: Offer,
+    /// Gives each of the first so many validators all the clients of its site
+    #[arg(long, default_value_t = 0)]
+    busy_banks: usize,
     /// Adds rude clients for the measured time; may be repeated
     #[arg(long, value_enum, value_name = "CASE")]
     pub(super) rude: Vec<Rudeness>,
@@ -146,6 +149,7 @@ impl Load {
                 clients: self.offer.clients as usize,
                 accounts,
                 skew: self.offer.skew,
+                busy_banks: self.busy_banks,
             }),
             ..Plan::calm(&stakes)
         }

@@ -219,6 +219,7 @@ impl World {
         traffic.validators = seats.filter_map(|seat| runs(seat.node_key)).collect();
 
         let round_trips = &self.plan.hardware.as_ref().expect("the plan has hardware").round_trips;
+        let busy_banks = self.plan.population.as_ref().map_or(0, |population| population.busy_banks);
         let mut guests = vec![0; self.machines.len()];
         for client in &mut traffic.clients {
             client.home.take_if(|home| !traffic.validators.contains(home));
@@ -226,7 +227,8 @@ impl World {
         }
         for (number, client) in traffic.clients.iter_mut().enumerate() {
             let home = *client.home.get_or_insert_with(|| {
-                let nearest = |&id: &MachineId| (round_trips.one_way(number, id), guests[id]);
+                let nearest =
+                    |&id: &MachineId| (round_trips.one_way(number, id), id >= busy_banks, guests[id]);
                 let home = traffic.validators.iter().copied().min_by_key(nearest).expect("someone sits");
                 guests[home] += 1;
                 home

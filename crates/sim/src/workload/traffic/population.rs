@@ -21,6 +21,8 @@ pub struct Population {
     pub accounts: u64,
     /// How transfers pick accounts.
     pub skew: Skew,
+    /// The first so many validators have all the clients of their sites.
+    pub busy_banks: usize,
 }
 
 /// A population at its place in the ledger, after the clients and accounts that every run has.

@@ -1,0 +1,60 @@
+//! What a worker does with batches. It verifies several together, since a signature costs less in a larger set.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use epochal_protocol::{BatchVerifier, NetworkId, Payload, Request, SeededRng};
+
+use super::batch::{BatchHeader, BatchName};
+use crate::blocks;
+
+/// A batch as it has arrived.
+#[derive(Debug)]
+pub(super) enum Arrived {
+    Whole(Payload),
+    Shards(Box<BatchHeader>, BTreeMap<u16, Bytes>),
+}
+
+/// The job of decoding and verifying some batches.
+#[derive(Debug, Default)]
+pub(crate) struct LaneCheck(pub(super) Vec<(BatchName, Arrived)>);
+
+/// Each batch of a job, unless it is invalid.
+#[derive(Debug)]
+pub(crate) struct LaneVerdicts(pub(super) Vec<(BatchName, Option<Payload>)>);
+
+impl Arrived {
+    pub fn is_complete(&self) -> bool {
+        match self {
+            Self::Whole(_) => true,
+            Self::Shards(header, held) => held.len() >= header.coding.needed.into(),
+        }
+    }
+
+    fn decode(self) -> Option<Payload> {
+        let batch = match self {
+            Self::Whole(batch) => batch,
+            Self::Shards(header, held) => blocks::rebuild(&header.coding, (header.hash, header.len), &held)?,
+        };
+        (!batch.requests().is_empty() && !batch.requests().iter().any(Request::is_costly)).then_some(batch)
+    }
+}
+
+impl LaneCheck {
+    /// The length of its batches' encodings.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|(name, _)| name.len as usize).sum()
+    }
+
+    /// If they fail together, each is verified alone, so that only the guilty hub is blamed.
+    pub fn run(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> LaneVerdicts {
+        let mut batches = Vec::from_iter(self.0.into_iter().map(|(name, arrived)| (name, arrived.decode())));
+        let requests = batches.iter().flat_map(|(_, batch)| batch).flat_map(Payload::requests);
+        if !Request::all_signed(requests, network, verifier, rng) {
+            for (_, batch) in &mut batches {
+                batch.take_if(|batch| !Request::all_signed(batch.requests(), network, verifier, rng));
+            }
+        }
+        LaneVerdicts(batches)
+    }
+}
