@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use epochal_client::{Client, Network, Options, Signer};
 use epochal_protocol::{
-    AccountId, ClientId, Mark, Operation, Position, Reference, RequestId, SecretKey, Sender, Sequence, Transfer,
+    AccountId, ClientId, Mark, Operation, Position, Reference, RequestId, SecretKey, Sender, Sequence,
+    Transfer,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -39,9 +40,10 @@ async fn fill(client: &Client, signer: &Signer, transfers: u64) -> Result<()> {
     stream::iter(opened).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
     let transfer = |nth: u64| {
         let to = AccountId(FUNDED - 1 + ((ACCOUNTS - FUNDED) as f64).powf(spread(nth)) as u64);
-        let reference = Reference(*blake3::hash(&nth.to_le_bytes()).as_bytes().first_chunk().expect("32 bytes"));
+        let reference =
+            Reference(*blake3::hash(&nth.to_le_bytes()).as_bytes().first_chunk().expect("32 bytes"));
         let transfers = vec![Transfer { from: AccountId(nth % FUNDED), to, amount: 1, reference }];
-settle(Operation::Transfers { all_or_nothing: true, transfers })
+        settle(Operation::Transfers { all_or_nothing: true, transfers })
     };
     stream::iter(0..transfers).map(transfer).buffer_unordered(AT_ONCE).try_collect().await
 }
@@ -85,10 +87,17 @@ async fn main() -> Result<()> {
         }
     };
     time("entries of the feed", feed).await?;
-    let receipt = async |nth| {
-        let id = RequestId { sender: ME, sequence: Sequence(1 + (spread(nth) * (used - 1) as f64) as u64) };
+    let receipt = async |sequence| {
+        let id = RequestId { sender: ME, sequence: Sequence(sequence) };
         client.receipt(id, DEADLINE).await.map(|found| assert!(found.is_some(), "{id:?} has no receipt"))
     };
-    let receipts = stream::iter(0..RECEIPTS).map(receipt).buffer_unordered(AT_ONCE).try_collect::<Vec<()>>();
-    time("receipts at random", async { Ok(receipts.await?.len()) }).await
+    let scattered = (0..RECEIPTS).map(|nth| (spread(nth) * used as f64) as u64);
+    for (order, sequences) in
+        [("in order", Vec::from_iter(0..RECEIPTS.min(used))), ("at random", scattered.collect())]
+    {
+        let receipts =
+            stream::iter(sequences).map(receipt).buffer_unordered(AT_ONCE).try_collect::<Vec<()>>();
+        time(&format!("receipts {order}"), async { Ok(receipts.await?.len()) }).await?;
+    }
+    Ok(())
 }

@@ -165,7 +165,8 @@ impl Client {
         let account = reading.account.ok_or(StatementError::UnknownAccount(id))?;
         let (mut lines, mut next) = (Vec::new(), Some(since.position.next()));
         while let Some(from) = next.filter(|from| *from <= reading.position) {
-            let page = self.lines(Subject::Statement(id), id, None, from, 0, deadline).await?;
+            let limit = if lines.is_empty() { 0 } else { crate::limits::LONG_PAGE_ENTRIES };
+            let page = self.lines(Subject::Statement(id), id, None, from, limit, deadline).await?;
             lines.extend(page.lines.into_iter().filter(|line| line.position <= reading.position));
             next = page.next;
         }

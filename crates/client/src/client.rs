@@ -430,9 +430,7 @@ impl Client {
             let answer = connection.api()?.get_statement(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let postings: Vec<Posting> = codec::decode(&answer.postings)?;
-            for Posting { receipt, .. } in &postings {
-                client.verify(receipt, &connection).await?;
-            }
+            client.verify(postings.iter().map(|posting| &posting.receipt).collect(), &connection).await?;
             let lines = lines_of(&postings, account, from, reference)?;
             let (through, next) =
                 (Position(answer.position), (answer.next > 0).then_some(Position(answer.next)));
@@ -517,14 +515,18 @@ impl Client {
         pool.endpoints().into_iter().map(at).collect()
     }
 
-    /// Verifies a receipt that came by this connection.
+    /// Verifies receipts that came by this connection. Neighbours mostly share a commit proof.
     pub(crate) async fn verify(
         &self,
-        receipt: &Receipt,
+        receipts: Vec<&Receipt>,
         connection: &Connection,
     ) -> Result<(), AttemptError> {
-        Ok(receipt
-            .verify(&self.keep(self.0.verifier.verify(&receipt.commit_proof, connection).await?).await?)?)
+        for receipts in receipts.chunk_by(|a, b| a.commit_proof == b.commit_proof) {
+            let head =
+                self.keep(self.0.verifier.verify(&receipts[0].commit_proof, connection).await?).await?;
+            receipts.iter().try_for_each(|receipt| receipt.verify(&head))?;
+        }
+        Ok(())
     }
 
     /// Verifies a commit proof that came by this connection, of a ledger head that must have reached `seen`.

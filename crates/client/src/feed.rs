@@ -71,6 +71,8 @@ pub struct Feed {
     next: Position,
     as_of: Option<(Epoch, Position)>,
     through: Position,
+    /// Whether the latest page had more after it.
+    is_behind: bool,
     /// Keeps a connection to each endpoint open from one poll to the next.
     witnesses: Vec<Arc<Connection>>,
 }
@@ -93,6 +95,7 @@ impl Client {
             next: from,
             as_of: None,
             through: Position(0),
+            is_behind: false,
             witnesses: Vec::new(),
         }
     }
@@ -165,6 +168,7 @@ impl Feed {
         }
         let page = self.client.release(admitted_at, Ok::<_, Error>(page))?;
         self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
+        self.is_behind = !page.is_last;
         self.as_of = Some((page.head.epoch, page.head.position));
         self.through = if page.is_last { page.head.position } else { Position(self.next.0 - 1) };
         Ok(page.notices)
@@ -172,7 +176,8 @@ impl Feed {
 
     async fn fetch(&self, deadline: Duration) -> Result<Page, Error> {
         let (client, owner, from, seen) = (&self.client, self.owner, self.next, self.client.min_position()?);
-        let call = GetFeedRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
+        let limit = if self.is_behind { limits::LONG_PAGE_ENTRIES } else { 0 };
+        let call = GetFeedRequest { client: owner.0, from: from.0, limit, min_position: seen.0 };
         let subject = Subject::List(ListId::Feed(owner));
         let fetched = client.ask_for_page(subject, from.0, deadline, |client, connection| async move {
             let answer = connection.api()?.get_feed(call).await?.into_inner();
@@ -184,9 +189,7 @@ impl Feed {
             proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
             // Now, since a receipt may be of a later epoch, and the position would then be kept with that one.
             client.has_verified(head.position);
-            for Notice { receipt, .. } in &notices {
-                client.verify(receipt, &connection).await?;
-            }
+            client.verify(notices.iter().map(|notice| &notice.receipt).collect(), &connection).await?;
             let is_last = notices.is_empty() || proof.path.is_empty();
             let (items, next) =
                 (notices.len(), notices.last().map_or(from, |last| last.receipt.entry.position.next()));

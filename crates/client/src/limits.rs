@@ -22,6 +22,8 @@ pub const MAX_MESSAGE_CHARS: usize = 500;
 pub const MAX_LISTED_ACCOUNTS: usize = 1_000;
 /// The entries in a page of a statement or a feed, as an honest node sends it unless they are large.
 pub const PAGE_ENTRIES: usize = 100;
+/// What a reader asks for once a page has shown that there is more.
+pub const LONG_PAGE_ENTRIES: u32 = 1_000;
 /// A page that an honest node has cut short for its size has far more bytes than this.
 pub const SCANT_PAGE_BYTES: usize = 32 << 10;
 /// A reader tries another endpoint once it has had so many pages, and has waited so long for them.

@@ -123,14 +123,12 @@ pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SERIES_SECONDS: u64 = 300;
 
 // Account statements.
-/// The most entries on a page of a statement.
-pub const STATEMENT_ENTRIES: usize = 100;
+/// The entries on a page of a statement or a feed, and the most that a caller can ask for instead.
+pub const STATEMENT_ENTRIES: [usize; 2] = [100, 1_000];
 /// A page of a statement or a feed is sent with what it has by then, which leaves time to encode it within [`REPLY_TIMEOUT`].
 pub const PAGE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// The most accounts in one page of a client's list.
 pub const LISTED_ACCOUNTS: usize = 1_000;
-/// How many of a page's entries are fetched from the log at once.
-pub const STATEMENT_FETCHES: usize = 32;
 /// Threads that may be reading the index.
 pub const STATEMENT_READERS: usize = 4;
 /// How long a call waits for the index to catch up, or for a reader.

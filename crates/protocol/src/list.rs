@@ -13,8 +13,6 @@ use crate::{AccountId, Domain, Hash, Invalid};
 /// The records that a list takes: one for its length, and one for each chain.
 pub const LIST_RECORDS: u64 = 1 + CHAINS as u64;
 const CHAINS: usize = 7;
-/// A chain takes in one of so many values of the chain below.
-const STRIDE: u64 = 64;
 
 /// One item of a list. Keys strictly ascend.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,7 +35,7 @@ impl Item {
     }
 }
 
-/// One step of a chain. Proofs are made of these, so a node that serves lists keeps them all.
+/// One step of a chain. Proofs are made of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Link {
     /// The chain's value before the step.
@@ -69,6 +67,9 @@ pub enum Sibling {
 }
 
 impl List {
+    /// A chain takes in one of so many values of the chain below.
+    pub const STRIDE: u64 = 64;
+
     /// Reads what [`Self::to_records`] gives.
     #[inline]
     pub fn from_records([len, chains @ ..]: &[Record; LIST_RECORDS as usize]) -> Self {
@@ -108,10 +109,10 @@ impl List {
         (self.len, self.chains[0]) = (self.len + 1, lowest_chain);
         let (mut input, mut len) = (lowest_chain, self.len);
         for (level, chain) in (1..).zip(&mut self.chains[1..]) {
-            if !len.is_multiple_of(STRIDE) {
+            if !len.is_multiple_of(Self::STRIDE) {
                 break;
             }
-            len /= STRIDE;
+            len /= Self::STRIDE;
             keep(level, len - 1, Link { before: *chain, input });
             *chain = Domain::LIST_NODE.join(chain, &input);
             input = *chain;
@@ -126,8 +127,8 @@ impl List {
     ) -> Result<Vec<Sibling>, E> {
         let (mut path, mut level, mut len) = (Vec::new(), 0, self.len);
         while end < len {
-            if end > 0 && end.is_multiple_of(STRIDE) && usize::from(level) + 1 < CHAINS {
-                (level, end, len) = (level + 1, end / STRIDE, len / STRIDE);
+            if end > 0 && end.is_multiple_of(Self::STRIDE) && usize::from(level) + 1 < CHAINS {
+                (level, end, len) = (level + 1, end / Self::STRIDE, len / Self::STRIDE);
                 path.push(Sibling::Left(link(level, end - 1)?.before));
             } else {
                 path.push(Sibling::Right(link(level, end)?.input));
@@ -220,7 +221,7 @@ mod tests {
                     kept.accepts(start..end, &kept.items[start..end], 2 * start as u64),
                     "{end} of {len}"
                 );
-                assert!(kept.path(end).len() <= 3 * STRIDE as usize);
+                assert!(kept.path(end).len() <= 3 * List::STRIDE as usize);
             }
         }
     }

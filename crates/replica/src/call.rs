@@ -73,6 +73,8 @@ pub enum Call {
         /// The response is never older than this position.
         min_position: Position,
     },
+    /// The receipts of the entries at the first of these ascending positions, and at least one.
+    Receipts(Vec<Position>),
     /// A page of entries, with a Merkle proof.
     Log {
         /// The position of the first entry.
@@ -134,6 +136,8 @@ pub enum Response {
     Receipt(Receipt),
     /// For [`Call::Balance`]. An account that exists comes with the proof of the governors' freeze.
     Balance(Balance, Option<FreezeProof>),
+    /// For [`Call::Receipts`].
+    Receipts(Vec<Receipt>),
     /// For [`Call::Log`].
     Log(LogPage),
     /// For [`Call::Checkpoints`].
@@ -167,7 +171,11 @@ impl Response {
             | Self::Log(LogPage { commit_proof, .. }) => Some(commit_proof),
             Self::Records(records) => Some(&records.commit_proof),
             Self::Directory(page) => Some(&page.commit_proof),
-            Self::Checkpoints { .. } | Self::Status(_) | Self::Floor(_) | Self::Snapshot(_) => None,
+            Self::Receipts(_)
+            | Self::Checkpoints { .. }
+            | Self::Status(_)
+            | Self::Floor(_)
+            | Self::Snapshot(_) => None,
         }
     }
 }

@@ -31,6 +31,7 @@ use crate::log::protect::Protector;
 use crate::log::reader::Reader;
 use crate::log::record::Head;
 use crate::log::reread::{self, Reread};
+use crate::log::scattered;
 use crate::log::scrub::Scrub;
 use crate::log::sender_ranges;
 use crate::log::writer::Log;
@@ -442,6 +443,10 @@ impl Store {
                 Task::FindReceipt { requester, id, commit_proof } => {
                     receipts.push(((requester, id, commit_proof.clone()), id, commit_proof));
                     continue;
+                }
+                Task::ProveEach { requester, positions, commit_proof } => {
+                    let receipts = scattered::prove_each(&self.dir, &mut reader, &positions, &commit_proof)?;
+                    TaskResult::Receipts { requester, receipts }
                 }
                 Task::ReadEntries { requester, from, under, limit, max_bytes } => {
                     let before = reader.bytes_read();

@@ -69,6 +69,15 @@ pub enum Task<T: Tags> {
         /// The commit proof to prove it under. Its position must have been written.
         commit_proof: CommitProof,
     },
+    /// Proves the entries at the first of these positions, as many as take one short turn at the disk.
+    ProveEach {
+        /// Comes back in [`TaskResult::Receipts`].
+        requester: T::Receipt,
+        /// They should ascend, so that each record is read once.
+        positions: Vec<Position>,
+        /// The commit proof to prove them under. Its position must have been written.
+        commit_proof: CommitProof,
+    },
     /// Reads at least one entry, and proves what it read. The page may be cut short of both limits if its entries
     /// are costly to read.
     ReadEntries {
@@ -111,7 +120,10 @@ impl<T: Tags> Task<T> {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Append(..) | Self::Commit(_) | Self::Pledge(_) | Self::Sync | Self::Keep(_) => Lane::Log,
-            Self::FindReceipt { .. } | Self::ReadEntries { .. } | Self::ReadCheckpoints { .. } => Lane::Read,
+            Self::FindReceipt { .. }
+            | Self::ProveEach { .. }
+            | Self::ReadEntries { .. }
+            | Self::ReadCheckpoints { .. } => Lane::Read,
             Self::StateSync(StateSyncTask::ReadEffects { .. }) => Lane::Read,
             Self::Flush(_) | Self::Backfill(_) | Self::Policy(_) | Self::Reread(_) | Self::StateSync(_) => {
                 Lane::Background
@@ -247,6 +259,13 @@ pub enum TaskResult<T: Tags> {
         requester: T::Receipt,
         /// `None` if the entry was not found or cannot be proved.
         receipt: Option<Receipt>,
+    },
+    /// Answers [`Task::ProveEach`].
+    Receipts {
+        /// The task's tag.
+        requester: T::Receipt,
+        /// None if the first entry is not held or cannot be proved.
+        receipts: Vec<Receipt>,
     },
     /// Answers [`Task::ReadEntries`].
     Entries {

@@ -2,6 +2,7 @@
 
 mod base;
 mod replay;
+mod signatures;
 mod transcript;
 
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use crate::profile::NetworkArgs;
 use crate::session::block_on;
 use base::Base;
 use replay::Replay;
+use transcript::Item;
 pub use transcript::export;
 
 #[derive(clap::Args)]
@@ -61,20 +63,21 @@ impl Args {
                 output,
             )?,
         };
-        let after = base.checkpoint.ledger_head.position;
+        let (network, after) =
+            (base.checkpoint.next_committee()?.network(), base.checkpoint.ledger_head.position);
         let mut replay = Replay::new(base, self.recoveries)?;
-        let mut take = |item| Ok(replay.take(item)?);
         let archive = self.archive.as_deref().map(Home::archive_at).transpose()?;
-        match (&self.log, archive) {
-            (Some(path), _) => transcript::read(path, after, take)?,
+        let read = |take: &mut dyn FnMut(Item) -> Result<()>| match (&self.log, archive) {
+            (Some(path), _) => transcript::read(path, after, take),
             (None, Some(archive)) => {
                 let archive = ArchivedLog::open(archive).context("cannot list the archive")?;
-                transcript::read_archive(&archive, after, take)?;
+                transcript::read_archive(&archive, after, take)
             }
-            (None, None) => block_on(
-                self.network.session(async |session| transcript::fetch(session, after, &mut take).await),
-            )?,
-        }
+            (None, None) => {
+                block_on(self.network.session(async |session| transcript::fetch(session, after, take).await))
+            }
+        };
+        signatures::check_ahead(network, read, |item, is_forged| Ok(replay.take(item, is_forged)?))?;
         let (found, base) = replay.finish()?;
         self.save.map(|path| base.write(&path)).transpose()?;
         let supply = |status: &CurrencyStatus| {

@@ -7,12 +7,10 @@ use epochal_ledger::{Damage, Ledger, Tip};
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::{
     CertifiedCheckpoint, CommitProof, Committee, Content, CurrencyStatus, Entry, Epoch, Hash, Position,
-    Request, SeededRng,
 };
 
 use super::base::Base;
 use super::transcript::Item;
-use crate::keygen::rng;
 use crate::output::entry_line;
 
 const CACHE_BYTES: usize = 256 << 20;
@@ -63,6 +61,8 @@ pub struct Replay {
     committee: Committee,
     /// Entries that share a time, and so a block, waiting for the rest of it.
     block: Vec<Entry>,
+    /// The first of them whose request is forged.
+    forged: Option<usize>,
     /// How far a quorum's signatures have been seen to reach.
     certified: Position,
     is_proven: bool,
@@ -71,7 +71,6 @@ pub struct Replay {
     /// Whether a recovery entry or an unsigned checkpoint has come, for which only one of those can vouch.
     awaits_recovery: bool,
     requests: u64,
-    rng: SeededRng,
 }
 
 impl Replay {
@@ -87,16 +86,16 @@ impl Replay {
             base,
             start: (ledger_head.epoch, ledger_head.position),
             block: Vec::new(),
+            forged: None,
             certified: ledger_head.position,
             is_proven: false,
             recoveries,
             awaits_recovery: false,
             requests: 0,
-            rng: rng(),
         })
     }
 
-    pub fn take(&mut self, item: Item) -> Result<(), Wrong> {
+    pub fn take(&mut self, item: Item, is_forged: bool) -> Result<(), Wrong> {
         let continues_block =
             matches!((&item, self.block.last()), (Item::Entry(entry), Some(last)) if entry.time == last.time);
         if !continues_block || self.block.len() == MAX_BLOCK_ENTRIES {
@@ -104,7 +103,10 @@ impl Replay {
         }
         self.is_proven = matches!(item, Item::CommitProof(_));
         match item {
-            Item::Entry(entry) => self.block.push(entry),
+            Item::Entry(entry) => {
+                self.forged = self.forged.or(is_forged.then_some(self.block.len()));
+                self.block.push(entry);
+            }
             Item::Checkpoint(checkpoint) => self.pass_checkpoint(*checkpoint)?,
             Item::CommitProof(commit_proof) => self.check_commit_proof(commit_proof)?,
         }
@@ -154,12 +156,9 @@ impl Replay {
         let execution = self.ledger.replay(&block, &requests)?;
         self.awaits_recovery |= block.iter().any(|entry| entry.content == Content::DisasterRecovery);
         self.requests += requests.len() as u64;
-        let mut signed = Request::verify_each(requests, self.committee.network(), &mut self.rng).into_iter();
         for nth in 0..block.len().max(execution.entries.len()) {
             let (logged, due) = (block.get(nth), execution.entries.get(nth));
-            if logged.and_then(Entry::request).is_some()
-                && signed.next().is_some_and(|request| request.is_err())
-            {
+            if self.forged == Some(nth) {
                 return wrong(
                     nth,
                     "the request's signature or proof is false, or this is another network's genesis".into(),

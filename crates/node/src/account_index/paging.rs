@@ -2,10 +2,9 @@
 
 use epochal_protocol::{
     AccountId, ClientId, Item, Line, ListId, ListProof, Notice, Position, Posting, Receipt, Reference, Slot,
-    SlotProof, codec, lines_of,
+    SlotProof, lines_of,
 };
 use epochal_replica::{Call, CallError, Response};
-use futures_util::{StreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
@@ -18,6 +17,8 @@ use crate::runtime::dispatcher::Caller;
 /// About what a line of a statement takes in JSON, and what the accounts of one movement take in a notice.
 const LINE_BYTES: usize = 300;
 const NOTICE_BYTES: usize = 16;
+/// How many of a page's entries are asked for at first. So many ordinary ones always fit.
+const FIRST_FETCH: usize = 400;
 
 /// A request for one page of a statement.
 pub struct Query {
@@ -230,27 +231,26 @@ async fn prove(
     due: Instant,
     movement_bytes: usize,
 ) -> Result<Vec<Receipt>, CallError> {
-    let fetch = |position| async move {
-        let Response::Log(mut page) = caller.ask(Call::Log { from: position, limit: 1 }).await.answer? else {
-            unreachable!("an answer is of its call's kind")
-        };
-        let entry = page.proved.entries.pop().ok_or(CallError::HistoryMissing)?;
-        Ok::<_, CallError>(Receipt { entry, proof: page.proved.proof, commit_proof: page.commit_proof })
-    };
-    let mut fetched = stream::iter(positions).map(fetch).buffered(limits::STATEMENT_FETCHES);
     let (mut receipts, mut bytes) = (Vec::new(), 0);
-    loop {
-        let receipt = match timeout_at(due, fetched.next()).await {
-            Ok(None) => break,
-            Ok(Some(receipt)) => receipt?,
+    while receipts.len() < positions.len() {
+        // Proofs that do not fit would be made for nothing. The first few show about how many will.
+        let room = ((limits::PAGE_BYTES.saturating_sub(bytes) * receipts.len()).checked_div(bytes))
+            .map_or(FIRST_FETCH, |room| room + 1);
+        let call = Call::Receipts(positions[receipts.len()..].iter().copied().take(room).collect());
+        let fetched = match timeout_at(due, caller.ask(call)).await {
+            Ok(reply) => reply.answer?,
             Err(_) if receipts.is_empty() => return Err(caller.dispatcher.metrics.why_pending()),
             Err(_) => break,
         };
-        bytes += codec::encode(&receipt).len() + movement_bytes * receipt.entry.movements().len();
-        if bytes > limits::PAGE_BYTES && !receipts.is_empty() {
-            break;
+        let Response::Receipts(fetched) = fetched else { unreachable!("an answer is of its call's kind") };
+        for receipt in fetched {
+            bytes += borsh::object_length(&receipt).expect("counting cannot fail");
+            bytes += movement_bytes * receipt.entry.movements().len();
+            if bytes > limits::PAGE_BYTES && !receipts.is_empty() {
+                return Ok(receipts);
+            }
+            receipts.push(receipt);
         }
-        receipts.push(receipt);
     }
     Ok(receipts)
 }

@@ -12,10 +12,11 @@ use epochal_ledger::{
 };
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    Account, AccountId, Hash, Item, Link, List, ListId, ListProof, Position, Previous, Reference, Sibling,
-    SlotProof, codec,
+    Account, AccountId, Domain, Hash, Item, Link, List, ListId, ListProof, Position, Previous, Reference,
+    Sibling, SlotProof, codec,
 };
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use fjall::config::CompressionPolicy;
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::error::IndexError;
@@ -29,6 +30,8 @@ const TIP: &str = "tip 5";
 /// The key-value store says nothing of such a loss. It makes a keyspace anew if a file is gone, and passes over the rest of
 /// a damaged journal although it replays the next. Marks sort after all other keys.
 const MARK: &[u8] = &[0xff; 128];
+/// The least that the key-value store allows.
+const JOURNAL_BYTES: u64 = 64 << 20;
 
 /// An entry that moved an account's money, and the balance on either side of it.
 #[derive(Clone, Copy)]
@@ -49,10 +52,11 @@ pub struct IndexStore {
     genesis: Keyspace,
     words: Keyspace,
     by_account: Keyspace,
+    /// Only its keys are read. The rows are those by account.
     by_reference: Keyspace,
     /// For a client's list and a key, the item and its index.
     items: Keyspace,
-    /// For a client's list, a level and an index, that link of its chains.
+    /// For a client's list, a level and an index, that link of its chains. Those of the lowest are worked out from the items.
     links: Keyspace,
     /// How many batches have been written.
     batches: AtomicU64,
@@ -101,7 +105,9 @@ impl Batch {
 
     /// Appends an item to a client's list, which stands at `list`.
     pub fn append(&mut self, id: ListId, list: &mut List, item: Item) {
-        list.push(&item, |level, index, link| self.links.push((id, level, index, link)));
+        list.push(&item, |level, index, link| {
+            self.links.extend((level > 0).then_some((id, level, index, link)))
+        });
         self.items.push((id, list.count() - 1, item));
     }
 }
@@ -149,8 +155,12 @@ impl IndexStore {
 
     fn open_as_found(folder: &Path) -> Result<Self, IndexError> {
         let builder = Database::builder(folder).cache_size(limits::STATEMENT_CACHE_BYTES as u64);
-        let database = builder.worker_threads(1).open()?;
-        let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+        let database = builder.worker_threads(1).max_journaling_size(JOURNAL_BYTES).open()?;
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+        };
+        let keyspace = |name| database.keyspace(name, options);
         Ok(Self {
             head: keyspace("head")?,
             genesis: keyspace("genesis")?,
@@ -213,7 +223,7 @@ impl IndexStore {
             batch.insert(&self.words, [&page.0.to_be_bytes()[..], &offset.to_be_bytes()].concat(), value);
         }
         for ((account, reference, position), Row { before, after, .. }) in rows {
-            let value = codec::encode(&(position, before, after));
+            let value = if reference.is_some() { Vec::new() } else { codec::encode(&(before, after)) };
             batch.insert(self.keyspace_of(reference), key(account, reference, position), value);
         }
         for (id, index, item) in items {
@@ -247,7 +257,14 @@ impl IndexStore {
         }
         let keys = key(account, reference, from)..=key(account, reference, through);
         let row = |found: fjall::Guard| {
-            let (position, before, after) = codec::decode(&found.value()?).or(Err(IndexError::Unreadable))?;
+            let (found, mut value) = found.into_inner()?;
+            let position = Position(u64::from_be_bytes(*found.last_chunk().ok_or(IndexError::Unreadable)?));
+            if reference.is_some() {
+                value = self.by_account.get(key(account, None, position))?.ok_or(IndexError::Unreadable)?;
+            }
+            // Rows that the first release wrote begin with the position again.
+            let balances: &[u8; 16] = value.last_chunk().ok_or(IndexError::Unreadable)?;
+            let (before, after) = codec::decode(balances).or(Err(IndexError::Unreadable))?;
             Ok(Row { position, before, after })
         };
         self.keyspace_of(reference).range(keys).take(limit).map(row).collect()
@@ -262,19 +279,40 @@ impl IndexStore {
         let row = |found: fjall::Guard| -> Result<(u64, Item), IndexError> {
             codec::decode(&found.value()?).or(Err(IndexError::Unreadable))
         };
-        let (mut previous, mut start) = (None, 0);
+        // The lowest chain is kept only at every stride, so the items are read from the stride before to the one after.
+        let mut earlier = Vec::new();
         for found in self.items.range(list_key(id, 0, 0)..list_key(id, 0, from)).rev() {
             let (index, item) = row(found)?;
             if index < list.count() {
-                (previous, start) = (Some(Previous { before: link(0, index)?.before, item }), index + 1);
-                break;
+                earlier.push((index, item));
+                if index.is_multiple_of(List::STRIDE) {
+                    break;
+                }
             }
         }
+        let start = earlier.first().map_or(0, |(index, _)| index + 1);
+        let mut before = match (start.saturating_sub(1) / List::STRIDE).checked_sub(1) {
+            Some(stride) => link(1, stride)?.input,
+            None => Hash::ZERO,
+        };
+        let mut previous = None;
+        for (_, item) in earlier.into_iter().rev() {
+            let after = Domain::LIST_NODE.join(&before, &item.digest());
+            previous = Some(Previous { before: std::mem::replace(&mut before, after), item });
+        }
         let end = list.count().min(start + limit as u64);
-        let rows =
-            self.items.range(list_key(id, 0, from)..=list_key(id, 0, u64::MAX)).take((end - start) as usize);
-        let items = rows.map(|found| Ok(row(found)?.1)).collect::<Result<_, IndexError>>()?;
-        Ok(ListPage { previous, items, path: list.path(end, link)? })
+        let wanted = list.count().min(end.next_multiple_of(List::STRIDE)) - start;
+        let rows = self.items.range(list_key(id, 0, from)..=list_key(id, 0, u64::MAX)).take(wanted as usize);
+        let mut items: Vec<_> = rows.map(|found| Ok(row(found)?.1)).collect::<Result<_, IndexError>>()?;
+        // Of a link in the lowest chain, a path has only the input.
+        let path =
+            list.path(end, |level, index| match (level, items.get(index.wrapping_sub(start) as usize)) {
+                (0, Some(item)) => Ok(Link { before: Hash::ZERO, input: item.digest() }),
+                (0, None) => Err(IndexError::Unreadable),
+                _ => link(level, index),
+            })?;
+        items.truncate((end - start) as usize);
+        Ok(ListPage { previous, items, path })
     }
 
     /// The hash of every page. It reads the whole state.
@@ -422,6 +460,51 @@ mod tests {
         assert_eq!([List::default(), stages[0], stages[1]].map(listed), [0, 1, 2]);
         let beyond = store.list(OWNED, &stages[0], 6, 10).unwrap();
         assert_eq!((beyond.previous.unwrap().item.key, beyond.items.len()), (3, 0));
+    }
+
+    #[test]
+    fn a_page_that_begins_or_ends_anywhere_has_the_proof_that_every_link_would_give() {
+        let folder = TempDir::new().unwrap();
+        let store = IndexStore::open(folder.path()).unwrap();
+        let (mut list, mut links, mut stages) = (List::default(), BTreeMap::new(), Vec::new());
+        for number in 0..200 {
+            { list }.push(&Item::account(AccountId(number)), |level, index, link| {
+                _ = links.insert((level, index), link)
+            });
+            open_account(&store, &mut list, number);
+            stages.push(list);
+        }
+        for list in [1, 63, 64, 65, 128, 200].map(|count| stages[count - 1]) {
+            for (from, limit) in (0..=list.count()).flat_map(|from| [(from, 1), (from, 64), (from, 100)]) {
+                let (page, end) =
+                    (store.list(OWNED, &list, from, limit).unwrap(), list.count().min(from + limit as u64));
+                assert_eq!(page.items, Vec::from_iter((from..end).map(AccountId).map(Item::account)));
+                assert_eq!(
+                    page.previous.map(|it| it.before),
+                    from.checked_sub(1).map(|last| links[&(0, last)].before)
+                );
+                assert_eq!(Ok::<_, ()>(page.path), list.path(end, |level, index| Ok(links[&(level, index)])));
+            }
+        }
+    }
+
+    #[test]
+    fn rows_that_the_first_release_wrote_are_read_beside_new_ones() {
+        let folder = TempDir::new().unwrap();
+        let store = IndexStore::open(folder.path()).unwrap();
+        let (account, references, mut batch) =
+            (AccountId(7), [None, Some(Reference([9; 16]))], Batch::default());
+        for reference in references {
+            let old = codec::encode(&(Position(3), 10u64, 20u64));
+            store.keyspace_of(reference).insert(key(account, reference, Position(3)), old).unwrap();
+            batch.post(account, reference, Row { position: Position(5), before: 20, after: 30 });
+        }
+        store.stage(batch).commit().unwrap();
+        for reference in references {
+            let rows = store.rows(account, reference, [Position(1), Position(9)], 10).unwrap();
+            let rows = Vec::from_iter(rows.iter().map(|row| (row.position.0, row.before, row.after)));
+            assert_eq!(rows, [(3, 10, 20), (5, 20, 30)]);
+        }
     }
 
     #[test]

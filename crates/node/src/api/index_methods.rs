@@ -26,7 +26,7 @@ pub async fn get_feed(caller: Caller, call: GetFeedRequest) -> FeedResponse {
 /// Reads a page of the numbers of a client's accounts.
 pub async fn get_accounts(caller: Caller, call: GetAccountsRequest) -> AccountsResponse {
     let (client, from) = (ClientId(call.client), AccountId(call.from));
-    let limit = at_most(call.limit, limits::LISTED_ACCOUNTS);
+    let limit = at_most(call.limit, [limits::LISTED_ACCOUNTS; 2]);
     let page = match &caller.dispatcher.statements {
         Some(index) => index.accounts(&caller, client, from, limit, Position(call.min_position)).await,
         None => None,
@@ -38,7 +38,7 @@ pub async fn get_accounts(caller: Caller, call: GetAccountsRequest) -> AccountsR
     })
 }
 
-/// A limit of 0 asks for as many as fit.
-fn at_most(asked: u32, most: usize) -> usize {
-    if asked == 0 { most } else { most.min(asked as usize) }
+/// A limit of 0 asks for the usual number.
+pub fn at_most(asked: u32, [usual, most]: [usize; 2]) -> usize {
+    if asked == 0 { usual } else { most.min(asked as usize) }
 }

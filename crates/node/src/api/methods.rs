@@ -70,7 +70,7 @@ pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> Stateme
         Ok(reference) => reference,
         Err(flaw) => return malformed(&caller, format!("the reference: {flaw}")),
     };
-    let limit = if call.limit == 0 { usize::MAX } else { call.limit as usize }.min(limits::STATEMENT_ENTRIES);
+    let limit = super::index_methods::at_most(call.limit, limits::STATEMENT_ENTRIES);
     let (account, from, min_position) =
         (AccountId(call.account), Position(call.from), Position(call.min_position));
     let page = match &caller.dispatcher.statements {

@@ -32,12 +32,14 @@ impl Class {
 
     /// A call's class, and how many units of credit it takes.
     pub fn of(call: &Call) -> (Self, usize) {
+        let page = |entries: usize| {
+            let bytes = entries.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES);
+            (Self::Reads, bytes.div_ceil(limits::READ_UNIT_BYTES))
+        };
         match call {
             Call::Submit(request) => (Self::Writes, request.credit_units() as usize),
-            Call::Log { limit, .. } => {
-                let bytes = limit.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES);
-                (Self::Reads, bytes.div_ceil(limits::READ_UNIT_BYTES))
-            }
+            Call::Log { limit, .. } => page(*limit),
+            Call::Receipts(positions) => page(positions.len()),
             Call::Balance { .. } | Call::Receipt { .. } | Call::Floor => (Self::Reads, 1),
             Call::Slot { .. } => (Self::Reads, 2),
             Call::Records { .. } => (Self::Reads, 16),

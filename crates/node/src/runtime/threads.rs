@@ -144,6 +144,7 @@ impl Threads {
     pub fn store(&self, mut tasks: Vec<Task>) {
         let credential = |task: &Task| match task {
             Task::FindReceipt { requester: call_id, .. }
+            | Task::ProveEach { requester: call_id, .. }
             | Task::ReadEntries { requester: Requester::Client { call_id, .. }, .. }
             | Task::ReadCheckpoints { requester: Requester::Client { call_id, .. }, .. } => {
                 Some(credential_of(*call_id))

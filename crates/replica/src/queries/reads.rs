@@ -77,7 +77,7 @@ impl OpenCall {
                 let error = executor.directory().why_skipped(request).and_then(CallError::for_skip);
                 error.is_some_and(|error| error.retry_after().is_none())
             }
-            (Call::Submit(_) | Call::Log { .. } | Call::OwnStatus, _) => false,
+            (Call::Submit(_) | Call::Log { .. } | Call::Receipts(_) | Call::OwnStatus, _) => false,
             _ => true,
         }
     }
@@ -155,7 +155,7 @@ impl Reads {
             Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
             Call::Directory { min_position, .. } => min_position,
             Call::Records { min_position, .. } => min_position,
-            Call::Submit(..) | Call::Log { .. } | Call::Floor => Position(0),
+            Call::Submit(..) | Call::Log { .. } | Call::Receipts(_) | Call::Floor => Position(0),
         };
         let Some(executor) = executor else { return Routed::Reply(Err(gate.why_not())) };
         let Some(commit_proof) = current_proof(cx, executor) else {
@@ -178,6 +178,11 @@ impl Reads {
                 Some(false) if is_fresh => Routed::Reply(Err(CallError::NotFound)),
                 _ => self.postpone(cx, open, gate),
             },
+            Call::Receipts(positions) if positions.first() <= Some(&position) => self.read(
+                connection,
+                position,
+                Task::ProveEach { requester: call_id, positions, commit_proof },
+            ),
             Call::Log { from: Position(0), .. } => {
                 Routed::Reply(Err(CallError::Malformed("positions begin at 1")))
             }

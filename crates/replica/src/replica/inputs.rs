@@ -277,6 +277,9 @@ impl Replica {
             TaskResult::Receipt { requester, receipt } => {
                 self.on_read(requester, receipt.map(Response::Receipt))
             }
+            TaskResult::Receipts { requester, receipts } => {
+                self.on_read(requester, (!receipts.is_empty()).then_some(Response::Receipts(receipts)))
+            }
             TaskResult::Entries { requester, from, under, proved, bytes_read } => match requester {
                 Requester::Peer(peer) => {
                     let (now, out) = (self.cx.now, &mut self.out);

@@ -19,6 +19,9 @@ use crate::{Disk, DiskFile};
 /// Nodes below this level of the log tree are recomputed from their entries. It is part of the format.
 pub const LOWEST_KEPT_LEVEL: u32 = 5;
 
+/// How many of a client's later requests may well be logged before one. More cost only time.
+const USUAL_DISORDER: usize = 1024;
+
 /// One past a subtree's last leaf, and its level: the order in which subtrees are completed.
 type NodeKey = (u64, u8);
 
@@ -73,7 +76,13 @@ impl OpenIndex {
     /// The requests ascend, and are all one sender's.
     fn find(&self, ids: &[RequestId]) -> BTreeMap<RequestId, u32> {
         let (sender, mut found) = (ids[0].sender, BTreeMap::new());
-        for &(sequence, nth) in self.requests.get(&sender).into_iter().flatten().rev() {
+        let used = self.requests.get(&sender).map_or(&[][..], Vec::as_slice);
+        // A client uses each sequence once, and nearly in order. So the search starts where the last that is wanted should be.
+        let is_unique = matches!(sender, Sender::Client(_));
+        let likely =
+            used.partition_point(|&(sequence, _)| !is_unique || sequence <= ids[ids.len() - 1].sequence);
+        let (earlier, later) = used.split_at(used.len().min(likely + USUAL_DISORDER));
+        for &(sequence, nth) in earlier.iter().rev().chain(later) {
             if ids.binary_search_by_key(&sequence, |id| id.sequence).is_ok() {
                 found.entry(RequestId { sender, sequence }).or_insert(nth);
                 if found.len() == ids.len() {

@@ -6,13 +6,14 @@
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
 use epochal_protocol::{CommitProof, Domain, Entry, Hash, Position, ProvedEntries, Receipt, RequestId};
+use foldhash::fast::FixedState;
 
 use crate::data_dir::DataDir;
 use crate::disk::meter::Meter;
@@ -44,7 +45,7 @@ pub struct Reader<'a> {
     records: Vec<Stretch>,
     /// The record that was decoded last, and where it lies. One commit can cover many blocks.
     decoded: Option<(SegmentName, u64, Rc<EntryRecord>)>,
-    nodes: BTreeMap<Subtree, Hash>,
+    nodes: HashMap<Subtree, Hash, FixedState>,
     meter: Meter,
     /// Whether the proof being built has used the catalog's bridge.
     bridged: bool,
@@ -72,7 +73,7 @@ impl<'a> Reader<'a> {
             indexes: BTreeMap::new(),
             records: Vec::new(),
             decoded: None,
-            nodes: BTreeMap::new(),
+            nodes: HashMap::default(),
             meter: Meter::default(),
             bridged: false,
         }
@@ -86,6 +87,16 @@ impl<'a> Reader<'a> {
     /// Counts bytes that were read elsewhere for the same batch.
     pub fn count_bytes(&self, bytes: u64) {
         self.meter.add(bytes);
+    }
+
+    /// Whether the entry at this leaf is in a record that was lately read.
+    pub fn has_read(&self, leaf: u64) -> bool {
+        self.records.iter().any(|stretch| stretch.leaves().contains(&leaf))
+    }
+
+    /// Whether the entry at this leaf is on this node's own disk.
+    pub fn is_local(&self, leaf: u64) -> bool {
+        self.holding(leaf).is_some_and(|segment| !matches!(segment.stage, Stage::Pruned))
     }
 
     /// A node of the log tree of length `len`, if it follows from this node's own segments alone.

@@ -260,6 +260,14 @@ pub enum Stretch {
 }
 
 impl Stretch {
+    /// The leaves of its entries.
+    pub fn leaves(&self) -> Range<u64> {
+        match self {
+            Self::Step(step, _) => step.leaves(),
+            Self::Fill(first, entries) => *first..first + entries.len() as u64,
+        }
+    }
+
     /// The entry at `leaf`, or `None` if it is not in this stretch or cannot be parsed.
     pub fn entry(&self, leaf: u64) -> Option<Entry> {
         match self {

@@ -75,7 +75,9 @@ impl Encoder {
             Ok(Response::Log(page)) => self.put((3u8, page)),
             Ok(Response::Checkpoints { page, is_caught_up }) => self.put((4u8, page, is_caught_up)),
             Ok(Response::Floor(floor)) => self.put((7u8, floor)),
-            Ok(Response::Snapshot(_)) => unreachable!("only a node's shell asks for it"),
+            Ok(Response::Snapshot(_) | Response::Receipts(_)) => {
+                unreachable!("only a node's shell asks for it")
+            }
             Ok(Response::Records(records)) => self.put((9u8, records)),
             Ok(Response::Slot(proof)) => self.put((5u8, proof)),
             Ok(Response::Directory(page)) => self.put((8u8, page)),
@@ -94,6 +96,7 @@ impl Encoder {
             }
             // The signature is locked in the pledge, and is hashed when it is sent.
             Task::Pledge(pledge) => self.put((2u8, pledge.record(), pledge.vouches_for_log())),
+            Task::ProveEach { .. } => unreachable!("only a node's shell asks for it"),
             Task::Sync => self.put(3u8),
             Task::Keep(checkpoint) => self.put((4u8, checkpoint)),
             Task::FindReceipt { requester: call_id, id, commit_proof } => {
