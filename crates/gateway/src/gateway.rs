@@ -9,7 +9,8 @@ use epochal_client::{
     AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
 };
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, Mark, Position, Receipt, Reference, Sender, Time,
+    Account, AccountId, AccountStatement, ClientId, Mark, MemberId, Position, Receipt, Reference, Sender,
+    Time,
 };
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
@@ -128,6 +129,12 @@ impl Gateway {
     /// Currencies, accounts' owners and the directory.
     pub fn ledger(&self) -> &Ledger {
         &self.0.ledger
+    }
+
+    /// The bank of the client that signs.
+    pub async fn bank(&self) -> Result<MemberId, Error> {
+        let Sender::Client(client) = self.0.sender else { unreachable!("a gateway signs as a client") };
+        self.ledger().bank_of_client(client).await
     }
 
     /// An interface's own records in the store.

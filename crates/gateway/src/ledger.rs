@@ -98,8 +98,15 @@ impl Ledger {
     pub async fn bank_of(&self, account: AccountId) -> Result<MemberId, Error> {
         let unknown = || Error::Invalid(format!("there is no account {}", account.printed()));
         let (owner, _) = self.account(account).await?.ok_or_else(unknown)?;
-        let read = || async { self.client.member_of(owner, TIMEOUT).await.map(Some) };
-        self.members.get(owner, read).await?.ok_or_else(unknown)
+        self.bank_of_client(owner).await
+    }
+
+    pub(crate) async fn bank_of_client(&self, client: ClientId) -> Result<MemberId, Error> {
+        let read = || async { self.client.member_of(client, TIMEOUT).await.map(Some) };
+        self.members
+            .get(client, read)
+            .await?
+            .ok_or_else(|| Error::Invalid(format!("there is no client {client}")))
     }
 
     /// A currency as it was when it was first read, so only its decimals can be relied on.
@@ -166,6 +173,12 @@ impl Ledger {
             None => Ok(find(self.directory_within(Duration::ZERO).await?)),
             listed => Ok(listed),
         }
+    }
+
+    /// The same as it was at most a second ago, so that a bank with no BIC costs no read.
+    pub async fn recent_bic_of(&self, account: AccountId) -> Result<Option<String>, Error> {
+        let bank = self.bank_of(account).await?;
+        Ok(self.directory().await?.member(bank).and_then(|listing| listing.bic.clone()))
     }
 
     /// The payment with this id, if it was made.

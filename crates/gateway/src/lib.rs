@@ -9,7 +9,7 @@
 //! | `ledger` | proved facts that are kept in memory |
 //! | `drafting` | what a caller may order, and the operation that carries it out |
 //! | `gateway` | the core that every interface calls |
-//! | `json`, `webhooks`, `server` | the interfaces, and the listeners |
+//! | `json`, `iso`, `page`, `webhooks`, `server` | the interfaces, and the listeners |
 
 #![warn(missing_docs)]
 
@@ -20,11 +20,13 @@ mod error;
 mod events;
 mod gateway;
 mod http;
+mod iso;
 mod json;
 mod ledger;
 mod metrics;
 mod order;
 mod outbox;
+mod page;
 mod server;
 mod store;
 mod webhooks;

@@ -103,7 +103,8 @@ impl Server {
 
 fn routes() -> Router<Gateway> {
     let unknown = async || Error::NotFound("there is no such path; /openapi.json lists them".into());
-    crate::json::routes().route("/health", get(health)).fallback(unknown)
+    let interfaces = crate::json::routes().merge(crate::iso::routes()).merge(crate::page::routes());
+    interfaces.route("/health", get(health)).fallback(unknown)
 }
 
 async fn count(State(gateway): State<Gateway>, response: Response) -> Response {

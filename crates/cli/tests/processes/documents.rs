@@ -43,6 +43,14 @@ fn the_guide_for_banks_works() {
 }
 
 #[test]
+fn the_guide_to_iso_20022_works() {
+    let (folder, _localnet, printed) = follow("docs/iso20022.md");
+    assert_eq!(command::json(folder.path(), "balance 10")["balance"], 1999);
+    assert_eq!(printed.matches("<TxSts>ACSC</TxSts>").count(), 2, "{printed}");
+    assert!(printed.contains(">9980.01</Amt>"), "{printed}");
+}
+
+#[test]
 fn the_recipes_work() {
     let (folder, _localnet, printed) = follow("docs/recipes.md");
     // It got 500, redeemed 100, got 19.99, refunded 5, sold 100 for francs, paid 1, and got 2.50 the next day.

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use epochal_input::parse_time;
-use epochal_protocol::{AccountId, PaymentId};
+use epochal_protocol::{AccountId, Mark, PaymentId, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -95,6 +95,13 @@ pub struct Period {
     mark: Option<String>,
 }
 
+impl Period {
+    pub fn read(&self) -> Result<(Mark, Option<Time>, Option<Time>), Error> {
+        let mark = optional("mark", &self.mark, str::parse)?.unwrap_or_default();
+        Ok((mark, optional("since", &self.since, parse_time)?, optional("until", &self.until, parse_time)?))
+    }
+}
+
 /// A statement. It is proved that each line happened, that each balance is true, and that no line is left out.
 #[derive(Serialize, ToSchema)]
 pub struct Statement {
@@ -129,9 +136,7 @@ pub async fn get_statement(
     Options(period): Options<Period>,
 ) -> Result<Json<Statement>, Error> {
     let id = field("account", &account, AccountId::parse)?;
-    let (since, until) =
-        (optional("since", &period.since, parse_time)?, optional("until", &period.until, parse_time)?);
-    let mark = optional("mark", &period.mark, str::parse)?.unwrap_or_default();
+    let (mark, since, until) = period.read()?;
     let statement = gateway.statement(&caller, id, mark, since, until).await?;
     let currency = gateway.ledger().currency(gateway.ledger().own_account(&caller, id).await?.1).await?;
     let lines = statement.lines.iter().map(|line| Line {

@@ -131,6 +131,12 @@ pub struct Page {
     wait: Option<u32>,
 }
 
+impl Page {
+    pub fn read(&self) -> Result<(Cursor, usize, Duration), Error> {
+        Ok((cursor(&self.after)?, limit(self.limit)?, input::wait(self.wait.unwrap_or(0))?))
+    }
+}
+
 /// Read the caller's events from a cursor
 ///
 /// Each comes once, and those of one account come in the log's order. A page that is not full has all that was final when the call began.
@@ -143,8 +149,7 @@ pub async fn list_events(
     caller: Caller,
     Options(asked): Options<Page>,
 ) -> Result<Json<Events>, Error> {
-    let (after, limit, wait) =
-        (cursor(&asked.after)?, limit(asked.limit)?, input::wait(asked.wait.unwrap_or(0))?);
+    let (after, limit, wait) = asked.read()?;
     let mut page = gateway.events(&caller, after, limit, Duration::ZERO).await?;
     if page.events.len() < limit {
         gateway.catch_up().await?;

@@ -3,6 +3,7 @@
 mod callers;
 mod events;
 mod harness;
+mod iso20022;
 mod kills;
 mod orders;
 mod postgres;

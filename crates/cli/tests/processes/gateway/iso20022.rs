@@ -1,0 +1,331 @@
+//! ISO 20022 between two banks' gateways.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use epochal_iso20022::samples::*;
+use serde_json::{Value, json};
+
+use super::harness::{Api, BICS, Banks, Gateway, column, payment, text, with};
+use crate::command::{eventually, succeeds, until};
+
+const MESSAGES: &str = "/v1/iso20022/messages";
+const A: &str = BICS[0];
+const B: &str = BICS[1];
+
+/// Bank 0 pays from account 2, and bank 1 is paid at account 10. Each has 10,000.00 EUR.
+fn two_banks() -> (Banks, [Gateway; 2], [Api; 2]) {
+    let banks = Banks::start();
+    succeeds(banks.path(), "member set-settlement-accounts 2 --as 0 --key localnet/operator-0.key");
+    let gateways = [0, 1].map(|bank| banks.gateway(bank));
+    let apis = gateways.each_ref().map(Gateway::api);
+    (banks, gateways, apis)
+}
+
+/// The texts of the elements with this name.
+fn all<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
+    let elements = xml.split('<').filter_map(|part| part.split_once('>'));
+    elements.filter(|(tag, _)| tag.split(' ').next() == Some(name)).map(|(_, text)| text).collect()
+}
+
+/// Each status of a pacs.002, with its reason codes.
+fn statuses(report: &str) -> String {
+    let each =
+        report.split("<TxInfAndSts>").skip(1).map(|it| [all(it, "TxSts"), all(it, "Cd")].concat().join(" "));
+    Vec::from_iter(each).join(", ")
+}
+
+#[track_caller]
+fn post(api: &Api, options: &str, message: &str) -> String {
+    let (status, report) = api.send(&format!("{MESSAGES}?{options}"), &[], Some(message)).unwrap();
+    assert_eq!(status, 200, "{report}");
+    report
+}
+
+#[track_caller]
+fn send(api: &Api, message: &str) -> String {
+    statuses(&post(api, "wait=60", message))
+}
+
+fn one(number: u64, amount: &str) -> String {
+    pacs008("M-1", &[transfer(&uetr(number), amount, A, B)])
+}
+
+fn inbox(api: &Api) -> Vec<Value> {
+    let (mut messages, mut after) = (Vec::new(), String::from("0"));
+    loop {
+        let page = api.get(200, &format!("{MESSAGES}?after={after}"));
+        match page["messages"].as_array().unwrap() {
+            more if more.is_empty() => return messages,
+            more => messages.extend_from_slice(more),
+        }
+        after = text(&page["next"]).into();
+    }
+}
+
+fn report(api: &Api, account: u64, name: &str) -> String {
+    let (status, xml) = api.send(&format!("/v1/iso20022/accounts/{account}/{name}"), &[], None).unwrap();
+    assert_eq!(status, 200, "{xml}");
+    xml
+}
+
+#[test]
+fn payments_are_accepted_rejected_recalled_and_returned_and_both_statements_agree() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    let transfers = [(1, "100.00"), (2, "20"), (3, "7.77"), (4, "1.001"), (5, "99999.00")];
+    let message = pacs008("M-1", &transfers.map(|(number, amount)| transfer(&uetr(number), amount, A, B)));
+    assert_eq!(send(&a, &message), "ACSP, ACSP, ACSP, RJCT AM12, RJCT AM04");
+    assert_eq!(send(&b, &pacs009(&uetr(6), "0.50", B, A)), "ACSP");
+
+    let offers = inbox(&b);
+    assert_eq!(column(&offers, "type"), ["pacs.008"; 3]);
+    let first = text(&offers.iter().find(|offer| offer["uetr"] == uetr(1)).unwrap()["document"]);
+    assert_eq!(all(first, "Nm"), ["Müller &amp; Söhne", "Anne Payée"]);
+    assert_eq!(all(first, "BICFI"), ["BANKFRPPXXX", "BANKDEFFXXX", A, B]);
+
+    assert_eq!(send(&b, &pacs004("R-0", &uetr(1), "1.00")), "RJCT NOOR");
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!(send(&b, &pacs002(&[uetr(2), uetr(1), uetr(9)], Some("AC04"))), "RJCT AC04, ACSC, RJCT NOOR");
+    assert_eq!(send(&a, &pacs002(&[uetr(6), uetr(3)], None)), "ACSC, RJCT NOOR");
+    let asked = [1, 2, 3, 5, 9].map(|number| send(&a, &pacs028(&uetr(number))));
+    assert_eq!(asked, ["ACSC", "RJCT AC04", "ACSP", "RJCT AM04", "PDNG NOOR"]);
+
+    for _ in 0..2 {
+        assert_eq!(send(&a, &camt056(&uetr(1), A, B)), "ACTC");
+        assert_eq!(send(&b, &camt029(&uetr(1), B, A)), "ACTC");
+        assert_eq!(send(&b, &pacs004("R-1", &uetr(1), "60.00")), "ACSC");
+    }
+    assert_eq!(send(&b, &pacs004("R-1", &uetr(1), "1.00")), "RJCT AM05");
+    assert_eq!(send(&b, &pacs004("R-2", &uetr(1), "40.01")), "RJCT AM09");
+
+    let received = inbox(&a);
+    let documents = column(&received, "document");
+    assert_eq!(
+        column(&received, "type"),
+        ["pacs.009", "pacs.002", "pacs.002", "pacs.002", "camt.029", "pacs.004"]
+    );
+    assert_eq!([documents[1], documents[2]].map(statuses), ["ACSC", "RJCT AC04"]);
+    assert_eq!(["OrgnlMsgId", "AddtlInf"].map(|name| all(documents[2], name)), [["M-1"], ["Ask us"]]);
+    assert_eq!(["RtrId", "RtrdIntrBkSttlmAmt"].map(|name| all(documents[5], name)), [["R-1"], ["60.00"]]);
+    assert_eq!(column(&inbox(&b)[3..], "type"), ["pacs.002", "pacs.002", "pacs.002", "camt.056"]);
+
+    let [ours, theirs] = [report(&a, 2, "camt.053"), report(&b, 10, "camt.053")];
+    assert_eq!(all(&ours, "Amt")[..3], ["10000.00", "9960.50", "9952.73"]);
+    assert_eq!(all(&theirs, "Amt")[..3], ["0.00", "10039.50", "10039.50"]);
+    assert_eq!([2, 10].map(|account| banks.balance(account)), [995_273, 1_003_950]);
+    for xml in [&ours, &theirs, &report(&a, 2, "camt.054")] {
+        assert_eq!(all(xml, "UETR"), [1, 6, 1].map(uetr));
+        assert_eq!(all(xml, "EndToEndId"), ["E2E-9e3779b9", "FUNDING", "E2E-9e3779b9"]);
+    }
+    // Three holds were open when the first payment settled.
+    let moment = all(documents[1], "DtTm")[0].replace("+00:00", "Z");
+    assert_eq!(
+        all(&report(&a, 2, &format!("camt.053?until={moment}")), "Amt"),
+        ["10000.00", "10000.00", "9872.23"]
+    );
+    assert_eq!(all(&report(&a, 2, &format!("camt.053?since={moment}")), "Amt"), all(&ours, "Amt"));
+}
+
+#[test]
+fn a_uetr_pays_once_in_any_message_and_after_the_store_is_lost() {
+    let (banks, [mut payer, _payee], [a, b]) = two_banks();
+    let message = one(1, "9000.00");
+    thread::scope(|scope| {
+        for id in ["M-1", "M-1", "M-2", "M-3"] {
+            scope.spawn(|| assert_eq!(send(&a, &message.replace("M-1", id)), "ACSP"));
+        }
+    });
+    assert_eq!(send(&b, &pacs002(&[uetr(1), uetr(1)], None)), "ACSC, ACSC");
+    payer.kill();
+    std::fs::remove_dir_all(banks.path().join("store-0")).unwrap();
+    payer.start();
+    assert_eq!(send(&a, &message), "ACSC");
+    for (other, expected) in
+        [(message.replace("Anne", "Eve"), "RJCT AM05"), (message.replace("SLEV", "?"), "RJCT FF01")]
+    {
+        let refusal = post(&a, "", &other);
+        assert_eq!((&*statuses(&refusal), all(&refusal, "OrgnlUETR")), (expected, vec![]));
+    }
+    assert_eq!(column(&inbox(&b), "type"), ["pacs.008", "pacs.002"]);
+    assert_eq!(banks.balance(2), 100_000);
+}
+
+#[test]
+fn a_payment_is_pending_while_the_ledger_is_down_and_one_that_nobody_answers_expires() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    assert_eq!(statuses(&post(&a, "expires_in=1&wait=60", &one(1, "1.00"))), "ACSP");
+    let banks = banks.while_down(|| {
+        thread::scope(|scope| {
+            for message in [one(2, "2.00"), pacs028(&uetr(2))] {
+                let a = &a;
+                scope.spawn(move || assert_eq!(statuses(&post(a, "wait=0", &message)), "PDNG NARR"));
+            }
+        });
+    });
+    until("it is held", || send(&a, &one(2, "2.00")) == "ACSP");
+    until("the other has expired", || send(&b, &pacs028(&uetr(1))) == "RJCT AB05");
+    assert_eq!(send(&b, &pacs002(&[uetr(1), uetr(2)], None)), "RJCT AB05, ACSC");
+    assert_eq!(
+        Vec::from_iter(column(&inbox(&a), "document").into_iter().map(statuses)),
+        ["RJCT AB05", "ACSC"]
+    );
+    assert_eq!(banks.balance(2), 999_800);
+}
+
+#[test]
+fn a_sealed_message_that_the_ledger_contradicts_is_never_delivered() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    let settlement = text(&inbox(&b)[1]["id"]).to_owned();
+    let lies = [
+        (1, one(1, "1.00"), "CdtTrfTxInf/PmtId/UETR: an earlier payment"),
+        (2, one(2, "1000.00"), "CdtTrfTxInf/IntrBkSttlmAmt: it is not the hold's"),
+        (3, one(3, "1.00").replace("EUR", "USD"), "CdtTrfTxInf/IntrBkSttlmAmt: the payment is in EUR"),
+        (
+            4,
+            one(4, "1.00").replace("<Dbtr>", &(agent("InstgAgt", "BANKITMM") + "<Dbtr>")),
+            "CdtTrfTxInf/InstgAgt",
+        ),
+        (5, one(6, "1.00"), "CdtTrfTxInf/PmtId/UETR: it is not the hold's"),
+        (7, one(7, "1.00").replace("SLEV", "?"), "CdtTrfTxInf[1]/ChrgBr"),
+    ];
+    for (number, lie, _) in &lies {
+        let hold = with(
+            payment("2", "10", "1.00"),
+            json!({ "reference": uetr(*number), "details": lie, "seconds": 600 }),
+        );
+        a.post(200, "/v1/holds", &format!("lie-{number}"), &hold);
+    }
+    assert_eq!(send(&b, &pacs002(&[uetr(2)], None)), "RJCT NOOR");
+    for (from, lie) in [("2", one(1, "5.00")), ("3", camt056(&uetr(1), A, B))] {
+        a.post(
+            200,
+            "/v1/messages",
+            from,
+            &json!({ "from": from, "to": "10", "reference": uetr(1), "details": lie }),
+        );
+    }
+    let withheld = &inbox(&b)[2..];
+    let expected = lies
+        .iter()
+        .map(|lie| lie.2)
+        .chain(["Document: a pacs.008 came with no money", "TxInf/OrgnlUETR: its sender"]);
+    assert_eq!(column(withheld, "type"), ["withheld"; 8]);
+    for (problem, expected) in column(withheld, "problem").into_iter().zip(expected) {
+        assert!(problem.starts_with(expected), "{problem}");
+    }
+    until("the false holds are rejected", || banks.balance(2) == 999_500);
+
+    let lie = json!({ "amount": "0.01", "currency": "EUR", "details": pacs004("R-1", &uetr(1), "5.00") });
+    b.post(200, &format!("/v1/payments/{settlement}/return"), "lie", &lie);
+    let last = inbox(&a).pop().unwrap();
+    assert_eq!(
+        (all(text(&last["document"]), "RtrdIntrBkSttlmAmt"), text(&last["uetr"])),
+        (vec!["0.01"], &*uetr(1))
+    );
+}
+
+#[test]
+fn a_bad_message_or_a_caller_without_the_right_moves_nothing_and_is_told_why() {
+    let banks = Banks::start();
+    let others =
+        banks.caller("reader", "clients = [0]\nread_only = true") + &banks.caller("other", "accounts = [3]");
+    let (gateway, before) = (banks.gateway_with(0, &format!("store = 'store'\n{others}")), banks.balance(0));
+    let (api, message) = (gateway.api(), one(1, "1.00"));
+    banks.write("private.txt", "the file's words");
+    let entity = format!("<!DOCTYPE d [<!ENTITY x SYSTEM 'file://{}/private.txt'>]>", banks.path().display());
+    for (bad, named) in [
+        (entity + &message.replace("Anne", "&x;"), "a message may have no DOCTYPE (line 1)"),
+        (message.replace("<NbOfTxs>1", "<NbOfTxs>2"), "GrpHdr/NbOfTxs: it says 2, and the message has 1"),
+    ] {
+        let (status, refusal) = api.send(MESSAGES, &[], Some(&bad)).unwrap();
+        assert_eq!(
+            (status, all(&refusal, "GrpSts"), all(&refusal, "AddtlInf")),
+            (400, vec!["RJCT"], vec![named])
+        );
+    }
+    let refusal = post(&api, "", &message.replace(B, "BANKITMM"));
+    assert_eq!(all(&refusal, "AddtlInf"), ["CdtTrfTxInf/CdtrAgt: no bank has the BIC BANKITMMXXX"]);
+    assert_eq!(send(&api, &message.replace("EUR", "XXX")), "RJCT AM03");
+    assert_eq!(["reader", "other"].map(|name| send(&gateway.as_caller(name), &message)), ["RJCT AG01"; 2]);
+    assert_eq!(gateway.as_caller("nobody").send(MESSAGES, &[], Some(&message)).unwrap().0, 401);
+    assert_eq!(banks.balance(0), before);
+
+    assert_eq!(send(&api, &message), "ACSP");
+    assert_eq!(send(&gateway.as_caller("other"), &pacs028(&uetr(1))), "PDNG NOOR");
+    gateway.as_caller("other").get(403, "/v1/iso20022/accounts/0/camt.053");
+}
+
+#[test]
+fn nothing_is_paid_or_delivered_twice_while_both_gateways_are_killed() {
+    const BATCHES: u64 = 60;
+    const EACH: u64 = 5;
+    let (banks, mut gateways, [a, b]) = two_banks();
+    let insist = |api: &Api, message: &str| {
+        eventually("there is an answer", || {
+            let (_, report) = api.send(MESSAGES, &[], Some(message)).ok()?;
+            assert!(!report.contains("RJCT"), "{report}");
+            (!report.contains("PDNG")).then_some(())
+        })
+    };
+    // Reads from a cursor, as a bank's system does, until it has the outcome of every payment.
+    let follow = |api: &Api| {
+        let (mut seen, mut after) = (Vec::<Value>::new(), String::from("0"));
+        while seen.iter().filter(|it| it["type"] == "pacs.002").count() < (BATCHES * EACH) as usize {
+            let page = eventually("more messages come", || {
+                let page: Value =
+                    api.send(&format!("{MESSAGES}?after={after}&wait=1"), &[], None).ok()?.1.parse().ok()?;
+                page["messages"].get(0).is_some().then_some(page)
+            });
+            let messages = page["messages"].as_array().unwrap();
+            let offered = column(messages.iter().filter(|it| it["type"] == "pacs.008"), "uetr");
+            if !offered.is_empty() {
+                insist(api, &pacs002(&offered, None));
+            }
+            seen.extend_from_slice(messages);
+            after = text(&page["next"]).into();
+        }
+        seen
+    };
+    let (sent, mut kills) = (AtomicU64::new(0), 0);
+    let followed = thread::scope(|scope| {
+        let sender = scope.spawn(|| {
+            for batch in 0..BATCHES {
+                let transfers = (0..EACH).map(|nth| transfer(&uetr(batch * EACH + nth), "0.01", A, B));
+                insist(&a, &pacs008(&format!("M-{batch}"), &Vec::from_iter(transfers)));
+                sent.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+        let followers = [&a, &b].map(|api| scope.spawn(|| follow(api)));
+        while !sender.is_finished() {
+            let goal = sent.load(Ordering::Relaxed) + 2;
+            until("more is sent", || sent.load(Ordering::Relaxed) >= goal || sender.is_finished());
+            thread::sleep(Duration::from_millis(kills * 7 % 20));
+            let victims = &mut gateways[[0..2, 0..1, 1..2][kills as usize % 3].clone()];
+            victims.iter_mut().for_each(Gateway::kill);
+            victims.iter_mut().for_each(Gateway::start);
+            kills += 1;
+        }
+        followers.map(|follower| follower.join().unwrap())
+    });
+
+    let uetrs = BTreeSet::from_iter((0..BATCHES * EACH).map(uetr));
+    for (seen, api, kinds) in [(&followed[0], &a, 1), (&followed[1], &b, 2)] {
+        let mut by_kind = BTreeMap::<_, BTreeSet<_>>::new();
+        for message in seen {
+            assert!(
+                by_kind.entry(text(&message["type"])).or_default().insert(text(&message["uetr"]).to_owned())
+            );
+        }
+        assert!(by_kind.len() == kinds && by_kind.values().all(|each| *each == uetrs));
+        assert!(*seen == inbox(api), "a second reading differs");
+    }
+    assert_eq!(
+        [2, 10].map(|account| banks.balance(account)),
+        [1_000_000 - BATCHES * EACH, 1_000_000 + BATCHES * EACH]
+    );
+    println!("{kills} kills");
+}

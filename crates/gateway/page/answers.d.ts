@@ -1,0 +1,70 @@
+// What src/page answers. Amounts are decimal strings in major units.
+
+export interface Row {
+  id: string;
+  kind: string;
+  time: string | null;
+  expires: string | null;
+  account: string;
+  is_incoming: boolean;
+  other: string | null;
+  bic: string | null;
+  amount: string;
+  currency: string;
+  reference: string | null;
+  reason: string | null;
+  note: string;
+}
+
+export interface Account {
+  account: string;
+  currency: string;
+  available: string;
+  held: string;
+  frozen: { debits: boolean; credits: boolean };
+  allowances: { client: number; per_payment: string | null; per_day: string | null; spent: string }[];
+  approval: { client: number; above: string } | null;
+}
+
+export interface Position {
+  currency: string;
+  available: string;
+  held: string;
+  booked: string;
+  offered: string;
+}
+
+/** The first rows of a list, and how many it has in all. */
+export interface Part<T> {
+  count: number;
+  rows: T[];
+}
+
+export interface Overview {
+  caller: string;
+  position: number | null;
+  positions: Position[];
+  accounts: Part<Account>;
+  holds: Part<Row>;
+  queued: Part<Row>;
+}
+
+export interface Slot {
+  start: number;
+  received: string;
+  sent: string;
+}
+
+export interface Flows {
+  is_complete: boolean;
+  slot_seconds: number;
+  currencies: Record<
+    string,
+    { received: string; sent: string; net: string; payments: number; slots: Slot[] } | undefined
+  >;
+}
+
+export interface Found {
+  rows: Row[];
+  is_complete: boolean;
+}

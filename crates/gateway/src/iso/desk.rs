@@ -1,0 +1,282 @@
+//! What the ledger proves of a payment, and the checks of a message against that.
+//!
+//! The sender's gateway and the receiver's make the same checks. So an honest sender learns of a flaw before anything is signed,
+//! and a receiver believes nothing only because it was sealed.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use epochal_iso20022::{
+    Bic, Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction, Uetr, Unit,
+};
+use epochal_protocol::{AccountId, Currency, Hold, MovementKind, PaymentId, Position, Reference};
+use futures_util::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::events::Event;
+use crate::gateway::Gateway;
+
+/// About 30 MB, and half a minute of payments at full speed.
+const MAX_REMEMBERED: usize = 100_000;
+
+/// Why a transaction goes no further.
+pub enum Stop {
+    /// It breaks a rule.
+    Flaw(Flaw),
+    /// Something did not answer, so nothing can be said of it.
+    NoAnswer(String),
+}
+
+impl From<Flaw> for Stop {
+    fn from(flaw: Flaw) -> Self {
+        Self::Flaw(flaw)
+    }
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::blaming(error, |why| Flaw::new("", why).coded("NARR"))
+    }
+}
+
+impl Stop {
+    pub fn blaming(error: Error, flaw: impl FnOnce(String) -> Flaw) -> Self {
+        match error {
+            Error::Unavailable(why) => Self::NoAnswer(why),
+            Error::Forbidden(why) => Self::Flaw(Flaw::new("", why).coded("AG01")),
+            other => Self::Flaw(flaw(other.to_string())),
+        }
+    }
+
+    /// Parts a verdict from the lack of one.
+    pub fn verdict<T>(result: Result<T, Self>) -> Result<Result<T, Flaw>, Error> {
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(Self::Flaw(flaw)) => Ok(Err(flaw)),
+            Err(Self::NoAnswer(why)) => Err(Error::Unavailable(why)),
+        }
+    }
+}
+
+/// The caller's part in a payment. A bank that passes one on has both parts under one UETR.
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Side {
+    Payer,
+    Payee,
+}
+
+impl Side {
+    pub fn of(step: &Event) -> Self {
+        if step.is_incoming() { Self::Payee } else { Self::Payer }
+    }
+}
+
+/// The first hold with sealed details that has a UETR, as one side saw it. Any later one is a duplicate.
+pub struct Payment {
+    pub side: Side,
+    pub hold: Hold,
+    pub placed: Event,
+    /// Its acceptance, rejection or expiry.
+    pub end: Option<Event>,
+    /// The caller's later events with that UETR.
+    pub later: Vec<Event>,
+}
+
+/// The id and the time of whatever is delivered for an event. They are the same each time, and at each gateway.
+pub fn stamp(event: &Event) -> Stamp {
+    Stamp { id: event.id().to_string(), time: event.time }
+}
+
+/// The ids of payments whose messages were found true, by the positions of their holds. It only saves opening them again.
+#[derive(Clone, Default)]
+pub struct Checked(Arc<Mutex<HashMap<Position, Ids>>>);
+
+impl Checked {
+    pub fn remember(&self, position: Position, ids: Ids) {
+        let mut checked = self.0.lock();
+        if checked.len() >= MAX_REMEMBERED {
+            checked.clear();
+        }
+        checked.insert(position, ids);
+    }
+}
+
+/// The gateway, as one caller uses it.
+#[derive(Clone)]
+pub struct Desk {
+    pub gateway: Gateway,
+    pub caller: Caller,
+    pub checked: Checked,
+}
+
+impl Desk {
+    /// Works on so many items at once, on all cores, and gives the results in order.
+    pub fn each<T, F>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        at_once: usize,
+        work: impl Fn(Self, T) -> F,
+    ) -> impl Stream<Item = Result<F::Output, Error>>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let tasks = stream::iter(items).map(move |item| tokio::spawn(work(self.clone(), item)));
+        tasks.buffered(at_once).map(|done| done.map_err(|why| Error::Unavailable(why.to_string())))
+    }
+
+    /// The payment, as far as the stream has come.
+    pub async fn payment_so_far(&self, reference: Reference, side: Side) -> Result<Option<Payment>, Error> {
+        let mut events = self.gateway.search_so_far(&self.caller, reference).await?.into_iter();
+        let first = events.find(|it| it.placed.is_some() && it.sealed.is_some() && Side::of(it) == side);
+        let Some((hold, placed)) = first.and_then(|event| Some((event.placed?, event))) else {
+            return Ok(None);
+        };
+        let later = Vec::from_iter(events);
+        let end = later
+            .iter()
+            .find(|it| it.movement.hold == Some(hold.id) && it.account == placed.account)
+            .cloned();
+        Ok(Some(Payment { side, hold, placed, end, later }))
+    }
+
+    /// The payment, as it stands now.
+    pub async fn payment(&self, reference: Reference, side: Side) -> Result<Option<Payment>, Error> {
+        self.gateway.catch_up().await?;
+        self.payment_so_far(reference, side).await
+    }
+
+    /// The payment whose acceptance has this id. A return's reference is only a hint, since its sender chose it.
+    pub async fn settled_as(
+        &self,
+        id: PaymentId,
+        hint: Option<Reference>,
+        side: Side,
+    ) -> Result<Option<Payment>, Error> {
+        let is_it = |payment: &Payment| payment.end.as_ref().is_some_and(|end| end.id() == id);
+        if let Some(hint) = hint
+            && let Some(payment) = self.payment_so_far(hint, side).await?.filter(is_it)
+        {
+            return Ok(Some(payment));
+        }
+        self.gateway.ledger().client().has_seen(id.position);
+        let Some(transfer) = self.gateway.ledger().payment(id).await? else { return Ok(None) };
+        Ok(self.payment_so_far(transfer.reference, side).await?.filter(is_it))
+    }
+
+    pub async fn unit(&self, currency: Currency) -> Result<Unit, Error> {
+        Ok(Unit { currency, decimals: self.gateway.ledger().currency(currency).await?.decimals })
+    }
+
+    pub async fn bank(&self, account: Option<AccountId>) -> Result<Option<Bic>, Error> {
+        let Some(account) = account else { return Ok(None) };
+        Ok(self.gateway.ledger().recent_bic_of(account).await?.as_deref().map(Bic::new))
+    }
+
+    pub async fn listed_bank(&self, account: AccountId) -> Result<Bic, Stop> {
+        let none = || {
+            Flaw::new("", format_args!("the bank of account {} has no BIC", account.printed())).coded("RC01")
+        };
+        Ok(Bic::new(&self.gateway.ledger().bic_of(account).await?.ok_or_else(none)?))
+    }
+
+    /// The message that is sealed in an event, if that claims to have one. It is well formed, and may be false.
+    pub fn sealed_in(&self, event: &Event) -> Option<Result<Transaction, Flaw>> {
+        Message::unpack(&self.gateway.details(event)?.ok()?)
+    }
+
+    /// Checks that a message describes this hold and no other.
+    pub async fn check_payment(&self, message: &mut Transaction, payment: &Payment) -> Result<(), Stop> {
+        let (Hold { transfer, counter, .. }, unit) =
+            (payment.hold, self.unit(payment.placed.currency).await?);
+        if !message.kind().is_payment() || counter.is_some() {
+            return Err(
+                Flaw::new("Document", "a hold must carry a payment, and ask for nothing in return").into()
+            );
+        }
+        if message.uetr().reference() != transfer.reference {
+            return Err(message.flaw("FF01", "PmtId/UETR", "it is not the hold's reference").into());
+        }
+        if message.minor_units(unit)? != transfer.amount {
+            return Err(message.flaw_in_amount("AM09", "it is not the hold's amount").into());
+        }
+        message.address(&self.listed_bank(transfer.from).await?, &self.listed_bank(transfer.to).await?)?;
+        self.checked.remember(payment.placed.position, message.ids());
+        Ok(())
+    }
+
+    /// The ids by which the caller knows a payment, and the flaw in its message if that is false. Returns `None` if it has no
+    /// well-formed message.
+    pub async fn ids(&self, payment: &Payment) -> Result<Option<(Ids, Option<Flaw>)>, Error> {
+        let remembered = self.checked.0.lock().get(&payment.placed.position).cloned();
+        let (mut ids, flaw) = match remembered {
+            Some(ids) => (ids, None),
+            None => {
+                let Some(Ok(mut message)) = self.sealed_in(&payment.placed) else { return Ok(None) };
+                (
+                    message.ids(),
+                    Stop::verdict(Box::pin(self.check_payment(&mut message, payment)).await)?.err(),
+                )
+            }
+        };
+        ids.uetr = Uetr::of(payment.hold.transfer.reference);
+        if let (Some((id, _)), Side::Payee) = (&mut ids.message, payment.side) {
+            *id = stamp(&payment.placed).id;
+        }
+        Ok(Some((ids, flaw)))
+    }
+
+    /// The same ids, or else the UETR alone.
+    pub async fn any_ids(&self, payment: &Payment) -> Result<Ids, Error> {
+        let bare = || Ids { uetr: Uetr::of(payment.hold.transfer.reference), ..Ids::default() };
+        Ok(self.ids(payment).await?.map_or_else(bare, |(ids, _)| ids))
+    }
+
+    /// Checks that an answer, a return or a recall is about this payment, and goes between its banks in the right direction.
+    pub async fn check_sequel(&self, message: &mut Transaction, payment: &Payment) -> Result<(), Stop> {
+        let (transfer, ids) = (payment.hold.transfer, self.any_ids(payment).await?);
+        if message.uetr().reference() != transfer.reference {
+            return Err(message.flaw("NOOR", "OrgnlUETR", "it is not the payment's").into());
+        }
+        message.check_original(&ids, self.unit(payment.placed.currency).await?, transfer.amount)?;
+        message.refer_to(&ids);
+        let (payer, payee) = (self.listed_bank(transfer.from).await?, self.listed_bank(transfer.to).await?);
+        let (from, to) = if message.kind() == Kind::Recall { (payer, payee) } else { (payee, payer) };
+        Ok(message.address(&from, &to)?)
+    }
+
+    /// The message of this kind that is sealed in a later event of a payment's, if there is a true one.
+    pub async fn sequel(
+        &self,
+        event: &Event,
+        kind: Kind,
+        payment: &Payment,
+    ) -> Result<Option<Transaction>, Error> {
+        let Some(Ok(mut message)) = self.sealed_in(event) else { return Ok(None) };
+        let is_true =
+            message.kind() == kind && Stop::verdict(self.check_sequel(&mut message, payment).await)?.is_ok();
+        Ok(is_true.then_some(message))
+    }
+
+    /// How a payment stands. The state and the reason's code are the ledger's.
+    pub async fn status(&self, payment: &Payment) -> Result<Status, Error> {
+        let last = payment.end.as_ref().unwrap_or(&payment.placed);
+        let (state, reasons) = match last.movement.kind {
+            MovementKind::Accept => (State::Settled, Vec::new()),
+            MovementKind::Expire => {
+                (State::Rejected, vec![Reason::new("AB05", "the payee's bank did not answer in time")])
+            }
+            MovementKind::Reject => {
+                let answer = Box::pin(self.sequel(last, Kind::Status, payment)).await?;
+                let given =
+                    answer.filter(|it| it.reason_code() == last.reason.as_deref()).map(|it| it.reasons());
+                let bare = || vec![Reason::new(last.reason.as_deref().unwrap_or("MS03"), "")];
+                (State::Rejected, given.filter(|reasons| !reasons.is_empty()).unwrap_or_else(bare))
+            }
+            _ => (State::Held, Vec::new()),
+        };
+        Ok(Status { ids: self.any_ids(payment).await?, state, reasons, line: Some(stamp(last)) })
+    }
+}

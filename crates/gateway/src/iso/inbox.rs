@@ -1,0 +1,234 @@
+//! The messages that a bank receives. Each is worked out from one event and those before it, so it is the same whenever it is read.
+
+use std::time::Duration;
+
+use epochal_iso20022::{Flaw, Kind, Message, Reason, Transaction, Uetr, status_report};
+use epochal_protocol::{MovementKind, PaymentId, Reference};
+use futures_util::{StreamExt, TryStreamExt};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::error::Error;
+use crate::events::{Cursor, Event};
+use crate::iso::desk::{Desk, Payment, Side, Stop, stamp};
+use crate::json::views;
+use crate::order::{Action, Order};
+
+const EVENTS_AT_ONCE: usize = 64;
+
+#[derive(Serialize)]
+pub struct Inbox {
+    messages: Vec<Delivery>,
+    next: String,
+}
+
+#[derive(Serialize)]
+struct Delivery {
+    /// The line of the ledger, which is also the message's own id.
+    id: String,
+    cursor: String,
+    #[serde(rename = "type")]
+    family: &'static str,
+    #[serde(flatten)]
+    content: Content,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Content {
+    Message {
+        uetr: Option<String>,
+        role: Side,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        expires: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        header: Option<String>,
+        document: String,
+    },
+    Withheld {
+        problem: String,
+    },
+}
+
+impl Delivery {
+    fn new(event: &Event, family: &'static str, content: Content) -> Option<Self> {
+        Some(Self { id: stamp(event).id, cursor: event.cursor.0.to_string(), family, content })
+    }
+
+    fn withheld(event: &Event, problem: impl ToString) -> Option<Self> {
+        Self::new(event, "withheld", Content::Withheld { problem: problem.to_string() })
+    }
+}
+
+/// Up to `limit` messages after a cursor. There are none only if none had come when the wait ended.
+pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) -> Result<Inbox, Error> {
+    let (Desk { gateway, caller, .. }, until) = (desk, Instant::now() + wait);
+    loop {
+        let mut page = gateway.events(caller, after, limit, Duration::ZERO).await?;
+        if page.events.is_empty() {
+            gateway.catch_up().await?;
+            page = gateway
+                .events(caller, page.next, limit, until.saturating_duration_since(Instant::now()))
+                .await?;
+        }
+        let is_last = page.events.is_empty();
+        let each =
+            desk.each(page.events, EVENTS_AT_ONCE, |desk, event| async move { deliver(&desk, &event).await });
+        let delivered: Vec<_> = each.map(Result::flatten).try_collect().await?;
+        let messages = Vec::from_iter(delivered.into_iter().flatten());
+        after = page.next;
+        if is_last || !messages.is_empty() {
+            return Ok(Inbox { messages, next: after.0.to_string() });
+        }
+    }
+}
+
+async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
+    use MovementKind::{Accept, Expire, Hold, Reject};
+    let Some(reference) = event.movement.reference else { return Ok(None) };
+    match (event.movement.kind, event.movement.original) {
+        (Accept | Reject | Expire, _) => ending(desk, event, reference).await,
+        _ if !event.is_incoming() => Ok(None),
+        (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
+        (kind @ (Hold | MovementKind::Message), _) => {
+            match desk.gateway.details(event).map(|opened| opened.map(|details| Message::unpack(&details))) {
+                None | Some(Ok(None)) => Ok(None),
+                // The fault may be this gateway's, for lack of a key. So a hold is left open.
+                Some(Err(why)) => Ok(Delivery::withheld(event, why)),
+                Some(Ok(Some(message))) => {
+                    let checked = async {
+                        if kind == Hold {
+                            offered(desk, event, reference, message?).await
+                        } else {
+                            Box::pin(said(desk, event, reference, message?)).await
+                        }
+                    };
+                    match Stop::verdict(checked.await)? {
+                        Ok(delivery) => Ok(delivery),
+                        Err(flaw) => turn_away(desk, event, flaw).await,
+                    }
+                }
+            }
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Withholds a false message, and frees the money of any hold that it came with.
+async fn turn_away(desk: &Desk, event: &Event, flaw: Flaw) -> Result<Option<Delivery>, Error> {
+    if let Some(hold) = event.movement.hold
+        && !desk.caller.is_read_only()
+    {
+        let order = Order { reason: Some(flaw.code.into()), ..Action::Reject { hold }.into() };
+        let key = format!("iso20022/withhold/{hold}");
+        // If this fails, the hold expires. That is no reason to keep later messages back.
+        _ = Box::pin(desk.gateway.submit(&desk.caller, &key, &order, Duration::ZERO)).await;
+    }
+    Ok(Delivery::withheld(event, flaw))
+}
+
+async fn wrap(
+    desk: &Desk,
+    event: &Event,
+    payment: &Payment,
+    kind: Kind,
+    document: String,
+) -> Result<Option<Delivery>, Error> {
+    let transfer = payment.hold.transfer;
+    let other = if payment.side == Side::Payer { transfer.to } else { transfer.from };
+    let banks = desk.bank(Some(other)).await?.zip(desk.bank(Some(event.account)).await?);
+    let content = Content::Message {
+        uetr: Uetr::of(transfer.reference).map(|uetr| uetr.to_string()),
+        role: payment.side,
+        expires: event.placed.map(|hold| views::time(hold.expires)),
+        header: banks.map(|(from, to)| stamp(event).business_header(kind.name(), &from, &to)),
+        document,
+    };
+    Ok(Delivery::new(event, kind.family(), content))
+}
+
+async fn forward(
+    desk: &Desk,
+    event: &Event,
+    payment: &Payment,
+    mut message: Transaction,
+) -> Result<Option<Delivery>, Error> {
+    message.restamp(&stamp(event));
+    wrap(desk, event, payment, message.kind(), message.to_xml()).await
+}
+
+/// pacs.008 and pacs.009.
+async fn offered(
+    desk: &Desk,
+    event: &Event,
+    reference: Reference,
+    mut message: Transaction,
+) -> Result<Option<Delivery>, Stop> {
+    let first =
+        desk.payment_so_far(reference, Side::Payee).await?.filter(|it| it.placed.cursor == event.cursor);
+    let payment = first.ok_or_else(|| message.flaw("AM05", "PmtId/UETR", "an earlier payment has it"))?;
+    desk.check_payment(&mut message, &payment).await?;
+    Ok(forward(desk, event, &payment, message).await?)
+}
+
+/// The pacs.002 that tells each bank how a payment ended.
+async fn ending(desk: &Desk, event: &Event, reference: Reference) -> Result<Option<Delivery>, Error> {
+    let ended = desk.payment_so_far(reference, Side::of(event)).await?;
+    let Some(payment) = ended.filter(|payment| event.movement.hold == Some(payment.hold.id)) else {
+        return Ok(None);
+    };
+    match desk.ids(&payment).await? {
+        None => Ok(None),
+        Some((_, Some(_))) if payment.side == Side::Payee => Ok(None),
+        Some(_) => {
+            let report = status_report(&stamp(event), &[desk.status(&payment).await?]);
+            wrap(desk, event, &payment, Kind::Status, report).await
+        }
+    }
+}
+
+/// pacs.004. The money has come, so a false message is not withheld, but replaced with what the ledger proves.
+async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Option<Delivery>, Error> {
+    let Some(payment) = desk.settled_as(original, event.movement.reference, Side::Payer).await? else {
+        return Ok(None);
+    };
+    let Some((ids, _)) = desk.ids(&payment).await? else { return Ok(None) };
+    let (unit, amount) = (desk.unit(event.currency).await?, event.movement.amount);
+    let sealed = desk.sequel(event, Kind::Return, &payment).await?;
+    if let Some(message) = sealed.filter(|message| message.minor_units(unit) == Ok(amount)) {
+        return forward(desk, event, &payment, message).await;
+    }
+    let reason =
+        Reason::new(event.reason.as_deref().unwrap_or("MS03"), "no true pacs.004 came with this return");
+    let Some(mut message) = Transaction::plain_return(&stamp(event), &ids, unit, amount, &reason) else {
+        return Ok(Delivery::withheld(event, "money was returned, and ISO 20022 cannot state the amount"));
+    };
+    // This names the banks, if they still have BICs.
+    _ = Stop::verdict(desk.check_sequel(&mut message, &payment).await)?;
+    forward(desk, event, &payment, message).await
+}
+
+/// camt.056 and camt.029. Anyone can send a message to any account, and only the payment's other account is heard.
+async fn said(
+    desk: &Desk,
+    event: &Event,
+    reference: Reference,
+    mut message: Transaction,
+) -> Result<Option<Delivery>, Stop> {
+    let side = match message.kind() {
+        Kind::Recall => Side::Payee,
+        Kind::Resolution => Side::Payer,
+        other => {
+            return Err(Flaw::new("Document", format_args!("a {} came with no money", other.family())).into());
+        }
+    };
+    let is_its_own = |Payment { hold, .. }: &Payment| {
+        event.movement.from == Some(if side == Side::Payee { hold.transfer.from } else { hold.transfer.to })
+    };
+    let payment = desk.payment_so_far(reference, side).await?;
+    let payment = payment.filter(|payment| is_its_own(payment) && payment.placed.position < event.position);
+    let payment = payment
+        .ok_or_else(|| message.flaw("NOOR", "OrgnlUETR", "its sender has no part in such a payment"))?;
+    desk.check_sequel(&mut message, &payment).await?;
+    Ok(forward(desk, event, &payment, message).await?)
+}

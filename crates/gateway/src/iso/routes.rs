@@ -1,0 +1,130 @@
+//! The paths, and their options.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use epochal_iso20022::{Flaw, Message, Stamp, Unreadable, refusal, status_report};
+use epochal_protocol::AccountId;
+use epochal_protocol::limits::MAX_HOLD_SECONDS;
+use futures_util::TryStreamExt;
+use serde::Deserialize;
+use tokio::time::{Instant, timeout};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::gateway::Gateway;
+use crate::iso::desk::{Checked, Desk};
+use crate::iso::inbox::{self, Inbox};
+use crate::iso::sending::{Sender, Terms};
+use crate::iso::statements;
+use crate::json::accounts::Period;
+use crate::json::events::Page;
+use crate::json::input::{self, Named, Options, field, optional};
+
+const MAX_BODY_BYTES: usize = 16 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A longer message takes over a millisecond to read, so it is read where it holds no other call up.
+const MAX_INLINE_BYTES: usize = 32 << 10;
+const DEFAULT_WAIT_SECONDS: u32 = 10;
+/// Long enough for the other bank to restart or fail over.
+const DEFAULT_HOLD_SECONDS: u32 = 3600;
+
+/// The paths under `/v1/iso20022`.
+pub fn routes() -> Router<Gateway> {
+    Router::new()
+        .route("/v1/iso20022/messages", post(send).get(receive))
+        .route("/v1/iso20022/accounts/{account}/camt.053", get(report::<true>))
+        .route("/v1/iso20022/accounts/{account}/camt.054", get(report::<false>))
+        .layer(Extension(Checked::default()))
+}
+
+impl FromRequestParts<Gateway> for Desk {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Error> {
+        let checked = parts.extensions.remove().expect("the routes add it");
+        Ok(Self {
+            gateway: gateway.clone(),
+            caller: Caller::from_request_parts(parts, gateway).await?,
+            checked,
+        })
+    }
+}
+
+fn xml(text: String) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/xml")], text)
+}
+
+fn fresh_stamp() -> Stamp {
+    let (time, random) =
+        (epochal_client::now(), getrandom::u64().expect("the operating system has randomness"));
+    Stamp { id: format!("{:x}{random:016x}", time.0), time }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Sending {
+    account: Option<String>,
+    expires_in: Option<u32>,
+    wait: Option<u32>,
+}
+
+async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Result<Response, Error> {
+    let account = optional("account", &asked.account, AccountId::parse)?;
+    let wait = input::wait(asked.wait.unwrap_or(DEFAULT_WAIT_SECONDS))?;
+    let hold_seconds = asked.expires_in.unwrap_or(DEFAULT_HOLD_SECONDS);
+    if !(1..=MAX_HOLD_SECONDS).contains(&hold_seconds) {
+        return Err(Error::Invalid(format!("expires_in: it is from 1 to {MAX_HOLD_SECONDS} seconds")));
+    }
+    let read = match timeout(BODY_TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES)).await {
+        Ok(Ok(bytes)) if bytes.len() <= MAX_INLINE_BYTES => Message::read(&bytes),
+        Ok(Ok(bytes)) => {
+            let reading = tokio::task::spawn_blocking(move || Message::read(&bytes));
+            reading.await.map_err(|why| Error::Unavailable(why.to_string()))?
+        }
+        _ => {
+            let flaw =
+                Flaw::new("Document", format_args!("it was cut short, or has over {MAX_BODY_BYTES} bytes"));
+            Err(Unreadable { id: None, name: None, flaw })
+        }
+    };
+    let Message { kind, transactions } = match read {
+        Ok(message) => message,
+        Err(Unreadable { id, name, flaw }) => {
+            let refusal = refusal(&fresh_stamp(), id.as_deref(), name.as_deref(), &flaw);
+            return Ok((StatusCode::BAD_REQUEST, xml(refusal)).into_response());
+        }
+    };
+    let terms = Terms { account, hold_seconds, until: Instant::now() + wait };
+    // All at once, so that none has to wait for another's outcome before it is stored.
+    let count = transactions.len();
+    let statuses: Vec<_> = desk
+        .each(transactions, count, |desk, each| Sender { desk, terms }.send(each, kind))
+        .try_collect()
+        .await?;
+    Ok(xml(status_report(&fresh_stamp(), &statuses)).into_response())
+}
+
+async fn receive(desk: Desk, Options(page): Options<Page>) -> Result<Json<Inbox>, Error> {
+    let (after, limit, wait) = page.read()?;
+    inbox::read(&desk, after, limit, wait).await.map(Json)
+}
+
+async fn report<const HAS_BALANCES: bool>(
+    desk: Desk,
+    Named(account): Named,
+    Options(period): Options<Period>,
+) -> Result<Response, Error> {
+    let (mark, since, until) = period.read()?;
+    let (account, period) =
+        (field("account", &account, AccountId::parse)?, statements::Period { mark, since, until });
+    let (text, mark) = statements::write(&desk, account, period, HAS_BALANCES).await?;
+    Ok(([("epochal-mark", mark.to_string())], xml(text)).into_response())
+}

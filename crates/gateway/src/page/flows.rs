@@ -1,0 +1,122 @@
+//! The money that entered and left a caller's accounts in a day.
+//!
+//! The sums are counted from the stream when the page asks, and are stored with the cursor that they reach. So payments pay
+//! nothing for them, each event is read once, and whichever of two concurrent counts is stored last is right.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_iso20022::held_change;
+use epochal_protocol::{Currency, codec};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::events::{Cursor, Event};
+use crate::gateway::Gateway;
+use crate::json::input::Options;
+
+/// Every time zone's day begins at a quarter of an hour.
+const SLOT_SECONDS: u64 = 15 * 60;
+/// The longest day is one on which the clocks go back.
+const KEPT_SECONDS: u64 = 26 * 3600;
+/// How long one call counts before it answers with what it has.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PAGE: usize = 1000;
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Flow {
+    received: i128,
+    sent: i128,
+    payments: u64,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Count {
+    through: Cursor,
+    /// By the second at which each slot begins.
+    slots: BTreeMap<(u64, Currency), Flow>,
+}
+
+impl Count {
+    /// A hold counts when it is accepted. A payment between two of the caller's accounts changes no position, and does not count.
+    async fn add(&mut self, gateway: &Gateway, caller: &Caller, event: &Event) -> Result<(), Error> {
+        let change = event.change() + held_change(&event.movement, event.account);
+        if change == 0 {
+            return Ok(());
+        }
+        if let Some(other) = if change > 0 { event.movement.from } else { event.movement.to }
+            && gateway.ledger().account(other).await?.is_some_and(|(owner, _)| caller.reaches(other, owner))
+        {
+            return Ok(());
+        }
+        let slot = event.time.0 / 1_000_000 / SLOT_SECONDS * SLOT_SECONDS;
+        let flow = self.slots.entry((slot, event.currency)).or_default();
+        flow.received += change.max(0);
+        flow.sent -= change.min(0);
+        flow.payments += 1;
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Day {
+    /// The reader's midnight, in seconds since 1970.
+    since: u64,
+}
+
+pub async fn flows(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(day): Options<Day>,
+) -> Result<Json<Value>, Error> {
+    // The sums depend on which accounts the caller reaches, and its name may get others.
+    let (records, key) =
+        (gateway.records("flows"), blake3::hash(&codec::encode(&(caller.accounts(), caller.clients()))));
+    let stored = records.get(key.as_bytes()).await?;
+    let mut count: Count = stored.map(|bytes| codec::decode(&bytes)).transpose()?.unwrap_or_default();
+    gateway.catch_up().await?;
+    let (from, goal, began) = (count.through, gateway.last_cursor().await?, Instant::now());
+    let oldest = epochal_client::now().0 / 1_000_000 - KEPT_SECONDS;
+    while count.through < goal && began.elapsed() < PATIENCE {
+        let page = gateway.events(&caller, count.through, PAGE, Duration::ZERO).await?;
+        for event in page.events.iter().filter(|event| event.time.0 / 1_000_000 >= oldest) {
+            count.add(&gateway, &caller, event).await?;
+        }
+        count.through = page.next;
+        tokio::task::yield_now().await;
+    }
+    if count.through > from {
+        count.slots.retain(|(slot, _), _| *slot >= oldest);
+        records.put(key.as_bytes(), codec::encode(&count)).await?;
+    }
+
+    let mut by_currency = BTreeMap::<_, Vec<_>>::new();
+    for ((slot, currency), flow) in count.slots.into_iter().filter(|((slot, _), _)| *slot >= day.since) {
+        by_currency.entry(currency).or_default().push((slot, flow));
+    }
+    let mut currencies = serde_json::Map::new();
+    for (code, slots) in by_currency {
+        let currency = gateway.ledger().currency(code).await?;
+        let total = |part: fn(&Flow) -> i128| currency.format(slots.iter().map(|(_, flow)| part(flow)).sum());
+        let each = slots.iter().map(|(start, flow)| {
+            json!({ "start": start, "received": currency.format(flow.received), "sent": currency.format(flow.sent) })
+        });
+        let summary = json!({
+            "received": total(|flow| flow.received),
+            "sent": total(|flow| flow.sent),
+            "net": total(|flow| flow.received - flow.sent),
+            "payments": slots.iter().map(|(_, flow)| flow.payments).sum::<u64>(),
+            "slots": Vec::from_iter(each),
+        });
+        currencies.insert(code.to_string(), summary);
+    }
+    Ok(Json(
+        json!({ "is_complete": count.through >= goal, "slot_seconds": SLOT_SECONDS, "currencies": currencies }),
+    ))
+}

@@ -1,0 +1,123 @@
+//! How a caller's accounts stand now: positions, open holds, queued payments and limits.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::State;
+use epochal_protocol::{Currency, Transfer};
+use futures_util::future::try_join_all;
+use serde_json::{Value, json};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::events::Event;
+use crate::gateway::{Balance, Gateway};
+use crate::json::views;
+use crate::page::rows::{Row, bic};
+
+/// The most rows of each table. Totals count them all.
+const MAX_ROWS: usize = 100;
+
+pub async fn overview(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Value>, Error> {
+    let mut holds = gateway.open_holds(&caller).await?;
+    let mut balances = gateway.balances(&caller).await?;
+    balances.retain(|balance| !balance.account.closed);
+    let positions = positions(&gateway, &balances, &holds).await?;
+    holds.sort_by_key(|event| event.placed.map(|hold| hold.expires));
+    let shown = &balances[..balances.len().min(MAX_ROWS)];
+    let (open, accounts, queued) = tokio::try_join!(
+        try_join_all(holds.iter().take(MAX_ROWS).map(|event| Row::of(&gateway, event))),
+        try_join_all(shown.iter().map(|balance| account(&gateway, &caller, balance))),
+        queued(&gateway, &caller),
+    )?;
+    Ok(Json(json!({
+        "caller": caller.name(),
+        "position": balances.iter().map(|balance| balance.position.0).min(),
+        "positions": positions,
+        "accounts": { "count": balances.len(), "rows": accounts },
+        "holds": { "count": holds.len(), "rows": open },
+        "queued": queued,
+    })))
+}
+
+async fn positions(gateway: &Gateway, balances: &[Balance], holds: &[Event]) -> Result<Vec<Value>, Error> {
+    #[derive(Default)]
+    struct Sums {
+        available: i128,
+        held: i128,
+        offered: i128,
+    }
+    let mut sums = BTreeMap::<Currency, Sums>::new();
+    for Balance { account, .. } in balances {
+        let sum = sums.entry(account.currency).or_default();
+        sum.available += i128::from(account.balance);
+        sum.held += i128::from(account.held);
+    }
+    for hold in holds.iter().filter(|hold| hold.is_incoming()) {
+        sums.entry(hold.currency).or_default().offered += i128::from(hold.movement.amount);
+    }
+    let mut positions = Vec::new();
+    for (code, Sums { available, held, offered }) in sums {
+        let currency = gateway.ledger().currency(code).await?;
+        positions.push(json!({
+            "currency": code.to_string(),
+            "available": currency.format(available),
+            "held": currency.format(held),
+            "booked": currency.format(available + held),
+            "offered": currency.format(offered),
+        }));
+    }
+    Ok(positions)
+}
+
+async fn account(
+    gateway: &Gateway,
+    caller: &Caller,
+    Balance { id, account, .. }: &Balance,
+) -> Result<Value, Error> {
+    let currency = gateway.ledger().currency(account.currency).await?;
+    let major = |minor_units: u64| currency.format(minor_units.into());
+    let cap = |minor_units| (minor_units < u64::MAX).then(|| major(minor_units));
+    let limits = gateway.limits(caller, *id).await?;
+    let allowances = limits.allowances.iter().map(|allowance| {
+        json!({
+            "client": allowance.client.0,
+            "per_payment": cap(allowance.caps.per_payment),
+            "per_day": cap(allowance.caps.per_day),
+            "spent": major(allowance.spent_today),
+        })
+    });
+    Ok(json!({
+        "account": id.printed(),
+        "currency": account.currency.to_string(),
+        "available": major(account.balance),
+        "held": major(account.held),
+        "frozen": account.frozen,
+        "allowances": Vec::from_iter(allowances),
+        "approval": limits.approval.map(|rule| json!({ "client": rule.approver.0, "above": major(rule.above) })),
+    }))
+}
+
+async fn queued(gateway: &Gateway, caller: &Caller) -> Result<Value, Error> {
+    let (queued, mut rows) = (gateway.queued(caller).await?, Vec::new());
+    for waiting in queued.iter().take(MAX_ROWS) {
+        let Transfer { from, to, amount, reference } = waiting.payment.transfer;
+        let currency = gateway.ledger().currency(gateway.ledger().own_account(caller, from).await?.1).await?;
+        rows.push(Row {
+            id: waiting.payment.position.to_string(),
+            kind: "queued",
+            time: None,
+            expires: Some(views::time(waiting.expires)),
+            account: from.printed(),
+            is_incoming: false,
+            other: Some(to.printed()),
+            bic: bic(gateway, Some(to)).await?,
+            amount: currency.format(amount.into()),
+            currency: currency.currency.to_string(),
+            reference: Some(views::reference(reference)),
+            reason: None,
+            note: waiting.set.map_or("", |_| "It settles only with the other legs of its deal").into(),
+        });
+    }
+    Ok(json!({ "count": queued.len(), "rows": rows }))
+}

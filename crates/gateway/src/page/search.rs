@@ -1,0 +1,103 @@
+//! The one search box. A reference or an id is found in all history, by an index. Any other text is looked for in the latest events.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use epochal_input::parse_reference;
+use epochal_protocol::{MovementKind, PaymentId, Reference};
+use serde::{Deserialize, Serialize};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::events::Cursor;
+use crate::gateway::Gateway;
+use crate::json::input::Options;
+use crate::ledger::TIMEOUT;
+use crate::page::rows::Row;
+
+/// Each may have details to open, so these take up to a second.
+const MAX_SCANNED: usize = 5000;
+const MAX_ROWS: usize = 100;
+
+#[derive(Deserialize)]
+pub struct Question {
+    text: String,
+}
+
+#[derive(Serialize)]
+pub struct Found {
+    /// The newest is first.
+    rows: Vec<Row>,
+    /// Whether nothing else can match.
+    is_complete: bool,
+}
+
+pub async fn search(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(question): Options<Question>,
+) -> Result<Json<Found>, Error> {
+    let text = question.text.trim().to_lowercase();
+    gateway.catch_up().await?;
+    let id = text.to_uppercase().parse::<PaymentId>().ok().filter(|_| text.starts_with('p'));
+    let reference = match id {
+        Some(id) => reference_of(&gateway, id).await?,
+        None => parse_reference(&text).ok(),
+    };
+    let (events, mut is_complete) = match reference {
+        Some(reference) => {
+            let events = gateway.search_so_far(&caller, reference).await?;
+            let is_its_own = id.is_none_or(|id| events.iter().any(|event| event.id() == id));
+            (if is_its_own { events } else { Vec::new() }, true)
+        }
+        None => {
+            let after = gateway.last_cursor().await?.0.saturating_sub(MAX_SCANNED as u64);
+            (gateway.events(&caller, Cursor(after), MAX_SCANNED, Duration::ZERO).await?.events, after == 0)
+        }
+    };
+    let (mut rows, mut endings) = (Vec::new(), HashMap::new());
+    for event in events.iter().rev() {
+        // A hold has one row, which says how it ended. Only its first step has a name to be found by.
+        let hold = (event.movement.hold, event.account);
+        if matches!(event.movement.kind, MovementKind::Accept | MovementKind::Reject | MovementKind::Expire) {
+            endings.insert(hold, event);
+            continue;
+        }
+        let mut row = Row::of(&gateway, event).await?;
+        if let Some(ending) = event.placed.and_then(|_| endings.get(&hold)) {
+            row = Row { note: row.note, ..Row::of(&gateway, ending).await? };
+        }
+        if reference.is_some() || text.split_whitespace().all(|word| mentions(&row, word)) {
+            if rows.len() == MAX_ROWS {
+                is_complete = false;
+                break;
+            }
+            rows.push(row);
+        }
+    }
+    Ok(Json(Found { rows, is_complete }))
+}
+
+async fn reference_of(gateway: &Gateway, id: PaymentId) -> Result<Option<Reference>, Error> {
+    let client = gateway.ledger().client();
+    if !(1..=client.seen().0).contains(&id.position.0) {
+        return Ok(None);
+    }
+    let entries = client.log(id.position, 1, TIMEOUT).await?;
+    let mut movements = entries.iter().take(1).flat_map(|entry| entry.movements());
+    Ok(movements.find(|movement| movement.index == id.index).and_then(|movement| movement.reference))
+}
+
+/// An amount may be written as the page shows it, with commas. An account must be named whole.
+fn mentions(row: &Row, word: &str) -> bool {
+    let texts = [Some(&row.note), row.bic.as_ref(), row.reason.as_ref()];
+    let names = [Some(&row.id), Some(&row.account), row.other.as_ref(), Some(&row.currency)];
+    let number = word.replace(',', "");
+    texts.into_iter().flatten().any(|text| text.to_lowercase().contains(word))
+        || names.into_iter().flatten().any(|name| name.eq_ignore_ascii_case(word))
+        || (word.len() >= 8 && row.reference.as_ref().is_some_and(|reference| reference.starts_with(word)))
+        || row.amount == number
+        || row.amount.split('.').next() == Some(&number)
+}
