@@ -12,18 +12,18 @@ PURE_CRATES := protocol ledger consensus flow replica checker tidy
 
 # Each of these folders has a script, `check`, that prepares what it needs and then checks the folder.
 COMPUTED_FOLDERS := spec crates/sim fuzz
-LOCALNET_FOLDERS := sdk/python sdk/java proto deploy crates/node/console
+LOCALNET_FOLDERS := sdk/python sdk/java sdk/gateway proto deploy crates/node/console
 
 # Cargo would otherwise look for make's job server, and warn that it is closed.
 RUN := env -u MAKEFLAGS -u MFLAGS
 
-.PHONY: quick test dist tools format lint doc deny build doctests nextest-tool nextest upgrade
+.PHONY: quick test dist tools format lint doc deny build doctests gateway-clients nextest-tool nextest upgrade
 .PHONY: $(COMPUTED_FOLDERS) $(LOCALNET_FOLDERS)
 
 # Steps that only compute run side by side. Those that run against a real clock come after them, so that no
 # compiler or solver competes with a validator for a core.
 test: tools
-	@$(MAKE) --no-print-directory --output-sync -j$(CORES) $(COMPUTED_FOLDERS) nextest-tool deny format build lint doc doctests
+	@$(MAKE) --no-print-directory --output-sync -j$(CORES) $(COMPUTED_FOLDERS) nextest-tool deny format build lint doc doctests gateway-clients
 	@$(MAKE) --no-print-directory nextest
 	@$(MAKE) --no-print-directory --output-sync -j$(LOCALNETS_AT_ONCE) $(LOCALNET_FOLDERS)
 	@$(MAKE) --no-print-directory upgrade
@@ -64,6 +64,9 @@ build:
 # nextest does not run these.
 doctests: build
 	$(RUN) cargo test --quiet --locked --workspace --doc
+
+gateway-clients:
+	$(RUN) sdk/gateway/build
 
 nextest-tool:
 	$(RUN) .ci/cargo-tool nextest

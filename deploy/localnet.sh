@@ -28,7 +28,7 @@ start_localnet() {
   cd "$scratch"
   touch localnet.json
   # Each check has a loopback address of its own, so that several can run at once.
-  "$epochal" --json localnet --no-gateway --epoch-length 1h "${@:2}" --listen "127.63.$(($$ >> 8 & 255)).$(($$ & 255)):7200" > localnet.json 2> localnet.log &
+  "$epochal" --json localnet --epoch-length 1h "${@:2}" --listen "127.63.$(($$ >> 8 & 255)).$(($$ & 255)):7200" > localnet.json 2> localnet.log &
   started+=($!)
   await "the first transfer" has_settled
   mapfile -t apis < <(jq -r '.validators[]?.api' localnet.json)

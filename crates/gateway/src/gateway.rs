@@ -193,13 +193,18 @@ impl Gateway {
     }
 
     async fn await_outcome(&self, key: &str, place: Key, mut signed: Signed, wait: Duration) -> Status {
+        let mut delay = None;
         if signed.state == State::Pending {
             // A task of its own sends it at once even if the caller does not wait.
             let (outbox, pending) = (self.0.outbox.clone(), signed.clone());
             let sending = tokio::spawn(async move { outbox.settle(place, pending, wait.max(TIMEOUT)).await });
             tokio::select! {
                 biased;
-                settled = sending => signed = settled.ok().and_then(Result::ok).unwrap_or(signed),
+                Ok(sent) = sending => match sent {
+                    Ok(settled) => signed = settled,
+                    Err(Error::Unavailable(why)) => delay = Some(why),
+                    Err(other) => delay = Some(other.to_string()),
+                },
                 () = sleep(wait) => {}
                 () = async { self.stopping().await; sleep(LAST_WAIT).await } => {}
             }
@@ -209,7 +214,7 @@ impl Gateway {
         if let Some(logged) = state.logged() {
             self.ledger().client().has_seen(logged.position);
         }
-        Status { key: key.into(), kind, transfer, currency, request: request.id(), state }
+        Status { key: key.into(), kind, transfer, currency, request: request.id(), state, delay }
     }
 
     /// The receipt of an order that has an outcome, under the present committee's certificate.

@@ -91,6 +91,8 @@ pub struct Status {
     pub request: RequestId,
     /// What came of it.
     pub state: State,
+    /// Why it is still pending, if the gateway has been told.
+    pub delay: Option<String>,
 }
 
 /// What came of an order. All but `Pending` are certified, and final.

@@ -162,7 +162,7 @@ impl Outbox {
                         signed = Box::pin(self.sign_again(key.clone(), signed)).await?;
                         continue;
                     }
-                    Err(error) => return Err(Error::Unavailable(error.to_string())),
+                    Err(error) => return Err(error.into()),
                 };
             self.metrics.settling.observe(began.elapsed().as_secs_f64());
             // If there is no room, a sweep finds the outcome again.

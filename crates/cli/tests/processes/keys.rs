@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::manual::blocks;
 use crate::shell::{shell, succeeds};
 
-const MODULES: [&str; 3] = [
+pub const MODULES: [&str; 3] = [
     "/usr/lib/softhsm/libsofthsm2.so",
     "/usr/lib64/pkcs11/libsofthsm2.so",
     "/usr/local/lib/softhsm/libsofthsm2.so",

@@ -6,7 +6,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The `sh` blocks of these are run whole, beside a localnet.
-const GUIDES: [&str; 6] = ["api.md", "auditing.md", "banking.md", "keys.md", "paying.md", "recipes.md"];
+const GUIDES: [&str; 7] =
+    ["api.md", "auditing.md", "banking.md", "gateway.md", "keys.md", "paying.md", "recipes.md"];
 /// The commands of this page are run by drills of its own.
 const DRILLED: &str = "disaster.md";
 /// In these, `epochal …` is the label of a hash or a file.
@@ -20,7 +21,7 @@ pub fn root() -> PathBuf {
 
 /// Every document but the journal, which tells of the past.
 pub fn documents() -> Vec<PathBuf> {
-    let folders = ["", "docs", "sdk/python", "sdk/java", "spec", "fuzz", "bench", "release"]
+    let folders = ["", "docs", "sdk/python", "sdk/java", "sdk/gateway", "spec", "fuzz", "bench", "release"]
         .map(|folder| fs::read_dir(root().join(folder)).unwrap());
     let files = folders.into_iter().flatten().map(|file| file.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|extension| extension == "md")).collect()

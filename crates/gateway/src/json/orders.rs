@@ -201,7 +201,7 @@ impl Answer {
             true => Some(views::receipt(&Box::pin(gateway.receipt(&status)).await?)),
             false => None,
         };
-        let (Status { key, kind, transfer, currency, request, state }, hold) =
+        let (Status { key, kind, transfer, currency, request, state, delay }, hold) =
             (status, logged.and_then(|it| it.hold));
         let amount = gateway.ledger().currency(currency).await?.format(transfer.amount.into());
         let order = |status, message| Order {
@@ -226,7 +226,8 @@ impl Answer {
         Ok(match state {
             Pending => {
                 let message = "it has no outcome yet; repeat the call, with the same idempotency key";
-                Self::Pending(order(OrderStatus::Pending, Some(message.into())))
+                let cause = delay.map(|why| format!(" ({why})")).unwrap_or_default();
+                Self::Pending(order(OrderStatus::Pending, Some(format!("{message}{cause}"))))
             }
             Done(logged) => {
                 let id = Some(PaymentId { position: logged.position, index: 0 }.to_string());

@@ -11,8 +11,13 @@ use utoipa_axum::routes;
 use crate::gateway::Gateway;
 use crate::json::{accounts, events, orders};
 
+/// The schemas that only a shared list of responses names, which the routes do not gather.
+#[derive(utoipa::OpenApi)]
+#[openapi(components(schemas(orders::Order)))]
+struct Shared;
+
 fn declared() -> (Router<Gateway>, OpenApi) {
-    OpenApiRouter::new()
+    OpenApiRouter::with_openapi(<Shared as utoipa::OpenApi>::openapi())
         .routes(routes!(orders::pay))
         .routes(routes!(orders::hold, events::list_holds))
         .routes(routes!(orders::accept))

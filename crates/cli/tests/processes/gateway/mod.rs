@@ -2,6 +2,7 @@
 
 mod callers;
 mod events;
+mod guide;
 mod harness;
 mod iso20022;
 mod kills;
