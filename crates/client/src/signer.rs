@@ -55,16 +55,25 @@ impl Signer {
     /// as [`Late`](epochal_protocol::Refusal::Late). It must still be submitted, since it has a sequence.
     pub fn sign_until(&self, operation: &Operation, deadline: Option<Time>) -> Result<Request, SignError> {
         let mut next = self.next.lock();
-        let id = RequestId { sender: self.sender, sequence: *next };
-        let request = match &self.hedged {
+        self.sign_under(*next, operation, deadline).inspect(|_| *next = next.next())
+    }
+
+    /// As [`Self::sign_until`], for a program whose store gives out the sequences. The signer's own count stays as it is, and
+    /// threads may sign at once.
+    pub fn sign_under(
+        &self,
+        sequence: Sequence,
+        operation: &Operation,
+        deadline: Option<Time>,
+    ) -> Result<Request, SignError> {
+        let id = RequestId { sender: self.sender, sequence };
+        Ok(match &self.hedged {
             Some(hedged) => {
                 let sign = |message: &[u8]| hedged.sign(message);
                 Request::sign_with(self.network, self.key.public(), id, operation, deadline, sign)?
             }
             None => self.key.sign_body(self.network, &randomised(id, operation, deadline))?,
-        };
-        *next = next.next();
-        Ok(request)
+        })
     }
 
     /// Signs a request with one transfer.

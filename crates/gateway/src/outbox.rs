@@ -8,6 +8,7 @@
 //!
 //! The sequences come from the store, in the same transaction, so a crash leaves no gap. Whichever gateway is up sends what is pending.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -15,7 +16,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::{Client, SignError, Signer, SigningKey, VerifiedReceipt};
 use epochal_protocol::{
-    Currency, Operation, Outcome, Refusal, Request, Sender, Sequence, Time, Transfer, codec,
+    Currency, Operation, Outcome, PublicKey, Refusal, Request, RequestId, Sender, Sequence, Signature, Time,
+    Transfer, codec,
 };
 use futures_util::future::join_all;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -33,8 +35,11 @@ use crate::store::transactions::Store;
 const MAX_BATCH: usize = 1024;
 /// A hardware module takes milliseconds for each signature, and the lock is held meanwhile.
 const MAX_BATCH_IN_MODULE: usize = 32;
+/// The most threads that sign one group, and the fewest signatures that are worth waking one for.
+const SIGNING_THREADS: usize = 4;
+const MIN_SHARE: usize = 12;
 /// Outcomes are gathered for this long. No caller waits for their commit.
-const OUTCOMES_GAP: Duration = Duration::from_millis(20);
+const OUTCOMES_GAP: Duration = Duration::from_millis(10);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// The most pending orders that one sweep sends, and the time that it gives them.
 const MAX_SWEPT: usize = 4096;
@@ -78,7 +83,7 @@ pub struct Outbox {
     store: Store,
     client: Client,
     sender: Sender,
-    key: SigningKey,
+    signer: Arc<Signer>,
     metrics: Arc<Metrics>,
     placings: mpsc::Sender<(Placing, oneshot::Sender<Placed>)>,
     outcomes: mpsc::Sender<(Key, Signed)>,
@@ -98,19 +103,21 @@ impl Outbox {
     ) -> Arc<Self> {
         let ((placings, unsigned), (outcomes, unwritten)) =
             (mpsc::channel(MAX_BATCH), mpsc::channel(64 * MAX_BATCH));
+        let limit = if matches!(key, SigningKey::Local(_)) { MAX_BATCH } else { MAX_BATCH_IN_MODULE };
+        let signer = Arc::new(Signer::new(client.network().id(), key, sender, Sequence(0)));
         let (unused_from, has_read_sequences) = Default::default();
         let outbox = Arc::new(Self {
             store,
             client,
             sender,
-            key,
+            signer,
             metrics,
             placings,
             outcomes,
             unused_from,
             has_read_sequences,
         });
-        tasks.spawn(outbox.clone().sign_in_groups(unsigned));
+        tasks.spawn(outbox.clone().sign_in_groups(unsigned, limit));
         tasks.spawn(outbox.clone().write_outcomes(unwritten));
         tasks.spawn(outbox.clone().sweep());
         outbox
@@ -122,6 +129,13 @@ impl Outbox {
 
     /// What is stored under the key. If nothing is, the draft is signed and stored first.
     pub async fn place(&self, key: Key, draft: Draft) -> Placed {
+        // One that cannot be signed must not fail the rest of its group.
+        let body = Request::body_of(
+            RequestId { sender: self.sender, sequence: Sequence(0) },
+            &draft.operation,
+            draft.deadline,
+        );
+        Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).map_err(|flaw| Error::Invalid(flaw.0))?;
         self.read_sequences(None).await?;
         self.enqueue(Placing { key, draft, lost: None }).await
     }
@@ -182,12 +196,15 @@ impl Outbox {
     }
 
     /// The orders that arrive during one commit share the next.
-    async fn sign_in_groups(self: Arc<Self>, mut queue: mpsc::Receiver<(Placing, oneshot::Sender<Placed>)>) {
-        let limit = if matches!(self.key, SigningKey::Local(_)) { MAX_BATCH } else { MAX_BATCH_IN_MODULE };
-        let (mut batch, mut pen) = (Vec::new(), None);
+    async fn sign_in_groups(
+        self: Arc<Self>,
+        mut queue: mpsc::Receiver<(Placing, oneshot::Sender<Placed>)>,
+        limit: usize,
+    ) {
+        let mut batch = Vec::new();
         while queue.recv_many(&mut batch, limit).await > 0 {
             let (placings, replies): (_, Vec<_>) = batch.drain(..).unzip();
-            let placed = self.sign_and_store(placings, &mut pen).await.unwrap_or_else(|error| {
+            let placed = self.sign_and_store(placings).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot store orders");
                 vec![Err(error); replies.len()]
             });
@@ -197,37 +214,53 @@ impl Outbox {
         }
     }
 
-    async fn sign_and_store(
-        &self,
-        placings: Vec<Placing>,
-        kept: &mut Option<Pen>,
-    ) -> Result<Vec<Placed>, Error> {
-        let counter = Table::NextSequence.key(&[]);
-        let keys = placings.iter().map(|placing| placing.key.clone()).chain([counter.clone()]).collect();
+    async fn sign_and_store(&self, placings: Vec<Placing>) -> Result<Vec<Placed>, Error> {
+        let (keys, counter) =
+            (Vec::from_iter(placings.iter().map(|it| it.key.clone())), Table::NextSequence.key(&[]));
         let transaction = self.store.begin(Lock::Signing).await?;
-        let mut stored = transaction.get_many(keys).await?;
-        let first = Sequence(count(stored.pop().flatten())?.max(self.unused_from.load(Ordering::Relaxed)));
-        let mut pen = kept.take().filter(|pen| pen.next == first).unwrap_or_else(|| Pen {
-            signer: Signer::new(self.client.network().id(), self.key.clone(), self.sender, first),
-            next: first,
-        });
-        let sign = move || {
-            let mut writes = Writes::new();
-            let each = placings.into_iter().zip(stored);
-            let placed =
-                Vec::from_iter(each.map(|(placing, stored)| pen.place(placing, stored, &mut writes)));
-            (pen, placed, writes)
-        };
-        let (pen, placed, mut writes) =
-            spawn_blocking(sign).await.map_err(|error| Error::Unavailable(error.to_string()))?;
-        if pen.next > first {
-            writes.insert(counter, Some(codec::encode(&pen.next)));
+        let mut stored = transaction.get_many(keys.iter().chain([&counter]).cloned().collect()).await?;
+        let first = count(stored.pop().flatten())?.max(self.unused_from.load(Ordering::Relaxed));
+
+        let (mut placed, mut unsigned, mut writes) = (HashMap::new(), Vec::new(), Writes::new());
+        for (Placing { key, draft, lost }, stored) in placings.into_iter().zip(stored) {
+            let is_lost = |earlier: &Signed| lost.as_ref() == Some(&earlier.request);
+            match stored.map(|bytes| codec::decode(&bytes).map_err(Error::from)) {
+                Some(earlier) if !earlier.as_ref().is_ok_and(is_lost) => _ = placed.insert(key, earlier),
+                // The same key may come several times in one group.
+                _ if writes.insert(key.clone(), None).is_some() => {}
+                _ => {
+                    writes.extend(lost.map(|lost| (Table::Pending.at(lost.id().sequence.0), None)));
+                    unsigned.push((key, Sequence(first + unsigned.len() as u64), draft));
+                }
+            }
         }
+        let count = unsigned.len() as u64;
+        for (key, signed) in self.sign(unsigned).await? {
+            writes.insert(Table::Pending.at(signed.request.id().sequence.0), Some(key.clone()));
+            writes.insert(key.clone(), Some(codec::encode(&signed)));
+            placed.insert(key, Ok(signed));
+        }
+        writes.insert(counter, Some(codec::encode(&(first + count))));
         transaction.commit(writes).await?;
         self.metrics.commits.inc();
-        self.metrics.signed.inc_by(pen.next.0 - first.0);
-        *kept = Some(pen);
-        Ok(placed)
+        self.metrics.signed.inc_by(count);
+        Ok(keys.iter().map(|key| placed[key].clone()).collect())
+    }
+
+    /// Signs all of them or none, so as to leave no gap. The lock is held meanwhile, so several threads share the work.
+    async fn sign(&self, mut unsigned: Vec<(Key, Sequence, Draft)>) -> Result<Vec<(Key, Signed)>, Error> {
+        let (share, mut threads) = (unsigned.len().div_ceil(SIGNING_THREADS).max(MIN_SHARE), JoinSet::new());
+        while !unsigned.is_empty() {
+            let (own, signer) =
+                (unsigned.split_off(unsigned.len().saturating_sub(share)), self.signer.clone());
+            let sign = move |(key, sequence, Draft { terms, operation, deadline })| {
+                let request = signer.sign_under(sequence, &operation, deadline)?;
+                Ok::<_, SignError>((key, Signed { terms, request, state: State::Pending }))
+            };
+            threads.spawn_blocking(|| Vec::from_iter(own.into_iter().map(sign)));
+        }
+        let signed: Result<_, _> = threads.join_all().await.into_iter().flatten().collect();
+        signed.map_err(|error| Error::Unavailable(error.to_string()))
     }
 
     async fn write_outcomes(self: Arc<Self>, mut queue: mpsc::Receiver<(Key, Signed)>) {
@@ -276,39 +309,6 @@ impl Outbox {
         };
         let sent = join_all(keys.into_iter().zip(stored).map(send)).await;
         sent.into_iter().try_fold(0, |count, sent| sent.map(|_| count + 1))
-    }
-}
-
-/// A signer, and the sequence that it will use next. It is kept between commits, since making one costs as much as a signature.
-struct Pen {
-    signer: Signer,
-    next: Sequence,
-}
-
-impl Pen {
-    fn place(
-        &mut self,
-        Placing { key, draft, lost }: Placing,
-        stored: Option<Value>,
-        writes: &mut Writes,
-    ) -> Placed {
-        if let Some(bytes) = writes.get(&key).unwrap_or(&stored) {
-            let earlier: Signed = codec::decode(bytes)?;
-            if lost.as_ref() != Some(&earlier.request) {
-                return Ok(earlier);
-            }
-        }
-        let request =
-            self.signer.sign_until(&draft.operation, draft.deadline).map_err(|error| match error {
-                SignError::Malformed(flaw) => Error::Invalid(flaw.0),
-                SignError::Key(_) => Error::Unavailable(error.to_string()),
-            })?;
-        let signed = Signed { terms: draft.terms, request, state: State::Pending };
-        writes.extend(lost.map(|lost| (Table::Pending.at(lost.id().sequence.0), None)));
-        writes.insert(Table::Pending.at(self.next.0), Some(key.clone()));
-        writes.insert(key, Some(codec::encode(&signed)));
-        self.next = self.next.next();
-        Ok(signed)
     }
 }
 

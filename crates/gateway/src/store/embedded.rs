@@ -10,12 +10,12 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::spawn_blocking;
 
-use crate::store::keys::{Key, Lock, Value, Writes};
+use crate::store::keys::{Key, Lock, Table, Value, Writes};
 
 #[derive(Clone)]
 pub struct Embedded {
-    database: Database,
-    keyspace: Keyspace,
+    /// A database has one writer at a time. Events have their own, so that no order waits for their commits.
+    halves: Arc<[(Database, Keyspace); 2]>,
     locks: [Arc<Mutex<()>>; Lock::COUNT],
 }
 
@@ -28,25 +28,37 @@ pub struct Transaction {
 impl Embedded {
     pub fn open(folder: &Path) -> Result<Self> {
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let database = match Database::builder(folder).worker_threads(2).open() {
-            Err(fjall::Error::Locked) => bail!("another gateway is using it; only PostgreSQL can be shared"),
-            opened => opened?,
+        let open = |name| {
+            let database = match Database::builder(folder.join(name)).worker_threads(2).open() {
+                Err(fjall::Error::Locked) => {
+                    bail!("another gateway is using it; only PostgreSQL can be shared")
+                }
+                opened => opened?,
+            };
+            let keyspace = database.keyspace(name, KeyspaceCreateOptions::default)?;
+            // Its last writer may have been killed between a write and its sync.
+            database.persist(PersistMode::SyncAll)?;
+            Ok((database, keyspace))
         };
-        let keyspace = database.keyspace("gateway", KeyspaceCreateOptions::default)?;
-        // The folder may be new, or its last writer may have been killed between a write and its sync.
-        std::fs::File::open(folder.join(".."))?.sync_all()?;
-        database.persist(PersistMode::SyncAll)?;
-        Ok(Self { database, keyspace, locks: Default::default() })
+        let halves = Arc::new([open("orders")?, open("events")?]);
+        for new in [folder, &folder.join("..")] {
+            std::fs::File::open(new)?.sync_all()?;
+        }
+        Ok(Self { halves, locks: Default::default() })
+    }
+
+    fn keyspace(&self, key: &[u8]) -> &Keyspace {
+        &self.halves[usize::from(Table::is_of_events(key))].1
     }
 
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
-        let keyspace = self.keyspace.clone();
-        let get = move |key| Ok(keyspace.get(key)?.map(|value| value.to_vec()));
+        let store = self.clone();
+        let get = move |key: Key| Ok(store.keyspace(&key).get(key)?.map(|value| value.to_vec()));
         spawn_blocking(|| keys.into_iter().map(get).collect()).await?
     }
 
     pub async fn scan(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>> {
-        let keyspace = self.keyspace.clone();
+        let keyspace = self.keyspace(&range.start).clone();
         let read =
             |row: fjall::Guard| Ok(row.into_inner().map(|(key, value)| (key.to_vec(), value.to_vec()))?);
         spawn_blocking(move || keyspace.range(range).take(limit).map(read).collect()).await?
@@ -59,16 +71,17 @@ impl Embedded {
 
 impl Transaction {
     pub async fn commit(self, writes: Writes) -> Result<()> {
-        let Self { store: Embedded { database, keyspace, .. }, lock, held } = self;
+        let Self { store, lock, held } = self;
         let mode = if lock.is_durable() { PersistMode::SyncData } else { PersistMode::Buffer };
         let write = move || {
             // The write goes on if its caller gives up, so the lock must stay with it.
-            let _held = held;
+            let (_held, (database, keyspace)) = (held, &store.halves[usize::from(lock == Lock::Events)]);
             let mut batch = database.batch().durability(Some(mode));
             for (key, value) in writes {
+                assert_eq!(Table::is_of_events(&key), lock == Lock::Events);
                 match value {
-                    Some(value) => batch.insert(&keyspace, key, value),
-                    None => batch.remove(&keyspace, key),
+                    Some(value) => batch.insert(keyspace, key, value),
+                    None => batch.remove(keyspace, key),
                 }
             }
             batch.commit()

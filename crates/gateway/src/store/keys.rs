@@ -59,6 +59,13 @@ impl Lock {
 }
 
 impl Table {
+    /// Whether a key is among those that [`Lock::Events`] guards. No transaction writes both those and others.
+    pub fn is_of_events(key: &[u8]) -> bool {
+        let tables =
+            [Self::LastCursor, Self::Feeds, Self::Events, Self::References, Self::Holds, Self::OpenHolds];
+        tables.iter().any(|&table| key[0] == table as u8)
+    }
+
     pub fn key(self, parts: &[&[u8]]) -> Key {
         let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
         key.push(self as u8);
