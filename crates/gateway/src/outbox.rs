@@ -21,7 +21,7 @@ use epochal_protocol::{
 };
 use futures_util::future::join_all;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
