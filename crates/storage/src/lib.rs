@@ -29,6 +29,7 @@ mod log;
 mod parallel;
 mod public;
 mod recovery;
+mod scattered;
 mod signing;
 mod state;
 mod store;

@@ -3,7 +3,7 @@
 use epochal_api::{AccountsResponse, FeedResponse, GetAccountsRequest, GetFeedRequest};
 use epochal_protocol::{AccountId, ClientId, Position, codec};
 
-use super::methods::from_index;
+use super::methods::{at_most, from_index};
 use super::responses::proven_at;
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
@@ -36,9 +36,4 @@ pub async fn get_accounts(caller: Caller, call: GetAccountsRequest) -> AccountsR
         let accounts = accounts.into_iter().map(|account| account.0).collect();
         AccountsResponse { epoch, position, problem: None, accounts, proof: codec::encode(&proof).into() }
     })
-}
-
-/// A limit of 0 asks for the usual number.
-pub fn at_most(asked: u32, [usual, most]: [usize; 2]) -> usize {
-    if asked == 0 { usual } else { most.min(asked as usize) }
 }

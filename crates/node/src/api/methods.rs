@@ -70,7 +70,7 @@ pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> Stateme
         Ok(reference) => reference,
         Err(flaw) => return malformed(&caller, format!("the reference: {flaw}")),
     };
-    let limit = super::index_methods::at_most(call.limit, limits::STATEMENT_ENTRIES);
+    let limit = at_most(call.limit, limits::STATEMENT_ENTRIES);
     let (account, from, min_position) =
         (AccountId(call.account), Position(call.from), Position(call.min_position));
     let page = match &caller.dispatcher.statements {
@@ -78,6 +78,11 @@ pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> Stateme
         None => None,
     };
     from_index(&caller, page, |epoch, page| responses::statement(account, epoch, page))
+}
+
+/// A limit of 0 asks for the usual number.
+pub fn at_most(asked: u32, [usual, most]: [usize; 2]) -> usize {
+    if asked == 0 { usual } else { most.min(asked as usize) }
 }
 
 /// The response to a query of the account index, whose answer is `None` if there is no working index.

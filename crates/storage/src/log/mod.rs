@@ -28,7 +28,6 @@ pub mod reader;
 pub mod record;
 pub mod reread;
 pub mod scan;
-pub mod scattered;
 pub mod scrub;
 pub mod sender_ranges;
 pub mod writer;
