@@ -23,11 +23,18 @@ pub enum Purpose {
 /// The one setting that the S3 client does not know itself: a PEM file of authorities to trust besides the system's.
 const CA_BUNDLE: &str = "ca_bundle";
 
+/// The variables that choose a profile of Amazon's shared files.
+const PROFILE_VARIABLES: [&str; 2] = ["AWS_PROFILE", "AWS_DEFAULT_PROFILE"];
+/// This one names such a file, which every tool reads only if the environment has no credentials.
+const SHARED_FILE_VARIABLE: &str = "AWS_SHARED_CREDENTIALS_FILE";
+
 /// The settings of one source, or those that result from both.
 #[derive(Default)]
 pub(crate) struct Settings {
     values: HashMap<Key, String>,
     ca_bundle: Option<String>,
+    /// The variable that asks for credentials from Amazon's shared files, which the S3 client cannot read.
+    profile_variable: Option<String>,
 }
 
 impl Settings {
@@ -41,10 +48,18 @@ impl Settings {
     /// Reads the `AWS_*` variables. Other programs have some too, so unknown ones are passed over.
     pub fn of_environment(variables: impl IntoIterator<Item = (String, String)>) -> Self {
         let mut settings = Self::default();
+        let mut names_file = false;
         for (name, value) in variables {
             if name.starts_with("AWS_") && !value.is_empty() {
                 _ = settings.insert(&name.to_ascii_lowercase(), &value);
+                names_file |= name == SHARED_FILE_VARIABLE && value != "/dev/null";
+                if PROFILE_VARIABLES.contains(&&*name) {
+                    settings.profile_variable = Some(name);
+                }
             }
+        }
+        if names_file && !settings.has_credentials() {
+            settings.profile_variable.get_or_insert(SHARED_FILE_VARIABLE.into());
         }
         settings.normalised()
     }
@@ -120,6 +135,16 @@ impl Settings {
             Purpose::Read => false,
         };
         let borrows = may_borrow && !self.has_credentials();
+        let lacks_credentials = borrows || (purpose == Purpose::Own && !self.has_credentials());
+        if lacks_credentials
+            && self.signs().or(environment.signs()) != Some(false)
+            && let Some(variable) = &environment.profile_variable
+        {
+            return Err(io::Error::other(format!(
+                "{variable} is set, and profiles are not read, so other credentials would be used; unset it, or give the \
+                 archive its own keys (`aws configure export-credentials --format env` prints a profile's)"
+            )));
+        }
         let mut taken = environment.values;
         taken.retain(|key, _| {
             match key {
@@ -299,6 +324,34 @@ mod tests {
             |table, purpose| merge(table, "AWS_SESSION_TOKEN=", purpose).unwrap().signs() != Some(false);
         assert!(!signs("", Read));
         assert!(signs("", Own) && signs("", Publish) && signs("skip_signature=false", Read));
+    }
+
+    #[test]
+    fn a_profile_is_refused_by_name_where_other_credentials_would_take_its_place() {
+        let with_keys = format!("AWS_PROFILE=bank {LASTING}");
+        for environment in
+            ["AWS_PROFILE=bank", "AWS_DEFAULT_PROFILE=bank", "AWS_SHARED_CREDENTIALS_FILE=/keys", &with_keys]
+        {
+            for purpose in [Own, Publish, Read] {
+                let why = merge("", environment, purpose).err().expect("it is refused").to_string();
+                assert!(why.starts_with(environment.split('=').next().unwrap()), "{why}");
+            }
+        }
+        assert!(
+            merge(ELSEWHERE, &with_keys, Own).is_err() && merge(ELSEWHERE, "AWS_PROFILE=bank", Own).is_err()
+        );
+    }
+
+    #[test]
+    fn a_profile_does_not_stop_an_archive_that_takes_no_credentials_from_the_environment() {
+        for (table, purpose) in [
+            ("access_key_id=own secret_access_key=own", Own),
+            ("skip_signature=true", Read),
+            (ELSEWHERE, Read),
+        ] {
+            assert!(merge(table, "AWS_PROFILE=bank", purpose).is_ok(), "{table}");
+        }
+        assert!(merge("", &format!("AWS_PROFILE= AWS_SHARED_CREDENTIALS_FILE=/keys {LASTING}"), Own).is_ok());
     }
 
     #[test]
