@@ -76,29 +76,31 @@ impl Resolver {
 
     /// A set for [`Operation::SettleNet`], which is empty if none was found. An account that `balances` lacks has nothing.
     /// The best set is NP-hard to find, so this one may leave out payments that another would settle.
+    ///
+    /// The ledger settles a deal only by itself. So a set is the oldest deal that is covered, or else lone payments. Search
+    /// again once it has settled.
     pub fn find(&self, balances: &BTreeMap<AccountId, u64>) -> Vec<QueuedPayment> {
-        let mut units = covered(self.units(), balances);
-        let mut count = 0;
-        units.retain(|unit| {
-            count += unit.len();
-            count <= MAX_NETTED
-        });
+        if let Some(deal) = self.deals().into_iter().find_map(|deal| covered(vec![deal], balances).pop()) {
+            return deal;
+        }
+        let lone = self.waiting().filter(|waiting| waiting.set.is_none());
+        let mut units = covered(lone.map(|waiting| vec![waiting.payment]).collect(), balances);
+        units.truncate(MAX_NETTED);
         covered(units, balances).concat()
     }
 
     /// Oldest first. A deal that lacks a leg is left out.
-    fn units(&self) -> Vec<Unit> {
-        let (mut units, mut deals) = (Vec::new(), BTreeMap::<Hash, Unit>::new());
-        for &Waiting { payment, set, .. } in self.waiting() {
-            match set {
-                Some(set) => deals.entry(set).or_default().push(payment),
-                None => units.push(vec![payment]),
+    fn deals(&self) -> Vec<Unit> {
+        let mut deals = BTreeMap::<Hash, Unit>::new();
+        for waiting in self.waiting() {
+            if let Some(set) = waiting.set {
+                deals.entry(set).or_default().push(waiting.payment);
             }
         }
         deals.retain(|set, legs| {
             legs.len() <= MAX_NETTED && *set == set_digest(legs.iter().map(|leg| leg.transfer))
         });
-        units.extend(deals.into_values());
+        let mut units = Vec::from_iter(deals.into_values());
         units.sort_by_key(|unit| unit[0].position);
         units
     }
@@ -106,7 +108,8 @@ impl Resolver {
 
 /// Those of the units that leave no account short, in the same order.
 fn covered(units: Vec<Unit>, balances: &BTreeMap<AccountId, u64>) -> Vec<Unit> {
-    let after = balances.iter().map(|(&account, &balance)| (account, balance.into())).collect();
+    let payers = units.iter().flatten().filter_map(|payment| balances.get_key_value(&payment.transfer.from));
+    let after = payers.map(|(&account, &balance)| (account, balance.into())).collect();
     let mut positions = Positions { after, short: BTreeSet::new() };
     let (mut debits, mut is_in) = (BTreeMap::<_, BTreeSet<_>>::new(), vec![true; units.len()]);
     for (nth, unit) in units.iter().enumerate() {
