@@ -34,7 +34,7 @@ class Payments:
         if profile.client is None or profile.key is None:
             raise SystemExit("the profile must name a client and its key")
         self._client = epochal.Client(profile)
-        self._sender, self._key = epochal.Sender.client(profile.client), epochal.SecretKey.read(profile.key)
+        self._sender, self._key = epochal.Sender.client(profile.client), profile.open_key()
         self._db = sqlite3.connect(database, timeout=60, isolation_level=None, check_same_thread=False)
         self._db.execute(SCHEMA)
         self._folder = os.path.dirname(os.path.realpath(database))

@@ -117,7 +117,7 @@ async def pay(profile: epochal.Profile, payer: int, path: Path) -> int:
         lines, transfers = list(by_line), list(by_line.values())
         batches = [epochal.Transfers.of(transfers[at : at + size]) for at in range(0, len(transfers), size)]
         if not signed.exists():
-            sender, key = epochal.Sender.client(profile.client), epochal.SecretKey.read(profile.key)
+            sender, key = epochal.Sender.client(profile.client), profile.open_key()
             signer = epochal.Signer(
                 client.light_client.network, key, sender, (await client.sequences(sender)).next
             )

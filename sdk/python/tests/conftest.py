@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import re
 import signal
 import socket
@@ -53,10 +54,24 @@ def serve() -> Iterator[Serve]:
         yield start
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The longest test begins first, so that the others run beside it."""
+    items.sort(key=lambda item: item.path.name != "test_stalls.py")
+
+
 def free_ports() -> int:
-    """The first of twenty, below those that the system hands out and unlikely to be another run's."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return 10_000 + int(probe.getsockname()[1]) % 1_000 * 20
+    """The first of twenty, below those that the system hands out.
+
+    This process keeps the UDP port of that number, so no other worker or run takes the same.
+    """
+    while True:
+        port = random.SystemRandom().randrange(10_000, 30_000, 20)
+        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as claim:
+            claim.bind(("127.0.0.1", port))
+            for each in range(port, port + 20):
+                socket.create_server(("127.0.0.1", each)).close()
+            claim.detach()
+            return port
 
 
 def wait_until(condition: Callable[[], object], what: str) -> None:
@@ -87,6 +102,11 @@ class Localnet:
         """What the first validator truly answers."""
         answer: Json = self.http.post(f"{self.profile.endpoints[0]}/v1/{method}", json=fields).json()
         return answer
+
+    def command(self, line: str) -> str:
+        """What `epochal` prints for these words, in the localnet's folder."""
+        words = [os.environ["EPOCHAL"], *line.split()]
+        return subprocess.check_output(words, cwd=self.folder, encoding="utf-8", timeout=120).strip()
 
     def signer(self, client: epochal.Client) -> epochal.Signer:
         sender, key = epochal.Sender.client(0), epochal.SecretKey.read(self.folder / "client.key")

@@ -9,6 +9,7 @@ from .bundler import Bundled, BundledReceipt, Bundler, BundlerStopped, refusal_o
 from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead, Seat
 from .client import AsyncClient, VerifiedBalance
 from .codec import decode, encode
+from .directory import Directory, MemberListing
 from .entry import (
     Approvals,
     BatchRefused,
@@ -24,6 +25,7 @@ from .entry import (
     Moved,
     Outcome,
     PartlyRefused,
+    Pinned,
     PlacedHold,
     Refusal,
     Refused,
@@ -37,13 +39,17 @@ from .errors import (
     EpochalError,
     Invalid,
     KeyReused,
+    KeyUnusable,
     Malformed,
     OutcomeUnknown,
     Renewed,
+    SealError,
     SequenceTaken,
     TrustError,
 )
+from .keys import open_key, read_key_file
 from .movement import Kind, Movement, movements
+from .notes import AccountLimits, Allowance
 from .operations import (
     MAX_TRANSFERS,
     Accept,
@@ -77,7 +83,9 @@ from .outbox import Outbox, reference_of
 from .profile import Profile
 from .proofs import Receipt
 from .records import Account, CurrencyStatus, parse_account, printed_account
-from .request import Request, Role, SecretKey, Sender, Signer
+from .request import ExternalKey, Request, Role, SecretKey, Sender, Signer, SigningKey
+from .resolver import Resolver, Waiting, set_digest
+from .sealing import DecryptionKey, seal
 from .slots import Sequences
 from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Listing, Mark
 from .trust import Conflict, Expired, LightClient
@@ -85,7 +93,9 @@ from .trust import Conflict, Expired, LightClient
 __all__ = [
     "Accept",
     "Account",
+    "AccountLimits",
     "AccountStatement",
+    "Allowance",
     "Approvals",
     "ApprovePayment",
     "AsyncClient",
@@ -106,16 +116,19 @@ __all__ = [
     "CurrencyStatus",
     "DayEnd",
     "Declined",
+    "DecryptionKey",
     "Detailed",
     "Details",
+    "Directory",
     "DisasterRecovery",
     "Done",
     "Entry",
     "EpochClosed",
     "EpochalError",
-    "Executed",
     "Exchange",
+    "Executed",
     "Expired",
+    "ExternalKey",
     "FeedItem",
     "FeedPage",
     "Freeze",
@@ -125,6 +138,7 @@ __all__ = [
     "Invalid",
     "Issue",
     "KeyReused",
+    "KeyUnusable",
     "Kind",
     "LedgerHead",
     "LightClient",
@@ -134,6 +148,7 @@ __all__ = [
     "MAX_TRANSFERS",
     "Malformed",
     "Mark",
+    "MemberListing",
     "Message",
     "Moved",
     "Movement",
@@ -144,6 +159,7 @@ __all__ = [
     "OutcomeUnknown",
     "PartlyRefused",
     "PaymentId",
+    "Pinned",
     "PlacedHold",
     "Profile",
     "Queue",
@@ -156,10 +172,12 @@ __all__ = [
     "Renewed",
     "Request",
     "Resolved",
+    "Resolver",
     "Return",
     "Role",
     "RollCall",
     "Scheduled",
+    "SealError",
     "Seat",
     "SecretKey",
     "Sender",
@@ -168,17 +186,23 @@ __all__ = [
     "SetAllowance",
     "SettleNet",
     "Signer",
+    "SigningKey",
     "Transfer",
     "Transfers",
     "TrustError",
     "Unqueue",
     "VerifiedBalance",
     "Void",
+    "Waiting",
     "decode",
     "encode",
     "movements",
+    "open_key",
     "parse_account",
     "printed_account",
+    "read_key_file",
     "reference_of",
     "refusal_of",
+    "seal",
+    "set_digest",
 ]

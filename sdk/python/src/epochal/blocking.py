@@ -4,14 +4,16 @@ import asyncio
 import contextlib
 import os
 import threading
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine, Iterable, Iterator
 from typing import Any, Self, TypeVar
 
 from .client import AsyncClient, VerifiedBalance
 from .codec import require
+from .directory import Directory
 from .entry import Entry
 from .errors import OutcomeUnknown
 from .limits import DEADLINE
+from .notes import AccountLimits
 from .operations import Operation, PaymentId, ProvePayment
 from .outbox import Outbox
 from .profile import Profile
@@ -19,6 +21,7 @@ from .proofs import Receipt
 from .record_lock import Turn
 from .records import Account, CurrencyStatus
 from .request import Request, Sender
+from .resolver import Waiting
 from .slots import Sequences
 from .statement import AccountStatement, FeedPage, Lines, Listing, Mark
 from .trust import LightClient
@@ -123,6 +126,21 @@ class Client:
 
     def balance(self, account: int, deadline: float = DEADLINE) -> VerifiedBalance:
         return self._wait(self._connected(deadline).balance(account, deadline))
+
+    def balances(self, accounts: Iterable[int], deadline: float = DEADLINE) -> list[VerifiedBalance]:
+        return self._wait(self._connected(deadline).balances(list(accounts), deadline))
+
+    def directory(self, deadline: float = DEADLINE) -> Directory:
+        return self._wait(self._connected(deadline).directory(deadline))
+
+    def member_of(self, client: int, deadline: float = DEADLINE) -> int:
+        return self._wait(self._connected(deadline).member_of(client, deadline))
+
+    def limits(self, account: int, deadline: float = DEADLINE) -> AccountLimits:
+        return self._wait(self._connected(deadline).limits(account, deadline))
+
+    def queued(self, account: int, deadline: float = DEADLINE) -> Listing[int, Waiting]:
+        return self._wait(self._connected(deadline).queued(account, deadline))
 
     def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:
         return self._wait(self._connected(deadline).log(start, limit, deadline))

@@ -1,23 +1,26 @@
 """The calls that a program makes, and what is verified before each returns."""
 
 import asyncio
-import base64
 import contextlib
 import functools
 import inspect
 import os
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hashable, Sequence
-from dataclasses import dataclass, replace
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 from .access import is_plain_token, tls_for, token_for
 from .address_book import AddressBook
+from .batched import Reading, Record, Submitting, Supply
+from .batched import VerifiedBalance as VerifiedBalance
+from .batcher import Batcher
 from .certificates import LedgerHead
 from .codec import decode, encode, require
 from .cross_check import CrossCheck
+from .directory import Directory, DirectoryPage, MemberListing
 from .discovery import likeliest_first
-from .endpoint import Answer, Endpoint, Problem, number, unbase64
+from .endpoint import Endpoint, Problem, number, unbase64
 from .entry import Entry
 from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .fence import Fence
@@ -29,20 +32,24 @@ from .limits import (
     MIN_TIMEOUT,
     PAGE_ENTRIES,
     POLL_TIMEOUT,
-    READS_AT_ONCE,
+    READ_WINDOW,
     SCANT_PAGE_BYTES,
     SECOND_OPINIONS,
+    SUBMIT_WINDOW,
+    UNIT_BYTES,
 )
-from .operations import Freeze, LogPath, Operation, PaymentId, ProvePayment, Void
+from .notes import AccountLimits, BankNotes, read_each
+from .operations import LogPath, Operation, PaymentId, ProvePayment, Void
 from .outbox import Outbox
 from .paging import Attempt, Page, Readers
 from .profile import Profile
-from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LeafProof, LogPage, Receipt
+from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LogPage, Receipt, RecordsProof
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
 from .request import Request, Sender
+from .resolver import Resolver, Waiting
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
 from .seen import Seen, SeenFile
-from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof, governors_freeze
+from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof
 from .statement import (
     AccountStatement,
     FeedPage,
@@ -60,22 +67,6 @@ from .trust import LightClient
 
 T = TypeVar("T")
 P = ParamSpec("P")
-
-
-@dataclass(frozen=True)
-class VerifiedBalance:
-    """An account as it stood after the entry at `position`."""
-
-    epoch: int
-    position: int
-    account: Account | None
-    """None if it is proved that there is no such account."""
-    time: int = 0
-    """The ledger's time there. Every later entry has a later one."""
-    frozen_by_bank: Freeze = Freeze()
-    """The part of the account's `frozen` that its bank has set."""
-    frozen_by_governors: Freeze = Freeze()
-    """The part that the governors have set, for all the accounts at that bank."""
 
 
 @dataclass(frozen=True)
@@ -127,6 +118,10 @@ class AsyncClient:
         self._verified_epoch = self._verified = 0
         self._flow = Flow(len(endpoints))
         self._readers = Readers(endpoints)
+        retry_loop = functools.partial(self._retry_loop, flow=self._flow)
+        self._submitting = Submitting(retry_loop, self._verify_log, self._has_verified)
+        self._submissions = Batcher[Request, Receipt](lambda: self._submitting, SUBMIT_WINDOW)
+        self._reads = Batcher[int, Record](self._reading, READ_WINDOW)
 
     @property
     def seen(self) -> int:
@@ -183,15 +178,10 @@ class AsyncClient:
         """Sends the request, again and elsewhere if need be, until it holds a verified receipt.
 
         Sending a request that already has its entry returns the receipt of that entry. Any number may run at
-        once. They leave in the order in which they began, to up to four validators.
+        once. They leave in batches, in the order in which they began.
         """
-        encoded = base64.b64encode(bytes(request)).decode()
-
-        async def attempt(endpoint: Endpoint) -> Receipt:
-            answer = await endpoint.call("submit", {"request": encoded})
-            return await self._verify_receipt(answer, request.sender, request.sequence, endpoint)
-
-        receipt = await self._ask(attempt, deadline, self._flow)
+        units = -(-len(bytes(request)) // UNIT_BYTES)
+        receipt = await self._submissions.ask(request, units, deadline)
         logged = receipt.entry.request
         if logged == request:
             return receipt
@@ -241,7 +231,7 @@ class AsyncClient:
             answer = await endpoint.call(
                 "get_receipt", {"sender": str(sender), "sequence": str(sequence), "min_position": str(seen)}
             )
-            return await self._verify_receipt(answer, sender, sequence, endpoint)
+            return await self._submitting.receipt_in(answer, sender, sequence, endpoint)
 
         try:
             return await self._ask(attempt, deadline)
@@ -255,56 +245,126 @@ class AsyncClient:
         """A proved reading, no older than anything that this client had verified when it was called."""
         return await self._balance(account, 0, deadline)
 
+    @_fenced
+    async def balances(self, accounts: Iterable[int], deadline: float = DEADLINE) -> list[VerifiedBalance]:
+        """The same for each of many accounts, in their order. Each reading has a position of its own."""
+        reads = [asyncio.create_task(self._balance(account, 0, deadline)) for account in accounts]
+        try:
+            return await asyncio.gather(*reads)
+        finally:
+            for read in reads:
+                read.cancel()
+
     async def _balance(self, account: int, at_least: int, deadline: float) -> VerifiedBalance:
-        require(0 <= account < MAX_ACCOUNTS, "an account's number is below 2^40")
+        # A call that cannot be encoded would fail the rest of its batch.
+        is_valid = hasattr(account, "__index__") and 0 <= account < MAX_ACCOUNTS
+        require(is_valid, "an account's number is below 2^40")
+        if not at_least:
+            return cast(VerifiedBalance, await self._reads.ask(int(account), 1, deadline))
+        reading = self._reading(at_least)
+        return cast(VerifiedBalance, await self._ask(lambda each: reading.ask_one(each, account), deadline))
 
-        def verify(proof: LeafProof, answer: Answer, head: LedgerHead) -> VerifiedBalance:
-            found, leaves = proof.account(account, head), answer.get("freeze_proof")
-            if found is None:
-                return VerifiedBalance(head.epoch, head.position, None, head.time)
-            if not isinstance(leaves, list) or len(leaves) != 3:
-                raise Invalid("the governors' freeze is not proved; upgrade the node")
-            proofs = [decode(LeafProof, unbase64(leaf)) for leaf in leaves]
-            bank, governors = found.frozen, governors_freeze(proofs, found.owner, head)
-            both = Freeze(bank.debits or governors.debits, bank.credits or governors.credits)
-            found = replace(found, frozen=both)
-            return VerifiedBalance(head.epoch, head.position, found, head.time, bank, governors)
+    def _reading(self, at_least: int = 0) -> Reading:
+        return Reading(self._retry_loop, self._verify_fresh, self._has_verified, max(self.seen, at_least))
 
-        return await self._read(account, verify, deadline, at_least)
+    @_fenced
+    async def directory(self, deadline: float = DEADLINE) -> Directory:
+        """The directory, with proof. No part of it is older than anything that this client had verified."""
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> Directory:
+            members: list[MemberListing] = []
+            while True:
+                answer = await endpoint.call(
+                    "get_directory", {"from_member": len(members), "min_position": str(seen)}
+                )
+                page = decode(DirectoryPage, unbase64(answer.get("page")))
+                head = await self._verify_fresh(page.commit_proof, seen, endpoint)
+                page.verify(len(members), head)
+                self._has_verified(head.position)
+                members += page.listings
+                if len(members) >= len(page.contents.digests):
+                    return Directory(page.contents.overseer, tuple(members))
+
+        return await self._ask(attempt, deadline)
+
+    @_fenced
+    async def member_of(self, client: int, deadline: float = DEADLINE) -> int:
+        """The member whose client this is, with proof. Details are sealed to the members of two accounts."""
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> int:
+            proof, head = await self._slot(Sender.client(client), seen, endpoint)
+            member = proof.member(client, head)
+            self._has_verified(head.position)
+            return member
+
+        return await self._ask(attempt, deadline)
+
+    async def _slot(self, sender: Sender, seen: int, endpoint: Endpoint) -> tuple[SlotProof, LedgerHead]:
+        answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
+        proof = decode(SlotProof, unbase64(answer.get("proof")))
+        return proof, await self._verify_fresh(proof.commit_proof, seen, endpoint)
+
+    @_fenced
+    async def limits(self, account: int, deadline: float = DEADLINE) -> AccountLimits:
+        """An account's allowances, approval rule and treasury, with proof that none is left out.
+
+        One that is set or ended during the call may be shown or not. `deadline` applies to each read.
+        """
+        return await (await self._notes(account, deadline))[0].limits(account)
+
+    @_fenced
+    async def queued(self, account: int, deadline: float = DEADLINE) -> Listing[int, Waiting]:
+        """The queued payments that would debit an account, by position, with the same proof.
+
+        One whose sender's key has since been replaced is listed until it ends, though it cannot settle.
+        """
+        (notes, owner), queue = await self._notes(account, deadline), Resolver()
+        for page in await read_each(
+            lambda at: self.log(at, 1, deadline), await notes.queued_positions(owner)
+        ):
+            queue.follow(page[0])
+        own = {
+            each.payment.position: each for each in queue.waiting if each.payment.transfer.payer == account
+        }
+        return Listing(own, notes.head.epoch, notes.head.position)
+
+    async def _notes(self, account: int, deadline: float) -> tuple[BankNotes, int]:
+        """Those of the account's bank, and its owner."""
+        found = (await self._balance(account, 0, deadline)).account
+        if found is None:
+            raise LookupError(f"there is no account {account}")
+        return await BankNotes.of(
+            found.owner, lambda addresses: self._records(addresses, deadline)
+        ), found.owner
+
+    async def _records(self, addresses: range, deadline: float) -> tuple[bytes, LedgerHead]:
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> tuple[bytes, LedgerHead]:
+            answer = await endpoint.call(
+                "get_records",
+                {"from": str(addresses.start), "count": len(addresses), "min_position": str(seen)},
+            )
+            proof = decode(RecordsProof, unbase64(answer.get("records")))
+            head = await self._verify_fresh(proof.commit_proof, seen, endpoint)
+            records = proof.verify(addresses, head)
+            self._has_verified(head.position)
+            return records, head
+
+        return await self._ask(attempt, deadline)
 
     @_fenced
     async def currencies(self, deadline: float = DEADLINE) -> Listing[str, CurrencyStatus]:
         """Every currency by its code, each with its proved supply. Decimals never change, and may be kept."""
-        first = await self.balance(0, deadline=deadline)
-        known: Listing[str, CurrencyStatus] = Listing({}, first.epoch, first.position)
-        for index in range(MAX_CURRENCIES):
-            status = await self._currency(FIRST_SUPPLY_ACCOUNT + index, deadline)
-            if status is None:
+        supplies: list[Supply] = []
+        for account in range(FIRST_SUPPLY_ACCOUNT, FIRST_SUPPLY_ACCOUNT + MAX_CURRENCIES):
+            supplies.append(cast(Supply, await self._reads.ask(account, 1, deadline)))
+            if supplies[-1].status is None:
                 break
-            known[status.currency] = status
-        return known
-
-    async def _currency(self, account: int, deadline: float) -> CurrencyStatus | None:
-        return await self._read(account, lambda proof, _, head: proof.currency(account, head), deadline)
-
-    async def _read(
-        self,
-        account: int,
-        verify: Callable[[LeafProof, Answer, LedgerHead], T],
-        deadline: float,
-        at_least: int = 0,
-    ) -> T:
-        seen = max(self.seen, at_least)
-
-        async def attempt(endpoint: Endpoint) -> T:
-            answer = await endpoint.call("get_balance", {"account": str(account), "min_position": str(seen)})
-            balance = decode(Balance, unbase64(answer.get("proof")))
-            head = await self._verify_fresh(balance.commit_proof, seen, endpoint)
-            found = verify(balance.proof, answer, head)
-            self._verified = max(self._verified, head.position)
-            return found
-
-        return await self._ask(attempt, deadline)
+        known = {each.status.currency: each.status for each in supplies if each.status}
+        return Listing(known, supplies[0].head.epoch, supplies[0].head.position)
 
     @_fenced
     async def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:
@@ -320,7 +380,7 @@ class AsyncClient:
             if page.entries[0].position != start:
                 raise Invalid("the page starts elsewhere than was asked")
             entries = list(page.entries[: limit or None])
-            self._verified = max(self._verified, entries[-1].position)
+            self._has_verified(entries[-1].position)
             has_more = entries[-1].position < head.position
             is_scant = has_more and _is_scant(entries, encoded, limit)
             return Page(
@@ -400,7 +460,7 @@ class AsyncClient:
             through, following = number(answer, "position"), number(answer, "next")
             if through < seen or (following and (not lines or following <= lines[-1].position)):
                 raise Invalid("the statement is older than was asked, or does not go on")
-            self._verified = max(self._verified, lines[-1].position if lines else 0)
+            self._has_verified(lines[-1].position if lines else 0)
             is_scant = following > 0 and _is_scant(page, encoded, limit)
             content = Lines(lines, through, following or None, number(answer, "epoch"))
             return Page(content, endpoint, len(page), following, following > 0, is_scant)
@@ -474,14 +534,17 @@ class AsyncClient:
             proof = decode(ListProof, unbase64(answer.get("proof")))
             head = await self._verify_fresh(proof.slot.commit_proof, seen, endpoint)
             proof.verify(owner, ACCOUNTS, start, list(map(Item, numbers)), head)
-            self._verified = max(self._verified, head.position)
+            self._has_verified(head.position)
             has_more = bool(proof.path and numbers)
             is_scant = has_more and len(numbers) < MAX_LISTED_ACCOUNTS
             following = numbers[-1] + 1 if numbers else start
             return Page((numbers, head), endpoint, len(numbers), following, has_more, is_scant)
 
         numbers, head = await self._read_on(("accounts", owner), start, attempt, deadline)
-        return Listing(await self._read_all(numbers, deadline), head.epoch, head.position)
+        readings = zip(numbers, await self.balances(numbers, deadline), strict=True)
+        return Listing(
+            {each: read.account for each, read in readings if read.account}, head.epoch, head.position
+        )
 
     @_fenced
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
@@ -509,10 +572,10 @@ class AsyncClient:
         """Raises `seen` to the endpoint's ledger head, if it proves that in time."""
         with contextlib.suppress(*ATTEMPT_ERRORS):
             async with asyncio.timeout(patience):
-                answer = await endpoint.call("get_balance", {"account": "0"})
+                answer = await endpoint.call("get_balance", {"account": str(FIRST_SUPPLY_ACCOUNT)})
                 balance = decode(Balance, unbase64(answer.get("proof")))
                 head = await self._verify_commit(balance.commit_proof, endpoint)
-                self._verified = max(self._verified, head.position)
+                self._has_verified(head.position)
 
     async def _notices(self, owner: int, start: int, deadline: float) -> _Page:
         seen = self.seen
@@ -528,7 +591,7 @@ class AsyncClient:
             items = [Item(notice.receipt.entry.position, notice.accounts) for notice in page]
             proof.verify(owner, FEED, start, items, head)
             # Now, since a receipt may be of a later epoch, and the position would then be kept with that one.
-            self._verified = max(self._verified, head.position)
+            self._has_verified(head.position)
             for receipt in (notice.receipt for notice in page):
                 receipt.proof.verify(
                     [receipt.entry], await self._verify_commit(receipt.commit_proof, endpoint)
@@ -540,14 +603,6 @@ class AsyncClient:
 
         return await self._read_on(("feed", owner), start, attempt, deadline)
 
-    async def _read_all(self, numbers: list[int], deadline: float) -> dict[int, Account]:
-        found: dict[int, Account] = {}
-        for first in range(0, len(numbers), READS_AT_ONCE):
-            some = numbers[first : first + READS_AT_ONCE]
-            readings = await asyncio.gather(*(self.balance(each, deadline) for each in some))
-            found |= {each: read.account for each, read in zip(some, readings, strict=True) if read.account}
-        return found
-
     @_fenced
     async def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
         """The sequences that a sender has used, with proof, and no older than anything verified before.
@@ -558,13 +613,11 @@ class AsyncClient:
         seen, windows = self.seen, dict[Endpoint, tuple[int, Sequences]]()
 
         async def attempt(endpoint: Endpoint) -> None:
-            answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
-            proof = decode(SlotProof, unbase64(answer.get("proof")))
-            head = await self._verify_fresh(proof.commit_proof, seen, endpoint)
+            proof, head = await self._slot(sender, seen, endpoint)
             used = proof.sequences(sender, head)
             if used is None:
                 raise Invalid("it proves that there is no such sender")
-            self._verified = max(self._verified, head.position)
+            self._has_verified(head.position)
             windows[endpoint] = head.position, used
 
         async def second_opinion(endpoint: Endpoint) -> None:
@@ -581,6 +634,8 @@ class AsyncClient:
         return await RetryLoop(self._endpoints, 0, lambda each: each.call("get_status", {})).run(deadline)
 
     async def close(self) -> None:
+        await self._submissions.close()
+        await self._reads.close()
         await self._readers.close()
         await self._cross_check.close()
         await asyncio.gather(*(endpoint.close() for endpoint in self._endpoints))
@@ -592,14 +647,18 @@ class AsyncClient:
         await self.close()
 
     async def _ask(
+        self, attempt: Callable[[Endpoint], Awaitable[T]], deadline: float, among: Sequence[Endpoint] = ()
+    ) -> T:
+        return await self._retry_loop(attempt, among=among).run(deadline)
+
+    def _retry_loop(
         self,
         attempt: Callable[[Endpoint], Awaitable[T]],
-        deadline: float,
         flow: Flow | None = None,
         among: Sequence[Endpoint] = (),
-    ) -> T:
+    ) -> RetryLoop[T]:
         self._keep_trust_fresh()
-        return await RetryLoop(among or self._endpoints, self._last_seen, attempt, flow).run(deadline)
+        return RetryLoop(among or self._endpoints, self._last_seen, attempt, flow)
 
     def _keep_trust_fresh(self) -> None:
         # Nothing is sent once trust has failed, since no answer could be verified.
@@ -637,6 +696,9 @@ class AsyncClient:
     async def _verify_commit(self, commit_proof: CommitProof, by: Endpoint) -> LedgerHead:
         return await self._note(await self._cross_check.verify_commit(commit_proof, by))
 
+    def _has_verified(self, position: int) -> None:
+        self._verified = max(self._verified, position)
+
     async def _note(self, head: LedgerHead) -> LedgerHead:
         if head.epoch > self._verified_epoch:
             self._verified_epoch, self._verified = head.epoch, min(self._verified, head.position)
@@ -650,18 +712,11 @@ class AsyncClient:
             raise Invalid("the reading is older than was asked")
         return head
 
-    async def _verify_receipt(self, answer: Answer, sender: Sender, sequence: int, by: Endpoint) -> Receipt:
-        receipt = decode(Receipt, unbase64(answer.get("receipt")))
-        logged = receipt.entry.request
-        if logged is None or (logged.sender, logged.sequence) != (sender, sequence):
-            raise Invalid("the receipt is for another sequence")
-        head = await self._note(await self._cross_check.verify_log(receipt.commit_proof, by))
-        receipt.proof.verify([receipt.entry], head)
-        self._verified = max(self._verified, head.position)
+    async def _verify_log(self, commit_proof: CommitProof, by: Endpoint) -> tuple[LedgerHead, CommitProof]:
+        head = await self._cross_check.verify_log(commit_proof, by)
         # A checkpoint's ledger head is accepted without a look at the signatures that came with it.
-        return (
-            replace(receipt, commit_proof=head) if head == self.light_client.latest.ledger_head else receipt
-        )
+        checked = head if head == self.light_client.latest.ledger_head else commit_proof
+        return await self._note(head), checked
 
 
 def _is_scant(page: Sequence[object], encoded: bytes, limit: int = 0) -> bool:

@@ -7,9 +7,10 @@ whose variants are numbered in the order written. So are the members of an enum.
 import dataclasses
 import enum
 import functools
+import struct
 import types
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Annotated, Any, NamedTuple, TypeVar
 
 from .errors import Malformed
@@ -18,26 +19,39 @@ T = TypeVar("T")
 
 
 class Reader:
-    def __init__(self, data: bytes) -> None:
-        self._data, self._at = data, 0
+    __slots__ = ("at", "data", "known")
+
+    def __init__(self, data: bytes, known: Mapping[bytes, Any] | None = None) -> None:
+        self.data, self.at, self.known = data, 0, known or {}
 
     @property
     def left(self) -> int:
-        return len(self._data) - self._at
+        return len(self.data) - self.at
 
     def peek(self, count: int) -> bytes:
-        return self._data[self._at : self._at + count]
+        return self.data[self.at : self.at + count]
 
     def take(self, count: int) -> bytes:
-        if count > self.left:
+        taken = self.data[self.at : self.at + count]
+        if len(taken) < count:
             raise Malformed("the bytes are cut short")
-        self._at += count
-        return self._data[self._at - count : self._at]
+        self.at += count
+        return taken
+
+    def unpack(self, layout: struct.Struct) -> tuple[Any, ...]:
+        try:
+            values = layout.unpack_from(self.data, self.at)
+        except struct.error:
+            raise Malformed("the bytes are cut short") from None
+        self.at += layout.size
+        return values
 
 
 class Codec(NamedTuple):
     write: Callable[[Any], bytes]
     read: Callable[[Reader], Any]
+    layout: str = ""
+    """How `struct` reads it, if it can. A dataclass of such fields is read in one step."""
 
     def mapped(self, to_plain: Callable[[Any], Any], from_plain: Callable[[Any], Any]) -> "Codec":
         return Codec(lambda value: self.write(to_plain(value)), lambda reader: from_plain(self.read(reader)))
@@ -54,15 +68,18 @@ def integer(size: int) -> Codec:
             raise Malformed(f"{value!r} is not a whole number from 0 to 2^{8 * size} - 1")
         return value.to_bytes(size, "little")
 
-    return Codec(write, lambda reader: int.from_bytes(reader.take(size), "little"))
+    letter = {1: "B", 4: "I", 8: "Q"}[size]
+    layout = struct.Struct("<" + letter)
+    return Codec(write, lambda reader: reader.unpack(layout)[0], letter)
 
 
 def fixed(size: int) -> Codec:
     def write(value: bytes) -> bytes:
-        require(isinstance(value, bytes) and len(value) == size, f"expected exactly {size} bytes")
+        if not (isinstance(value, bytes) and len(value) == size):
+            raise Malformed(f"expected exactly {size} bytes")
         return value
 
-    return Codec(write, lambda reader: reader.take(size))
+    return Codec(write, lambda reader: reader.take(size), f"{size}s")
 
 
 _COUNT = integer(4)
@@ -83,12 +100,12 @@ def encode(value: object, kind: Any = None) -> bytes:
 
 
 @typing.overload
-def decode(kind: type[T], data: bytes) -> T: ...
+def decode(kind: type[T], data: bytes, known: Mapping[bytes, Any] | None = None) -> T: ...
 @typing.overload
 def decode(kind: Any, data: bytes) -> Any: ...
-def decode(kind: Any, data: bytes) -> Any:
-    """Decodes all of `data`; anything left over is an error."""
-    reader = Reader(data)
+def decode(kind: Any, data: bytes, known: Mapping[bytes, Any] | None = None) -> Any:
+    """Decodes all of `data`; anything left over is an error. `known` has requests that need no decoding."""
+    reader = Reader(data, known)
     value = _codec(kind).read(reader)
     require(reader.left == 0, "there are bytes left over")
     return value
@@ -102,6 +119,14 @@ def read(kind: Any, reader: Reader) -> Any:
 def decode_prefix(kind: type[T], data: bytes) -> T:
     """Decodes the start of `data`, and ignores the rest."""
     return typing.cast(T, _codec(kind).read(Reader(data)))
+
+
+class KeepsEncoding:
+    """A frozen dataclass that need not be encoded again once decoded, since a value has only one encoding."""
+
+    @functools.cached_property
+    def encoded(self) -> bytes:
+        return encode(self)
 
 
 def _derive(kind: Any) -> Codec:
@@ -130,17 +155,18 @@ def _one_of(values: list[Any]) -> Codec:
 
     def read(reader: Reader) -> Any:
         (number,) = reader.take(1)
-        require(number < len(values), "there is no such variant")
+        if number >= len(values):
+            raise Malformed("there is no such variant")
         return values[number]
 
     return Codec(write, read)
 
 
 def _choice(variants: tuple[type, ...]) -> Codec:
-    tag = _one_of(list(variants))
+    tag, codecs = _one_of(list(variants)), {variant: _codec(variant) for variant in variants}
     return Codec(
-        lambda value: tag.write(type(value)) + encode(value),
-        lambda reader: _codec(tag.read(reader)).read(reader),
+        lambda value: tag.write(type(value)) + codecs[type(value)].write(value),
+        lambda reader: codecs[tag.read(reader)].read(reader),
     )
 
 
@@ -155,20 +181,38 @@ def _option(item: Codec) -> Codec:
 
 
 def _list(item: Codec) -> Codec:
+    size = struct.calcsize(layout := "<" + item.layout)
+
     def read(reader: Reader) -> tuple[Any, ...]:
         count = _COUNT.read(reader)
         require(count <= _MAX_ITEMS, "a list is too long")
-        return tuple(item.read(reader) for _ in range(count))
+        if size:
+            return tuple([value for (value,) in struct.iter_unpack(layout, reader.take(count * size))])
+        return tuple([item.read(reader) for _ in range(count)])
 
     return Codec(lambda values: _COUNT.write(len(values)) + b"".join(map(item.write, values)), read)
 
 
 def _fields(kind: Any) -> Codec:
     fields = [(field.name, _codec(field.type)) for field in dataclasses.fields(kind)]
-    return Codec(
-        lambda value: b"".join(codec.write(getattr(value, name)) for name, codec in fields),
-        lambda reader: kind(*(codec.read(reader) for _, codec in fields)),
-    )
+    writers = [(name, codec.write) for name, codec in fields]
+    readers = [codec.read for _, codec in fields]
+
+    def write(value: Any) -> bytes:
+        return b"".join([write(getattr(value, name)) for name, write in writers])
+
+    def read(reader: Reader) -> Any:
+        return kind(*[read(reader) for read in readers])
+
+    def read_and_keep(reader: Reader) -> Any:
+        start, value = reader.at, read(reader)
+        vars(value)["encoded"] = reader.data[start : reader.at]
+        return value
+
+    if all(codec.layout for _, codec in fields):
+        layout = struct.Struct("<" + "".join(codec.layout for _, codec in fields))
+        return Codec(write, lambda reader: kind(*reader.unpack(layout)))
+    return Codec(write, read_and_keep if issubclass(kind, KeepsEncoding) else read)
 
 
 def _text(data: bytes) -> str:

@@ -1,9 +1,10 @@
 """The directory of the members' listings, and its proof. See `docs/formats.md`."""
 
+import re
 from dataclasses import dataclass
 
 from .certificates import LedgerHead
-from .codec import U32, U64, Hash, Key, encode
+from .codec import U32, U64, Hash, Key, encode, require
 from .domains import hash_as
 from .errors import Invalid
 from .operations import ApiEndpoint, Currency, Overseer
@@ -24,6 +25,30 @@ class MemberListing:
     encryption_keys: tuple[Key, ...]
     accounts: tuple[SettlementAccount, ...]
     endpoints: tuple[ApiEndpoint, ...]
+
+
+@dataclass(frozen=True)
+class Directory:
+    """Each member's BIC, settlement accounts, encryption keys and endpoints, and the overseer."""
+
+    overseer: Overseer | None
+    members: tuple[MemberListing, ...]
+    """By number. Later members have listed nothing."""
+
+    def member_with(self, bic: str) -> int:
+        """The member that has a BIC, or `LookupError`. One of 8 characters is the same with `XXX` added."""
+        require(re.fullmatch("[A-Za-z0-9]{8}([A-Za-z0-9]{3})?", bic), f"{bic!r} is not a BIC, like BANKDEFF")
+        for member, listing in enumerate(self.members):
+            if listing.bic == bic.upper().ljust(11, "X"):
+                return member
+        raise LookupError(f"no member has the BIC {bic}")
+
+    def account_of(self, bic: str, currency: str) -> int:
+        """The account at which that bank is paid in a currency, or `LookupError`."""
+        for listed in self.members[self.member_with(bic)].accounts:
+            if listed.currency == currency:
+                return listed.account
+        raise LookupError(f"{bic} has listed no settlement account in {currency}")
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import enum
 from dataclasses import dataclass
 
 from .certificates import Seat
-from .codec import U32, U64, encode
+from .codec import U32, U64, KeepsEncoding
 from .domains import hash_as
 from .operations import CounterTransfer, Hold, Transfer, Transfers
 from .request import EncodedRequest, Request
@@ -225,7 +225,7 @@ class DisasterRecovery:
 
 
 @dataclass(frozen=True)
-class Entry:
+class Entry(KeepsEncoding):
     position: U64
     epoch: U64
     time: U64
@@ -234,7 +234,7 @@ class Entry:
 
     @property
     def hash(self) -> bytes:
-        return hash_as("entry", encode(self))
+        return hash_as("entry", self.encoded)
 
     @property
     def request(self) -> Request | None:

@@ -41,6 +41,14 @@ class KeyReused(EpochalError):
     """An idempotency key was used before, for another operation. Nothing was sent."""
 
 
+class KeyUnusable(EpochalError):
+    """A key could not be opened, or could not sign. No sequence was used."""
+
+
+class SealError(EpochalError):
+    """Details cannot be sealed to those banks, or do not open with that key."""
+
+
 class OutcomeUnknown(EpochalError):
     """The deadline passed. A request may yet get its entry: resend the same bytes, never a new sequence."""
 

@@ -1,5 +1,6 @@
 """A renewal of a trust file fences off every program that uses that file. See `docs/formats.md`."""
 
+import functools
 import os
 import re
 import secrets
@@ -13,6 +14,8 @@ if TYPE_CHECKING:
     from .trust import LightClient
 
 _RECORD = re.compile(rb"epochal renewal 1 ([0-9a-f]{64}) ([0-9a-f]{64}) ([0-9]+) ([0-9a-f]{64})\n")
+_MAX_RECORD_BYTES = 400
+"""More than any record has, so whatever follows one is noticed."""
 
 
 class Renewal(NamedTuple):
@@ -35,6 +38,9 @@ class Renewal(NamedTuple):
 
     def __bytes__(self) -> bytes:
         return f"epochal renewal 1 {self.id} {self.network} {self.epoch} {self.digest}\n".encode()
+
+
+_parse = functools.lru_cache(maxsize=16)(Renewal.parse)
 
 
 def resolve(trust_file: str | os.PathLike[str]) -> Path:
@@ -72,7 +78,7 @@ class Fence:
 
     def __init__(self, trust_file: Path) -> None:
         self.trust_file = resolve(trust_file)
-        self._record, self._lock = record_beside(self.trust_file), threading.Lock()
+        self._record, self._lock = str(record_beside(self.trust_file)), threading.Lock()
         try:
             self._at_start = self._read()
         except OutcomeUnknown:
@@ -105,8 +111,12 @@ class Fence:
 
     def _read(self) -> Renewal | None:
         try:
-            with open(self._record, "rb", buffering=0) as file:
-                return Renewal.parse(file.readall())
+            # Each call reads it twice, and `open` takes twice as long.
+            descriptor = os.open(self._record, os.O_RDONLY)
+            try:
+                return _parse(os.read(descriptor, _MAX_RECORD_BYTES))
+            finally:
+                os.close(descriptor)
         except FileNotFoundError:
             return None
         except (OSError, ValueError) as error:

@@ -20,6 +20,17 @@ MIN_PAUSE, MAX_PAUSE = 0.01, 0.5
 EJECT_DOWN, EJECT_SLOW, EJECT_BYZANTINE = 1.0, 30.0, 300.0
 """For how long other validators are preferred."""
 
+UNIT_BYTES = 256
+"""A request takes one unit for so many bytes or part of them, and a read takes one."""
+BATCH_UNITS = 256
+"""In one batch. That is within a message's 96 KiB, and within a connection's credit for reads."""
+SUBMIT_WINDOW, READ_WINDOW = 4096, 1024
+"""Units under way at once. Further calls wait their turn."""
+GATHER_STEP, MAX_GATHER = 0.002, 0.032
+"""The time between batches: so much for each that is under way, and at most."""
+NO_BATCHES = 10.0
+"""For how long calls go one by one to an endpoint that was reached, and did not answer in gRPC."""
+
 MAX_CONNECTIONS = 32
 """To one validator. It is within the credit that every node grants. Further calls wait their turn."""
 MAX_ANSWER_BYTES, MAX_PAGE_BYTES = 512 << 10, 3 << 20
@@ -53,5 +64,5 @@ SECOND_OPINIONS = 2
 """Validators beyond the first that are asked which sequences are used."""
 MAX_RACES = 16
 """How often a request may lose its sequence to others of the same sender before `submit_once` gives up."""
-READS_AT_ONCE = 32
-"""How many balances are read at once for a list of accounts."""
+READS_AT_ONCE = 8
+"""How many pages of records, or entries, are read at once for one list."""

@@ -12,6 +12,8 @@ from .codec import REST, U8, U32, U64, Codec, Hash, Key, Reader, encode, fixed, 
 MAX_TRANSFERS = 1024
 MAX_HOLD_SECONDS = 7 * 24 * 60 * 60
 MAX_DECIMALS = 18
+MAX_DETAILS_BYTES = 4096
+MAX_NETTED = 512
 
 Possession = Annotated[bytes, fixed(64)]
 """A key's proof of possession, which `epochal keygen` prints after the key and a full stop."""
@@ -615,7 +617,7 @@ class Recipient:
 
 @dataclass(frozen=True)
 class Sealed:
-    """Details that only the two banks and the overseer can read. `docs/formats.md` has the scheme."""
+    """Details that only the two banks and the overseer can read. `seal` makes them."""
 
     recipients: tuple[Recipient, ...]
     commitment: Hash
@@ -623,7 +625,7 @@ class Sealed:
 
     def __post_init__(self) -> None:
         require(1 <= len(self.recipients) <= 3, "details have 1 to 3 recipients")
-        require(16 <= len(self.ciphertext) <= 4096 + 16, "details take up to 4,096 bytes")
+        require(16 <= len(self.ciphertext) <= MAX_DETAILS_BYTES + 16, "details take up to 4,096 bytes")
 
 
 @dataclass(frozen=True)
@@ -744,7 +746,7 @@ class Queue:
     transfer: Transfer
     seconds: U32
     set: Hash | None = None
-    """If it is one leg of a deal, the hash of all the legs, as `docs/formats.md` gives it."""
+    """If it is one leg of a deal, the `set_digest` of all the legs."""
 
     def __post_init__(self) -> None:
         require(1 <= self.seconds <= MAX_HOLD_SECONDS, "a payment is queued for 1 second to 7 days")
@@ -770,7 +772,7 @@ class SettleNet:
     payments: tuple[QueuedPayment, ...]
 
     def __post_init__(self) -> None:
-        require(1 <= len(self.payments) <= 512, "a set holds from 1 to 512 payments")
+        require(1 <= len(self.payments) <= MAX_NETTED, "a set holds from 1 to 512 payments")
 
 
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential

@@ -17,7 +17,7 @@ from .codec import require
 from .errors import KeyReused
 from .operations import Operation, bare
 from .record_lock import Turn, lock_exclusively
-from .request import Request, SecretKey, Sender, Signer
+from .request import Request, Sender, Signer, SigningKey
 
 MAX_KEY_BYTES = 100
 
@@ -36,7 +36,7 @@ class Outbox:
     be deleted once its key will never be used again.
     """
 
-    def __init__(self, folder: str | PathLike[str], network: bytes, key: SecretKey, sender: Sender) -> None:
+    def __init__(self, folder: str | PathLike[str], network: bytes, key: SigningKey, sender: Sender) -> None:
         self._folder = Path(folder).resolve() / f"{network.hex()[:16]}-{sender.role}-{sender.number}"
         self._network, self._key, self.sender = network, key, sender
         self._folder.mkdir(parents=True, exist_ok=True)

@@ -6,6 +6,10 @@ from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 
+from .errors import KeyUnusable
+from .hardware import is_module_uri
+from .keys import open_key
+from .request import SigningKey
 from .text import read_text
 
 
@@ -26,9 +30,16 @@ class Profile:
     """PEM certificates to accept, in place of the system's. A line `endpoint: URL` says whose follow."""
     client: int | None = None
     """With `key`, who pays. The clients here do not use them."""
-    key: Path | None = None
+    key: Path | str | None = None
+    """A file, or a `pkcs11:` URI."""
     follow_committee: bool = True
     """Whether to use the endpoints that the ledger lists too. They are kept beside the trust file."""
+
+    def open_key(self, secret: str | None = None) -> SigningKey:
+        """Opens the profile's key, as `epochal.open_key` does."""
+        if self.key is None:
+            raise KeyUnusable("the profile names no `key`")
+        return open_key(self.key, secret)
 
     @classmethod
     def read(cls, path: str | PathLike[str]) -> "Profile":
@@ -47,6 +58,6 @@ class Profile:
             token=read_text(token_file).strip() if token_file else None,
             ca_file=file("ca_file"),
             client=settings.get("client"),
-            key=file("key"),
+            key=settings["key"] if is_module_uri(settings.get("key", "")) else file("key"),
             follow_committee=settings.get("follow_committee", True),
         )

@@ -2,15 +2,19 @@
 
 import copy
 import enum
+import secrets
 import threading
 from dataclasses import dataclass
 from os import PathLike
-from typing import Annotated
+from typing import Annotated, Protocol
 
-from .codec import BYTES, U32, U64, Codec, decode, encode, require
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
+
+from .codec import BYTES, U32, U64, Codec, Reader, decode, encode, require
 from .domains import frame
 from .ed25519 import ExpandedKey
-from .errors import Malformed
+from .errors import KeyUnusable, Malformed
 from .operations import (
     Approve,
     ClientOperation,
@@ -27,6 +31,8 @@ from .operations import (
 from .text import read_text
 
 _KEY_BYTES, _SIGNATURE_BYTES, _MAX_BYTES = 32, 64, 48 << 10
+_FAR_DEADLINES = range(221_845_392_000_000_000, 253_370_764_800_000_000)
+"""Those that stand for none: the years 9000 to 9998."""
 
 
 class Role(enum.StrEnum):
@@ -79,13 +85,28 @@ class Request:
     """A well-formed request. Store `bytes(request)` before sending it; `Request(those)` brings it back."""
 
     def __init__(self, data: bytes) -> None:
-        require(_KEY_BYTES + _SIGNATURE_BYTES <= len(data) <= _MAX_BYTES, "a request takes 96 to 49152 bytes")
-        self._data = bytes(data)
-        body = decode(_Body, self._data[_KEY_BYTES:-_SIGNATURE_BYTES])
+        self._data = _sized(bytes(data))
+        self._take(decode(_Body, self._data[_KEY_BYTES:-_SIGNATURE_BYTES]))
+
+    @classmethod
+    def _of(cls, data: bytes, body: _Body) -> "Request":
+        """For bytes that were just made of that body. They are decoded only if it could still change."""
+        try:
+            hash(body.operation)
+        except TypeError:
+            return cls(data)
+        request = cls.__new__(cls)
+        request._data = _sized(data)
+        request._take(body)
+        return request
+
+    def _take(self, body: _Body) -> None:
         role = body.sender.role
-        require(isinstance(body.operation, _MAY_ASK[role]), f"no {role} may ask for this operation")
-        require(role != Role.NODE or body.sequence == 0, "a node's requests have sequence 0")
-        require(role != Role.NODE or body.deadline is None, "a node's requests have no deadline")
+        if not isinstance(body.operation, _MAY_ASK[role]):
+            raise Malformed(f"no {role} may ask for this operation")
+        if role == Role.NODE:
+            require(body.sequence == 0, "a node's requests have sequence 0")
+            require(body.deadline is None, "a node's requests have no deadline")
         self.deadline = body.deadline
         """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
         self.key = self._data[:_KEY_BYTES]
@@ -106,20 +127,31 @@ class Request:
         return f"Request({self.sender}#{self.sequence}, {self.operation})"
 
 
-EncodedRequest = Annotated[Request, BYTES.mapped(bytes, Request)]
+def _sized(data: bytes) -> bytes:
+    require(_KEY_BYTES + _SIGNATURE_BYTES <= len(data) <= _MAX_BYTES, "a request takes 96 to 49152 bytes")
+    return data
+
+
+def _read_request(reader: Reader) -> Request:
+    data = BYTES.read(reader)
+    return reader.known.get(data) or Request(data)
+
+
+EncodedRequest = Annotated[Request, Codec(lambda request: BYTES.write(bytes(request)), _read_request)]
 
 
 class SecretKey:
     """An Ed25519 secret key."""
 
     def __init__(self, seed: bytes) -> None:
-        self._key = ExpandedKey.from_seed(seed)
+        self._seed, self._key = seed, ExpandedKey.from_seed(seed)
         self.public = self._key.public
 
     @classmethod
     def read(cls, path: str | PathLike[str]) -> "SecretKey":
-        """Reads a file that `epochal keygen` made."""
+        """Reads a plain file that `epochal keygen` made. `open_key` opens every kind of key."""
         text = read_text(path)
+        require("-----BEGIN" not in text, f"{path} is in PEM, so open it with `epochal.open_key`")
         try:
             return cls(bytes.fromhex(text))
         except ValueError:
@@ -135,8 +167,34 @@ class SecretKey:
         self, network: bytes, sender: Sender, sequence: int, operation: Operation, deadline: int | None = None
     ) -> Request:
         """The same arguments give the same bytes. For a sequence that a node suggested, use a `Signer`."""
-        body = encode(_Body(sender, sequence, operation, deadline))
-        return Request(self.public + body + self._key.sign(frame(network, "request", body)))
+        return _sign(self, network, _Body(sender, sequence, operation, deadline))
+
+
+class ExternalKey(Protocol):
+    """An Ed25519 key whose secret this process cannot read, as in a hardware module or a signing service."""
+
+    @property
+    def public(self) -> bytes: ...
+
+    def sign(self, message: bytes, /) -> bytes:
+        """Signs exactly these bytes with plain Ed25519 (RFC 8032). It may block."""
+
+
+SigningKey = SecretKey | ExternalKey
+
+
+def _sign(key: SigningKey, network: bytes, body: _Body) -> Request:
+    encoded = encode(body)
+    message = frame(network, "request", encoded)
+    if isinstance(key, SecretKey):
+        return Request._of(key.public + encoded + key._key.sign(message), body)
+    signature = key.sign(message)
+    # A faulty signature can give away the secret, and one by another key would leave a gap in the sequences.
+    try:
+        VerifyKey(key.public).verify(message, signature)
+    except CryptoError:
+        raise KeyUnusable("the key's signature does not verify under its public key") from None
+    return Request._of(key.public + encoded + signature, body)
 
 
 class Signer:
@@ -150,11 +208,14 @@ class Signer:
     sequence. A receipt for those bytes is therefore never that of an earlier payment: if it was started at a
     sequence that is already used, `submit` raises `SequenceTaken`. So to resend a request, store its bytes;
     do not sign it again.
+
+    An `ExternalKey` cannot be hedged, so the randomness goes into the request. One without a deadline gets a
+    random one in the far future, and any other gets a nonce.
     """
 
-    def __init__(self, network: bytes, key: SecretKey, sender: Sender, next_sequence: int) -> None:
+    def __init__(self, network: bytes, key: SigningKey, sender: Sender, next_sequence: int) -> None:
         self._network, self._key, self._lock = network, key, threading.Lock()
-        self._hedged = key.hedged()
+        self._hedged = key.hedged() if isinstance(key, SecretKey) else None
         self.sender, self.next_sequence = sender, next_sequence
 
     def sign(self, operation: Operation, deadline: int | None = None) -> Request:
@@ -163,8 +224,14 @@ class Signer:
         From `deadline` on, in microseconds since 1970, the ledger can only refuse the request. It must still
         be submitted, since it has a sequence.
         """
+        nonce = None
+        if not self._hedged and deadline is None:
+            deadline = secrets.choice(_FAR_DEADLINES)
+        elif not self._hedged:
+            nonce = secrets.randbits(64)
         with self._lock:
-            request = self._hedged.sign(self._network, self.sender, self.next_sequence, operation, deadline)
+            body = _Body(self.sender, self.next_sequence, operation, deadline, nonce)
+            request = _sign(self._hedged or self._key, self._network, body)
             self.next_sequence += 1
             return request
 
@@ -173,4 +240,4 @@ class Signer:
 
     def void(self, sequence: int) -> Request:
         """Fills a gap, or races a request that is in doubt: the receipt shows which got the sequence."""
-        return self._key.sign(self._network, self.sender, sequence, Void())
+        return _sign(self._key, self._network, _Body(self.sender, sequence, Void(), None))

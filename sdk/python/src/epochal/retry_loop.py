@@ -23,7 +23,18 @@ ATTEMPT_ERRORS = (Unreachable, TimeoutError, Problem, Behind, BehindRenewal, Ret
 
 _NOT_YET_KNOWN = {"UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND"}
 _OF_ONE_ENDPOINT = {"UNAUTHENTICATED", "CERTIFICATE_REJECTED", "WRONG_SCHEME", "NO_STATEMENTS"}
-_HOPELESS = {"MALFORMED", "BAD_SIGNATURE", *_OF_ONE_ENDPOINT}
+_HOPELESS = {"MALFORMED", "BAD_SIGNATURE", "FORBIDDEN", *_OF_ONE_ENDPOINT}
+
+NEVER_SENT = "it was never sent, because it was waiting for the calls ahead of it"
+
+
+def unknown(reason: str) -> OutcomeUnknown:
+    return OutcomeUnknown(f"no verified answer in time; it is safe to resend the same ({reason})")
+
+
+def may_decline(error: Exception) -> bool:
+    """Whether the validator may not be worth asking again."""
+    return isinstance(error, Problem) and error.code in _HOPELESS | _NOT_YET_KNOWN
 
 
 class Unconfirmed(Problem):
@@ -59,7 +70,8 @@ class RetryLoop(Generic[T]):
         self._declined: dict[Endpoint, Problem] = {}
         self._failed: set[Endpoint] = set()
         self._is_unconfirmed = False
-        self._reason = "it was never sent, because it was waiting for the calls ahead of it"
+        self.reason = NEVER_SENT
+        """Why there is no answer yet."""
 
     async def run(self, deadline: float) -> T:
         try:
@@ -67,7 +79,7 @@ class RetryLoop(Generic[T]):
                 asyncio.timeout(deadline),
                 self._flow.places if self._flow else contextlib.nullcontext(),
             ):
-                self._reason = "no validator answered"
+                self.reason = "no validator answered"
                 while not self._is_declined():
                     self._ask_another()
                     for task in await self._await_any():
@@ -76,10 +88,7 @@ class RetryLoop(Generic[T]):
                         except ATTEMPT_ERRORS as error:
                             self._note(self._waiting.pop(task), error)
         except TimeoutError:
-            # Otherwise a resend would begin with the same silent validators.
-            for endpoint in self._waiting.values():
-                if time.monotonic() - self._sent[endpoint] >= limits.MIN_TIMEOUT:
-                    endpoint.eject(limits.EJECT_SLOW)
+            self.eject_silent()
         finally:
             for task in self._waiting:
                 task.cancel()
@@ -88,7 +97,13 @@ class RetryLoop(Generic[T]):
             problem = next(iter(self._declined.values()))
             advice = " (only a receipt is final, so do not sign this under a new sequence)"
             raise Declined(problem.code, str(problem) + (advice if self._flow else ""))
-        raise OutcomeUnknown(f"no verified answer in time; it is safe to resend the same ({self._reason})")
+        raise unknown(self.reason)
+
+    def eject_silent(self) -> None:
+        """Called at a deadline, since a resend would otherwise begin with the same silent validators."""
+        for endpoint in self._waiting.values():
+            if time.monotonic() - self._sent[endpoint] >= limits.MIN_TIMEOUT:
+                endpoint.eject(limits.EJECT_SLOW)
 
     async def _await_any(self) -> set[asyncio.Task[T]]:
         """The attempts that have ended, or none if it is time to ask another validator as well."""
@@ -147,7 +162,7 @@ class RetryLoop(Generic[T]):
         # That too few vouch says more than which of the others is unreachable.
         if not (self._is_unconfirmed and isinstance(error, Unreachable | TimeoutError)):
             self._is_unconfirmed = isinstance(error, Unconfirmed)
-            self._reason = f"{endpoint.url}: {str(error) or 'it is silent'}"
+            self.reason = f"{endpoint.url}: {str(error) or 'it is silent'}"
         pause = limits.MIN_PAUSE * 2 ** min(self._tries[endpoint] - 1, 8)
         self._failed.discard(endpoint)
         if isinstance(error, Problem):

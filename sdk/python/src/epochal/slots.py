@@ -26,7 +26,7 @@ class Sequences:
 
 
 @dataclass(frozen=True)
-class _Table:
+class Table:
     length: U64
     segments: tuple[U64, ...]
 
@@ -40,15 +40,19 @@ class _Table:
 
 
 @dataclass(frozen=True)
-class _Tables:
-    clients: _Table
-    members: _Table
-    governors: _Table
+class Tables:
+    clients: Table
+    members: Table
+    governors: Table
 
 
-def _tables(header: LeafProof, head: LedgerHead) -> _Tables:
+def _tables(header: LeafProof, head: LedgerHead) -> Tables:
     header.records(0, head)
-    return decode_prefix(_Tables, header.leaf)
+    return decode_prefix(Tables, header.leaf)
+
+
+def member_in(window: bytes) -> int:
+    return int.from_bytes(window[24:28], "little")
 
 
 def governors_freeze(leaves: Sequence[LeafProof], owner: int, head: LedgerHead) -> Freeze:
@@ -61,7 +65,7 @@ def governors_freeze(leaves: Sequence[LeafProof], owner: int, head: LedgerHead) 
             raise Invalid("the proof is not of that sender")
         return b"".join(leaf.records(address, head))
 
-    bank = decode(U32, records(client, tables.clients.address(owner, 2))[24:28])
+    bank = member_in(records(client, tables.clients.address(owner, 2)))
     data = records(member, tables.members.address(bank, 56, offset=2))
     at = 4 + decode(U32, data[:4]) + 16
     # Each of three fields has a payload of this size, unless its tag is 0.
@@ -90,6 +94,13 @@ class SlotProof:
             return None
         floor, ahead, ring = (decode(U64, records[0][at : at + 8]) for at in (0, 8, 16))
         return Sequences(floor, floor + (ahead if ring else ahead.bit_length()))
+
+    def member(self, client: int, head: LedgerHead) -> int:
+        """Which member a client is of, from the proof of its window."""
+        records = self._records(_tables(self.header, head).clients.address(client, 2), head)
+        if not records:
+            raise Invalid("it proves that there is no such sender")
+        return member_in(records[0])
 
     def chains(self, client: int, which: int, head: LedgerHead) -> list[bytes]:
         """The latest values of a list's chains. The lists of a client that does not exist are empty."""

@@ -11,6 +11,7 @@ from .movement import Movement, movements
 from .operations import PaymentId
 from .proofs import Receipt
 from .records import Account
+from .request import Request
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -199,6 +200,8 @@ class FeedItem:
     change: int
     incoming_hold: PlacedHold | None
     """If the entry placed a hold that this account may accept, the hold's terms."""
+    request: Request | None = None
+    """The entry's, with any reason code and sealed details. A hold that expires has none."""
 
     @property
     def id(self) -> PaymentId:
@@ -236,6 +239,7 @@ def feed_items(entry: Entry, own: set[int]) -> list[FeedItem]:
                     movement,
                     movement.change(account),
                     incoming,
+                    entry.request,
                 )
             )
     return items
