@@ -20,7 +20,7 @@ import epochal.transport.Readers;
 import epochal.transport.Reads;
 import epochal.transport.Submissions;
 import epochal.transport.Verifier;
-import epochal.trust.CommitProof;
+import epochal.trust.DirectoryPage;
 import epochal.trust.LeafProof;
 import epochal.trust.LedgerHead;
 import epochal.trust.LightClient;
@@ -46,6 +46,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -81,6 +81,7 @@ public final class Client implements AutoCloseable {
     private final Bytes network;
     final Verifier verifier;
     private final Reads reads;
+    private final Balances balances;
     private final Readers readers = new Readers();
     private final Submissions submissions;
 
@@ -93,6 +94,7 @@ public final class Client implements AutoCloseable {
         network = lightClient.pinned().network();
         verifier = new Verifier(lightClient, given, fence, book);
         reads = new Reads(endpoints, timeout, verifier::check);
+        balances = new Balances(verifier, reads);
         submissions = new Submissions(endpoints, verifier, timeout);
     }
 
@@ -117,12 +119,12 @@ public final class Client implements AutoCloseable {
     }
 
     /** Returns a signer that starts where the validators suggest. If you keep a count, make your own. */
-    public Signer signer(SecretKey key, Sender sender) {
+    public Signer signer(SigningKey key, Sender sender) {
         return new Signer(network, key, sender, sequences(sender).next());
     }
 
     /** Returns an outbox that keeps the sender's idempotency keys under that folder. */
-    public Outbox outbox(Path folder, SecretKey key, Sender sender) throws IOException {
+    public Outbox outbox(Path folder, SigningKey key, Sender sender) throws IOException {
         return new Outbox(this, folder, key, sender);
     }
 
@@ -187,15 +189,68 @@ public final class Client implements AutoCloseable {
 
     /** Reads an account. The reading is never older than anything that this client had verified before. */
     public VerifiedBalance balance(long account) {
-        return verifier.fenced(() -> balance(account, 0));
+        return balances.read(List.of(account)).get(0);
     }
 
-    private VerifiedBalance balance(long account, long atLeast) {
-        require(account >= 0 && account < LeafProof.MAX_ACCOUNTS, "an account's number is below 2^40");
-        return read(
-                account,
-                atLeast,
-                (proof, freeze, head) -> VerifiedBalance.of(proof.account(account, head), freeze, head));
+    /** Does the same for each of many accounts, in their order. Each reading has a position of its own. */
+    public List<VerifiedBalance> balances(Collection<Long> accounts) {
+        return verifier.fenced(() -> balances.read(List.copyOf(accounts)));
+    }
+
+    /**
+     * Returns an account's allowances, its approval rule and its bank's treasury, with proof that none is left out. One
+     * that is set or ended during the call may be shown or not.
+     */
+    public AccountLimits limits(long account) {
+        return verifier.fenced(() -> notesOf(account).limits(account));
+    }
+
+    /**
+     * Returns the queued payments that would debit an account, by position, with the same proof. One whose sender's key
+     * has since been replaced is listed until it expires or is cancelled, though it cannot settle.
+     */
+    public Listing<Long, Resolver.Waiting> queued(long account) {
+        return verifier.fenced(() -> readQueued(account));
+    }
+
+    private Listing<Long, Resolver.Waiting> readQueued(long account) {
+        BankNotes notes = notesOf(account);
+        var queue = new Resolver();
+        for (long position : notes.queuedPositions()) {
+            long seen = verifier.beginForEntries();
+            queue.follow(reads.ask(seen, endpoint -> provedEntry(endpoint, position, 0))
+                    .entries()
+                    .get(0));
+        }
+        var found = new Listing<Long, Resolver.Waiting>(notes.head.epoch(), notes.head.position());
+        queue.waiting().stream()
+                .filter(waiting -> waiting.payment().transfer().from() == account)
+                .forEach(waiting -> found.put(waiting.payment().position(), waiting));
+        return found;
+    }
+
+    private BankNotes notesOf(long account) {
+        return new BankNotes(verifier, reads, balance(account).existing().owner());
+    }
+
+    /** Returns the directory, with proof. No part of it is older than anything that this client had verified. */
+    public Directory directory() {
+        return verifier.fenced(this::readDirectory);
+    }
+
+    private Directory readDirectory() {
+        long seen = verifier.begin();
+        return reads.ask(seen, endpoint -> {
+            var members = new ArrayList<DirectoryPage.Listing>();
+            while (true) {
+                DirectoryPage page = endpoint.directory(members.size(), seen);
+                page.verify(members.size(), verifier.verifyFresh(page.commitProof(), seen, endpoint));
+                members.addAll(page.listings());
+                if (members.size() >= page.contents().digests().size()) {
+                    return new Directory(page.contents().overseer(), List.copyOf(members));
+                }
+            }
+        });
     }
 
     /** Returns every currency by its code, each with its proved supply. Decimals never change, and may be kept. */
@@ -204,13 +259,16 @@ public final class Client implements AutoCloseable {
     }
 
     private Listing<String, CurrencyStatus> readCurrencies() {
-        var currencies = new Listing<String, CurrencyStatus>(balance(0));
-        LongStream.range(0, LeafProof.MAX_CURRENCIES)
-                .map(index -> LeafProof.FIRST_SUPPLY_ACCOUNT + index)
-                .mapToObj(account -> read(account, 0, (proof, freeze, head) -> proof.currency(account, head)))
-                .takeWhile(Optional::isPresent)
-                .map(Optional::get)
-                .forEach(status -> currencies.put(status.currency(), status));
+        Balances.Supply supply = balances.supply(0);
+        var currencies = new Listing<String, CurrencyStatus>(
+                supply.head().epoch(), supply.head().position());
+        for (int index = 1; supply.status().isPresent(); index++) {
+            supply.status().ifPresent(status -> currencies.put(status.currency(), status));
+            if (index == LeafProof.MAX_CURRENCIES) {
+                break;
+            }
+            supply = balances.supply(index);
+        }
         return currencies;
     }
 
@@ -232,15 +290,20 @@ public final class Client implements AutoCloseable {
         return reads.ask(seen, endpoint -> {
             // A read of the log names no minimum position. This one waits until the node has reached ours.
             oneEntry(endpoint, Math.max(seen, 1));
-            Responses.LogPage page = oneEntry(endpoint, payment.position());
-            page.proof().verify(page.entries(), verifyFresh(page.commitProof(), seen, endpoint));
+            Responses.LogPage page = provedEntry(endpoint, payment.position(), seen);
             Entry entry = page.entries().get(0);
-            verifyThat(
-                    page.entries().size() == 1 && entry.position() == payment.position(),
-                    "the page is not the one entry that was asked for");
             var path = new Operation.LogPath(page.proof().before(), page.proof().after());
             return new Operation.ProvePayment(payment.index(), Bytes.of(Borsh.encode(entry)), path);
         });
+    }
+
+    private Responses.LogPage provedEntry(Endpoint endpoint, long position, long seen) {
+        Responses.LogPage page = oneEntry(endpoint, position);
+        page.proof().verify(page.entries(), verifier.verifyFresh(page.commitProof(), seen, endpoint));
+        verifyThat(
+                page.entries().size() == 1 && page.entries().get(0).position() == position,
+                "the page is not the one entry that was asked for");
+        return page;
     }
 
     private static Responses.LogPage oneEntry(Endpoint endpoint, long position) {
@@ -314,7 +377,7 @@ public final class Client implements AutoCloseable {
     }
 
     private Statement proveStatement(long account, Statement.Mark since) {
-        VerifiedBalance reading = balance(account, since.position());
+        VerifiedBalance reading = balances.readAlone(account, since.position());
         var call = GetStatementRequest.newBuilder().setAccount(account).build();
         Function<Reads, Statement> prove = among -> Statement.prove(
                 account, since, postings(among, call, since.position() + 1, reading.position()), reading);
@@ -371,7 +434,7 @@ public final class Client implements AutoCloseable {
             List<Long> listed = response.getAccountsList();
             verifyThat(listed.size() <= ACCOUNTS_PER_PAGE, "the list of accounts is too long");
             var proof = Borsh.decode(ListProof.class, response.getProof().toByteArray());
-            LedgerHead head = verifyFresh(proof.slot().commitProof(), seen, endpoint);
+            LedgerHead head = verifier.verifyFresh(proof.slot().commitProof(), seen, endpoint);
             var items = listed.stream()
                     .map(each -> new ListProof.Item(each, List.of()))
                     .toList();
@@ -382,7 +445,8 @@ public final class Client implements AutoCloseable {
         });
         var accounts =
                 new Listing<Long, Account>(page.getKey().epoch(), page.getKey().position());
-        page.getValue().forEach(number -> accounts.put(number, balance(number).existing()));
+        var readings = balances.read(page.getValue()).iterator();
+        page.getValue().forEach(number -> accounts.put(number, readings.next().existing()));
         return accounts;
     }
 
@@ -426,7 +490,10 @@ public final class Client implements AutoCloseable {
 
     /** Raises the highest position seen to that validator's. */
     private void seeHead(Endpoint endpoint) {
-        BalanceResponse response = endpoint.unary().getBalance(GetBalanceRequest.getDefaultInstance());
+        BalanceResponse response = endpoint.unary()
+                .getBalance(GetBalanceRequest.newBuilder()
+                        .setAccount(LeafProof.FIRST_SUPPLY_ACCOUNT)
+                        .build());
         var balance = Borsh.decode(Responses.Balance.class, response.getProof().toByteArray());
         verifier.verify(balance.commitProof(), endpoint);
     }
@@ -448,7 +515,7 @@ public final class Client implements AutoCloseable {
                             Responses.Notices.class, response.getNotices().toByteArray())
                     .page();
             var proof = Borsh.decode(ListProof.class, response.getProof().toByteArray());
-            LedgerHead head = verifyFresh(proof.slot().commitProof(), seen, endpoint);
+            LedgerHead head = verifier.verifyFresh(proof.slot().commitProof(), seen, endpoint);
             var items = notices.stream()
                     .map(notice -> new ListProof.Item(notice.receipt().entry().position(), notice.accounts()))
                     .toList();
@@ -477,22 +544,37 @@ public final class Client implements AutoCloseable {
         return verifier.fenced(() -> readSequences(sender));
     }
 
+    /** Returns the member whose client this is, with proof. Details are sealed to the members of two accounts' owners. */
+    public int memberOf(int client) {
+        return verifier.fenced(() -> {
+            long seen = verifier.begin();
+            return reads.ask(seen, endpoint -> {
+                SlotProof proof = slot(Sender.client(client), seen, endpoint);
+                return proof.member(client, verifier.verifyFresh(proof.commitProof(), seen, endpoint));
+            });
+        });
+    }
+
     private Sequences readSequences(Sender sender) {
         long seen = verifier.begin();
         var windows = reads.survey(seen, endpoint -> window(sender, seen, endpoint));
         return Collections.max(windows, Map.Entry.comparingByKey()).getValue();
     }
 
-    /** Returns a sender's window, and the position of its proof. */
-    private Map.Entry<Long, Sequences> window(Sender sender, long seen, Endpoint endpoint) {
+    private static SlotProof slot(Sender sender, long seen, Endpoint endpoint) {
         var call = GetSequenceRequest.newBuilder()
                 .setSender(sender.toString())
                 .setMinPosition(seen)
                 .build();
         SequenceResponse response = endpoint.unary().getSequence(call);
         Endpoint.checkProblem(response.getProblem(), response.getPosition());
-        var proof = Borsh.decode(SlotProof.class, response.getProof().toByteArray());
-        LedgerHead head = verifyFresh(proof.commitProof(), seen, endpoint);
+        return Borsh.decode(SlotProof.class, response.getProof().toByteArray());
+    }
+
+    /** Returns a sender's window, and the position of its proof. */
+    private Map.Entry<Long, Sequences> window(Sender sender, long seen, Endpoint endpoint) {
+        SlotProof proof = slot(sender, seen, endpoint);
+        LedgerHead head = verifier.verifyFresh(proof.commitProof(), seen, endpoint);
         Optional<Sequences> found = proof.sequences(sender, head);
         verifyThat(found.isPresent(), "it proves that there is no such sender");
         return Map.entry(head.position(), found.orElseThrow());
@@ -506,30 +588,6 @@ public final class Client implements AutoCloseable {
         if (book != null) {
             book.close();
         }
-    }
-
-    /** Verifies a record's leaf, and those of the governors' freeze, under a trusted head. */
-    @FunctionalInterface
-    private interface Reading<T> {
-        T verify(LeafProof proof, List<LeafProof> freeze, LedgerHead head);
-    }
-
-    private <T> T read(long account, long atLeast, Reading<T> reading) {
-        long seen = Math.max(verifier.begin(), atLeast);
-        var call = GetBalanceRequest.newBuilder()
-                .setAccount(account)
-                .setMinPosition(seen)
-                .build();
-        return reads.ask(seen, endpoint -> {
-            BalanceResponse response = endpoint.unary().getBalance(call);
-            Endpoint.checkProblem(response.getProblem(), response.getPosition());
-            var balance =
-                    Borsh.decode(Responses.Balance.class, response.getProof().toByteArray());
-            List<LeafProof> freeze = response.getFreezeProofList().stream()
-                    .map(leaf -> Borsh.decode(LeafProof.class, leaf.toByteArray()))
-                    .toList();
-            return reading.verify(balance.proof(), freeze, verifyFresh(balance.commitProof(), seen, endpoint));
-        });
     }
 
     /** Reads page after page. Only a verified entry moves it on, so no node can keep it going for ever. */
@@ -595,11 +653,5 @@ public final class Client implements AutoCloseable {
 
     private Entry verify(Responses.ProvedEntry proved, Endpoint sender) {
         return proved.verify(proof -> verifier.verify(proof, sender));
-    }
-
-    private LedgerHead verifyFresh(CommitProof proof, long seen, Endpoint sender) {
-        LedgerHead head = verifier.verify(proof, sender);
-        verifyThat(head.position() >= seen, "the reading is older than was asked");
-        return head;
     }
 }

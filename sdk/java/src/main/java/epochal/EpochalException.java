@@ -5,8 +5,10 @@ public abstract sealed class EpochalException extends RuntimeException
         permits CalledOffException,
                 DeclinedException,
                 KeyReusedException,
+                KeyUnusableException,
                 MalformedException,
                 OutcomeUnknownException,
+                SealException,
                 SequenceTakenException,
                 VerificationException {
     EpochalException(String message) {

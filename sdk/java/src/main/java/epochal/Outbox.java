@@ -43,11 +43,11 @@ public final class Outbox {
     }
 
     private final Client client;
-    private final SecretKey key;
+    private final SigningKey key;
     private final Sender sender;
     private final Path folder;
 
-    Outbox(Client client, Path root, SecretKey key, Sender sender) throws IOException {
+    Outbox(Client client, Path root, SigningKey key, Sender sender) throws IOException {
         this.client = client;
         this.key = key;
         this.sender = sender;

@@ -2,9 +2,7 @@ package epochal;
 
 import static epochal.MalformedException.require;
 
-import epochal.codec.Borsh;
 import epochal.codec.Bytes;
-import epochal.codec.Domains;
 import epochal.ledger.Request;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,16 +13,18 @@ import java.util.Arrays;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** An Ed25519 secret key. */
-public final class SecretKey {
+public final class SecretKey implements SigningKey {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final int HALF = 32;
 
+    private final byte[] seed;
     /** The secret scalar, and then the prefix from which nonces are derived (RFC 8032, section 5.1.5). */
     private final byte[] expanded;
 
     private final byte[] publicKey = new byte[Ed25519.PUBLIC_KEY_SIZE];
 
-    private SecretKey(byte[] expanded) {
+    private SecretKey(byte[] seed, byte[] expanded) {
+        this.seed = seed;
         this.expanded = expanded;
         Ed25519.ExpandedKey.generatePublicKey(expanded, 0, publicKey, 0);
     }
@@ -34,30 +34,38 @@ public final class SecretKey {
         require(seed.length == Ed25519.SECRET_KEY_SIZE, "a secret key is 32 bytes");
         byte[] expanded = new byte[Ed25519.ExpandedKey.EXPANDED_KEY_SIZE];
         Ed25519.ExpandedKey.expandPrivateKey(seed, 0, expanded, 0);
-        return new SecretKey(expanded);
+        return new SecretKey(seed.clone(), expanded);
     }
 
-    /** Reads a file that {@code epochal keygen} made. */
+    /** Reads a plain file that {@code epochal keygen} made. {@link Keys} opens every kind of key. */
     public static SecretKey read(Path file) throws IOException {
         String digits = Access.trimmed(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+        require(!digits.startsWith("-----BEGIN"), file + " is in PEM, so open it with Keys.open");
         require(
                 digits.matches("\\p{XDigit}{64}"),
                 file + " is not a key file, which holds 64 hexadecimal digits in UTF-8");
         return fromSeed(Bytes.fromHex(digits).toArray());
     }
 
-    /** Returns the half that your bank registers. */
+    @Override
     public Bytes publicKey() {
         return Bytes.of(publicKey);
     }
 
     /** Signs deterministically. For a sequence that a node suggested, use a {@link Signer}. */
     public Request sign(Bytes network, Request.Body body) {
-        byte[] encoded = Borsh.encode(body);
-        byte[] framed = Domains.frame(network, "request", encoded);
+        return Signer.sign(this, network, body);
+    }
+
+    @Override
+    public byte[] sign(byte[] message) {
         byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
-        Ed25519.ExpandedKey.sign(expanded, 0, publicKey, 0, framed, 0, framed.length, signature, 0);
-        return new Request(Bytes.of(publicKey, encoded, signature).toArray());
+        Ed25519.ExpandedKey.sign(expanded, 0, publicKey, 0, message, 0, message.length, signature, 0);
+        return signature;
+    }
+
+    byte[] seed() {
+        return seed.clone();
     }
 
     /**
@@ -71,7 +79,7 @@ public final class SecretKey {
         byte[] prefix = sha512(
                 Bytes.of(Arrays.copyOfRange(expanded, HALF, 2 * HALF), random).toArray());
         System.arraycopy(prefix, 0, hedged, HALF, HALF);
-        return new SecretKey(hedged);
+        return new SecretKey(seed, hedged);
     }
 
     static byte[] sha512(byte[] input) {

@@ -2,14 +2,12 @@ package epochal;
 
 import epochal.ledger.Account;
 import epochal.ledger.Freeze;
-import epochal.trust.LeafProof;
 import epochal.trust.LedgerHead;
-import epochal.trust.SlotProof;
 import java.math.BigInteger;
 import java.time.Instant;
-import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /**
  * An account as it stood after the entry at a position.
@@ -26,12 +24,12 @@ public record VerifiedBalance(
         Optional<Account> account,
         Freeze frozenByBank,
         Freeze frozenByGovernors) {
-    /** Adds the governors' freeze, which the leaves must prove, to a record that was verified under the same head. */
-    static VerifiedBalance of(Optional<Account> record, List<LeafProof> leaves, LedgerHead head) {
+    /** Adds the governors' freeze of its owner's bank to a record. Both must be verified under that head. */
+    static VerifiedBalance of(Optional<Account> record, IntFunction<Freeze> governorsFreeze, LedgerHead head) {
         var none = new Freeze(false, false);
         Freeze bank = record.map(Account::frozen).orElse(none);
-        Freeze governors = record.map(found -> SlotProof.governorsFreeze(leaves, found.owner(), head))
-                .orElse(none);
+        Freeze governors =
+                record.map(found -> governorsFreeze.apply(found.owner())).orElse(none);
         Optional<Account> account = record.map(found -> found.with(governors));
         return new VerifiedBalance(head.epoch(), head.position(), head.time(), account, bank, governors);
     }

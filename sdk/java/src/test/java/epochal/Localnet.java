@@ -89,6 +89,12 @@ final class Localnet {
         return output;
     }
 
+    /** Returns what {@code epochal} prints for these words, in the localnet's folder. */
+    String command(String line) throws Exception {
+        var words = Stream.concat(Stream.of(EPOCHAL), Stream.of(line.split(" ")));
+        return run(file(""), words.toArray(String[]::new)).strip();
+    }
+
     Path file(String name) {
         return folder.resolve("localnet").resolve(name);
     }

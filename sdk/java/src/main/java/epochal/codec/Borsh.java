@@ -89,11 +89,20 @@ public final class Borsh {
 
     /** Decodes all of the bytes, or throws {@link MalformedException}. */
     public static <T> T decode(Class<T> type, byte[] bytes) {
-        var in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        var in = ByteBuffer.wrap(bytes);
+        T value = read(type, in);
+        require(!in.hasRemaining(), "there are bytes left over");
+        return value;
+    }
+
+    /** Decodes the start of the bytes, and ignores the rest. */
+    public static <T> T decodePrefix(Class<T> type, byte[] bytes) {
+        return read(type, ByteBuffer.wrap(bytes));
+    }
+
+    private static <T> T read(Class<T> type, ByteBuffer in) {
         try {
-            T value = type.cast(CODECS.get(type).reader.apply(in));
-            require(!in.hasRemaining(), "there are bytes left over");
-            return value;
+            return type.cast(CODECS.get(type).reader.apply(in.order(ByteOrder.LITTLE_ENDIAN)));
         } catch (BufferUnderflowException e) {
             throw new MalformedException("the bytes are cut short");
         }

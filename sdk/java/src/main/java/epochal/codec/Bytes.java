@@ -1,7 +1,7 @@
 package epochal.codec;
 
 import epochal.MalformedException;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -15,11 +15,15 @@ public final class Bytes {
 
     /** Returns a copy of the parts, one after another. */
     public static Bytes of(byte[]... parts) {
-        var joined = new ByteArrayOutputStream();
+        int size = 0;
         for (byte[] part : parts) {
-            joined.writeBytes(part);
+            size += part.length;
         }
-        return new Bytes(joined.toByteArray());
+        var joined = ByteBuffer.allocate(size);
+        for (byte[] part : parts) {
+            joined.put(part);
+        }
+        return new Bytes(joined.array());
     }
 
     /** Parses hexadecimal digits. */

@@ -26,6 +26,11 @@ public sealed interface Operation {
         return new Hold(transfer, Optional.empty(), Math.toIntExact(duration.toSeconds()));
     }
 
+    /** Returns the same with a reason code that all can read, such as ISO 20022's AC04. */
+    default Detailed withReason(String code) {
+        return new Detailed(new Details(Optional.of(code), Optional.empty()), this);
+    }
+
     /** Returns the same without any details. */
     default Operation bare() {
         return this instanceof Detailed detailed ? detailed.operation() : this;
@@ -317,10 +322,13 @@ public sealed interface Operation {
     @Variant(46)
     @SentBy(Role.CLIENT)
     record SettleNet(List<QueuedPayment> payments) implements Operation {
+        /** The most payments in one set. */
+        public static final int MAX_PAYMENTS = 512;
+
         /** Checks the number of payments. */
         public SettleNet {
             payments = List.copyOf(payments);
-            require(!payments.isEmpty() && payments.size() <= 512, "a set holds from 1 to 512 payments");
+            require(!payments.isEmpty() && payments.size() <= MAX_PAYMENTS, "a set holds from 1 to 512 payments");
         }
     }
 

@@ -12,7 +12,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Why one attempt at one validator failed. It proves nothing, and another attempt may do better. */
 final class AttemptError extends RuntimeException {
-    private static final Set<String> HOPELESS = Set.of("MALFORMED", "BAD_SIGNATURE");
+    private static final Set<String> HOPELESS = Set.of("MALFORMED", "BAD_SIGNATURE", "FORBIDDEN");
     private static final Set<String> OF_ONE_VALIDATOR =
             Set.of("UNAUTHENTICATED", "CERTIFICATE_REJECTED", "WRONG_SCHEME", "NO_STATEMENTS");
     private static final Metadata.Key<String> NEEDS_TLS =

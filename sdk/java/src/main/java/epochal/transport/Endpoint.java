@@ -11,7 +11,10 @@ import epochal.trust.DirectoryPage;
 import epochal.trust.LedgerHead;
 import epochal.trust.RangeProof;
 import epochal.trust.Responses;
+import epochal.v1.Epochal.BalanceBatch;
 import epochal.v1.Epochal.CheckpointsResponse;
+import epochal.v1.Epochal.DirectoryResponse;
+import epochal.v1.Epochal.GetBalanceBatch;
 import epochal.v1.Epochal.GetCheckpointsRequest;
 import epochal.v1.Epochal.GetDirectoryRequest;
 import epochal.v1.Epochal.GetLogRequest;
@@ -26,6 +29,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -35,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The connection to one validator. Nothing that it says is believed here. */
 public final class Endpoint implements AutoCloseable {
@@ -94,6 +99,13 @@ public final class Endpoint implements AutoCloseable {
         return LedgerGrpc.newStub(channel).withMaxInboundMessageSize(Limits.MAX_BATCH_RESPONSE_BYTES);
     }
 
+    /** Sends one batch of reads on a stream of its own, and has each response taken until the stream ends. */
+    public void balances(GetBalanceBatch batch, Consumer<BalanceBatch> take) {
+        ClientCalls.blockingServerStreamingCall(
+                        channel, LedgerGrpc.getBalanceBatchesMethod(), unary().getCallOptions(), batch)
+                .forEachRemaining(take);
+    }
+
     Checkpoints checkpoints(long fromEpoch) {
         CheckpointsResponse response = unary(Limits.POLL_TIMEOUT)
                 .getCheckpoints(GetCheckpointsRequest.newBuilder()
@@ -111,14 +123,15 @@ public final class Endpoint implements AutoCloseable {
         return new Checkpoints(page, response.getEpoch(), response.getCaughtUp());
     }
 
-    DirectoryPage directory(int fromMember, long minPosition) {
+    /** Returns a page of the directory, which is not verified yet. */
+    public DirectoryPage directory(int fromMember, long minPosition) {
         var call = GetDirectoryRequest.newBuilder()
                 .setFromMember(fromMember)
                 .setMinPosition(minPosition)
                 .build();
-        return Borsh.decode(
-                DirectoryPage.class,
-                unary(Limits.POLL_TIMEOUT).getDirectory(call).getPage().toByteArray());
+        DirectoryResponse response = unary(Limits.POLL_TIMEOUT).getDirectory(call);
+        checkProblem(response.getProblem(), response.getPosition());
+        return Borsh.decode(DirectoryPage.class, response.getPage().toByteArray());
     }
 
     /** Returns whether the head's log is the beginning of this validator's, which is true even if it missed a close. */

@@ -15,6 +15,10 @@ final class Limits {
     static final int UNIT_BYTES = 256;
     /** A message takes requests of up to so many units. It stays below the API's 96 KiB and 1,024 calls. */
     static final int MESSAGE_UNITS = 320;
+    /** The most reads in one batch, which is a connection's credit. */
+    static final int BATCH_READS = 256;
+    /** How many batches of reads are under way at once. The reads that wait meanwhile make the next. */
+    static final int READ_BATCHES = 4;
     /** How many validators are used at once when one does not grant enough. */
     static final int MAX_SPREAD = 4;
     /** The credit in use at one validator beyond which submissions are spread, however much it grants. */

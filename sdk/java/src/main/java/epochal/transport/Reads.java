@@ -55,6 +55,11 @@ public final class Reads {
         return new Reads(endpoints, timeout.minusNanos(System.nanoTime() - began), guard, credit);
     }
 
+    /** Returns whether a call which began then has too little time left for another attempt. */
+    boolean isOver(long began) {
+        return timeout.minusNanos(System.nanoTime() - began).toMillis() < Limits.TICK;
+    }
+
     /** Makes one attempt at every validator but one, all at once, and waits briefly for them to end. */
     public void tryOthers(Endpoint source, Consumer<Endpoint> attempt) {
         // Closing the context cancels the attempts that are still running.

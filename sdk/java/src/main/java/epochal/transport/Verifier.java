@@ -185,8 +185,15 @@ public final class Verifier {
         return awaitKept(note(head));
     }
 
+    /** Does the same for a reading, which must have reached that position. */
+    public LedgerHead verifyFresh(CommitProof proof, long seen, Endpoint sender) {
+        LedgerHead head = verify(proof, sender);
+        verifyThat(head.position() >= seen, "the reading is older than was asked");
+        return head;
+    }
+
     /**
-     * Does the same, for a caller that relies on the head's log alone. That needs no fresh poll if enough endpoints
+     * Does as {@link #verify}, for a caller that relies on the head's log alone. That needs no fresh poll if enough endpoints
      * hold the same log, so receipts can be had while the network is halted.
      */
     public LedgerHead verifyLog(CommitProof proof, Endpoint sender) {

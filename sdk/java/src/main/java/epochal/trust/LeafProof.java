@@ -10,6 +10,7 @@ import epochal.ledger.CurrencyStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 
 /** A leaf of the state tree, and its siblings up to the root. */
@@ -24,9 +25,14 @@ public record LeafProof(@Fixed(512) Bytes leaf, List<Bytes> path) {
     public static final int MAX_CURRENCIES = 256;
 
     private static final int FIRST_CURRENCY_ADDRESS = 128;
-    private static final int DEPTH = 37;
-    private static final int RECORDS_PER_LEAF = 16;
+    static final int DEPTH = 37;
+    static final int RECORDS_PER_LEAF = 16;
     private static final int RECORD_BYTES = 32;
+
+    private record Node(Bytes left, Bytes right, Bytes hash) {}
+
+    /** Nodes that were lately hashed, since the paths of one state have their upper parts in common. */
+    private static final AtomicReferenceArray<Node> RECENT = new AtomicReferenceArray<>(4096);
 
     /** Verifies an account under a trusted head. It is empty if there is proved to be none. */
     public Optional<Account> account(long number, LedgerHead head) {
@@ -41,6 +47,16 @@ public record LeafProof(@Fixed(512) Bytes leaf, List<Bytes> path) {
         return recordAt(FIRST_CURRENCY_ADDRESS + index, head).map(CurrencyStatus::fromRecord);
     }
 
+    static Bytes parent(Bytes left, Bytes right) {
+        int place = Math.floorMod(2 * left.hashCode() + right.hashCode(), RECENT.length());
+        Node node = RECENT.get(place);
+        if (node == null || !node.left.equals(left) || !node.right.equals(right)) {
+            node = new Node(left, right, Domains.hash("state node", left.toArray(), right.toArray()));
+            RECENT.set(place, node);
+        }
+        return node.hash;
+    }
+
     private Optional<byte[]> recordAt(long address, LedgerHead head) {
         byte[] record = records(address, head).get(0).toArray();
         return Arrays.equals(record, new byte[RECORD_BYTES]) ? Optional.empty() : Optional.of(record);
@@ -52,9 +68,7 @@ public record LeafProof(@Fixed(512) Bytes leaf, List<Bytes> path) {
         Bytes node = Domains.hash("state leaf", leaf.toArray());
         long index = address / RECORDS_PER_LEAF;
         for (Bytes sibling : path) {
-            node = index % 2 == 0
-                    ? Domains.hash("state node", node.toArray(), sibling.toArray())
-                    : Domains.hash("state node", sibling.toArray(), node.toArray());
+            node = index % 2 == 0 ? parent(node, sibling) : parent(sibling, node);
             index /= 2;
         }
         verifyThat(node.equals(head.stateRoot()), "the proof does not lead to the certified state root");

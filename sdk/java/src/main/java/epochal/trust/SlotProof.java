@@ -3,12 +3,12 @@ package epochal.trust;
 import static epochal.VerificationException.verifyThat;
 
 import epochal.Sequences;
+import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.ledger.Freeze;
 import epochal.ledger.Sender;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +18,8 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
     private static final int MEMBERS = 1;
     private static final int GOVERNORS = 2;
     private static final int CHAINS = 7;
+
+    private record Tables(Table clients, Table members, Table governors) {}
 
     /** Verifies a sender's window under a trusted head. It is empty if there is proved to be no such sender. */
     public Optional<Sequences> sequences(Sender sender, LedgerHead head) {
@@ -40,12 +42,22 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
         });
     }
 
+    /** Verifies which member a client is of, from the proof of its window. */
+    public int member(int client, LedgerHead head) {
+        return member(header, leaf, client, head);
+    }
+
+    private static int member(LeafProof header, Optional<LeafProof> leaf, int client, LedgerHead head) {
+        var window = records(leaf, address(header, CLIENTS, client, 0, 2, head), head);
+        verifyThat(window.isPresent(), "it proves that there is no such sender");
+        return littleEndian(window.orElseThrow().get(0)).getInt(24);
+    }
+
     /** Verifies what the governors have frozen of a client's bank, from the three leaves that come with a balance. */
     public static Freeze governorsFreeze(List<LeafProof> leaves, int owner, LedgerHead head) {
         verifyThat(leaves.size() == 3, "the governors' freeze is not proved; upgrade the node");
         LeafProof header = leaves.get(0);
-        var window = records(Optional.of(leaves.get(1)), address(header, CLIENTS, owner, 0, 2, head), head);
-        int bank = littleEndian(window.orElseThrow().get(0)).getInt(24);
+        int bank = member(header, Optional.of(leaves.get(1)), owner, head);
         List<Bytes> records = records(Optional.of(leaves.get(2)), address(header, MEMBERS, bank, 0, 56, head), head)
                 .orElseThrow();
         ByteBuffer data = ByteBuffer.allocate(32 * records.size()).order(ByteOrder.LITTLE_ENDIAN);
@@ -72,23 +84,10 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
     private static Optional<Long> address(
             LeafProof header, int table, int number, int skip, int width, LedgerHead head) {
         header.records(0, head);
-        ByteBuffer in = littleEndian(header.leaf());
-        long length = 0;
-        var segments = new ArrayList<Long>();
-        for (int each = 0; each <= table; each++) {
-            verifyThat(in.remaining() >= Long.BYTES + Integer.BYTES, "the header is cut short");
-            length = in.getLong();
-            segments.clear();
-            for (int left = in.getInt(); left > 0 && in.remaining() >= Long.BYTES; left--) {
-                segments.add(in.getLong());
-            }
-        }
-        long index = Integer.toUnsignedLong(number);
-        int segment = Long.SIZE - 1 - Long.numberOfLeadingZeros(index / 8 + 1);
-        long size = 8L << segment;
-        return index < length && segment < segments.size()
-                ? Optional.of(segments.get(segment) + skip * size + width * (index + 8 - size))
-                : Optional.empty();
+        var tables = Borsh.decodePrefix(Tables.class, header.leaf().toArray());
+        return List.of(tables.clients, tables.members, tables.governors)
+                .get(table)
+                .address(number, skip, width);
     }
 
     private static Optional<List<Bytes>> records(Optional<LeafProof> leaf, Optional<Long> address, LedgerHead head) {

@@ -1,0 +1,40 @@
+package epochal;
+
+import static epochal.MalformedException.require;
+
+import epochal.ledger.Overseer;
+import epochal.trust.DirectoryPage;
+import java.util.List;
+import java.util.Locale;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Each member's BIC, settlement accounts, encryption keys and endpoints, and the overseer.
+ *
+ * @param members by number; later members have listed nothing
+ */
+public record Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing> members) {
+    /**
+     * Returns the member that has a BIC, or throws {@link NoSuchElementException}. One of 8 characters is the same with
+     * {@code XXX} added.
+     */
+    public int memberWith(String bic) {
+        require(bic.matches("\\p{Alnum}{8}(\\p{Alnum}{3})?"), bic + " is not a BIC, like BANKDEFF");
+        var whole = Optional.of((bic + "XXX").substring(0, 11).toUpperCase(Locale.ROOT));
+        return IntStream.range(0, members.size())
+                .filter(member -> members.get(member).bic().equals(whole))
+                .findFirst()
+                .orElseThrow(() -> new NoSuchElementException("no member has the BIC " + bic));
+    }
+
+    /** Returns the account at which that bank is paid in a currency, or throws {@link NoSuchElementException}. */
+    public long accountOf(String bic, String currency) {
+        return members.get(memberWith(bic)).accounts().stream()
+                .filter(listed -> listed.currency().equals(currency))
+                .findFirst()
+                .orElseThrow(() -> new NoSuchElementException(bic + " has listed no settlement account in " + currency))
+                .account();
+    }
+}
