@@ -20,4 +20,4 @@ The ledger checks the recipients' keys, though it cannot check what they unlock.
 
 A message could have been a transfer of 0. That fails across currencies and into a frozen account, which is just where a recall for fraud goes.
 
-**Not done.** Lengths are not padded. There is no forward secrecy, since the log is kept for good. Python and Java do not encrypt.
+**Not done.** Lengths are not padded. There is no forward secrecy, since the log is kept for good. Python and Java gained the encryption in [1411](1411-keys-and-bank-features-in-python-and-java.md).

@@ -120,6 +120,7 @@ a transfer's. The files and types that they name may have moved.
 | 1212 | [A payee proves a payment before it returns it](1212-checked-returns.md) | |
 | 1213 | [Limits apply to ordinary payments](1213-limits-on-spending.md) | |
 | 1214 | [Payers queue, anyone searches, and the ledger checks](1214-netting.md) | |
+| 1411 | [Python and Java open every key, and seal with libraries](1411-keys-and-bank-features-in-python-and-java.md) | |
 | 1400 | [Reading limits and the queue back](1400-reading-limits-back.md) | |
 
 ## The log, the archive and catching up

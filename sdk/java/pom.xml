@@ -29,11 +29,12 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>${bouncycastle.version}</version>
     </dependency>
-    <!-- Hardware modules. Its native code is loaded only when a key in one is opened. -->
+    <!-- Hardware modules. It has native code, so only a program that uses one adds it. -->
     <dependency>
       <groupId>org.xipki</groupId>
       <artifactId>ipkcs11wrapper</artifactId>
       <version>1.0.9</version>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>org.tomlj</groupId>

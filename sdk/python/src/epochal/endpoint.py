@@ -89,7 +89,7 @@ class Endpoint:
         self._http = self._new_client(is_grpc=False)
         self._idle: list[httpx.AsyncClient] = []
         """Each has one connection, for one batch at a time. A node grants credit by the connection."""
-        self._no_batches_until = 0.0
+        self._no_batches_until, self._has_spoken_grpc = 0.0, False
 
     def _new_client(self, *, is_grpc: bool) -> httpx.AsyncClient:
         shown = {"Authorization": f"Bearer {self._token}"} if self._token else {}
@@ -156,9 +156,11 @@ class Endpoint:
 
     async def _responses(self, http: httpx.AsyncClient, method: str, body: bytes) -> AsyncIterator[bytes]:
         is_grpc, unread = False, bytearray()
+        # A server for HTTP/1.1 hangs up. If one that has spoken gRPC does, it has more likely stopped.
+        hanging_up = () if self._has_spoken_grpc else (httpx.ProtocolError, httpx.ReadError, httpx.WriteError)
         with _as_unreachable():
             request = http.build_request("POST", f"/epochal.v1.Ledger/{method}", content=body)
-            with contextlib.suppress(httpx.ProtocolError, httpx.ReadError, httpx.WriteError):
+            with contextlib.suppress(*hanging_up):
                 response = await http.send(request, stream=True)
                 kind = response.headers.get("content-type", "")
                 is_grpc = kind.startswith("application/grpc") and "grpc-status" not in response.headers
@@ -166,6 +168,7 @@ class Endpoint:
             # If it refuses this client, a lone call will hear why.
             self._no_batches_until = time.monotonic() + limits.NO_BATCHES
             raise NoBatches
+        self._has_spoken_grpc = True
         with _as_unreachable():
             async for chunk in response.aiter_raw():
                 unread += chunk

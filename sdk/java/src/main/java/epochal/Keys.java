@@ -34,7 +34,11 @@ public final class Keys {
         String pin = uri.pinFile() == null
                 ? orDefault(secret, "the PIN of the token " + uri.token())
                 : TextFiles.firstLine(Path.of(uri.pinFile()));
-        return ModuleKey.open(uri, pin);
+        try {
+            return ModuleKey.open(uri, pin);
+        } catch (NoClassDefFoundError e) {
+            throw new KeyUnusableException("a hardware module needs the dependency org.xipki:ipkcs11wrapper: " + e);
+        }
     }
 
     /** Does the same for a file. As by the command, one that is not encrypted is refused if others can read it. */

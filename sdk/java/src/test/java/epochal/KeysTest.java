@@ -63,14 +63,19 @@ class KeysTest {
         String uri = "pkcs11:token=Bank%20A;object=payments?module-path=" + module;
         register(epochal("keygen " + uri), uri);
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        assertEquals(
-                "passed",
-                run(
-                        java,
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        getClass().getName(),
-                        uri));
+        String all = System.getProperty("java.class.path");
+        assertEquals("passed", run(java, "-cp", all, getClass().getName(), uri));
+        String said = run(java, "-cp", all.replace("ipkcs11wrapper", "absent"), WithoutWrapper.class.getName(), uri);
+        assertTrue(said.contains("needs the dependency org.xipki:ipkcs11wrapper"), said);
+    }
+
+    /** A program that lacks the optional dependency signs with a file's key, and is told what a module's needs. */
+    static final class WithoutWrapper {
+        public static void main(String[] given) throws Exception {
+            Path file = Files.writeString(Files.createTempFile(Path.of("."), "", ".key"), "01".repeat(32));
+            assertEquals(64, Keys.open(file.toString(), null).sign(new byte[1]).length);
+            System.out.println(assertThrows(KeyUnusableException.class, () -> Keys.open(given[0], PIN)));
+        }
     }
 
     /** SoftHSM takes its settings from the environment, so this part runs in a process of its own. */

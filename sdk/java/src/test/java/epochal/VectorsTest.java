@@ -189,9 +189,9 @@ class VectorsTest {
     }
 
     @Test
-    void noDependencyHasNativeCode() throws IOException {
+    void noDependencyHasNativeCodeButTheOptionalOneForHardwareModules() throws IOException {
         List<String> jars = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-                .filter(path -> path.endsWith(".jar"))
+                .filter(path -> path.endsWith(".jar") && !path.contains("ipkcs11wrapper"))
                 .toList();
         assertTrue(jars.stream().anyMatch(jar -> jar.contains("bcprov")));
         for (String jar : jars) {
