@@ -145,7 +145,9 @@ def run_localnet(tmp_path_factory: pytest.TempPathFactory, epoch_length: str) ->
     output = folder.with_name("output")
     with (
         output.open("w") as file,
-        subprocess.Popen([os.environ["EPOCHAL"], "localnet", "--no-gateway", *options], stdout=file) as process,
+        subprocess.Popen(
+            [os.environ["EPOCHAL"], "localnet", "--no-gateway", *options], stdout=file
+        ) as process,
     ):
         try:
             wait_until(lambda: process.poll() is not None or (folder / "epochal.trust").exists(), "genesis")
