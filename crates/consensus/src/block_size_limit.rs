@@ -47,6 +47,11 @@ impl BlockSizeLimit {
         if self.bytes < FULL { self.bytes } else { by_rate.clamp(FULL, MAX_PAYLOAD_BYTES) }
     }
 
+    /// Whether the rate has raised the limit.
+    pub fn has_grown(self) -> bool {
+        self.bytes() > FULL
+    }
+
     /// Scales `full` down by as much as failed views have shrunk the limit.
     pub fn of(self, full: usize) -> usize {
         full * self.bytes / FULL

@@ -49,6 +49,8 @@ struct Gauges {
 #[derive(Deserialize)]
 struct Detail {
     traffic: Channels,
+    #[serde(default)]
+    limited_us: BTreeMap<String, u64>,
     copy: Option<StateCopy>,
     /// How far its index of statements reaches, if it keeps one.
     statements: Option<u64>,
@@ -148,6 +150,7 @@ impl Meter {
                 cosigner_cpu_us,
                 cosigner_peak_anonymous_kib: now.cosigner.peak_anonymous_kib,
                 statements_lag: window.statements_lag(validator),
+                limited_us: window.limited_us(validator),
                 traffic: window.traffic(validator).filter(|_| first.node.starts == last.node.starts),
             }
         };
@@ -199,6 +202,16 @@ impl Window {
     fn statements_lag(&self, validator: u32) -> Option<u64> {
         let detail = self.last.details.get(&validator)?;
         Some(detail.position.saturating_sub(detail.statements?))
+    }
+
+    fn limited_us(&self, validator: u32) -> BTreeMap<String, u64> {
+        let [first, last] = [&self.first, &self.last].map(|snapshot| {
+            snapshot.details.get(&validator).into_iter().flat_map(|detail| &detail.limited_us)
+        });
+        first
+            .zip(last)
+            .map(|((name, first), (_, last))| (name.clone(), last.saturating_sub(*first)))
+            .collect()
     }
 
     fn traffic(&self, validator: u32) -> Option<Traffic> {

@@ -1,5 +1,6 @@
 //! What the hosts record, and hand to the one that gathers.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
@@ -117,6 +118,8 @@ pub struct Usage {
     pub statements_lag: Option<u64>,
     /// Its traffic with peers, or `None` unless one process ran from the window's start to its end.
     pub traffic: Option<Traffic>,
+    /// For how many microseconds each limit held requests back there.
+    pub limited_us: BTreeMap<String, u64>,
 }
 
 /// Traffic between validators, counted before encryption.

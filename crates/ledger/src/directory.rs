@@ -28,6 +28,8 @@ pub struct Directory {
     pages: PageCache,
     /// Oldest first.
     speculative: VecDeque<DirectoryUpdate>,
+    /// The records that have been looked for in those blocks since they last changed. A leader asks about each sender many times.
+    found: FxHashMap<u64, Record>,
 }
 
 /// What one block changed outside the accounts.
@@ -51,7 +53,7 @@ struct PageCache {
 /// The records as they stand after some of the speculative blocks.
 struct View<'a> {
     pages: &'a mut PageCache,
-    speculative: Option<&'a VecDeque<DirectoryUpdate>>,
+    speculative: Option<(&'a VecDeque<DirectoryUpdate>, &'a mut FxHashMap<u64, Record>)>,
 }
 
 fn place(address: u64) -> usize {
@@ -71,6 +73,15 @@ impl PageCache {
             self.awaited.insert(page, BTreeMap::new());
             self.misses.push(page);
         }
+    }
+
+    fn read(&mut self, address: u64) -> Result<Record, Damage> {
+        let page = PageIndex::of(address);
+        if let Some(content) = self.pages.get(&page) {
+            return Ok(content.as_chunks().0[place(address)]);
+        }
+        self.miss(page);
+        Err(Damage::new(String::new()))
     }
 
     fn write(&mut self, address: u64, record: Record) {
@@ -105,16 +116,14 @@ impl PageCache {
 impl Records for View<'_> {
     /// An error means only that the page is not cached, and ends the question that was being answered.
     fn record(&mut self, address: u64) -> Result<Record, Damage> {
-        let mut newest_first = self.speculative.into_iter().flatten().rev();
-        if let Some(record) = newest_first.find_map(|update| update.record(address)) {
-            return Ok(record);
+        let Some((speculative, found)) = &mut self.speculative else { return self.pages.read(address) };
+        if let Some(record) = found.get(&address) {
+            return Ok(*record);
         }
-        let page = PageIndex::of(address);
-        if let Some(content) = self.pages.pages.get(&page) {
-            return Ok(content.as_chunks().0[place(address)]);
-        }
-        self.pages.miss(page);
-        Err(Damage::new(String::new()))
+        let newest = speculative.iter().rev().find_map(|update| update.record(address));
+        let record = newest.map_or_else(|| self.pages.read(address), Ok)?;
+        found.insert(address, record);
+        Ok(record)
     }
 }
 
@@ -124,16 +133,18 @@ impl Directory {
     pub(crate) fn new(committed: Snapshot, capacity: usize) -> Self {
         let (pages, arrivals, awaited, misses) = Default::default();
         let pages = PageCache { pages, arrivals, capacity, awaited, misses };
-        Self { committed, pages, speculative: VecDeque::new() }
+        Self { committed, pages, speculative: VecDeque::new(), found: FxHashMap::default() }
     }
 
     /// The ledger has executed another block.
     pub fn push(&mut self, update: DirectoryUpdate) {
+        self.found.clear();
         self.speculative.push_back(update);
     }
 
     /// Drops the newest speculative block.
     pub fn roll_back(&mut self) {
+        self.found.clear();
         self.speculative.pop_back().expect("there is a block to roll back");
     }
 
@@ -191,7 +202,11 @@ impl Directory {
     /// Like [`Self::why_skipped`], but after the speculative blocks.
     pub fn why_skipped_speculatively(&mut self, request: &Request) -> Option<Skip> {
         let snapshot = self.speculative.back().map_or(&self.committed, |update| &update.snapshot);
-        judge(snapshot, &mut View { pages: &mut self.pages, speculative: Some(&self.speculative) }, request)
+        judge(
+            snapshot,
+            &mut View { pages: &mut self.pages, speculative: Some((&self.speculative, &mut self.found)) },
+            request,
+        )
     }
 
     /// Whether the request's sequence already has an entry, or `None` if a page must be fetched first.

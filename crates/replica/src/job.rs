@@ -13,7 +13,7 @@ use epochal_protocol::{
 use rand::SeedableRng;
 
 use crate::CallId;
-use crate::blocks::{self, BlockBody, PayloadPart, Relays, Slot, Verdict};
+use crate::blocks::{self, BlockBody, PayloadPart, Relays, Verdict};
 use crate::execution::ReceiptBatch;
 use crate::lanes::{LaneCheck, LaneVerdicts, join};
 use crate::mempool::{BatchCheck, CheckedBatch};
@@ -41,8 +41,8 @@ pub(crate) enum Work {
     Qc(PublicKey, Arc<Qc>, Arc<Committee>),
     Requests(Checker, Vec<Request>),
     Batch(BatchCheck),
-    /// The requests of our own next block, and its relays.
-    Build(Slot, Vec<Request>, Relays),
+    /// The ticket, requests and relays of a block of our own.
+    Build(u64, Arc<Vec<Request>>, Relays),
     /// Requests that were sent to this node as a hub.
     ForHub(BatchCheck),
     /// The requests of our own next batch, and its relays.
@@ -90,7 +90,7 @@ pub(crate) enum Finding {
     Qc(PublicKey, Result<Box<Verified<Qc>>, Invalid>),
     Requests(Checker, Vec<Result<Verified<Request>, Request>>),
     Batch(CheckedBatch),
-    Built(Slot, BlockBody),
+    Built(u64, BlockBody),
     ForHub(CheckedBatch),
     Cut(BlockBody),
     Lanes(LaneVerdicts),
@@ -192,9 +192,11 @@ impl Job {
                 Request::verify_each_with(requests, self.network, verifier, &mut self.rng),
             ),
             Work::Batch(check) => Finding::Batch(check.run(self.network, verifier, &mut self.rng)),
-            Work::Build(slot, requests, relays) => Finding::Built(slot, BlockBody::new(requests, relays)),
+            Work::Build(ticket, requests, relays) => {
+                Finding::Built(ticket, BlockBody::new(&requests, relays))
+            }
             Work::ForHub(check) => Finding::ForHub(check.run(self.network, verifier, &mut self.rng)),
-            Work::Cut(requests, relays) => Finding::Cut(BlockBody::new(requests, relays)),
+            Work::Cut(requests, relays) => Finding::Cut(BlockBody::new(&requests, relays)),
             Work::Lanes(check) => Finding::Lanes(check.run(self.network, verifier, &mut self.rng)),
             Work::Join(at, batches, payload) => Finding::Joined(at, join(&batches, payload)),
             Work::Entries(from, proved, ledger_head) => {

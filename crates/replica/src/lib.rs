@@ -35,6 +35,7 @@ mod task;
 mod tuning;
 
 // The router, and what it lends to every part.
+mod bottleneck;
 mod context;
 mod outbox;
 mod replica;

@@ -24,6 +24,7 @@ use epochal_protocol::{
 use rand::Rng;
 
 use crate::blocks::SmallShardEngine;
+use crate::bottleneck::LimitedTime;
 use crate::context::Context;
 use crate::cosigner_link::CosignerLink;
 use crate::epoch::{Laggards, Lagging, Reconfiguration, Standing};
@@ -101,6 +102,7 @@ pub struct Replica {
     prober: Prober,
     participation: Participation,
 
+    limited: LimitedTime,
     has_failed: bool,
 }
 
@@ -157,6 +159,7 @@ impl Replica {
             stand_ins: StandIns::default(),
             prober: Prober::default(),
             participation: Participation::default(),
+            limited: LimitedTime::default(),
             has_failed: false,
             cx,
             safety,
@@ -306,7 +309,17 @@ impl Replica {
         if let Some(executor) = self.catch_up.executor_mut() {
             executor.poll(&mut self.out);
         }
+        self.measure_limits();
         Ok(())
+    }
+
+    fn measure_limits(&mut self) {
+        let Self { cx, safety, pacemaker, requests, .. } = &*self;
+        let leaders =
+            cx.leads(safety.view()).then(|| self.ordering.limit(cx, safety, pacemaker, self.supply()));
+        let executors = self.catch_up.executor().and_then(ExecutorHandle::limit);
+        let limits = requests.limits().into_iter().chain([leaders.flatten(), executors]);
+        self.limited.observe(self.cx.now, limits.flatten());
     }
 
     /// A node that is too old for its epoch takes no part in it. But it may be the only one with the checkpoint that began
@@ -445,7 +458,13 @@ impl Replica {
             Some(Next::Open(slot)) => {
                 let requests = self.fill_block(slot);
                 let is_backlogged = self.supply().has_full_block;
-                self.order(|ordering, env| ordering.build(env, slot, requests, is_backlogged))
+                self.order(|ordering, env| ordering.build(env, slot.0, requests, is_backlogged))
+            }
+            Some(Next::Ahead((view, parent))) => {
+                let executor = self.catch_up.executor_mut().expect("a node that can vote is live");
+                let on_branch = self.ordering.is_on_branch(executor, parent);
+                let requests = self.requests.fill_block(executor, on_branch, self.ordering.block_bytes());
+                self.order(|ordering, env| ordering.build(env, view, requests, true))
             }
         };
         if let Some(body) = body {

@@ -1,5 +1,6 @@
 //! What a node knows of itself and the others, for operators. None of it is proved.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use epochal_ledger::{Governance, MemberStatus, RollCall};
@@ -80,6 +81,9 @@ pub struct Status {
     pub history: HistoryStatus,
     /// The number of requests in the mempool.
     pub held_requests: usize,
+    /// For how many microseconds each limit has held requests back since the node started.
+    #[serde(default)]
+    pub limited_us: BTreeMap<String, u64>,
 }
 
 /// How safe the history is, as far as this node can tell.

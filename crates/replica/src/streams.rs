@@ -104,6 +104,11 @@ impl<T> SendQueue<T> {
         self.waiting.pop_front().map(|(.., message)| message)
     }
 
+    /// Whether no message waits.
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Takes out all that waits.
     pub fn drain(&mut self) -> impl Iterator<Item = T> {
         self.bytes = 0;

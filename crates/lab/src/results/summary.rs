@@ -38,6 +38,7 @@ pub struct Summary {
     pub cpu_us_per_transfer_per_validator: f64,
     pub max_rss_mib: f64,
     pub per_validator: PerValidator,
+    pub limited: BTreeMap<String, f64>,
     pub cosigner: CosignerShare,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statements_lag: Option<u64>,
@@ -181,6 +182,7 @@ impl Summary {
             cpu_us_per_transfer_per_validator: round(per_validator.cores * 1e6 / whole.settled_per_s, 2),
             max_rss_mib: most_mib(&usage, |used| used.peak_anonymous_kib),
             per_validator,
+            limited: limited(&usage, length),
             cosigner: CosignerShare {
                 cores: cosigner_cores,
                 cpu_us_per_transfer: round(cosigner_cores * 1e6 / whole.settled_per_s, 2),
@@ -266,6 +268,17 @@ fn transfers_per_signature(history: &History) -> f64 {
 fn mean_cores(usage: &[&Usage], length_us: f64, cpu_us: fn(&Usage) -> u64) -> f64 {
     let running: f64 = usage.iter().map(|used| used.presence).sum();
     round(usage.iter().copied().map(cpu_us).sum::<u64>() as f64 / length_us / running, 4)
+}
+
+/// The part of the time for which each limit held requests back, at the mean validator. There is one leader at a time, so
+/// its limits are summed over the validators.
+fn limited(usage: &[&Usage], length_us: f64) -> BTreeMap<String, f64> {
+    let mut parts = BTreeMap::<_, f64>::new();
+    for (name, &micros) in usage.iter().flat_map(|used| &used.limited_us) {
+        let among = if name.starts_with("leader_") { 1 } else { usage.len() };
+        *parts.entry(name).or_default() += micros as f64 / length_us / among as f64;
+    }
+    parts.into_iter().map(|(name, part)| (name.clone(), round(part, 2))).collect()
 }
 
 fn most_mib(usage: &[&Usage], kib: fn(&Usage) -> u64) -> f64 {

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::BufMut;
@@ -113,7 +114,7 @@ pub async fn carry(
         ended = inflow.grant(TrafficClass::Payloads) => ended,
         ended = inflow.grant(TrafficClass::Requests) => ended,
         ended = inflow.grant(TrafficClass::CatchUp) => ended,
-        ended = write(writer, &outbox, &flows.sent) => ended,
+        ended = write(writer, &outbox, flows) => ended,
         ended = read(reader, &inflow, &flows.received, deliver, report) => ended,
     };
     error
@@ -206,22 +207,37 @@ async fn read(
     }
 }
 
-async fn write(mut stream: impl AsyncWrite + Unpin, outbox: &Outbox, flow: &Flow) -> io::Result<Infallible> {
+async fn write(
+    mut stream: impl AsyncWrite + Unpin,
+    outbox: &Outbox,
+    flows: &Flows,
+) -> io::Result<Infallible> {
     let (mut idle, mut in_turn) = (IdleTimer::new(LINK_HEARTBEAT), 0);
     loop {
         let next = async {
             loop {
-                match outbox.take(flow) {
-                    batch if batch.is_empty() => outbox.changed().await,
-                    batch => break batch,
+                match outbox.take(&flows.sent) {
+                    batch if !batch.is_empty() => break batch,
+                    _ if outbox.is_empty() => outbox.changed().await,
+                    _ => timed(outbox.changed(), &flows.without_credit_us).await,
                 }
             }
         };
         let batch = idle.limit(next).await.unwrap_or_else(|| Head::Heartbeat.encode().into());
-        stream.write_all(&batch).await?;
-        stream.flush().await?;
+        let written = async {
+            stream.write_all(&batch).await?;
+            stream.flush().await
+        };
+        timed(written, &flows.writing_us).await?;
         take_turns(&mut in_turn, batch.len()).await;
     }
+}
+
+async fn timed<T>(wait: impl Future<Output = T>, micros: &AtomicU64) -> T {
+    let began = Instant::now();
+    let outcome = wait.await;
+    micros.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
+    outcome
 }
 
 async fn take_turns(in_turn: &mut usize, bytes: usize) {

@@ -97,6 +97,11 @@ impl Outbox {
         batch
     }
 
+    /// Whether no message waits, with or without credit.
+    pub fn is_empty(&self) -> bool {
+        self.shared.streams.lock().iter().all(|stream| stream.queue.is_empty())
+    }
+
     /// Waits until [`Self::take`] may have more.
     pub async fn changed(&self) {
         self.shared.has_more.notified().await;

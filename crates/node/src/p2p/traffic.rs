@@ -26,6 +26,12 @@ pub struct Flows {
     pub received: Flow,
     /// Messages for a connected peer that was too far behind in reading.
     pub dropped: AtomicU64,
+    /// For how many microseconds links have had messages and no credit for them, summed over the links.
+    #[serde(skip)]
+    pub without_credit_us: AtomicU64,
+    /// The same for the time that they have waited for their sockets to take more.
+    #[serde(skip)]
+    pub writing_us: AtomicU64,
 }
 
 /// The counts for one direction.
@@ -44,6 +50,14 @@ impl Traffic {
             Channel::Consensus => &self.consensus,
             Channel::Bulk => &self.bulk,
         }
+    }
+}
+
+impl Flows {
+    /// For how many microseconds each of the links' limits has held messages back.
+    pub fn limited_us(&self) -> [(String, u64); 2] {
+        [("link_credit", &self.without_credit_us), ("link_socket", &self.writing_us)]
+            .map(|(name, micros)| (name.into(), micros.load(Relaxed)))
     }
 }
 

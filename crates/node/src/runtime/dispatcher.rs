@@ -196,6 +196,7 @@ impl Caller {
         match self.ask(call).await.answer {
             Ok(Response::Status(mut status)) => {
                 self.dispatcher.stalls.amend(&mut status);
+                status.limited_us.extend(self.dispatcher.peers.traffic.consensus.limited_us());
                 status.trouble = status.trouble.take().or_else(|| self.dispatcher.cosigner.advice(&status));
                 Some(status)
             }

@@ -23,8 +23,8 @@ pub(crate) struct BlockBody {
 
 impl BlockBody {
     /// Encodes the requests, and erasure codes them if there are relays.
-    pub fn new(requests: Vec<Request>, relays: Relays) -> Self {
-        let payload = Payload::new(&requests);
+    pub fn new(requests: &[Request], relays: Relays) -> Self {
+        let payload = Payload::new(requests);
         let shards = relays.shards_for(payload.bytes().len()).map(|total| {
             meter::note(Usage::ErasureCode(payload.bytes().len()));
             Shards::encode(payload.bytes(), total)
@@ -39,6 +39,6 @@ impl BlockBody {
     }
 
     pub fn empty() -> Self {
-        Self::new(Vec::new(), Relays::default())
+        Self::new(&[], Relays::default())
     }
 }

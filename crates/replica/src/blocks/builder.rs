@@ -3,11 +3,13 @@
 //! At a high rate a worker does that. At a low one the ordering thread does, because it has the time, and handing the
 //! work over would add a wait for a processor to every block, just where processors are scarce.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{Request, Time};
+use epochal_protocol::{Request, Time, View};
 
-use super::body::{BlockBody, Slot};
+use super::body::BlockBody;
 use super::relays::Relays;
 use crate::job::Work;
 use crate::outbox::Outbox;
@@ -17,116 +19,149 @@ use crate::outbox::Outbox;
 const INLINE_BYTES_PER_MS: u128 = 8 << 10;
 /// Every worker may be in the middle of a slow check. A leader that waited for one would fall silent, and be timed out.
 const WORKER_PATIENCE: Duration = Duration::from_millis(50);
+/// Building a block takes longer than signing it, so at the highest rates several are built at once.
+const MAX_BODIES: usize = 3;
 
 /// Whether the ordering thread should itself encode so many bytes, where payloads follow one another at this pace.
 pub(crate) fn is_built_inline(bytes: usize, pace: Duration) -> bool {
     bytes as u128 <= INLINE_BYTES_PER_MS * pace.as_millis()
 }
 
-/// Builds one block at a time. A body is good only for the slot that it was built for, since its requests were chosen
-/// on that branch. If the leader moves on meanwhile it is dropped, and those who forwarded its requests send them again.
+/// Builds a view's bodies, and gives them out in the order in which they were begun. A body is good only for its view, since its
+/// requests were chosen on that branch. If the leader moves on meanwhile it is dropped, and those who forwarded its requests send
+/// them again.
 #[derive(Debug, Default)]
 pub(crate) struct BlockBuilder {
-    /// The latest slot that was given to a worker, and its body once that is back.
-    handed_over: Option<(Slot, Option<BlockBody>)>,
-    /// Until it is back: when to give up on the worker, and what to build it from.
-    fallback: Option<(Time, Vec<Request>, Relays)>,
+    view: View,
+    /// Each under its ticket.
+    bodies: BTreeMap<u64, Stage>,
+    tickets: u64,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// With a worker, which is given up on when it is `due`.
+    Building {
+        due: Time,
+        requests: Arc<Vec<Request>>,
+        relays: Relays,
+    },
+    Built(BlockBody),
 }
 
 impl BlockBuilder {
     /// Returns the body, unless a worker is building it. Blocks follow one another at this `pace`.
     pub fn build(
         &mut self,
-        slot: Slot,
+        view: View,
         requests: Vec<Request>,
         relays: Relays,
         now: Time,
         pace: Duration,
         out: &mut Outbox,
     ) -> Option<BlockBody> {
-        let bytes: usize = requests.iter().map(Request::weight).sum();
-        if is_built_inline(bytes, pace) {
-            return Some(BlockBody::new(requests, relays));
+        if std::mem::replace(&mut self.view, view) != view {
+            self.clear();
         }
-        self.handed_over = Some((slot, None));
-        self.fallback = Some((now + WORKER_PATIENCE, requests.clone(), relays.clone()));
-        out.wake_at(now + WORKER_PATIENCE);
-        out.work(Work::Build(slot, requests, relays));
+        let bytes: usize = requests.iter().map(Request::weight).sum();
+        if self.bodies.is_empty() && is_built_inline(bytes, pace) {
+            return Some(BlockBody::new(&requests, relays));
+        }
+        let (due, requests) = (now + WORKER_PATIENCE, Arc::new(requests));
+        self.tickets += 1;
+        out.wake_at(due);
+        out.work(Work::Build(self.tickets, requests.clone(), relays.clone()));
+        self.bodies.insert(self.tickets, Stage::Building { due, requests, relays });
         None
     }
 
+    /// Drops every body. No ticket is ever used again, so a worker's late result is dropped too.
+    pub fn clear(&mut self) {
+        self.bodies.clear();
+    }
+
     /// Takes a worker's result.
-    pub fn on_built(&mut self, slot: Slot, body: BlockBody) {
-        if self.has_begun(slot) {
-            (self.handed_over, self.fallback) = (Some((slot, Some(body))), None);
+    pub fn on_built(&mut self, ticket: u64, body: BlockBody) {
+        if let Some(stage) = self.bodies.get_mut(&ticket) {
+            *stage = Stage::Built(body);
         }
     }
 
-    /// Builds the body for this slot here, if its worker is late.
-    pub fn hurry(&mut self, slot: Slot, out: &mut Outbox) {
-        if self.has_begun(slot)
-            && let Some((_, requests, relays)) = self.fallback.take_if(|(due, ..)| out.poll(*due))
-        {
-            self.on_built(slot, BlockBody::new(requests, relays));
+    /// Whether a body for this view is with a worker, or is back and has not been taken.
+    pub fn has_begun(&self, view: View) -> bool {
+        self.view == view && !self.bodies.is_empty()
+    }
+
+    /// Whether another body may be begun behind those.
+    pub fn has_room(&self) -> bool {
+        self.bodies.len() < MAX_BODIES
+    }
+
+    /// The oldest body of this view, if it is back. If its worker is late, it is built here.
+    pub fn take(&mut self, view: View, out: &mut Outbox) -> Option<BlockBody> {
+        let oldest = self.bodies.first_entry()?;
+        if self.view != view || matches!(oldest.get(), Stage::Building { due, .. } if !out.poll(*due)) {
+            return None;
         }
-    }
-
-    /// Whether the body for this slot is with a worker, or is back and has not been taken.
-    pub fn has_begun(&self, slot: Slot) -> bool {
-        self.handed_over.as_ref().is_some_and(|(begun, _)| *begun == slot)
-    }
-
-    /// The body that was begun for this slot, if it is back.
-    pub fn take(&mut self, slot: Slot) -> Option<BlockBody> {
-        self.handed_over.take_if(|(begun, body)| *begun == slot && body.is_some())?.1
+        Some(match oldest.remove() {
+            Stage::Building { requests, relays, .. } => BlockBody::new(&requests, relays),
+            Stage::Built(body) => body,
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{
-        BlockId, BlockRef, Height, NetworkId, Position, PublicKey, SeededRng, Time, View,
-    };
-    use rand::SeedableRng;
+    use epochal_protocol::PublicKey;
 
     use super::*;
     use crate::Action;
     use crate::job::Finding;
     use crate::mempool::proposal_queue::tests::transfers;
+    use crate::testing::{Fixture, millis};
 
-    fn slot(view: u64) -> Slot {
-        (View(view), BlockRef { height: Height(1), id: BlockId::ZERO })
-    }
-
-    /// Builds a block of 160 KB, and returns it and whether a worker was asked to.
-    fn build(builder: &mut BlockBuilder, slot: Slot, pace_ms: u64) -> (BlockBody, bool) {
-        let mut out = Outbox::new(NetworkId::ZERO, SeededRng::seed_from_u64(0), Position(0), Time(0));
-        let (requests, relays) = (transfers(0, 0..4, 1000), Relays::for_everyone(vec![PublicKey::ZERO; 6]));
-        if let Some(body) =
-            builder.build(slot, requests, relays, Time(0), Duration::from_millis(pace_ms), &mut out)
-        {
-            return (body, false);
+    /// Builds a block of 160 KB from one client. Returns it, and its ticket if a worker was asked to.
+    fn build(builder: &mut BlockBuilder, view: u64, client: u8, pace_ms: u64) -> (BlockBody, Option<u64>) {
+        let Fixture { cx, mut out, .. } = Fixture::new();
+        let (requests, relays) =
+            (transfers(client, 0..4, 1000), Relays::for_everyone(vec![PublicKey::ZERO; 6]));
+        if let Some(body) = builder.build(View(view), requests, relays, cx.now, millis(pace_ms), &mut out) {
+            return (body, None);
         }
         let Some(Action::Work(job)) = out.take_actions().pop() else { panic!("no job") };
-        let Finding::Built(_, body) = job.run().finding else { panic!("another job") };
-        (body, true)
+        let Finding::Built(ticket, body) = job.run().finding else { panic!("another job") };
+        (body, Some(ticket))
     }
 
     #[test]
     fn a_worker_builds_a_block_only_if_the_rate_is_high_and_makes_the_same_one() {
-        let [slow, fast] = [100, 10].map(|pace_ms| build(&mut BlockBuilder::default(), slot(1), pace_ms));
-        assert_eq!((slow.1, fast.1), (false, true));
+        let [slow, fast] = [100, 10].map(|pace_ms| build(&mut BlockBuilder::default(), 1, 0, pace_ms));
+        assert_eq!((slow.1.is_some(), fast.1.is_some()), (false, true));
         assert_eq!(slow.0.shards.unwrap().coding(), fast.0.shards.unwrap().coding());
     }
 
     #[test]
-    fn a_body_that_comes_back_late_is_not_taken_for_a_later_slot() {
-        let mut builder = BlockBuilder::default();
-        let [late, wanted] = [1, 2].map(|view| build(&mut builder, slot(view), 10).0);
-        builder.on_built(slot(1), late);
-        assert!(builder.take(slot(2)).is_none() && builder.has_begun(slot(2)));
-        builder.on_built(slot(2), wanted);
-        assert!(builder.take(slot(1)).is_none() && builder.take(slot(2)).is_some());
-        assert!(!builder.has_begun(slot(2)));
+    fn a_body_that_comes_back_late_is_not_taken_for_a_later_view() {
+        let (mut builder, out) = (BlockBuilder::default(), &mut Fixture::new().out);
+        let [late, wanted] = [1, 2].map(|view| build(&mut builder, view, 0, 10));
+        builder.on_built(late.1.unwrap(), late.0);
+        assert!(builder.take(View(2), out).is_none() && builder.has_begun(View(2)));
+        builder.on_built(wanted.1.unwrap(), wanted.0);
+        assert!(builder.take(View(1), out).is_none() && builder.take(View(2), out).is_some());
+        assert!(!builder.has_begun(View(2)));
+    }
+
+    #[test]
+    fn bodies_that_are_built_at_once_are_taken_in_the_order_in_which_they_were_begun() {
+        let (mut builder, out) = (BlockBuilder::default(), &mut Fixture::new().out);
+        let built =
+            [(0, 10), (1, 100), (2, 10)].map(|(client, pace_ms)| build(&mut builder, 1, client, pace_ms));
+        let hashes = built.each_ref().map(|(body, _)| body.hash);
+        assert!(!builder.has_room());
+        for (body, ticket) in built.into_iter().rev() {
+            assert!(builder.take(View(1), out).is_none());
+            builder.on_built(ticket.unwrap(), body);
+        }
+        assert_eq!([(); 3].map(|()| builder.take(View(1), out).unwrap().hash), hashes);
     }
 }

@@ -15,6 +15,7 @@ use epochal_protocol::{
 
 use super::command::{Command, Fatal, Query};
 use super::replay_pace::ReplayPace;
+use crate::bottleneck::Limit;
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
 use crate::{Milestone, Task, limits};
@@ -309,6 +310,11 @@ impl ExecutorHandle {
     /// Whether new blocks must wait, for dirty pages to be written or for the executor to catch up.
     pub fn is_congested(&self) -> bool {
         self.is_cache_congested || self.running.len() >= limits::RUNNING_BLOCKS
+    }
+
+    /// Whether a block waits behind the one that is being executed.
+    pub fn limit(&self) -> Option<Limit> {
+        (self.running.len() > 1).then_some(Limit::Executor)
     }
 
     /// How many pages our next block may change.

@@ -13,6 +13,7 @@ use epochal_protocol::{Entry, Payload, Position, Request, RequestId, Time, Verif
 
 use super::pool::{Pool, units};
 use super::window::Window;
+use crate::bottleneck::Limit;
 use crate::call::ByConnection;
 use crate::job::{Checker, Work};
 use crate::outbox::Outbox;
@@ -35,6 +36,8 @@ pub(crate) struct Mempool {
     pool: Pool,
     window: Window,
     announced: Credit,
+    /// Whether the window kept anything back when requests were last forwarded.
+    is_window_full: bool,
     next_review: Time,
     reviews_all: bool,
 }
@@ -67,6 +70,16 @@ impl Mempool {
     /// How many units a second get into blocks, if they are queueing for that.
     pub fn rate_of_queue(&self, now: Time) -> Option<usize> {
         self.window.rate_of_queue(now, self.unplaced())
+    }
+
+    /// What is holding requests back. Clients never use quite all of their credit, since some is on its way to them.
+    pub fn limits(&self) -> [Option<Limit>; 3] {
+        [
+            (4 * (self.unplaced() + self.pool.uncommitted()) > 3 * self.announced.units)
+                .then_some(Limit::Credit),
+            (self.unchecked_units >= limits::CHECK_BATCH).then_some(Limit::Admission),
+            (self.is_window_full && self.pool.has_queued()).then_some(Limit::ForwardWindow),
+        ]
     }
 
     /// The units that have been taken in and are in no block.
@@ -202,6 +215,7 @@ impl Mempool {
                 batch.push(request);
             }
             if batch.is_empty() {
+                self.is_window_full = self.pool.has_queued();
                 return messages;
             }
             let requests = Payload::new(&batch);

@@ -14,6 +14,7 @@ use super::admission::{Mempool, Unchecked};
 use super::forwarder::{Forwarder, Leader};
 use super::overdue::{OverdueRequests, OverdueSender};
 use super::proposal_queue::{CheckedBatch, ProposalQueue};
+use crate::bottleneck::Limit;
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, ReceiptBatch};
 use crate::job::{Checker, Work};
@@ -379,6 +380,11 @@ impl Requests {
         self.has_overdue
     }
 
+    /// What is holding back the requests of this node's own clients.
+    pub fn limits(&self) -> [Option<Limit>; 3] {
+        self.mempool.limits()
+    }
+
     pub fn is_queue_unused(&self) -> bool {
         self.proposal_queue.is_unused()
     }
@@ -393,7 +399,9 @@ impl Requests {
         let queue = &self.proposal_queue;
         Supply {
             has_full_block: queue.has_full_block(),
+            ready_bytes: queue.ready_bytes(),
             has_ready: queue.has_ready() || self.overdue.has_ready(),
+            has_waiting_job: queue.has_waiting_job(),
             is_checking: queue.is_checking(),
             awaits_first_check: queue.awaits_first_check(),
             awaits_first_overdue: self.overdue.awaits_first_offer(),

@@ -10,7 +10,8 @@ use epochal_consensus::{BlockSizeLimit, BlockTree, Counted, Safety, ViewCertific
 use epochal_ledger::Execution;
 use epochal_protocol::{
     Block, BlockId, BlockRef, Checkpoint, CommitProof, Equivocation, Evidence, Height, Invalid, LedgerHead,
-    Payload, Position, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, Vote,
+    Payload, Position, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, View,
+    Vote,
 };
 
 use super::carryover::Carryover;
@@ -28,6 +29,7 @@ use crate::blocks::{
     self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, Parcel, PendingBlocks, RelayDuty,
     Relays, Shard, Shortfall, Slot, Verdict,
 };
+use crate::bottleneck::Limit;
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, Fatal};
 use crate::job::Work;
@@ -74,6 +76,8 @@ pub(crate) enum Next {
     Built(BlockBody),
     /// It may carry requests, and should be [built](Orderer::build) now.
     Open(Slot),
+    /// The body for this slot has been begun, and our own queue can fill another behind it.
+    Ahead(Slot),
 }
 
 /// Owns the blocks above the last commit, and this node's part in certifying them.
@@ -82,6 +86,7 @@ pub(crate) struct Orderer {
     carryover: Carryover,
     shortfall: Shortfall,
     block_size: BlockSizeLimit,
+    builder: BlockBuilder,
     budget: ViewBudget,
     /// The process is about to stop.
     has_resigned: bool,
@@ -97,7 +102,6 @@ struct EpochState {
     unverified: Unverified,
     voter: Voter,
     proposer: Proposer,
-    builder: BlockBuilder,
     collector: Collector,
     lull: Lull,
     /// How often this node has sent its timeout in the present view.
@@ -123,7 +127,6 @@ impl EpochState {
             unverified: Unverified::default(),
             voter: Voter::new(safety),
             proposer: Proposer::default(),
-            builder: BlockBuilder::default(),
             collector: Collector::default(),
             lull: Lull::new(cx.now),
             timeouts_sent: 0,
@@ -140,6 +143,7 @@ impl Orderer {
             carryover: Carryover::default(),
             shortfall: Shortfall::default(),
             block_size: BlockSizeLimit::default(),
+            builder: BlockBuilder::default(),
             budget: ViewBudget::new(cx.seats()),
             has_resigned: false,
             is_checking_qc: false,
@@ -149,6 +153,7 @@ impl Orderer {
     /// Starts on the epoch that `cx` now names. The payloads that missed the close are kept.
     pub fn begin_epoch(&mut self, cx: &Context, safety: &Safety) {
         self.epoch = EpochState::new(cx, safety, None);
+        self.builder.clear();
         self.block_size.restore();
         self.budget.begin_epoch(cx.seats());
     }
@@ -199,9 +204,13 @@ impl Orderer {
         let supply = self.with_building(env, supply);
         let due = self.epoch.proposer.next_due(env.cx, env.safety, env.pacemaker.timing(), supply)?;
         let slot = self.open_slot(env);
-        if let Some(slot) = slot.filter(|&slot| self.epoch.builder.has_begun(slot)) {
-            self.epoch.builder.hurry(slot, env.out);
-            return self.epoch.builder.take(slot).map(Next::Built);
+        if let Some(slot) = slot
+            && self.builder.has_begun(view)
+        {
+            // On a fast network, a block that can take no more need not wait for those before it to be built.
+            let is_full = self.block_size.has_grown() && supply.ready_bytes >= self.block_bytes();
+            let ahead = (is_full && self.builder.has_room()).then_some(Next::Ahead(slot));
+            return self.builder.take(view, env.out).map(Next::Built).or(ahead);
         }
         env.out.poll(due).then(|| slot.map_or_else(|| Next::Built(BlockBody::empty()), Next::Open))
     }
@@ -219,7 +228,7 @@ impl Orderer {
 
     /// Requests that are being built into a block have left the queue, and still count as ready.
     fn with_building(&self, env: &Env, supply: Supply) -> Supply {
-        let is_building = self.open_slot(env).is_some_and(|slot| self.epoch.builder.has_begun(slot));
+        let is_building = self.open_slot(env).is_some_and(|(view, _)| self.builder.has_begun(view));
         Supply { has_ready: is_building || supply.has_ready, ..supply }
     }
 
@@ -227,19 +236,12 @@ impl Orderer {
     pub fn build(
         &mut self,
         env: &mut Env,
-        slot: Slot,
+        view: View,
         requests: Vec<Request>,
         is_backlogged: bool,
     ) -> Option<BlockBody> {
         let relays = Self::relays_for(env, requests.iter().map(Request::weight).sum(), is_backlogged);
-        self.epoch.builder.build(
-            slot,
-            requests,
-            relays,
-            env.cx.now,
-            env.pacemaker.timing().pace(env.cx),
-            env.out,
-        )
+        self.builder.build(view, requests, relays, env.cx.now, env.pacemaker.timing().pace(env.cx), env.out)
     }
 
     /// The relays for a payload of this weight.
@@ -255,8 +257,8 @@ impl Orderer {
         Choice { cx, peers, quickest, timeout, bytes, is_backlogged }.relays(&mut out.rng)
     }
 
-    pub fn on_built(&mut self, slot: Slot, body: BlockBody) {
-        self.epoch.builder.on_built(slot, body);
+    pub fn on_built(&mut self, ticket: u64, body: BlockBody) {
+        self.builder.on_built(ticket, body);
     }
 
     /// Signs the next block. `left` is the supply without it.
@@ -849,6 +851,23 @@ impl Orderer {
     /// The bytes of requests that our next block should carry.
     pub fn block_bytes(&self) -> usize {
         self.block_size.bytes().min(self.budget.for_term().block)
+    }
+
+    /// What our next block is waiting for, if we have a term in this view.
+    pub fn limit(
+        &self,
+        cx: &Context,
+        safety: &Safety,
+        pacemaker: &Pacemaker,
+        supply: Supply,
+    ) -> Option<Limit> {
+        let has_a_block = supply.ready_bytes >= self.block_bytes();
+        Some(match self.epoch.proposer.limit(cx, safety, pacemaker.timing(), supply)? {
+            Limit::Pace | Limit::Proposing if supply.has_waiting_job && !has_a_block => Limit::LeaderChecks,
+            Limit::Pace | Limit::Requests if self.builder.has_begun(safety.view()) => Limit::Proposing,
+            Limit::Pace if has_a_block => Limit::BlockSize,
+            limit => limit,
+        })
     }
 
     /// Shrinks an amount as much as blocks have had to shrink.

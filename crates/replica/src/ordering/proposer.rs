@@ -12,6 +12,7 @@ use super::slew;
 use super::timing::Timing;
 use super::view_budget::TermBudget;
 use crate::blocks::{BlockBody, Parcel, Shards, is_long_stall};
+use crate::bottleneck::Limit;
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
 use crate::peers::{MAX_ROUND_TRIP, Peers};
@@ -79,9 +80,13 @@ struct Term {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Supply {
     pub has_full_block: bool,
+    /// The weight of the requests that have been checked.
+    pub ready_bytes: usize,
     pub has_ready: bool,
     /// More will be ready soon.
     pub is_checking: bool,
+    /// A whole job of requests has yet to begin being checked.
+    pub has_waiting_job: bool,
     /// Nothing has been checked yet for this term.
     pub awaits_first_check: bool,
     /// Overdue requests are listed, and no block of this term could take any.
@@ -318,6 +323,20 @@ impl Proposer {
         };
         let due = previous + wait;
         Some(if has_own_qc && supply.lets_term_end(term) { term.ends.min(due) } else { due })
+    }
+
+    /// What the next block is waiting for, if a term has begun.
+    pub fn limit(&self, cx: &Context, safety: &Safety, timing: &Timing, supply: Supply) -> Option<Limit> {
+        let term = self.term.as_ref()?;
+        let reasons = [
+            (term.is_full(), Limit::ViewBudget),
+            (term.is_over, Limit::LeaderChange),
+            (term.unsigned.is_some(), Limit::Proposing),
+            (self.next_due(cx, safety, timing, supply).is_none(), Limit::BlocksInFlight),
+            (supply.has_ready, Limit::Pace),
+            (supply.is_checking, Limit::LeaderChecks),
+        ];
+        Some(reasons.into_iter().find(|(applies, _)| *applies).map_or(Limit::Requests, |(_, limit)| limit))
     }
 
     /// The parent of the next block, if that block may carry requests.

@@ -253,7 +253,7 @@ impl Replica {
                 }
             }
             Finding::Batch(batch) => self.requests.on_batch_checked(batch),
-            Finding::Built(slot, body) => self.ordering.on_built(slot, body),
+            Finding::Built(ticket, body) => self.ordering.on_built(ticket, body),
             Finding::ForHub(checked) => self.lanes.hub.on_checked(checked),
             Finding::Cut(body) => self.spread_batch(body),
             Finding::Lanes(verdicts) => {

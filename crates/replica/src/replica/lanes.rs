@@ -64,7 +64,7 @@ impl Replica {
             let bytes = requests.iter().map(Request::weight).sum();
             let relays = self.order(|_, env| crate::ordering::Orderer::relays_for(env, bytes, false));
             match blocks::is_built_inline(bytes, pace) {
-                true => self.spread_batch(BlockBody::new(requests, relays)),
+                true => self.spread_batch(BlockBody::new(&requests, relays)),
                 false => self.out.work(Work::Cut(requests, relays)),
             }
         }

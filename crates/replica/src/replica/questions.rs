@@ -202,6 +202,7 @@ impl Replica {
                 archives: self.catch_up.archives(),
             },
             held_requests: self.requests.held(),
+            limited_us: self.limited.by_name(),
         }
     }
 

@@ -113,6 +113,7 @@ pub fn gather(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> Registry
     registry.register("build", "The software and its network", Info::new(about));
     dispatcher.metrics.register(&mut registry);
     register_credit(&mut registry, &dispatcher.credit);
+    register_limits(&mut registry, status);
     register_seats(&mut registry, status);
     register_versions(&mut registry, dispatcher, status);
     register_traffic(&mut registry, &dispatcher.peers.traffic);
@@ -128,6 +129,14 @@ fn register_credit(registry: &mut Registry, pools: &Pools) {
     }
     registry.register("credit_capacity", "The credit that is divided among clients' connections", capacity);
     registry.register("credit_used", "The credit that their unanswered calls hold", used);
+}
+
+fn register_limits(registry: &mut Registry, status: &Status) {
+    let seconds = Family::<[(&str, String); 1], Counter<f64, AtomicU64>>::default();
+    for (name, &micros) in &status.limited_us {
+        seconds.get_or_create(&[("limit", name.clone())]).inc_by(micros as f64 / 1e6);
+    }
+    registry.register("limited_seconds", "The time for which each limit has held requests back", seconds);
 }
 
 fn labels_of(member: MemberId, status: &Status) -> [(&'static str, String); 2] {

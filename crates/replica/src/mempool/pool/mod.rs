@@ -83,6 +83,11 @@ impl Pool {
         self.queued + self.sent
     }
 
+    /// Whether anything waits to go to the leader.
+    pub fn has_queued(&self) -> bool {
+        self.queued > 0
+    }
+
     /// What is in blocks that are not yet committed.
     pub fn uncommitted(&self) -> usize {
         self.placed

@@ -4,31 +4,45 @@
 //! a block would cost every validator a signature check.
 
 use std::collections::HashSet;
+use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, Time, Verified};
+use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, Time};
+use foldhash::fast::FixedState;
 
+use super::grouping::grouped;
 use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
-use crate::mempool::name::{Name, name};
+use crate::mempool::name::name;
 
 /// The names of the requests that have been verified for one term. The jobs of that term share it, and the ordering
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
+///
+/// Jobs take turns at the lock, so each name is hashed beforehand, and only its secret digest is kept. Two collide in about one
+/// of 10^8 of the fullest terms, and the second request then waits for the next leader.
 #[derive(Clone, Debug)]
-pub(super) struct VerifiedNames(Arc<Mutex<HashSet<Name, SecretSeed>>>);
+pub(super) struct VerifiedNames {
+    seed: u64,
+    digests: Arc<Mutex<HashSet<u64, FixedState>>>,
+}
 
 impl VerifiedNames {
     pub fn new(seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(HashSet::with_hasher(SecretSeed(seed)))))
+        Self { seed, digests: Arc::default() }
+    }
+
+    fn digest(&self, request: &Request) -> u64 {
+        SecretSeed(self.seed).hash_one(name(request))
     }
 
     /// Adds the names of requests that are known to be valid, and returns true, unless most of them are there already.
     pub fn add_if_mostly_new(&self, requests: &[Request]) -> bool {
+        let digests = Vec::from_iter(requests.iter().map(|request| self.digest(request)));
         let mut names = self.lock();
-        let repeats = requests.iter().filter(|request| names.contains(&name(request))).count();
+        let repeats = digests.iter().filter(|digest| names.contains(digest)).count();
         let is_mostly_new = 2 * repeats < requests.len();
         if is_mostly_new {
-            names.extend(requests.iter().map(name));
+            names.extend(digests);
         }
         is_mostly_new
     }
@@ -37,8 +51,8 @@ impl VerifiedNames {
         self.lock().clear();
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashSet<Name, SecretSeed>> {
-        self.0.lock().expect("a worker that panics stops the node")
+    fn lock(&self) -> MutexGuard<'_, HashSet<u64, FixedState>> {
+        self.digests.lock().expect("a worker that panics stops the node")
     }
 }
 
@@ -70,16 +84,23 @@ impl BatchCheck {
     }
 
     pub fn run(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> CheckedBatch {
-        let names = self.names.lock();
         // The costly ones were set apart when they came.
-        let is_wanted = |request: &&Request| !request.is_costly() && !names.contains(&name(request));
-        let unseen = self.requests().filter(is_wanted).cloned().collect();
+        let wanted = grouped(&Vec::from_iter(self.requests().filter(|request| !request.is_costly())));
+        let mut named =
+            Vec::from_iter(wanted.into_iter().map(|request| (self.names.digest(request), request)));
+        let names = self.names.lock();
+        named.retain(|(digest, _)| !names.contains(digest));
         drop(names);
+        let (digests, unseen): (Vec<_>, _) =
+            named.into_iter().map(|(digest, request)| (digest, request.clone())).unzip();
 
-        let verified = Request::verify_each_with(unseen, network, verifier, rng).into_iter().flatten();
+        let verified = Request::verify_each_with(unseen, network, verifier, rng);
+        let valid =
+            verified.into_iter().zip(digests).filter_map(|(request, digest)| Some((request.ok()?, digest)));
         let mut names = self.names.lock();
-        let fresh =
-            Vec::from_iter(verified.map(Verified::into_inner).filter(|request| names.insert(name(request))));
+        let fresh = Vec::from_iter(
+            valid.filter(|(_, digest)| names.insert(*digest)).map(|(request, _)| request.into_inner()),
+        );
         drop(names);
 
         let bytes = fresh.iter().map(Request::weight).sum();
@@ -95,6 +116,6 @@ impl BatchCheck {
 impl CheckedBatch {
     /// Whether it was checked against these names, and not those of an earlier term.
     pub(super) fn is_from(&self, names: &VerifiedNames) -> bool {
-        Arc::ptr_eq(&self.names.0, &names.0)
+        Arc::ptr_eq(&self.names.digests, &names.digests)
     }
 }

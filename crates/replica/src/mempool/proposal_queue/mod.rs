@@ -6,6 +6,7 @@
 //! Nothing here is precious: whoever forwarded a request holds it until it has an entry.
 
 mod check;
+mod grouping;
 mod secret_seed;
 mod unchecked;
 
@@ -38,7 +39,9 @@ const FULL_BATCH: usize = 256;
 pub(crate) const FULL_BLOCK_BYTES: usize = 512 << 10;
 /// A request for one transfer is over twice this long, and can change two pages of accounts.
 const BYTES_PER_PAGE: usize = 64;
-const MAX_JOBS: usize = 3;
+/// Jobs at once, until the block size limit grows with the rate. Their number and size then grow as much. Each job's result waits
+/// for a turn of the ordering thread, so any fixed amount in flight would cap the rate. See journal 1320.
+const JOBS: usize = 3;
 /// What is checked further ahead than this is wasted if the view fails.
 const BLOCKS_AHEAD: usize = 4;
 
@@ -48,6 +51,8 @@ pub(crate) struct ProposalQueue {
     unchecked: Unchecked,
     /// When anything was last pushed.
     since: Option<Time>,
+    /// The block size limit, as it was last given.
+    block_bytes: usize,
     jobs: usize,
     /// The requests in those of the jobs that began after the queue was last cleared.
     checking: usize,
@@ -165,9 +170,14 @@ impl ProposalQueue {
         !self.ready.is_empty() || !self.ready_costly.is_empty() || self.has_carried()
     }
 
+    /// Whether a whole job of requests has yet to be begun.
+    pub fn has_waiting_job(&self) -> bool {
+        self.unchecked.len() >= self.grown(limits::CHECK_BATCH)
+    }
+
     /// Whether a block made now would be large enough that waiting for more saves nothing.
     pub fn has_full_block(&self) -> bool {
-        self.ready_bytes >= FULL_BLOCK_BYTES
+        self.ready_bytes >= FULL_BLOCK_BYTES.max(self.block_bytes / 2)
     }
 
     /// Adds requests to those `taken` until they weigh `room`, and leaves out those that are `skipped`. A carried payload is
@@ -264,13 +274,15 @@ impl ProposalQueue {
         out: &mut Outbox,
     ) {
         self.unchecked.set_seats(cx.seats());
+        self.block_bytes = block_bytes;
         // Blocks shrink when views fail, and a term then has few. What has been checked is served in order, so a member that
         // forwarded early could fill them all.
-        let blocks_ahead = if block_bytes < FULL_BLOCK_BYTES { 1 } else { BLOCKS_AHEAD };
+        let (blocks_ahead, most_jobs) =
+            if block_bytes < FULL_BLOCK_BYTES { (1, 1) } else { (BLOCKS_AHEAD, self.grown(JOBS)) };
         while self.unchecked.len() > 0
-            && self.jobs < MAX_JOBS.min(blocks_ahead)
+            && self.jobs < most_jobs
             && self.ready_bytes < blocks_ahead * block_bytes
-            && (self.unchecked.len() >= FULL_BATCH || out.poll(self.next_check))
+            && (self.unchecked.len() >= self.grown(FULL_BATCH) || out.poll(self.next_check))
         {
             self.next_check = cx.now + pace / 8;
             let check = self.next_job(cx.now, block_bytes, &mut out.rng);
@@ -278,12 +290,18 @@ impl ProposalQueue {
         }
     }
 
+    /// Scales an amount by as much as the rate has raised the block size limit.
+    fn grown(&self, amount: usize) -> usize {
+        amount * self.block_bytes.max(FULL_BLOCK_BYTES) / FULL_BLOCK_BYTES
+    }
+
     fn next_job(&mut self, now: Time, room: usize, rng: &mut SeededRng) -> BatchCheck {
         self.jobs += 1;
         let names = self.names(rng).clone();
         let due = std::mem::replace(&mut self.next_due, now);
         self.running_due.push(due);
-        let check = BatchCheck { slices: self.unchecked.take(room), names, due };
+        let check =
+            BatchCheck { slices: self.unchecked.take(self.grown(limits::CHECK_BATCH), room), names, due };
         self.checking += check.requests().count();
         check
     }

@@ -113,16 +113,16 @@ impl Unchecked {
         self.requests -= dropped.iter().map(|slice| slice.range.len()).sum::<usize>();
     }
 
-    /// The requests for one job, of about `room` bytes at most. A batch that outlasts its member's turn is split, so a
+    /// The requests for one job: at `most` so many, of about `room` bytes. A batch that outlasts its member's turn is split, so a
     /// member gains nothing by sending large ones.
-    pub fn take(&mut self, room: usize) -> Vec<Slice> {
+    pub fn take(&mut self, most: usize, room: usize) -> Vec<Slice> {
         let (mut slices, mut count, mut bytes) = (Vec::new(), 0, 0);
-        while count < limits::CHECK_BATCH
+        while count < most
             && bytes < room
             && let Some((flow, credit, front)) = self.queue.peek_mut()
         {
             let turn = credit.div_ceil(self.seats);
-            let (slice, weight) = front.split_front(limits::CHECK_BATCH - count, turn.min(room - bytes));
+            let (slice, weight) = front.split_front(most - count, turn.min(room - bytes));
             if front.range.is_empty() {
                 self.queue.pop();
             }

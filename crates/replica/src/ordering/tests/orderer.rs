@@ -9,6 +9,8 @@ use crate::testing::{Fixture, millis, node, voting_key};
 
 const NO_REQUESTS: Supply = Supply {
     has_full_block: false,
+    ready_bytes: 0,
+    has_waiting_job: false,
     has_ready: false,
     is_checking: false,
     awaits_first_check: false,

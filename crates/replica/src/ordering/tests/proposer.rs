@@ -15,6 +15,8 @@ use crate::{Action, Message};
 const TERM: Duration = Duration::from_millis(100);
 const IDLE: Supply = Supply {
     has_full_block: false,
+    ready_bytes: 0,
+    has_waiting_job: false,
     has_ready: false,
     is_checking: false,
     awaits_first_check: false,
@@ -67,7 +69,7 @@ impl Scene {
     }
 
     fn propose(&mut self) -> Block {
-        self.propose_with(BlockBody::new(transfers(0, 0..1, 1), Relays::default()), None)
+        self.propose_with(BlockBody::new(&transfers(0, 0..1, 1), Relays::default()), None)
     }
 
     fn certify(&mut self, block: &Block) {
@@ -148,7 +150,7 @@ fn only_a_long_term_waits_for_checks_and_only_for_those_of_its_opening() {
 /// Whether a leader that has placed 100 requests in its term, with so many `waiting` at its end, reports a backlog.
 fn reports_backlog(waiting: usize) -> bool {
     let mut scene = Scene::new();
-    scene.propose_with(BlockBody::new(transfers(0, 0..100, 1), Relays::default()), None);
+    scene.propose_with(BlockBody::new(&transfers(0, 0..100, 1), Relays::default()), None);
     let mut poll = |after| {
         scene.fixture.advance(after);
         let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
@@ -185,7 +187,7 @@ fn the_first_block_after_the_close_keeps_the_pace_and_later_ones_are_a_hop_apart
     let (mut scene, closed) = (Scene::in_its_stride(), Supply { is_closed: true, ..READY });
     scene.fixture.cx.round_trip = millis(80);
     assert_eq!(scene.wait(closed), scene.wait(READY));
-    let body = BlockBody::new(transfers(0, 0..1, 1), Relays::default());
+    let body = BlockBody::new(&transfers(0, 0..1, 1), Relays::default());
     assert!(scene.propose_with(body, Some(HandoverBlock::AfterClose)).header().confirm);
     assert_eq!(scene.wait(closed), Some(millis(40)));
 }
@@ -196,7 +198,7 @@ fn a_carried_payload_is_due_at_once_and_its_header_goes_to_everyone_ahead_of_the
     assert_eq!(scene.wait(Supply { has_carried: true, ..READY }), Some(Duration::ZERO));
     let mut publish = |handover| {
         scene.propose_with(
-            BlockBody::new(transfers(0, 0..1, 1), Relays::for_everyone((1..4).map(node).collect())),
+            BlockBody::new(&transfers(0, 0..1, 1), Relays::for_everyone((1..4).map(node).collect())),
             handover,
         );
         let sent = scene.fixture.sent().into_iter();
@@ -209,8 +211,10 @@ fn a_carried_payload_is_due_at_once_and_its_header_goes_to_everyone_ahead_of_the
 #[test]
 fn a_carried_payload_that_is_sent_whole_has_its_header_sent_ahead_too() {
     let mut scene = Scene::in_its_stride();
-    scene
-        .propose_with(BlockBody::new(transfers(0, 0..1, 1), Relays::default()), Some(HandoverBlock::Carried));
+    scene.propose_with(
+        BlockBody::new(&transfers(0, 0..1, 1), Relays::default()),
+        Some(HandoverBlock::Carried),
+    );
     let sent = Vec::from_iter(scene.fixture.sent().into_iter().map(|(_, message)| message));
     assert!(matches!(sent[..], [Message::Header(_), Message::Block(_)]));
 }
@@ -219,7 +223,7 @@ fn a_carried_payload_that_is_sent_whole_has_its_header_sent_ahead_too() {
 fn a_term_ends_before_it_has_more_bytes_than_validators_vote_for() {
     let (mut scene, requests, mut bytes) = (Scene::new(), transfers(0, 0..40, 1024), 0);
     loop {
-        let block = scene.propose_with(BlockBody::new(requests.clone(), Relays::default()), None);
+        let block = scene.propose_with(BlockBody::new(&requests, Relays::default()), None);
         bytes += block.payload.bytes().len();
         assert!(bytes <= epochal_protocol::limits::MAX_VIEW_BYTES);
         if block.header().last {
