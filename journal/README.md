@@ -123,6 +123,7 @@ a transfer's. The files and types that they name may have moved.
 | 1214 | [Payers queue, anyone searches, and the ledger checks](1214-netting.md) | |
 | 1411 | [Python and Java open every key, and seal with libraries](1411-keys-and-bank-features-in-python-and-java.md) | |
 | 1400 | [Reading limits and the queue back](1400-reading-limits-back.md) | |
+| 1401 | [A service sees only its own](1401-a-service-sees-only-its-own.md) | |
 
 ## The log, the archive and catching up
 

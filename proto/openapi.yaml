@@ -45,6 +45,7 @@ paths:
               schema: {$ref: "#/components/schemas/ReceiptResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -69,6 +70,7 @@ paths:
               schema: {$ref: "#/components/schemas/ReceiptResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -94,6 +96,7 @@ paths:
               schema: {$ref: "#/components/schemas/BalanceResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -118,6 +121,7 @@ paths:
               schema: {$ref: "#/components/schemas/LogResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -142,6 +146,7 @@ paths:
               schema: {$ref: "#/components/schemas/StatementResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -167,6 +172,7 @@ paths:
               schema: {$ref: "#/components/schemas/FeedResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -192,6 +198,7 @@ paths:
               schema: {$ref: "#/components/schemas/AccountsResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -241,6 +248,7 @@ paths:
               schema: {$ref: "#/components/schemas/SequenceResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -289,6 +297,31 @@ paths:
               schema: {$ref: "#/components/schemas/RecordsResponse"}
         "400": {$ref: "#/components/responses/Rejected"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/get_currency:
+    post:
+      operationId: getCurrency
+      summary: Ask for an account's currency
+      description: |
+        It has no proof, and is for a credential that may only pay.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/GetCurrencyRequest"}
+            example: {account: "1", min_position: "1"}
+      responses:
+        "200":
+          description: The node's answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CurrencyResponse"}
+        "400": {$ref: "#/components/responses/Rejected"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -331,6 +364,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Failure"}
+    Forbidden:
+      description: "`FORBIDDEN`."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ProblemResponse"}
     NotFound:
       description: "`NOT_FOUND` or `NO_STATEMENTS`."
       content:
@@ -522,6 +560,16 @@ components:
           $ref: "#/components/schemas/Uint64"
           description: The highest position that the caller has seen. The answer is never older.
 
+    GetCurrencyRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        account:
+          $ref: "#/components/schemas/Uint64"
+        min_position:
+          $ref: "#/components/schemas/Uint64"
+          description: The highest position that the caller has seen. The answer is never older.
+
     ReceiptResponse:
       type: object
       required: [epoch, position, tag, receipt, outcome]
@@ -708,6 +756,18 @@ components:
           $ref: "#/components/schemas/Base64"
           description: A `Records`.
 
+    CurrencyResponse:
+      type: object
+      required: [epoch, position, currency]
+      properties:
+        epoch:
+          $ref: "#/components/schemas/Uint64"
+        position:
+          $ref: "#/components/schemas/Uint64"
+        currency:
+          type: string
+          description: Empty if there is no such account.
+
     DirectoryResponse:
       type: object
       required: [epoch, position, page]
@@ -800,6 +860,7 @@ components:
             - UNKNOWN_SENDER
             - WRONG_KEY
             - NOT_FOUND
+            - FORBIDDEN
             - NO_STATEMENTS
             - BEYOND_WINDOW
             - BUSY

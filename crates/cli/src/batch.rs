@@ -13,7 +13,7 @@ use crate::files;
 use crate::output::{Output, money};
 use crate::sending::SigningArgs;
 use crate::session::Session;
-use crate::values::parse_reference;
+use crate::values::{NAME_THE_CURRENCY, parse_reference};
 
 const COLUMNS: &[Column] = &[
     Column::required("from"),
@@ -42,8 +42,8 @@ pub struct Row {
     pub reference: Option<Reference>,
 }
 
-/// The accounts that a batch debits, each with its currency.
-pub type Payers = BTreeMap<AccountId, (Account, CurrencyStatus)>;
+/// The accounts that a batch debits, each with its currency. A credential that may only pay cannot read them.
+pub type Payers = BTreeMap<AccountId, (Option<Account>, CurrencyStatus)>;
 
 /// How many transfers there are, and their sum in each currency.
 pub struct Totals {
@@ -125,15 +125,15 @@ impl Batch {
         let ids = BTreeSet::from_iter(self.rows.iter().map(|row| row.from));
         let read = async |id| {
             let line = || self.rows.iter().find(|row| row.from == id).map_or(0, |row| row.line);
-            let account = session.account(id).await;
+            let account = session.payer(id).await;
             account.map(|it| (id, it)).with_context(|| format!("{}: line {}", unusable(&self.path), line()))
         };
         let accounts: Vec<_> = stream::iter(ids).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         let mut currencies = BTreeMap::new();
-        for code in BTreeSet::from_iter(accounts.iter().map(|(_, account)| account.currency)) {
+        for code in BTreeSet::from_iter(accounts.iter().map(|(_, (_, code))| *code)) {
             currencies.insert(code, session.currency(code).await?);
         }
-        Ok(accounts.into_iter().map(|(id, account)| (id, (account, currencies[&account.currency]))).collect())
+        Ok(accounts.into_iter().map(|(id, (account, code))| (id, (account, currencies[&code]))).collect())
     }
 
     /// `reference` makes the `nth` transfer's from the one that its row gives, if any.
@@ -151,12 +151,18 @@ impl Batch {
     }
 
     fn minor_units(&self, row: &Row, payers: &Payers) -> Result<u64, String> {
-        let Some(&(_, CurrencyStatus { currency, decimals, .. })) = payers.get(&row.from) else {
+        let Some(&(account, CurrencyStatus { currency, decimals, .. })) = payers.get(&row.from) else {
             return Ok(row.amount.as_minor().expect("the payer is read for any other amount"));
         };
         match row.currency {
             Some(stated) if stated != currency => {
                 Err(format!("the row says {stated}, but account {} is in {currency}", row.from))
+            }
+            None if account.is_none()
+                && row.amount.currency().is_none()
+                && row.amount.as_minor().is_none() =>
+            {
+                Err(NAME_THE_CURRENCY.into())
             }
             _ => self.amounts.minor_units(&row.amount, currency, decimals),
         }

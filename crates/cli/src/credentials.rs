@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow, ensure};
 use epochal_client::Options;
 use epochal_node::{Credential, Grant, Home, bank_credential_name};
-use epochal_protocol::{Hash, MemberId, PublicKey, Time};
+use epochal_protocol::{ClientId, Hash, MemberId, PublicKey, Time};
 use serde_json::json;
 
 use crate::files;
@@ -16,6 +16,32 @@ use crate::values::parse_deadline;
 
 /// How long a running node is given to apply an edit. It takes two seconds, unless it is still starting.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+const NO_ROLE: &str = "say which client it pays for, with --client NUMBER, or let it read every bank's accounts and payments, with --read-all";
+
+/// What a credential may do.
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub struct RoleArgs {
+    /// The client for which it pays. It sees only that client's receipts, and no account
+    #[arg(long, value_name = "NUMBER")]
+    client: Option<ClientId>,
+    /// Let it read every bank's accounts and payments, as a bank's gateway or auditor must
+    #[arg(long)]
+    read_all: bool,
+}
+
+impl RoleArgs {
+    fn is_given(&self) -> bool {
+        self.read_all || self.client.is_some()
+    }
+
+    /// The client to which it is confined, if any. Nothing reads all unless that is asked for.
+    pub fn client(&self) -> Result<Option<ClientId>> {
+        ensure!(self.is_given(), NO_ROLE);
+        Ok(self.client)
+    }
+}
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("action"))]
@@ -29,15 +55,17 @@ pub struct Args {
     #[arg(long, group = "action")]
     digest: Option<Hash>,
     /// Remove the credential, which also closes its connections
-    #[arg(long, group = "action", requires = "home", conflicts_with = "expires")]
+    #[arg(long, group = "action", requires = "home", conflicts_with_all = ["expires", "client", "read_all"])]
     revoke: bool,
     /// From when the token is refused: a duration such as 90days, or a date
     #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
     expires: Option<Time>,
     /// Whose it is. It is refused once the governors remove that member. By itself, this ties a credential that is listed
-    #[arg(long, value_name = "NUMBER", required_unless_present = "action", conflicts_with = "revoke")]
+    #[arg(long, value_name = "NUMBER", required_unless_present_any = ["action", "client", "read_all"], conflicts_with = "revoke")]
     member: Option<u32>,
-    /// Edit this node's config.toml, in place of printing the line for it. A credential with that name is replaced
+    #[command(flatten)]
+    role: RoleArgs,
+    /// Edit this node's config.toml, in place of printing the line for it. A credential with that name is replaced, and its role is kept
     #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
     home: Option<PathBuf>,
 }
@@ -56,10 +84,16 @@ impl Args {
             }
         }
         let grant = self.grant(listed)?;
+        let has_role = self.role.is_given() || listed.is_some();
+        let role = match grant.client {
+            Some(client) => format!("--client {client}"),
+            None if has_role => "--read-all".into(),
+            None => "--client NUMBER".into(),
+        };
         if let Some(path) = &self.out {
             let key = key_in(path)?;
             output.remark(format_args!(
-                "To let it in at every bank, run `epochal member add-credential {key}`."
+                "To let it in at every bank, run `epochal member add-credential {key} {role}`."
             ));
         }
         if listed.is_some_and(|old| old.digest != grant.digest) {
@@ -74,10 +108,14 @@ impl Args {
                     );
                 }
                 format!(
-                    "Listed {name:?}. Other nodes can list the same credential with --member NUMBER --digest {}",
+                    "Listed {name:?}. Other nodes can list the same credential with --member NUMBER {role} --digest {}",
                     grant.digest
                 )
             }
+            None if !has_role => format!(
+                "Nothing lists it yet. To have one node list it, give --home DIR {role} --digest {}",
+                grant.digest
+            ),
             None => {
                 output
                     .remark("Add this to the node's config.toml, or its second line if that table is there:");
@@ -92,11 +130,17 @@ impl Args {
         )
     }
 
-    /// A credential that replaces the `listed` one keeps its member, so that a renewal never outlasts a removal.
+    /// A credential that replaces the `listed` one keeps its member and its role, so that a renewal neither outlasts a removal nor sees more.
     fn grant(&self, listed: Option<Grant>) -> Result<Grant> {
         const YEAR_10000: Time = Time(253_402_300_800_000_000);
         ensure!(self.expires.is_none_or(|expires| expires < YEAR_10000), "--expires is too far ahead");
         let expires = self.expires.map(|time| UNIX_EPOCH + Duration::from_micros(time.0));
+        let client = match listed {
+            Some(listed) if !self.role.is_given() => listed.client,
+            // It is only made, and whatever lists it will ask for its role.
+            None if self.home.is_none() && self.out.is_some() => self.role.client,
+            _ => self.role.client()?,
+        };
         let (digest, expires) = match (&self.out, self.digest) {
             (Some(path), _) => (new_token(path)?, expires),
             (None, Some(digest)) => (digest, expires),
@@ -106,7 +150,7 @@ impl Args {
             }
         };
         let member = self.member.map(MemberId).or(listed.and_then(|listed| listed.member));
-        Ok(Grant { digest, expires, member })
+        Ok(Grant { digest, expires, member, client })
     }
 }
 

@@ -6,14 +6,16 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use epochal_client::DecryptionKey;
 use epochal_protocol::limits::MAX_DETAILS_BYTES;
-use epochal_protocol::{AccountId, Details, Operation, Position, Reference, Sender, is_reason};
+use epochal_protocol::{
+    AccountId, Details, MemberDirectory, MemberId, Operation, Position, Reference, Sender, is_reason,
+};
 use serde_json::json;
 
 use crate::output::{self, Output};
 use crate::profile::NetworkArgs;
 use crate::sending::SigningArgs;
 use crate::session::Session;
-use crate::values::{parse_payment, parse_reference};
+use crate::values::{is_forbidden, parse_payment, parse_reference};
 use crate::{files, keygen};
 
 #[derive(clap::Args)]
@@ -26,12 +28,24 @@ pub struct DetailsArgs {
     /// No two seals are alike, so make a rerun safe with --idempotency-key, and not with --sequence
     #[arg(long, value_name = "FILE", conflicts_with = "sequence")]
     details: Option<PathBuf>,
+    /// The other bank to seal them to. A credential that may only pay needs this, unless it pays a listed settlement account
+    #[arg(long, value_name = "MEMBER", requires = "details")]
+    other_bank: Option<MemberId>,
 }
 
 fn parse_reason(text: &str) -> Result<String> {
     let code = text.to_ascii_uppercase();
     ensure!(is_reason(&code), "a reason code is 1 to 4 letters or digits, like AC04");
     Ok(code)
+}
+
+/// The bank that lists this settlement account. A node's word would not do, since it could name itself and read the details.
+fn paid_at(account: AccountId, directory: &MemberDirectory) -> Result<MemberId> {
+    let mut members = (0..).map(MemberId).zip(&directory.members);
+    let lister = members.find(|(_, listing)| listing.accounts.iter().any(|listed| listed.account == account));
+    lister.map(|(member, _)| member).with_context(|| {
+        format!("this credential cannot find the bank of account {account}, so give --other-bank MEMBER")
+    })
 }
 
 impl DetailsArgs {
@@ -43,24 +57,33 @@ impl DetailsArgs {
         accounts: impl AsyncFnOnce(&Session) -> Result<[AccountId; 2]>,
     ) -> Result<Operation> {
         let (path, reason) = match self {
-            Self { details: None, reason: None } => return Ok(operation),
-            Self { details: None, reason } => return Ok(operation.with(Details { reason, sealed: None })),
-            Self { details: Some(path), reason } => (path, reason),
+            Self { details: None, reason: None, .. } => return Ok(operation),
+            Self { details: None, reason, .. } => return Ok(operation.with(Details { reason, sealed: None })),
+            Self { details: Some(path), reason, .. } => (path, reason),
         };
         let mut text = Vec::new();
         let read = files::open(&path)?.take(MAX_DETAILS_BYTES as u64 + 1).read_to_end(&mut text);
         let len = read.with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(len <= MAX_DETAILS_BYTES, "nothing was signed; {} has over 4,096 bytes", path.display());
-        let sender = Sender::Client(signing.client()?);
+        let sender = signing.client()?;
         let seal = async |session @ Session { client, timeout, .. }: &Session| {
+            let directory = client.directory(*timeout).await?;
             let bank_of =
                 async |id| anyhow::Ok(client.member_of(session.account(id).await?.owner, *timeout).await?);
-            let [from, to] = accounts(session).await?;
-            let (banks, directory) =
-                ([bank_of(from).await?, bank_of(to).await?], client.directory(*timeout).await?);
+            let own_bank = || client.member_of(sender, *timeout);
+            let banks = match self.other_bank {
+                Some(other) => [own_bank().await?, other],
+                None => {
+                    let [from, to] = accounts(session).await?;
+                    match bank_of(from).await {
+                        Err(error) if is_forbidden(&error) => [own_bank().await?, paid_at(to, &directory)?],
+                        payers => [payers?, bank_of(to).await?],
+                    }
+                }
+            };
             Ok(epochal_client::seal(
                 client.network().id(),
-                sender,
+                Sender::Client(sender),
                 operation,
                 reason,
                 &text,

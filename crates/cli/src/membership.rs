@@ -5,6 +5,7 @@ use epochal_protocol::{
     AccountId, ClientId, EncryptionKey, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake, Time,
 };
 
+use crate::credentials::RoleArgs;
 use crate::output::Output;
 use crate::sending::SigningArgs;
 use crate::values::parse_deadline;
@@ -51,10 +52,12 @@ pub enum MemberCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
-    /// Let a credential in at every bank's nodes. It can read the whole ledger
+    /// Let a credential in at every bank's nodes
     AddCredential {
         /// The file that `epochal credential` wrote, or the public key that it printed
         credential: String,
+        #[command(flatten)]
+        role: RoleArgs,
         /// From when it is refused: a duration such as 90days, or a date
         #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
         expires: Option<Time>,
@@ -114,9 +117,10 @@ impl MemberCommand {
             Self::SetSettlementAccounts { accounts, signing } => {
                 (Operation::SetSettlementAccounts { accounts }, signing)
             }
-            Self::AddCredential { credential, expires, signing } => {
-                (publishing::set_credential(publishing::credential_key(&credential)?, expires), signing)
-            }
+            Self::AddCredential { credential, role, expires, signing } => (
+                publishing::set_credential(publishing::credential_key(&credential)?, role.client()?, expires),
+                signing,
+            ),
             Self::RevokeCredential { credential, signing } => {
                 (Operation::RevokeCredential { key: publishing::credential_key(&credential)? }, signing)
             }

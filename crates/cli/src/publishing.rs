@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use epochal_client::Options;
 use epochal_node::Home;
 use epochal_protocol::limits::{MAX_ENDPOINTS, MAX_ENDPOINTS_BYTES};
-use epochal_protocol::{AccessRole, ApiEndpoint, ListedCredential, Operation, PublicKey, Time};
+use epochal_protocol::{AccessRole, ApiEndpoint, ClientId, ListedCredential, Operation, PublicKey, Time};
 
 use crate::contact::Endpoint;
 use crate::credentials::key_in;
@@ -60,8 +60,10 @@ pub fn credential_key(text: &str) -> Result<PublicKey> {
     text.parse().or_else(|_| key_in(text.as_ref()))
 }
 
-pub fn set_credential(key: PublicKey, expires: Option<Time>) -> Operation {
-    Operation::SetCredential { credential: ListedCredential { key, role: AccessRole::Member, expires } }
+/// Without a `client` to pay for, it reads all.
+pub fn set_credential(key: PublicKey, client: Option<ClientId>, expires: Option<Time>) -> Operation {
+    let role = client.map_or(AccessRole::Member, |client| AccessRole::Pay { client });
+    Operation::SetCredential { credential: ListedCredential { key, role, expires } }
 }
 
 /// What lists the credential and the endpoint of the node whose profile this is. There is nothing for any other profile, or for
@@ -73,5 +75,5 @@ pub fn of_own_node(profile: &Profile) -> Result<Vec<Operation>> {
         return Ok(Vec::new());
     };
     let endpoint = Endpoint { url: url.clone(), certificates: options.certificates_for(url) };
-    Ok(vec![set_credential(key.0.public(), None), set_endpoints(&[endpoint])?])
+    Ok(vec![set_credential(key.0.public(), None, None), set_endpoints(&[endpoint])?])
 }

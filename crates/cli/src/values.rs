@@ -1,12 +1,21 @@
 //! Amounts, references and times, as people write them on the command line.
 
 use anyhow::{Context, Result};
+use epochal_client::{Code, Error};
 use epochal_input::Amount;
 pub use epochal_input::{parse_reference, parse_time};
 use epochal_protocol::{Account, AccountId, Currency, CurrencyStatus, Entry, PaymentId, Position, Time};
 
 use crate::profile::NetworkArgs;
 use crate::session::Session;
+
+/// A node that lied about an account's currency could otherwise move an amount's decimal point.
+pub const NAME_THE_CURRENCY: &str = "this credential can read no account, so name the amount's currency, like 2.50EUR, or write it like 250minor";
+
+/// Whether a call failed because the credential may only pay.
+pub fn is_forbidden(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Declined { code: Code::Forbidden, .. }))
+}
 
 impl NetworkArgs {
     /// A flag's amount in the account's currency, in minor units. It connects unless the amount is written in those.
@@ -16,7 +25,9 @@ impl NetworkArgs {
             return Ok(units);
         }
         let convert = async |session: &Session| {
-            let CurrencyStatus { currency, decimals, .. } = session.currency_of(account).await?;
+            let (proved, code) = session.payer(account).await?;
+            anyhow::ensure!(proved.is_some() || amount.currency().is_some(), NAME_THE_CURRENCY);
+            let CurrencyStatus { currency, decimals, .. } = session.currency(code).await?;
             amount.minor_units(currency, decimals).map_err(anyhow::Error::msg)
         };
         self.session(convert).await.context("nothing was signed")
@@ -38,6 +49,18 @@ impl Session {
             .await?
             .account
             .with_context(|| format!("there is no account {id}"))
+    }
+
+    /// The same with its currency. A credential that may only pay gets just that, and only as a node's word.
+    pub async fn payer(&self, id: AccountId) -> Result<(Option<Account>, Currency)> {
+        match self.account(id).await {
+            Ok(account) => Ok((Some(account), account.currency)),
+            Err(error) if is_forbidden(&error) => {
+                let currency = self.client.unproved_currency_of(id, self.timeout).await?;
+                Ok((None, currency.with_context(|| format!("a node says that there is no account {id}"))?))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// The currency of an account that must exist.

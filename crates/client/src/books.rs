@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochal_api::GetAccountsRequest;
+use epochal_api::{GetAccountsRequest, GetCurrencyRequest};
 use epochal_protocol::{
     Account, AccountId, AccountStatement, ClientId, Currency, CurrencyStatus, Epoch, Invalid, Item, ListId,
     ListProof, Mark, Position, codec, state_tree,
@@ -70,9 +70,26 @@ impl Client {
         Ok(None)
     }
 
+    /// What one node says that an account's currency is, or `None` if it knows no such account. It is for a credential that may
+    /// only pay. Use it to check a currency that you expect, and never to choose the decimals of an amount.
+    pub async fn unproved_currency_of(
+        &self,
+        account: AccountId,
+        deadline: Duration,
+    ) -> Result<Option<Currency>, Error> {
+        let call = GetCurrencyRequest { account: account.0, min_position: self.min_position()?.0 };
+        let asked = self.ask(deadline, |connection| async move {
+            let answer = connection.api()?.get_currency(call).await?.into_inner();
+            AttemptError::if_any(answer.problem)?;
+            let named = (!answer.currency.is_empty()).then(|| answer.currency.parse());
+            named.transpose().map_err(|_| AttemptError::Invalid("that is no currency's code".into()))
+        });
+        Ok(asked.await?.0)
+    }
+
     /// No later read of this client is older than this one.
     async fn begin_listing<T>(&self, deadline: Duration) -> Result<Listing<T>, Error> {
-        let first = self.balance(AccountId(0), deadline).await?;
+        let first = self.balance(state_tree::supply_account(0), deadline).await?;
         Ok(Listing { items: Vec::new(), epoch: first.epoch, position: first.position })
     }
 

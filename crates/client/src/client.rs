@@ -345,7 +345,7 @@ impl Client {
         position: Position,
         deadline: Duration,
     ) -> Result<CommitProof, Error> {
-        Ok(self.read(AccountId(0), position, deadline).await?.1)
+        Ok(self.read(state_tree::supply_account(0), position, deadline).await?.1)
     }
 
     pub(crate) async fn read(

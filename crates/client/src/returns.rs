@@ -13,7 +13,7 @@ use crate::{Client, Error};
 impl Client {
     /// The [`Operation::ProvePayment`] for a payment, which its payee submits before the first
     /// [`Return`](Operation::Return). If the outcome is not `Done`, call this again and submit that: the log may
-    /// outgrow the first proof, but not the second.
+    /// outgrow the first proof, but not the second. It reads the log, which a credential that may only pay cannot.
     pub async fn payment_proof(&self, id: PaymentId, deadline: Duration) -> Result<Operation, Error> {
         let seen = self.min_position()?;
         let attempt = |connection: Arc<Connection>| async move {

@@ -22,6 +22,7 @@
 
 #![warn(missing_docs)]
 
+mod access;
 mod account_index;
 mod api;
 mod cosigner;

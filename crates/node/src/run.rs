@@ -31,7 +31,7 @@ use crate::runtime::trust_saver::TrustSaver;
 use crate::runtime::{gathering, moderation};
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::metrics::Metrics;
-use crate::telemetry::{admin, health, logging};
+use crate::telemetry::{access_log, admin, health, logging};
 use crate::{Error, Home, Result, Statements, api, limits};
 
 /// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
@@ -84,8 +84,12 @@ fn run_once<M: Machine>(
     tracing::info!(software = %SOFTWARE, wire = WIRE_VERSION, "starting");
     let lock = Arc::new(home.lock()?);
     let descriptors = Descriptors::claim(config.max_clients);
-    let (node_key, saved, auth) =
-        (home.node_key()?, home.saved_trust()?, Arc::new(Auth::new(home, &config, descriptors.clients)?));
+    let (note_read, noted_reads) = tokio::sync::mpsc::unbounded_channel();
+    let (node_key, saved, auth) = (
+        home.node_key()?,
+        home.saved_trust()?,
+        Arc::new(Auth::new(home, &config, descriptors.clients, note_read)?),
+    );
     let paired = home.paired()?;
     let statements = Statements::of(home, &config).map(|settings| Index::new(home, &settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
@@ -178,6 +182,7 @@ fn run_once<M: Machine>(
     if let Some(index) = dispatcher.statements.clone() {
         client_runtime.spawn(index.run(network, dispatcher.caller()));
     }
+    client_runtime.spawn(access_log::write(home.access_log(), noted_reads, dispatcher.caller()));
     client_runtime.spawn(health::watch(dispatcher.caller()));
     client_runtime.spawn(auth.clone().follow_members(dispatcher.caller()));
     client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));

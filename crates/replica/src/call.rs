@@ -224,6 +224,11 @@ pub enum CallError {
     /// As [`Self::Pending`], while the replica is [stalled](Credit::is_stalled).
     #[error("the call was admitted, but nothing has committed for a while, so a quorum may be down")]
     PendingWithoutQuorum,
+    /// The shell says this of a call that is beyond its credential's role.
+    #[error(
+        "this credential may only pay for its own client, and read that client's receipts; ask your bank for anything else"
+    )]
+    Forbidden,
 }
 
 impl CallError {
@@ -254,7 +259,8 @@ impl CallError {
             | Self::BadSignature
             | Self::UnknownSender
             | Self::WrongKey
-            | Self::NotFound => None,
+            | Self::NotFound
+            | Self::Forbidden => None,
             Self::NotYet => Some(10),
             Self::Busy | Self::Pending | Self::CatchingUp => Some(200),
             Self::BeyondWindow | Self::NoQuorum | Self::PendingWithoutQuorum | Self::HistoryMissing => {

@@ -64,7 +64,7 @@ def profile(
     run(f"genesis assemble bank.json --name n --governor {governor} {accounts}")
     digest = json.loads(run("genesis digest genesis.json --json"))["digest"]
     run(f"genesis install genesis.json --home home --digest {digest}")
-    run("credential payroll --out payroll.token --home home")
+    run("credential payroll --read-all --out payroll.token --home home")
     (folder / "epochal.toml").write_text(
         f"endpoints = ['https://{api}']\ndigest = '{digest}'\n"
         "token_file = 'payroll.token'\nca_file = 'api.pem'\nkey = 'client.key'"

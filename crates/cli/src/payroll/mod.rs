@@ -153,7 +153,7 @@ fn totals_json(totals: &Totals) -> Value {
     json!({ "transfers": totals.count, "totals": serde_json::to_value(sums).ok() })
 }
 
-/// Refuses a payroll that would stop halfway. What a payer gets from the file itself is not counted out.
+/// Refuses a payroll that would stop halfway, as far as the credential can tell. What a payer gets from the file itself is not counted out.
 fn check_payers(transfers: &[Transfer], payers: &Payers, client: ClientId) -> Result<()> {
     let (mut debits, mut credited) = (BTreeMap::<AccountId, i128>::new(), BTreeSet::new());
     for transfer in transfers {
@@ -161,6 +161,7 @@ fn check_payers(transfers: &[Transfer], payers: &Payers, client: ClientId) -> Re
         credited.extend(payers.get_key_value(&transfer.to).map(|(id, _)| *id));
     }
     for (id, (account, currency)) in payers {
+        let Some(account) = account else { continue };
         ensure!(account.owner == client, "account {id} belongs to client {}, not {client}", account.owner);
         if debits[id] > account.balance.into() && !credited.contains(id) {
             let (asked, held) = (money(debits[id], currency), money(account.balance.into(), currency));

@@ -41,7 +41,9 @@ fn grant(cluster: &Cluster, name: &str, nodes: std::ops::Range<usize>, options: 
     let digest = cluster.json(&format!("credential {name} --out {name}.token"))["digest"].take();
     for node in nodes {
         let digest = digest.as_str().unwrap();
-        cluster.succeeds(&format!("credential {name} --digest {digest} --home node-{node} {options}"));
+        cluster.succeeds(&format!(
+            "credential {name} --read-all --digest {digest} --home node-{node} {options}"
+        ));
     }
 }
 
@@ -177,7 +179,7 @@ fn a_removed_member_loses_its_access_at_every_node_with_no_edit() {
         cluster.json("credential named --out named.token")["digest"].as_str().unwrap().parse().unwrap();
     for node in 0..3 {
         home(&cluster, node)
-            .set_credential(&name, Some(Grant { digest, expires: None, member: None }))
+            .set_credential(&name, Some(Grant { digest, expires: None, member: None, client: None }))
             .unwrap();
     }
     grant(&cluster, "tied", 0..3, "--member 3");
@@ -346,8 +348,12 @@ fn a_second_name_for_a_token_cannot_keep_it_from_expiring_or_being_revoked() {
     let listed = || Home::at(cluster.path().join("node-0")).config().unwrap().credentials;
     grant(&cluster, "payroll", 0..1, "--expires 1h");
     let digest = listed()["payroll"].digest;
-    cluster.fails(&format!("credential other --digest {digest} --home node-0"), 1, "as \"payroll\"");
-    cluster.succeeds(&format!("credential payroll --digest {digest} --home node-0"));
+    cluster.fails(
+        &format!("credential other --read-all --digest {digest} --home node-0"),
+        1,
+        "as \"payroll\"",
+    );
+    cluster.succeeds(&format!("credential payroll --read-all --digest {digest} --home node-0"));
 
     // A config that was edited by hand may still have two.
     let home = Home::at(cluster.path().join("node-0"));

@@ -200,7 +200,7 @@ fn outside_a_localnet_a_caller_needs_the_certificate_and_a_credential() {
     })
     .unwrap();
     let config = fs::read_to_string(home.config_file()).unwrap()
-        + &cluster.succeeds("credential payroll --out api.token");
+        + &cluster.succeeds("credential payroll --read-all --out api.token");
     fs::write(home.config_file(), config).unwrap();
     cluster.start(0);
 

@@ -137,7 +137,7 @@ fn a_link_in_a_home_does_not_lead_a_command_to_overwrite_another_file() {
     for name in ["config.toml.new", "lock"] {
         symlink(&victim, home.join(name)).unwrap();
     }
-    cluster.succeeds("credential payroll --out payroll.token --home node-0");
+    cluster.succeeds("credential payroll --read-all --out payroll.token --home node-0");
     run(cluster.path(), "verify --home node-0");
     assert_eq!(fs::read_to_string(&victim).unwrap(), "precious");
 }
@@ -160,7 +160,7 @@ fn root_lends_its_rights_to_nothing_that_the_owner_of_a_home_chooses() {
     fs::set_permissions(&victim, fs::Permissions::from_mode(0o600)).unwrap();
 
     // What root names is its own, and what it makes in the home is the node's.
-    cluster.succeeds("credential payroll --out payroll.token --home node-0");
+    cluster.succeeds("credential payroll --read-all --out payroll.token --home node-0");
     let owner = |path: &str| cluster.path().join(path).metadata().unwrap().uid();
     assert_eq!((owner("payroll.token"), owner("node-0/config.toml")), (0, NOBODY));
     let signing = format!("--network {} --sequence 0 --sign-to leave.json", "0".repeat(64));
@@ -225,7 +225,11 @@ fn root_follows_no_link_in_a_home_that_it_names_in_another_way() {
     symlink("node-0", path("alias")).unwrap();
     symlink("node-0/tokens", path("shortcut")).unwrap();
     for (home, out) in [("alias", "node-0/tokens"), ("node-0", "alias/tokens"), ("node-0", "shortcut")] {
-        cluster.fails(&format!("credential payroll --out {out}/new --home {home}"), 1, "Permission denied");
+        cluster.fails(
+            &format!("credential payroll --read-all --out {out}/new --home {home}"),
+            1,
+            "Permission denied",
+        );
     }
     assert!(!path("roots/new").exists());
 }
@@ -346,7 +350,7 @@ fn root_does_not_keep_its_rights_in_a_home_that_another_user_has_swapped_for_a_l
     lchown(path("node-0/home"), Some(NOBODY), Some(NOBODY)).unwrap();
     symlink("node-0/home", path("alias")).unwrap();
     for (nth, home) in ["node-0/home", "node-0/home/", "alias"].iter().enumerate() {
-        run(cluster.path(), &format!("credential thief --out {nth}.token --home {home}"));
+        run(cluster.path(), &format!("credential thief --read-all --out {nth}.token --home {home}"));
         assert!(
             fs::read(path("roots/config.toml")).unwrap() == config,
             "root changed its own home for {home}"
@@ -412,7 +416,7 @@ fn root_does_not_keep_its_rights_in_a_home_of_its_own_that_others_may_write_to()
     for (group, mode) in [(NOBODY, 0o2770), (0, 0o770), (0, 0o777), (0, 0o1777)] {
         chown(path("lent"), None, Some(group)).unwrap();
         fs::set_permissions(path("lent"), fs::Permissions::from_mode(mode)).unwrap();
-        cluster.fails("credential payroll --out payroll.token --home lent", 1, "others may write");
+        cluster.fails("credential payroll --read-all --out payroll.token --home lent", 1, "others may write");
     }
 }
 

@@ -59,9 +59,9 @@ fn a_member_that_lists_others_addresses_gets_no_token_for_them_and_stops_no_clie
     let request = signer.sign(&Operation::SetEndpoints { endpoints }).unwrap();
     assert!(cluster.runtime.block_on(open.submit(&request, DEADLINE)).unwrap().is_done());
     cluster.succeeds("credential service --out service.token");
-    cluster.as_operator(0, "member add-credential service.token");
+    cluster.as_operator(0, "member add-credential service.token --read-all");
     for node in 0..4 {
-        cluster.succeeds(&format!("credential other --out other-{node}.token --home node-{node}"));
+        cluster.succeeds(&format!("credential other --read-all --out other-{node}.token --home node-{node}"));
     }
 
     // The client's only endpoint moves away, so the committee must vouch.

@@ -79,7 +79,7 @@ impl Banks {
         let digest = self.field(&self.manual.take("genesis digest", &[]), "digest");
         self.step("genesis install genesis", &[(HOME, "node-0"), ("DIGEST", &digest), (" --start", "")]);
 
-        self.run("epochal credential all --out api.token --home node-0");
+        self.run("epochal credential all --read-all --out api.token --home node-0");
         let history = fill(&blocks("docs/storage.md", "toml"), &[BUCKET]) + "segment_kib = 32\n";
         self.write("settings", &(blocks("docs/operating.md", "toml") + &history));
         self.run("cat settings >> node-0/config.toml && cp genesis.json node-0/");

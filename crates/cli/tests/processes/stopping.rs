@@ -150,7 +150,7 @@ fn with_a_faulty_node(fault: &str, prepare: impl FnOnce(&Cluster)) -> (Child, Cl
 
 #[test]
 fn a_node_whose_clock_was_wrong_for_a_moment_recovers() {
-    let credential = "credential payroll --out payroll.token --expires 90days --home node-3";
+    let credential = "credential payroll --read-all --out payroll.token --expires 90days --home node-3";
     let (_node, mut cluster) = with_a_faulty_node("clock", |cluster| _ = cluster.succeeds(credential));
     let (folder, at_3) =
         (cluster.path().to_owned(), format!("--endpoint {} --token-file payroll.token", cluster.endpoint(3)));

@@ -79,9 +79,12 @@ impl AttemptError {
             Code::CatchingUp => Refusal::Unavailable,
             Code::NoQuorum => Refusal::NoQuorum,
             Code::NoStatements => Refusal::Unsupported,
-            Code::Malformed | Code::BadSignature | Code::UnknownSender | Code::WrongKey | Code::NotFound => {
-                Refusal::Declined
-            }
+            Code::Malformed
+            | Code::BadSignature
+            | Code::UnknownSender
+            | Code::WrongKey
+            | Code::NotFound
+            | Code::Forbidden => Refusal::Declined,
         })
     }
 

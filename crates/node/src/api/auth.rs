@@ -13,19 +13,21 @@ use std::time::SystemTime;
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
-use epochal_protocol::{AccessKey, AccessToken, Audience, Hash};
+use epochal_protocol::{AccessKey, AccessToken, Audience, Hash, MemberId};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::sync::SetOnce;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
 use super::budget::{Budget, Charge, Resource};
 use super::ledger_credentials::{self, Share};
 use super::members::{Members, Standing, Tie};
+use crate::access::{Access, Noted, ReadLog};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
 use crate::runtime::dispatcher::Caller;
@@ -48,6 +50,7 @@ pub struct Auth {
     audiences: Vec<Audience>,
     connections: Resource,
     memory: Resource,
+    access_log: UnboundedSender<Noted>,
     current: RwLock<Current>,
 }
 
@@ -71,7 +74,8 @@ struct Current {
 
 struct Listing {
     name: String,
-    grant: Grant,
+    /// One for each name or member that lists it, and never none. It has the roles of all that have not expired.
+    grants: Vec<Grant>,
     /// One for each of its names that says whose it is.
     ties: Vec<Tie>,
     /// Whose budgets it uses, if the ledger lists it.
@@ -91,13 +95,28 @@ impl Listing {
         }
     }
 
+    /// The grant that lasts longest.
+    fn grant(&self) -> &Grant {
+        self.grants.iter().max_by_key(|grant| (grant.expires.is_none(), grant.expires)).expect("it is listed")
+    }
+
+    /// Whose it is, unless that is unknown or several claim it.
+    fn member(&self, members: &Members) -> Option<MemberId> {
+        let mut named = BTreeSet::from_iter(self.grants.iter().filter_map(|grant| grant.member));
+        named.extend(self.ties.iter().filter_map(|tie| members.named_by(tie)));
+        if self.name == Credential::OWN {
+            named.extend(members.own.as_ref().map(|(own, _)| *own));
+        }
+        if named.len() == 1 { named.pop_first() } else { None }
+    }
+
     fn standing(&self, members: &Members) -> Standing {
         self.ties.iter().map(|tie| members.standing(tie)).max().unwrap_or(Standing::Untied)
     }
 
     /// Why its token is refused at this time, if it is.
     fn refusal(&self, members: &Members, now: SystemTime) -> Option<Status> {
-        if let Some(at) = self.grant.has_expired(now).then(|| self.grant.expiry_text()).flatten() {
+        if let Some(at) = self.grant().has_expired(now).then(|| self.grant().expiry_text()).flatten() {
             return Some(Status::unauthenticated(format!(
                 "that token expired at {at}; ask for a new credential"
             )));
@@ -119,6 +138,8 @@ pub struct Budgets {
     pub memory: Budget,
     /// Credit for calls on the replica.
     pub credit: Arc<Groups>,
+    /// What it may ask. Where anyone may call, that is everything, and no read is logged.
+    pub access: Option<Arc<Access>>,
     /// Set when the credential is revoked or expires, or its member is removed.
     pub ended: SetOnce<()>,
 }
@@ -137,10 +158,11 @@ impl Drop for ConnectionGuard {
 
 impl Budgets {
     /// The same budgets for another credential, which ends by itself.
-    fn shared(&self) -> Arc<Self> {
+    fn shared(&self, name: &str) -> Arc<Self> {
         let (connections, memory, credit) =
             (self.connections.clone(), self.memory.clone(), self.credit.clone());
-        Arc::new(Self { connections, memory, credit, ended: SetOnce::new() })
+        let access = self.access.as_ref().map(|access| Access::new(name, access.log.clone()));
+        Arc::new(Self { connections, memory, credit, access, ended: SetOnce::new() })
     }
 
     /// Counts a new connection. Returns `None` if the credential has all the connections that it may.
@@ -153,7 +175,12 @@ impl Budgets {
 
 impl Auth {
     /// Loads the certificate and divides the budgets. It fails if the config asks for neither TLS nor a localnet.
-    pub fn new(home: &Home, config: &Config, max_clients: usize) -> Result<Self> {
+    pub fn new(
+        home: &Home,
+        config: &Config,
+        max_clients: usize,
+        access_log: UnboundedSender<Noted>,
+    ) -> Result<Self> {
         if config.api_tls.is_none() && !config.localnet {
             let flaw =
                 "the client API needs `api_tls`; or, if all who can reach it are trusted, `localnet = true`";
@@ -165,6 +192,7 @@ impl Auth {
             audiences: config.audiences(),
             connections: Resource::new(max_clients, least_connections),
             memory: Resource::new(config.call_memory_mib << 20, limits::LEAST_CREDENTIAL_BYTES),
+            access_log,
             current: RwLock::default(),
         };
         auth.load_certificate(home, config)?;
@@ -204,19 +232,19 @@ impl Auth {
             // A token that is listed under several names is valid for as long as any of them says.
             let listing = current.credentials.entry(grant.digest).or_insert_with(|| Listing {
                 name: name.clone(),
-                grant: *grant,
+                grants: Vec::new(),
                 ties: Vec::new(),
                 share: None,
                 budgets: old.get_mut(&grant.digest).and_then(|listing| listing.budgets.take()),
                 verified: Mutex::default(),
             });
-            listing.grant.expires = listing.grant.expires.zip(grant.expires).map(|(a, b)| a.max(b));
+            listing.grants.push(*grant);
             listing.ties.extend(Tie::of(name, grant));
         }
         old.into_values().for_each(Listing::revoke);
 
         if self.started_open && grants.is_empty() {
-            current.anyone.get_or_insert_with(|| self.new_budgets(&mut current.issued));
+            current.anyone.get_or_insert_with(|| self.new_budgets(None, &mut current.issued));
         } else if let Some(anyone) = current.anyone.take() {
             _ = anyone.ended.set(());
         } else if grants.is_empty() {
@@ -287,22 +315,26 @@ impl Auth {
     fn set_ledger_credentials(&self, current: &mut Current) {
         let mut old = std::mem::take(&mut current.on_ledger);
         let mut old_shares = std::mem::take(&mut current.shares);
-        for (key, grant, share) in ledger_credentials::grants(&current.members) {
+        for (key, grants, share) in ledger_credentials::grants(&current.members) {
+            let digest = grants[0].digest;
             // One that stays keeps its share, so that no other member can end its connections.
-            let listing = old.remove(&grant.digest).unwrap_or_else(|| Listing {
+            let listing = old.remove(&digest).unwrap_or_else(|| Listing {
                 name: key.to_string(),
-                grant,
+                grants: Vec::new(),
                 ties: Vec::new(),
                 share: Some(share),
                 budgets: None,
                 verified: Mutex::default(),
             });
             if let Some(share) = &listing.share {
-                let budgets =
-                    || old_shares.remove(share).unwrap_or_else(|| self.new_budgets(&mut current.issued));
+                let budgets = || {
+                    old_shares
+                        .remove(share)
+                        .unwrap_or_else(|| self.new_budgets(Some(&listing.name), &mut current.issued))
+                };
                 current.shares.entry(share.clone()).or_insert_with(budgets);
             }
-            current.on_ledger.insert(grant.digest, Listing { grant, ..listing });
+            current.on_ledger.insert(digest, Listing { grants, ..listing });
         }
         old.into_values().for_each(Listing::revoke);
     }
@@ -311,12 +343,17 @@ impl Auth {
     fn review(&self, current: &mut Current, now: SystemTime) {
         for listing in current.credentials.values_mut().chain(current.on_ledger.values_mut()) {
             if listing.refusal(&current.members, now).is_none() {
-                listing.budgets.get_or_insert_with(|| match &listing.share {
-                    Some(share) => current.shares[share].shared(),
-                    None => self.new_budgets(&mut current.issued),
+                let member = listing.member(&current.members);
+                let budgets = listing.budgets.get_or_insert_with(|| match &listing.share {
+                    Some(share) => current.shares[share].shared(&listing.name),
+                    None => self.new_budgets(Some(&listing.name), &mut current.issued),
                 });
+                if let Some(access) = &budgets.access {
+                    let valid = listing.grants.iter().filter(|grant| !grant.has_expired(now));
+                    access.grant(valid.map(|grant| grant.client).collect(), member);
+                }
             } else if let Some(budgets) = listing.budgets.take() {
-                if listing.grant.has_expired(now) {
+                if listing.grant().has_expired(now) {
                     tracing::warn!(credential = listing.name, "a credential has expired");
                 }
                 _ = budgets.ended.set(());
@@ -325,10 +362,17 @@ impl Auth {
         self.divide(current);
     }
 
-    fn new_budgets(&self, issued: &mut u32) -> Arc<Budgets> {
+    fn new_budgets(&self, name: Option<&str>, issued: &mut u32) -> Arc<Budgets> {
         *issued += 1;
         let (connections, memory) = (self.connections.budget(), self.memory.budget());
-        Arc::new(Budgets { connections, memory, credit: Groups::new(*issued).into(), ended: SetOnce::new() })
+        let access = name.map(|name| Access::new(name, ReadLog::new(self.access_log.clone())));
+        Arc::new(Budgets {
+            connections,
+            memory,
+            credit: Groups::new(*issued).into(),
+            access,
+            ended: SetOnce::new(),
+        })
     }
 
     fn divide(&self, current: &Current) {
@@ -358,7 +402,7 @@ impl Auth {
         let current = self.current.read();
         let own = current.on_ledger.values().filter(|listing| matches!(listing.share, Some(Share::Own(_))));
         let valid = current.credentials.values().chain(own).filter(|listing| listing.budgets.is_some());
-        valid.filter_map(|listing| listing.grant.expires).min()
+        valid.filter_map(|listing| listing.grant().expires).min()
     }
 
     /// The budgets of every caller, if no credential is asked for.

@@ -11,6 +11,7 @@ pub fn code_of(error: CallError) -> Code {
         CallError::BadSignature => Code::BadSignature,
         CallError::UnknownSender => Code::UnknownSender,
         CallError::WrongKey => Code::WrongKey,
+        CallError::Forbidden => Code::Forbidden,
         CallError::NotFound => Code::NotFound,
         CallError::BeyondWindow => Code::BeyondWindow,
         CallError::Busy | CallError::Pending => Code::Busy,

@@ -92,6 +92,10 @@ impl Ledger for Grpc {
         call(request, async |caller, calls| Answers::new(caller, calls)).await
     }
 
+    async fn get_currency(&self, request: Request<GetCurrencyRequest>) -> Answer<CurrencyResponse> {
+        call(request, methods::get_currency).await
+    }
+
     async fn get_log(&self, request: Request<GetLogRequest>) -> Answer<LogResponse> {
         call(request, methods::get_log).await
     }

@@ -3,13 +3,18 @@
 use epochal_api::{AccountsResponse, FeedResponse, GetAccountsRequest, GetFeedRequest};
 use epochal_protocol::{AccountId, ClientId, Position, codec};
 
-use super::methods::{at_most, from_index};
+use super::methods::{at_most, from_index, refused};
 use super::responses::proven_at;
+use crate::access::Read;
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
 /// Reads a page of the entries that name a client's accounts.
 pub async fn get_feed(caller: Caller, call: GetFeedRequest) -> FeedResponse {
+    let caller = match caller.for_index(Read::Feed { client: ClientId(call.client) }) {
+        Ok(permitted) => permitted,
+        Err(error) => return refused(&caller, error),
+    };
     let (client, from) = (ClientId(call.client), Position(call.from));
     let limit = at_most(call.limit, limits::STATEMENT_ENTRIES);
     let page = match &caller.dispatcher.statements {
@@ -25,6 +30,10 @@ pub async fn get_feed(caller: Caller, call: GetFeedRequest) -> FeedResponse {
 
 /// Reads a page of the numbers of a client's accounts.
 pub async fn get_accounts(caller: Caller, call: GetAccountsRequest) -> AccountsResponse {
+    let caller = match caller.for_index(Read::Accounts { client: ClientId(call.client) }) {
+        Ok(permitted) => permitted,
+        Err(error) => return refused(&caller, error),
+    };
     let (client, from) = (ClientId(call.client), AccountId(call.from));
     let limit = at_most(call.limit, [limits::LISTED_ACCOUNTS; 2]);
     let page = match &caller.dispatcher.statements {

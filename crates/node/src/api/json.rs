@@ -21,6 +21,7 @@ pub fn routes() -> Router {
         .route("/v1/submit", method(methods::submit))
         .route("/v1/get_receipt", method(methods::get_receipt))
         .route("/v1/get_balance", method(methods::get_balance))
+        .route("/v1/get_currency", method(methods::get_currency))
         .route("/v1/get_log", method(methods::get_log))
         .route("/v1/get_statement", method(methods::get_statement))
         .route("/v1/get_feed", method(index_methods::get_feed))
@@ -100,6 +101,7 @@ fn respond(response: impl responses::ApiResponse) -> Response {
     let Some(problem) = response.problem() else { return Json(response).into_response() };
     let status = match problem.code() {
         Code::NotFound | Code::NoStatements => StatusCode::NOT_FOUND,
+        Code::Forbidden => StatusCode::FORBIDDEN,
         Code::Busy => StatusCode::TOO_MANY_REQUESTS,
         _ if problem.retry_after_ms == 0 => StatusCode::BAD_REQUEST,
         _ => StatusCode::SERVICE_UNAVAILABLE,

@@ -20,39 +20,39 @@ pub(super) enum Share {
     Of(BTreeSet<Option<MemberId>>),
 }
 
-/// The keys that may use the whole API. One that is listed twice is valid for as long as either listing says.
-///
-/// A key that has only the role `Pay` is left out, since the API cannot confine it to that role.
-pub(super) fn grants(members: &Members) -> Vec<(PublicKey, Grant, Share)> {
-    let mut keys = BTreeMap::new();
-    for (member, listed) in members.credentials.iter().flatten() {
-        if matches!(listed.role, AccessRole::Member | AccessRole::Overseer) {
-            let (expires, listers) = keys.entry(listed.key).or_insert((listed.expires, BTreeSet::new()));
-            *expires = expires.zip(listed.expires).map(|(a, b)| a.max(b));
-            listers.insert(*member);
-        }
+/// Each key, with a grant for each listing of it.
+pub(super) fn grants(members: &Members) -> Vec<(PublicKey, Vec<Grant>, Share)> {
+    let mut keys = BTreeMap::<_, Vec<_>>::new();
+    for &(member, listed) in members.credentials.iter().flatten() {
+        let client = match listed.role {
+            AccessRole::Pay { client } => Some(client),
+            AccessRole::Member | AccessRole::Overseer => None,
+        };
+        let expires = listed.expires.map(|time| SystemTime::UNIX_EPOCH + Duration::from_micros(time.0));
+        keys.entry(listed.key).or_default().push(Grant {
+            digest: Credential::digest_of_key(listed.key),
+            expires,
+            member,
+            client,
+        });
     }
-    let grant = |(key, (expires, listers)): (_, (Option<epochal_protocol::Time>, BTreeSet<_>))| {
-        let digest = Credential::digest_of_key(key);
-        let expires = expires.map(|time| SystemTime::UNIX_EPOCH + Duration::from_micros(time.0));
+    let with_share = |(key, grants): (_, Vec<Grant>)| {
+        let listers = BTreeSet::from_iter(grants.iter().map(|grant| grant.member));
         let is_own = members.own.as_ref().is_some_and(|(own, _)| listers.contains(&Some(*own)));
-        (
-            key,
-            Grant { digest, expires, member: None },
-            if is_own { Share::Own(digest) } else { Share::Of(listers) },
-        )
+        let share = if is_own { Share::Own(grants[0].digest) } else { Share::Of(listers) };
+        (key, grants, share)
     };
-    keys.into_iter().map(grant).collect()
+    keys.into_iter().map(with_share).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{Audience, ClientId, ListedCredential, NetworkId, Time};
+    use epochal_protocol::{Audience, ListedCredential, NetworkId, Time};
 
     use super::*;
 
     /// At member 0's node. Each listing is a member, a key, a role and an expiry.
-    fn granted(listings: &[(u32, u8, AccessRole, Option<u64>)]) -> Vec<(PublicKey, Grant, Share)> {
+    fn granted(listings: &[(u32, u8, AccessRole, Option<u64>)]) -> Vec<(PublicKey, Vec<Grant>, Share)> {
         let list = |&(member, key, role, expires): &(u32, u8, AccessRole, Option<u64>)| {
             (
                 Some(MemberId(member)),
@@ -76,11 +76,6 @@ mod tests {
     fn a_member_that_copies_anothers_key_can_neither_expire_it_nor_use_up_its_budgets() {
         let role = AccessRole::Member;
         let grants = granted(&[(1, 1, role, Some(1)), (2, 1, role, None), (1, 2, role, None)]);
-        assert!(grants[0].1.expires.is_none() && grants[0].2 != grants[1].2);
-    }
-
-    #[test]
-    fn a_credential_that_may_only_pay_does_not_get_the_whole_api() {
-        assert!(granted(&[(1, 1, AccessRole::Pay { client: ClientId(0) }, None)]).is_empty());
+        assert!(grants[0].1.iter().any(|grant| grant.expires.is_none()) && grants[0].2 != grants[1].2);
     }
 }

@@ -70,14 +70,16 @@ pub(super) struct Members {
 }
 
 impl Members {
+    pub fn named_by(&self, tie: &Tie) -> Option<MemberId> {
+        match tie {
+            Tie::Member(member) => Some(*member),
+            Tie::NodeKey(digits) => self.by_node_key.get(digits).copied(),
+        }
+    }
+
     pub fn standing(&self, tie: &Tie) -> Standing {
-        let member = match tie {
-            Tie::Member(member) => member,
-            Tie::NodeKey(digits) => match self.by_node_key.get(digits) {
-                Some(member) => member,
-                None if self.has_searched => return Standing::Untied,
-                None => return Standing::Unknown,
-            },
+        let Some(member) = &self.named_by(tie) else {
+            return if self.has_searched { Standing::Untied } else { Standing::Unknown };
         };
         match (self.expelled.contains_key(member), self.admitted.contains(member)) {
             (true, _) => Standing::Expelled(*member),

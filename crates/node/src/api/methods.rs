@@ -9,6 +9,7 @@ use epochal_protocol::{
 use epochal_replica::Call;
 
 use super::responses::{self, ApiResponse};
+use crate::access::Read;
 use crate::account_index::Query;
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
@@ -55,6 +56,14 @@ pub fn reading(call: &GetBalanceRequest) -> Result<Call, String> {
     Ok(Call::Balance { account, min_position })
 }
 
+/// Says an account's currency. The proof stays here, since its leaf has balances.
+pub async fn get_currency(caller: Caller, call: GetCurrencyRequest) -> CurrencyResponse {
+    let read = GetBalanceRequest { account: call.account, min_position: call.min_position, tag: 0 };
+    let BalanceResponse { epoch, position, problem, currency, .. } =
+        get_balance(caller.with_access(None), read).await;
+    CurrencyResponse { epoch, position, problem, currency }
+}
+
 /// Reads a page of the log, with its proof.
 pub async fn get_log(caller: Caller, call: GetLogRequest) -> LogResponse {
     if call.from == 0 {
@@ -66,6 +75,10 @@ pub async fn get_log(caller: Caller, call: GetLogRequest) -> LogResponse {
 
 /// Reads a page of an account's statement from the account index.
 pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> StatementResponse {
+    let caller = match caller.for_index(Read::Statement { account: AccountId(call.account) }) {
+        Ok(permitted) => permitted,
+        Err(error) => return refused(&caller, error),
+    };
     let reference = match (!call.reference.is_empty()).then(|| call.reference.parse()).transpose() {
         Ok(reference) => reference,
         Err(flaw) => return malformed(&caller, format!("the reference: {flaw}")),
@@ -94,7 +107,7 @@ pub fn from_index<T, R: ApiResponse>(
     let (epoch, position) = caller.dispatcher.metrics.epoch_and_position();
     match answer {
         Some(Ok(found)) => respond(epoch, found),
-        Some(Err(problem)) => responses::unanswered(caller.dispatcher.metrics.refusal(problem)),
+        Some(Err(problem)) => refused(caller, problem),
         None => {
             let message = "this node keeps no account statements; ask one that has founded-from/ in its home, or `[statements]` in its config";
             let problem =
@@ -151,6 +164,18 @@ pub async fn get_status(caller: Caller) -> Option<StatusResponse> {
         serving: caller.dispatcher.is_serving(&status),
         detail: serde_json::to_string(&caller.dispatcher.detail(&status)).ok()?,
     })
+}
+
+/// Lets a call of a stream go on to the replica, unless it is malformed or forbidden.
+pub fn admit<R: ApiResponse>(caller: &Caller, parsed: Result<Call, String>) -> Result<Call, R> {
+    let call = parsed.map_err(|flaw| malformed::<R>(caller, flaw))?;
+    caller.check(&call).map_err(|error| refused::<R>(caller, error))?;
+    Ok(call)
+}
+
+/// Counts a refusal that the replica did not make, and builds its response.
+pub fn refused<R: ApiResponse>(caller: &Caller, error: epochal_replica::CallError) -> R {
+    responses::unanswered(caller.dispatcher.metrics.refusal(error))
 }
 
 /// Counts a malformed call, and builds its response.

@@ -1,7 +1,7 @@
 //! The client API: gRPC and JSON on one port, behind TLS and a credential.
 //!
 //! This module owns the connections. A call is authenticated by `auth`, charged to its credential by `metering`, decoded
-//! by `grpc` or `json`, turned into a call on the replica by `methods`, and answered by way of `responses`.
+//! by `grpc` or `json`, turned into a call on the replica by `methods`, held to its [role](crate::access), and answered by way of `responses`.
 
 mod auth;
 mod batches;
@@ -144,7 +144,10 @@ impl Api {
             ));
         };
         Ok(Session {
-            caller: self.dispatcher.caller_in(&budgets.credit, connection.thread),
+            caller: self
+                .dispatcher
+                .caller_in(&budgets.credit, connection.thread)
+                .with_access(budgets.access.clone()),
             meter: Meter::new(budgets.memory.clone()),
             budgets,
             _place: place,

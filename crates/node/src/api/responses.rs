@@ -1,8 +1,9 @@
 //! Builds the API's responses from the replica's replies.
 
 use epochal_api::{
-    self as api, AccountsResponse, BalanceResponse, CheckpointsResponse, DirectoryResponse, FeedResponse,
-    LogResponse, ReceiptResponse, RecordsResponse, SequenceResponse, StatementResponse, statement_response,
+    self as api, AccountsResponse, BalanceResponse, CheckpointsResponse, CurrencyResponse, DirectoryResponse,
+    FeedResponse, LogResponse, ReceiptResponse, RecordsResponse, SequenceResponse, StatementResponse,
+    statement_response,
 };
 use epochal_protocol::state_tree::LeafProof;
 use epochal_protocol::{
@@ -40,6 +41,7 @@ macro_rules! responses {
 responses!(
     ReceiptResponse,
     BalanceResponse,
+    CurrencyResponse,
     LogResponse,
     StatementResponse,
     FeedResponse,

@@ -144,17 +144,18 @@ impl<M: Message> Answers<M> {
                 }
                 continue;
             };
-            match call.parse() {
-                (label, Ok(call)) => {
+            let (label, call) = call.parse();
+            match methods::admit(&self.caller, call) {
+                Ok(call) => {
                     let (replies, has_heartbeat) = (self.replies.address(), M::HAS_HEARTBEAT);
                     self.caller.submit(call, now, ReplyTo::Stream { replies, label, has_heartbeat });
                     self.pending.insert(now);
                     self.unanswered += 1;
                     gathering::count_call();
                 }
-                (label, Err(flaw)) => {
+                Err(refusal) => {
                     account.penalise(time, CallError::Malformed("").penalty_micros());
-                    M::add(response, label, Err(methods::malformed(&self.caller, flaw)));
+                    M::add(response, label, Err(refusal));
                     if M::is_full(response) {
                         break;
                     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::SystemTime;
 
-use epochal_protocol::{AccessKey, Hash, MemberId, PublicKey, SecretKey};
+use epochal_protocol::{AccessKey, ClientId, Hash, MemberId, PublicKey, SecretKey};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
@@ -44,7 +44,7 @@ impl Credential {
     }
 }
 
-/// One line of `[credentials]`: `"DIGEST"`, or `{ digest = "DIGEST", expires = "2027-01-31T00:00:00Z", member = 2 }`.
+/// One line of `[credentials]`: `"DIGEST"`, or `{ digest = "DIGEST", expires = "2027-01-31T00:00:00Z", member = 2, client = 7 }`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// The [digest](Credential::digest) of the credential.
@@ -53,6 +53,8 @@ pub struct Grant {
     pub expires: Option<SystemTime>,
     /// The member whose removal ends it.
     pub member: Option<MemberId>,
+    /// The client for which it may pay, and whose receipts are then all that it sees. Without one it may make any call.
+    pub client: Option<ClientId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +63,7 @@ struct GrantTable {
     digest: Hash,
     expires: Option<String>,
     member: Option<MemberId>,
+    client: Option<ClientId>,
 }
 
 impl Grant {
@@ -79,25 +82,29 @@ impl Grant {
         let digest = Value::from(self.digest.to_string());
         let expires = self.expiry_text().map(|text| ("expires", text.into()));
         let member = self.member.map(|member| ("member", i64::from(member.0).into()));
-        if expires.is_none() && member.is_none() {
+        let client = self.client.map(|client| ("client", i64::from(client.0).into()));
+        if expires.is_none() && member.is_none() && client.is_none() {
             return digest;
         }
-        InlineTable::from_iter([("digest", digest)].into_iter().chain(expires).chain(member)).into()
+        InlineTable::from_iter([("digest", digest)].into_iter().chain(expires).chain(member).chain(client))
+            .into()
     }
 }
 
-/// A grant that never expires, and is no member's.
+/// A grant that never expires, is no member's, and reads all.
 impl From<Hash> for Grant {
     fn from(digest: Hash) -> Self {
-        Self { digest, expires: None, member: None }
+        Self { digest, expires: None, member: None, client: None }
     }
 }
 
 impl Serialize for Grant {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match (self.expiry_text(), self.member) {
-            (None, None) => self.digest.serialize(serializer),
-            (expires, member) => GrantTable { digest: self.digest, expires, member }.serialize(serializer),
+        match (self.expiry_text(), self.member, self.client) {
+            (None, None, None) => self.digest.serialize(serializer),
+            (expires, member, client) => {
+                GrantTable { digest: self.digest, expires, member, client }.serialize(serializer)
+            }
         }
     }
 }
@@ -109,12 +116,12 @@ impl<'de> Deserialize<'de> for Grant {
         if !value.is_table() {
             return Hash::deserialize(value).map(Self::from).map_err(D::Error::custom);
         }
-        let GrantTable { digest, expires, member } =
+        let GrantTable { digest, expires, member, client } =
             GrantTable::deserialize(value).map_err(D::Error::custom)?;
         let expires = expires.map(|text| humantime::parse_rfc3339(&text)).transpose();
         let expires =
             expires.map_err(|_| D::Error::custom("write `expires` like \"2027-01-31T00:00:00Z\""))?;
-        Ok(Self { digest, expires, member })
+        Ok(Self { digest, expires, member, client })
     }
 }
 

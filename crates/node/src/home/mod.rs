@@ -1,5 +1,5 @@
 //! A node's directory, called its home: `config.toml`, `node.key`, `cosigner.pairing`, `trusted.checkpoint`, `keys/`,
-//! `data/`, `lock` and `config.applied`.
+//! `data/`, `access.log`, `lock` and `config.applied`.
 //!
 //! This module owns the layout. Files are replaced atomically, and whatever changes `data/` or `keys/` holds the lock.
 
@@ -81,6 +81,11 @@ impl Home {
     /// The path of `config.toml`.
     pub fn config_file(&self) -> PathBuf {
         self.path.join("config.toml")
+    }
+
+    /// The log of reads of other banks' accounts and payments.
+    pub fn access_log(&self) -> PathBuf {
+        self.path.join("access.log")
     }
 
     fn key_file(&self) -> PathBuf {

@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::access::{Access, Need, Read};
 use crate::account_index::Index;
 use crate::cosigner::link::Link;
 use crate::limits;
@@ -52,6 +53,8 @@ pub struct Caller {
     pub dispatcher: Arc<Dispatcher>,
     accounts: Arc<Accounts>,
     thread: usize,
+    /// Its credential's rights. The node's own callers have all.
+    access: Option<Arc<Access>>,
 }
 
 /// The replica's status, with what only the shell knows. It is the `detail` of a status call.
@@ -107,7 +110,12 @@ impl Dispatcher {
 
     /// A handle for a new connection of the credential that has these groups, on this client thread.
     pub fn caller_in(self: &Arc<Self>, groups: &Groups, thread: usize) -> Caller {
-        Caller { dispatcher: self.clone(), accounts: Arc::new(self.credit.accounts(groups)), thread }
+        Caller {
+            dispatcher: self.clone(),
+            accounts: Arc::new(self.credit.accounts(groups)),
+            thread,
+            access: None,
+        }
     }
 
     /// Adds the shell's part to a status.
@@ -143,12 +151,28 @@ impl Dispatcher {
 }
 
 impl Caller {
+    /// The same, held to a credential's rights.
+    pub fn with_access(self, access: Option<Arc<Access>>) -> Self {
+        Self { access, ..self }
+    }
+
+    /// Fails unless the credential may make this call.
+    pub fn check(&self, call: &Call) -> Result<(), CallError> {
+        self.access.as_ref().map_or(Ok(()), |access| access.check(Need::of(call)))
+    }
+
+    /// If the credential may make this read, returns a caller with which the account index can fetch whatever that takes.
+    pub fn for_index(&self, read: Read) -> Result<Self, CallError> {
+        self.access.as_ref().map_or(Ok(()), |access| access.check(Need::Read(read)))?;
+        Ok(self.clone().with_access(None))
+    }
+
     /// The connection's credit for calls of one class.
     pub fn account(&self, class: Class) -> &Arc<CreditAccount> {
         self.accounts.of(class)
     }
 
-    /// Queues a call, whose reply will go to `reply_to`. The connection must have credit for it.
+    /// Queues a call, whose reply will go to `reply_to`. The connection must have credit for it, and it must have been [checked](Self::check).
     pub fn submit(&self, call: Call, now: Instant, reply_to: ReplyTo) {
         let (class, units) = Class::of(&call);
         let waiter =
@@ -159,6 +183,9 @@ impl Caller {
 
     /// Makes a call and waits for its reply. Without credit it waits for that first, and is refused only if none comes.
     pub async fn ask(&self, call: Call) -> Reply {
+        if let Err(forbidden) = self.check(&call) {
+            return self.dispatcher.metrics.refusal(forbidden);
+        }
         let (account, mut waited) = (self.account(Class::of(&call).0), Duration::ZERO);
         while !account.has_credit(credit::now()) {
             if waited >= limits::IDLE_HEARTBEAT {

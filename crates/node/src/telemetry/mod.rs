@@ -2,6 +2,7 @@
 //!
 //! Nothing here is proved, and nothing here can change the ledger.
 
+pub mod access_log;
 pub mod admin;
 pub mod disks;
 pub mod exposition;

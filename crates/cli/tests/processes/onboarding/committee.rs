@@ -90,9 +90,9 @@ fn a_credential_on_the_ledger_works_at_every_bank_until_its_own_revokes_it() {
     banks.run('a', "env -u EPOCHAL_HOME epochal credential payroll --out payroll.token");
     assert_eq!(FOUNDERS.map(is_let_in), [false; 4]);
     for (line, is_valid) in [
-        ("add-credential payroll.token", true),
-        ("add-credential payroll.token --expires 1s", false),
-        ("add-credential payroll.token --expires 1day", true),
+        ("add-credential payroll.token --read-all", true),
+        ("add-credential payroll.token --read-all --expires 1s", false),
+        ("add-credential payroll.token --read-all --expires 1day", true),
         ("revoke-credential payroll.token", false),
     ] {
         sign(line);

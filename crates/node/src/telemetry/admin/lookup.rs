@@ -12,6 +12,7 @@ use epochal_protocol::{Account, AccountId, Checkpoint, Epoch, Freeze, Position, 
 use epochal_replica::{Call, CallError, Response};
 use serde_json::{Value, json};
 
+use crate::access::Access;
 use crate::api::{Auth, account_in};
 use crate::runtime::dispatcher::Caller;
 
@@ -28,8 +29,8 @@ pub fn routes() -> Router<Caller> {
         .route("/checkpoints/{from}", get(checkpoints))
 }
 
-/// Proof that the caller could read the ledger through the client API.
-struct MayRead;
+/// A caller with the rights that its credential has on the client API.
+struct MayRead(Caller);
 
 impl FromRequestParts<Caller> for MayRead {
     type Rejection = Failure;
@@ -38,6 +39,7 @@ impl FromRequestParts<Caller> for MayRead {
         let auth = parts.extensions.get::<Arc<Auth>>().expect("the admin port adds it to every request");
         let origin = *parts.extensions.get::<Origin>().expect("and where it came from");
         Self::check(auth, origin, &parts.headers)
+            .map(|access| Self(caller.clone().with_access(access)))
             .inspect_err(|_| _ = caller.dispatcher.metrics.unauthorized.inc())
     }
 }
@@ -62,17 +64,19 @@ impl Origin {
 
 impl MayRead {
     /// This port has no TLS, so a caller on another machine is never asked for a token, and gets nothing for one.
-    fn check(auth: &Auth, origin: Origin, headers: &HeaderMap) -> Result<Self, Failure> {
+    fn check(auth: &Auth, origin: Origin, headers: &HeaderMap) -> Result<Option<Arc<Access>>, Failure> {
         if auth.anyone().is_none() && origin == Origin::Elsewhere {
             let advice = "this port has no TLS, so look-ups must come through a tunnel that ends on the node's machine";
             return Err((StatusCode::FORBIDDEN, advice.into()));
         }
         let advice = "a look-up needs a token for this node's client API";
-        auth.authenticate(headers).map(|_| Self).map_err(|_| (StatusCode::UNAUTHORIZED, advice.into()))
+        auth.authenticate(headers)
+            .map(|budgets| budgets.access.clone())
+            .map_err(|_| (StatusCode::UNAUTHORIZED, advice.into()))
     }
 }
 
-async fn account(_: MayRead, State(caller): State<Caller>, Path(account): Path<String>) -> Found {
+async fn account(MayRead(caller): MayRead, Path(account): Path<String>) -> Found {
     let account = AccountId::parse(&account).map_err(|flaw| (StatusCode::BAD_REQUEST, flaw))?;
     let reply = caller.ask(Call::Balance { account, min_position: Position(0) }).await;
     let Ok(Response::Balance(balance, freeze)) = &reply.answer else { return Err(missing(reply.answer)) };
@@ -89,18 +93,14 @@ pub fn account_json(account: &Account, bank: Freeze, governors: Freeze) -> Value
     value
 }
 
-async fn entry(_: MayRead, State(caller): State<Caller>, Path(from): Path<Position>) -> Found {
+async fn entry(MayRead(caller): MayRead, Path(from): Path<Position>) -> Found {
     match caller.ask(Call::Log { from, limit: 1 }).await.answer {
         Ok(Response::Log(page)) => Ok(Json(json!(page.proved.entries.first()))),
         other => Err(missing(other)),
     }
 }
 
-async fn receipt(
-    _: MayRead,
-    State(caller): State<Caller>,
-    Path((sender, sequence)): Path<(String, Sequence)>,
-) -> Found {
+async fn receipt(MayRead(caller): MayRead, Path((sender, sequence)): Path<(String, Sequence)>) -> Found {
     let sender = sender.parse().map_err(|flaw| (StatusCode::BAD_REQUEST, flaw))?;
     let id = RequestId { sender, sequence };
     match caller.ask(Call::Receipt { id, min_position: Position(0) }).await.answer {
@@ -131,8 +131,12 @@ fn outline(checkpoint: &Checkpoint) -> Value {
 
 fn missing(answer: Result<Response, CallError>) -> Failure {
     let error = answer.expect_err("an answer is of its call's kind");
-    let passes = error.retry_after().is_some();
-    (if passes { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::NOT_FOUND }, error.to_string())
+    let status = match error {
+        CallError::Forbidden => StatusCode::FORBIDDEN,
+        _ if error.retry_after().is_some() => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::NOT_FOUND,
+    };
+    (status, error.to_string())
 }
 
 #[test]
@@ -142,7 +146,7 @@ fn no_token_is_asked_for_or_taken_from_another_machine() {
     let address = ([127, 0, 0, 1], 1).into();
     let mut config = Config { localnet: true, ..Config::new(address, address) };
     config.credentials.insert("desk".into(), Credential::digest("secret").into());
-    let auth = Auth::new(&Home::at("unused"), &config, 8).unwrap();
+    let auth = Auth::new(&Home::at("unused"), &config, 8, tokio::sync::mpsc::unbounded_channel().0).unwrap();
     let token = HeaderMap::from_iter([(axum::http::header::AUTHORIZATION, "Bearer secret".parse().unwrap())]);
     let statuses = |from: &str| {
         let origin = Origin::of(from.parse().unwrap(), Some([10, 0, 0, 5].into()));

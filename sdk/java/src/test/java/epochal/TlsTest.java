@@ -121,7 +121,7 @@ class TlsTest {
                 .get("digest")
                 .asText();
         epochal("genesis install genesis.json --home home --digest %s", digest);
-        epochal("credential payroll --out payroll.token --home home");
+        epochal("credential payroll --read-all --out payroll.token --home home");
         return digest;
     }
 

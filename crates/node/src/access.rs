@@ -1,0 +1,196 @@
+//! What a credential may ask of the node, and which of its reads go to the access log.
+//!
+//! Every call of a client passes [`Access::check`], whether it came by gRPC, as JSON or through the console. [`Need::of`] names each
+//! kind of [`Call`], so a new one does not compile until someone has decided who may make it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use epochal_protocol::state_tree::FIRST_ACCOUNT;
+use epochal_protocol::{AccountId, ClientId, MemberId, Sender, Slot};
+use epochal_replica::{Call, CallError};
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use tokio::sync::mpsc::UnboundedSender;
+
+/// A read is logged once in this period, however often it is repeated.
+const LOG_PERIOD: Duration = Duration::from_secs(60);
+/// The most reads that are logged one by one in a period, for the credentials that share a [`ReadLog`].
+const MAX_LOGGED: usize = 256;
+
+/// Whose affairs a credential may see.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// It may submit these clients' requests, and read their receipts and sequences.
+    Pay(BTreeSet<ClientId>),
+    /// It may make any call.
+    All,
+}
+
+/// The union of some roles, each of which pays for one client or else, as `None`, reads all.
+impl FromIterator<Option<ClientId>> for Scope {
+    fn from_iter<I: IntoIterator<Item = Option<ClientId>>>(roles: I) -> Self {
+        roles.into_iter().collect::<Option<_>>().map_or(Self::All, Self::Pay)
+    }
+}
+
+/// A read that shows balances or payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(tag = "read", rename_all = "snake_case")]
+pub enum Read {
+    Balance {
+        account: AccountId,
+    },
+    Statement {
+        account: AccountId,
+    },
+    Feed {
+        client: ClientId,
+    },
+    Accounts {
+        client: ClientId,
+    },
+    Receipt {
+        sender: Sender,
+    },
+    Log,
+    Records,
+    /// It stands for all the further reads of a period that has had [`MAX_LOGGED`].
+    TooManyToList,
+}
+
+/// What a call takes of its credential.
+#[derive(Clone, Copy, Debug)]
+pub enum Need {
+    /// Its answer has no balance and no payment.
+    Nothing,
+    /// The right to act for this sender.
+    Sender(Sender),
+    Read(Read),
+}
+
+impl Need {
+    pub fn of(call: &Call) -> Self {
+        match *call {
+            // A used sequence gets its receipt before any signature is checked, so a submission can read too.
+            Call::Submit(ref request) => Self::Sender(request.id().sender),
+            Call::Slot { slot: Slot::Window(sender), .. } => Self::Sender(sender),
+            Call::Receipt { id, .. } => Self::Read(Read::Receipt { sender: id.sender }),
+            // A supply account's leaf has only currencies. Any other has fifteen more accounts, whoever owns this one.
+            Call::Balance { account, .. } if account.0 >= FIRST_ACCOUNT => Self::Nothing,
+            Call::Balance { account, .. } => Self::Read(Read::Balance { account }),
+            Call::Log { .. } | Call::Receipts(_) => Self::Read(Read::Log),
+            Call::Slot { slot: Slot::List(_), .. } | Call::Records { .. } | Call::Snapshot => {
+                Self::Read(Read::Records)
+            }
+            Call::Checkpoints { .. }
+            | Call::Directory { .. }
+            | Call::Status
+            | Call::OwnStatus
+            | Call::Floor => Self::Nothing,
+        }
+    }
+}
+
+/// A read on its way to the access log.
+pub struct Noted {
+    pub time: SystemTime,
+    pub credential: Arc<str>,
+    /// The credential's member, if it is surely one member's.
+    pub member: Option<MemberId>,
+    pub read: Read,
+}
+
+/// Passes reads to the access log, at a bounded rate. Those who share one can crowd out only one another's lines.
+pub struct ReadLog {
+    writer: UnboundedSender<Noted>,
+    period: Mutex<Period>,
+}
+
+struct Period {
+    began: Instant,
+    logged: BTreeSet<(Read, Arc<str>)>,
+}
+
+impl ReadLog {
+    pub fn new(writer: UnboundedSender<Noted>) -> Arc<Self> {
+        Arc::new(Self {
+            writer,
+            period: Mutex::new(Period { began: Instant::now(), logged: BTreeSet::new() }),
+        })
+    }
+
+    fn note(&self, credential: &Arc<str>, member: Option<MemberId>, read: Read, now: Instant) {
+        let Period { began, logged } = &mut *self.period.lock();
+        if now - *began >= LOG_PERIOD {
+            *began = now;
+            logged.clear();
+        }
+        let is_full = logged.len() >= MAX_LOGGED && !logged.contains(&(read, credential.clone()));
+        let read = if is_full { Read::TooManyToList } else { read };
+        if logged.insert((read, credential.clone())) {
+            // It fails only when the node is stopping.
+            _ = self.writer.send(Noted {
+                time: SystemTime::now(),
+                credential: credential.clone(),
+                member,
+                read,
+            });
+        }
+    }
+}
+
+/// One credential's rights. They can change under its open streams, so another member's listing of its key need not close those.
+pub struct Access {
+    name: Arc<str>,
+    rights: RwLock<(Scope, Option<MemberId>)>,
+    pub log: Arc<ReadLog>,
+}
+
+impl Access {
+    /// It may pay for nobody until it is [granted](Self::grant) more.
+    pub fn new(name: &str, log: Arc<ReadLog>) -> Arc<Self> {
+        Arc::new(Self { name: name.into(), rights: RwLock::new((Scope::Pay(BTreeSet::new()), None)), log })
+    }
+
+    /// Replaces its scope, and the member whose accounts it reads without a trace.
+    pub fn grant(&self, scope: Scope, member: Option<MemberId>) {
+        *self.rights.write() = (scope, member);
+    }
+
+    /// Refuses what is beyond the scope, and notes a read that could be of another bank's affairs.
+    pub fn check(&self, need: Need) -> Result<(), CallError> {
+        let (scope, member) = &*self.rights.read();
+        match (scope, need) {
+            (_, Need::Nothing) | (Scope::All, Need::Sender(_)) => {}
+            (Scope::All, Need::Read(read)) => self.log.note(&self.name, *member, read, Instant::now()),
+            (
+                Scope::Pay(clients),
+                Need::Sender(Sender::Client(client))
+                | Need::Read(Read::Receipt { sender: Sender::Client(client) }),
+            ) if clients.contains(&client) => {}
+            (Scope::Pay(_), _) => return Err(CallError::Forbidden),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_is_logged_once_a_period_and_a_flood_is_logged_as_one() {
+        let (writer, mut written) = tokio::sync::mpsc::unbounded_channel();
+        let (log, name, now) = (ReadLog::new(writer), Arc::from("reader"), Instant::now());
+        let mut logged = |accounts: std::ops::Range<u64>, at| {
+            accounts.for_each(|id| log.note(&name, None, Read::Balance { account: AccountId(id) }, at));
+            Vec::from_iter(std::iter::from_fn(|| Some(written.try_recv().ok()?.read)))
+        };
+        assert_eq!([logged(0..2, now).len(), logged(0..2, now).len()], [2, 0]);
+        let flood = logged(0..10_000, now);
+        assert_eq!((flood.len(), flood.last()), (MAX_LOGGED - 1, Some(&Read::TooManyToList)));
+        assert_eq!(logged(0..1, now + LOG_PERIOD), [Read::Balance { account: AccountId(0) }]);
+    }
+}
