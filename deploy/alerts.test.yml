@@ -62,6 +62,9 @@ tests:
       - {series: 'epochal_stake{instance="alone"}', values: 90x20}
       - {series: 'epochal_stake_quorum{instance="alone"}', values: 61x20}
       - {series: 'epochal_stake_voting{instance="alone"}', values: 60x20}
+      - {series: 'epochal_stake_quorum{instance="replaced"}', values: 61x20}
+      - {series: 'epochal_stake_voting{instance="replaced"}', values: 0x20}
+      - {series: 'epochal_replaced{instance="replaced"}', values: 1x20}
     promql_expr_test:
       - eval_time: 20m
         expr: count by (alertname, instance) (ALERTS{alertstate="firing"})

@@ -39,7 +39,7 @@ groups:
         annotations: {summary: "The node has a seat but does not vote, so it counts as a fault."}
 
       - alert: EpochalQuorumLost
-        expr: epochal_stake_voting < epochal_stake_quorum
+        expr: epochal_stake_voting < epochal_stake_quorum unless epochal_replaced == 1
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The node sees less than a quorum of the stake voting."}

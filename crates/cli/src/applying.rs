@@ -38,6 +38,21 @@ pub struct Invitation {
     /// What the new node needs to keep statements, if this bank has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub genesis: Option<Genesis>,
+    /// More endpoints for a standby's profile, which must outlast the first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<Endpoint>,
+}
+
+impl Invitation {
+    /// From the node with this home, as of the latest checkpoint.
+    pub async fn of(home: &Home, session: &Session) -> Result<Self> {
+        let endpoint =
+            Endpoint::of(home)?.context("set `api_url` in config.toml, to say where clients reach it")?;
+        session.client.refresh(session.timeout).await?;
+        let trust = session.client.network().light_client();
+        let (epoch, digest) = (trust.latest().epoch(), trust.latest().digest());
+        Ok(Self { endpoint, epoch, digest, genesis: kept_files::kept_genesis(home)?, others: Vec::new() })
+    }
 }
 
 #[derive(clap::Args)]
@@ -94,26 +109,22 @@ impl InviteArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let Application { name, node_key, token_digest, .. } = files::read_json(&self.application)?;
         let home = Home::at(&self.home);
-        let endpoint =
-            Endpoint::of(&home)?.context("set `api_url` in config.toml, to say where clients reach it")?;
         let latest = async |session: &Session| {
-            session.client.refresh(session.timeout).await?;
+            let invitation = Invitation::of(&home, session).await?;
             let members = session.node_status().await?.members;
             let member =
                 members.iter().find(|member| member.node_key == node_key.key).map(|member| member.id);
-            Ok((session.client.network().light_client().latest().clone(), member))
+            Ok((invitation, member))
         };
-        let (checkpoint, member) = self.network.or_home(&self.home).session(latest).await?;
+        let (invitation, member) = self.network.or_home(&self.home).session(latest).await?;
 
-        let (config, genesis) = (home.config()?, kept_files::kept_genesis(&home)?);
+        let config = home.config()?;
         // Listing the first token would shut everyone else out of an open localnet.
         let is_open = config.localnet && config.credentials.is_empty();
         if let Some(digest) = token_digest.filter(|_| !is_open) {
             let name = credentials::list_bank(&home, &name, node_key.key, member, digest, output)?;
             output.remark(format_args!("Listed the credential {name:?}."));
         }
-        let invitation =
-            Invitation { endpoint, epoch: checkpoint.epoch(), digest: checkpoint.digest(), genesis };
         files::Json::INVITATION.write(&self.out, &invitation)?;
         output.show(
             invitation,

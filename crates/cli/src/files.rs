@@ -50,6 +50,7 @@ impl Json {
     pub const OPENING: Self = Self("supplies");
     pub const RECEIPT: Self = Self("receipt");
     pub const REQUEST: Self = Self("says");
+    pub const STANDBY: Self = Self("as_validator");
 
     /// It replaces only an earlier file of this kind.
     pub fn write(self, path: &Path, value: &impl Serialize) -> Result<()> {

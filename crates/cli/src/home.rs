@@ -201,7 +201,7 @@ impl NodeArgs {
         if self.stop_with_stdin {
             stop_with_stdin();
         }
-        match epochal_node::run(&Home::at(&self.home)) {
+        match epochal_node::run(&Home::at(&self.home), Some(crate::lookout::of_home(&self.home))) {
             Err(error @ epochal_node::Error::ClockSetBack) => {
                 let mut node = std::process::Command::new(std::env::current_exe()?);
                 node.arg("node").arg("--home").arg(&self.home);

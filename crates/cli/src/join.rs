@@ -152,8 +152,10 @@ impl Sponsors {
     }
 
     fn invited(home: &Home, invitations: &[Invitation], digest: Hash) -> Result<Self> {
-        home.config().context("invitations are for the home that `epochal apply` made")?;
-        let endpoints = invitations.iter().map(|invitation| invitation.endpoint.clone()).collect();
+        home.config()
+            .context("invitations are for the home that `epochal apply` or `epochal standby init` made")?;
+        let endpoints =
+            invitations.iter().flat_map(|it| [&it.endpoint].into_iter().chain(&it.others)).cloned().collect();
         Ok(Self { endpoints, token: fs::read_to_string(home.path().join(OWN_TOKEN)).ok(), digest })
     }
 

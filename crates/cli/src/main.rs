@@ -25,6 +25,7 @@ mod home;
 mod join;
 mod keygen;
 mod localnet;
+mod lookout;
 mod membership;
 mod output;
 mod owner;
@@ -42,6 +43,7 @@ mod sending;
 mod session;
 mod signed_file;
 mod spending;
+mod standby;
 mod statement;
 mod status;
 mod trust;
@@ -186,6 +188,9 @@ enum Command {
     /// A bank's seat, stake and nodes
     #[command(subcommand)]
     Validator(membership::ValidatorCommand),
+    /// Prepare a second site, and move the validator there with no offline key
+    #[command(subcommand)]
+    Standby(standby::Command),
     /// Make, list or approve motions, as one of the governors
     #[command(subcommand)]
     Governor(governing::Command),
@@ -279,6 +284,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Disaster(command) => command.run(output),
         Command::Member(command) => block_on(command.run(output)),
         Command::Validator(command) => block_on(command.run(output)),
+        Command::Standby(command) => block_on(command.run(output)),
         Command::Governor(command) => block_on(command.run(output)),
         Command::Audit(args) => args.run(output),
         Command::Evidence(command) => command.run(output),

@@ -46,7 +46,7 @@ impl EndpointArgs {
     }
 }
 
-fn set_endpoints(endpoints: &[Endpoint]) -> Result<Operation> {
+pub fn set_endpoints(endpoints: &[Endpoint]) -> Result<Operation> {
     let endpoints: Vec<_> = endpoints.iter().map(Endpoint::listed).collect::<Result<_>>()?;
     ensure!(
         ApiEndpoint::are_sound(&endpoints),

@@ -64,3 +64,4 @@ fn entropy(bytes: &mut [u8]) {
 }
 pub use telemetry::admin::account_json;
 pub use telemetry::logging::start as start_logging;
+pub use telemetry::succession::Lookout;

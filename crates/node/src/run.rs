@@ -31,14 +31,15 @@ use crate::runtime::trust_saver::TrustSaver;
 use crate::runtime::{gathering, moderation};
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::metrics::Metrics;
+use crate::telemetry::succession::{self, Lookout};
 use crate::telemetry::{access_log, admin, health, logging};
 use crate::{Error, Home, Result, Statements, api, limits};
 
 /// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
-/// credentials and certificate.
+/// credentials and certificate. A validator that has no peer uses `lookout` to learn whether it was replaced.
 ///
 /// [`Error::ClockSetBack`] means that it must start again, and can do so only in a new process.
-pub fn run(home: &Home) -> Result<()> {
+pub fn run(home: &Home, lookout: Option<Lookout>) -> Result<()> {
     // The files are loaded after each start, so a SIGHUP that comes before the reloader listens can be dropped.
     flag::register(libc::SIGHUP, Arc::default()).map_err(Error::System)?;
     // Nothing else listens between two runs.
@@ -50,7 +51,7 @@ pub fn run(home: &Home) -> Result<()> {
     }
     let mut has_run = false;
     loop {
-        match run_once(home, &is_told_to_stop, Replica::new) {
+        match run_once(home, lookout.clone(), &is_told_to_stop, Replica::new) {
             // The replica's time never goes back, and all its timers are set by it, so only a new one can follow.
             Err(Error::ClockSetBack) if is_told_to_stop.load(SeqCst) => return Ok(()),
             Err(Error::ClockSetBack) => has_run = true,
@@ -70,11 +71,12 @@ pub fn run_with<M: Machine>(
     home: &Home,
     build: impl FnOnce(Setup, Recovered, Time) -> Result<M, Invalid>,
 ) -> Result<()> {
-    run_once(home, &AtomicBool::new(false), build)
+    run_once(home, None, &AtomicBool::new(false), build)
 }
 
 fn run_once<M: Machine>(
     home: &Home,
+    lookout: Option<Lookout>,
     is_told_to_stop: &AtomicBool,
     build: impl FnOnce(Setup, Recovered, Time) -> Result<M, Invalid>,
 ) -> Result<()> {
@@ -183,6 +185,7 @@ fn run_once<M: Machine>(
         client_runtime.spawn(index.run(network, dispatcher.caller()));
     }
     client_runtime.spawn(access_log::write(home.access_log(), noted_reads, dispatcher.caller()));
+    client_runtime.spawn(succession::watch(dispatcher.caller(), key, lookout));
     client_runtime.spawn(health::watch(dispatcher.caller()));
     client_runtime.spawn(auth.clone().follow_members(dispatcher.caller()));
     client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));

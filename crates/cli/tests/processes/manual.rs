@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 /// The `sh` blocks of these are run whole, beside a localnet.
 const GUIDES: [&str; 7] =
     ["api.md", "auditing.md", "banking.md", "gateway.md", "keys.md", "paying.md", "recipes.md"];
-/// The commands of this page are run by drills of its own.
-const DRILLED: &str = "disaster.md";
+/// The commands of these pages are run by drills of their own.
+const DRILLED: [&str; 2] = ["disaster.md", "second-site.md"];
 /// In these, `epochal …` is the label of a hash or a file.
 const WITH_LABELS: [&str; 2] = ["formats.md", "state.md"];
 
@@ -49,7 +49,7 @@ pub struct Manual {
 
 impl Manual {
     pub fn read() -> Self {
-        let paths = documents().into_iter().filter(|path| !path.ends_with(DRILLED));
+        let paths = documents().into_iter().filter(|path| !DRILLED.iter().any(|name| path.ends_with(name)));
         Self::of_texts(paths.map(|path| (path.clone(), fs::read_to_string(path).unwrap())))
     }
 

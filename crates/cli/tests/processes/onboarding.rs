@@ -3,6 +3,7 @@
 //! The banks only copy public files to one another. Nothing is edited, and no node is restarted.
 
 mod committee;
+mod second_site;
 
 use std::cell::Cell;
 use std::fs;
@@ -84,6 +85,11 @@ impl<'a> Banks<'a> {
     }
 
     fn found(&mut self) {
+        self.found_with("");
+    }
+
+    /// `rules` are more options for `genesis assemble`.
+    fn found_with(&mut self, rules: &str) {
         for bank in FOUNDERS {
             self.set_up_cosigner(bank);
             let [operator, client] = self.make_keys(bank);
@@ -96,7 +102,11 @@ impl<'a> Banks<'a> {
             self.send(bank, &file, &FOUNDERS);
         }
         let [g0, g1, g2] = ['a', 'b', 'c'].map(|bank| self.step(bank, "keygen governor", &[]));
-        let said = self.step('a', "genesis assemble bank", &[("KEY", &g0), ("KEY", &g1), ("KEY", &g2)]);
+        let said = self.step(
+            'a',
+            "genesis assemble bank",
+            &[("KEY", &g0), ("KEY", &g1), ("KEY", &g2), ("--name", &format!("{rules} --name"))],
+        );
         assert!(said.contains("Bank d") && said.contains("3, of whom 2 decide"), "{said}");
         let digest = said.split_whitespace().last().unwrap();
         self.send('a', "genesis.json", &FOUNDERS);
@@ -236,7 +246,7 @@ impl<'a> Banks<'a> {
 impl Drop for Banks<'_> {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            _ = shell::shell(self.folder.path(), "tail -n 8 */node.log >&2").status();
+            _ = shell::shell(self.folder.path(), "tail -n 8 */node.log */last.log >&2").status();
         }
     }
 }

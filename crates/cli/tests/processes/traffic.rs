@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use epochal_client::{Client, Options, Signer, VerifiedReceipt};
 use epochal_protocol::{AccountId, Outcome, Reference, Request, Transfer};
 use futures_util::future::join_all;
+use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
 use crate::cluster::Cluster;
@@ -40,14 +41,24 @@ impl Traffic {
 
     /// Like [`Self::start`], with these endpoints and options.
     pub fn through(cluster: &Cluster, client: Client, all: &[String], options: &Options) -> Self {
-        let nodes = all.len();
-        let signer = Arc::new(cluster.signer(&client));
+        Self::signed_by(cluster.signer(&client), &cluster.runtime, client, all, options)
+    }
+
+    /// The same on any network in which this signer owns account 4.
+    pub fn signed_by(
+        signer: Signer,
+        runtime: &Runtime,
+        client: Client,
+        all: &[String],
+        options: &Options,
+    ) -> Self {
+        let (nodes, signer) = (all.len(), Arc::new(signer));
         let mut traffic = Self { client, lanes: Vec::new(), saved: Arc::default(), stopping: Arc::default() };
         for lane in 0..LANES * nodes {
             let endpoints = (0..nodes).map(|n| all[(lane + n) % nodes].clone()).collect();
             let client = Client::new(traffic.client.network().clone(), endpoints, options.clone());
             let (signer, saved, stopping) = (signer.clone(), traffic.saved.clone(), traffic.stopping.clone());
-            traffic.lanes.push(cluster.runtime.spawn(async move {
+            traffic.lanes.push(runtime.spawn(async move {
                 while !stopping.load(Relaxed) {
                     let settled = client.submit(&transfer(&signer), DEADLINE).await.unwrap();
                     saved.lock().unwrap().push((Instant::now(), settled));
@@ -74,15 +85,20 @@ impl Traffic {
 
     /// Demands that each transfer took effect exactly once, at a position of its own.
     pub fn finish(self, cluster: &Cluster) -> Vec<VerifiedReceipt> {
+        self.finish_on(&cluster.runtime, 1_000_000)
+    }
+
+    /// The same, where account 5 had this `opening` balance.
+    pub fn finish_on(self, runtime: &Runtime, opening: u64) -> Vec<VerifiedReceipt> {
         self.stopping.store(true, Relaxed);
-        cluster.runtime.block_on(join_all(self.lanes)).into_iter().for_each(Result::unwrap);
+        runtime.block_on(join_all(self.lanes)).into_iter().for_each(Result::unwrap);
         let saved = Vec::from_iter(self.saved.lock().unwrap().drain(..).map(|(_, receipt)| receipt));
         let positions: BTreeSet<_> = saved.iter().map(|saved| saved.entry.position).collect();
         assert_eq!(positions.len(), saved.len());
         assert!(saved.iter().all(|saved| *saved.outcome() == Outcome::Done));
         self.client.has_seen(*positions.last().unwrap());
-        let payee = cluster.runtime.block_on(self.client.balance(AccountId(5), DEADLINE)).unwrap();
-        assert_eq!(payee.account.unwrap().balance, 1_000_000 + saved.len() as u64);
+        let payee = runtime.block_on(self.client.balance(AccountId(5), DEADLINE)).unwrap();
+        assert_eq!(payee.account.unwrap().balance, opening + saved.len() as u64);
         saved
     }
 }

@@ -13,7 +13,13 @@ pub fn set_address(context: &mut ExecutionContext, id: MemberId, address: String
 }
 
 /// Schedules a new node key. Rotating to the current key cancels a pending rotation.
+///
+/// Naming one of the member's own observers does what removing it and then naming its key would. A standby is thus never
+/// shut out between the two, when it may be its bank's only way to the ledger.
 pub fn rotate_key(context: &mut ExecutionContext, id: MemberId, key: PublicKey) -> Verdict {
+    if context.registry.header.version > 1 && context.registry[id].observers.contains(&key) {
+        remove_observer(context, id, key)?;
+    }
     let member = &context.registry[id];
     let is_own = member.node_key == key || member.next_node_key == Some(key);
     let changes_answerer = key != member.answering_key();

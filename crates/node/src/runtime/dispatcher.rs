@@ -44,6 +44,8 @@ pub struct Dispatcher {
     pub statements: Option<Arc<Index>>,
     /// Which lanes of the store are stuck.
     pub stalls: Arc<Stalls>,
+    /// The address of the node to which this one's seat has gone, if it has.
+    pub successor: parking_lot::Mutex<Option<String>>,
 }
 
 /// One connection's handle on the dispatcher. Its clones share its credit.
@@ -99,6 +101,7 @@ impl Dispatcher {
             metrics,
             statements,
             stalls: Arc::default(),
+            successor: Default::default(),
         };
         (Arc::new(dispatcher), replies)
     }
@@ -225,6 +228,11 @@ impl Caller {
                 self.dispatcher.stalls.amend(&mut status);
                 status.limited_us.extend(self.dispatcher.peers.traffic.consensus.limited_us());
                 status.trouble = status.trouble.take().or_else(|| self.dispatcher.cosigner.advice(&status));
+                if let Some(address) = &*self.dispatcher.successor.lock() {
+                    status.trouble = Some(format!(
+                        "this node was REPLACED: the one at {address} has its seat. Stop this node and its cosigner"
+                    ));
+                }
                 Some(status)
             }
             _ => None,

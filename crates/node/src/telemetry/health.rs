@@ -26,7 +26,9 @@ const KEY_CHANGE_REPEAT: Duration = Duration::from_secs(3600);
 pub async fn watch(caller: Caller) {
     let mut monitor = Monitor::default();
     loop {
-        if let Some(status) = caller.own_status().await {
+        // A node that was replaced hears nobody, so it cannot judge.
+        let is_replaced = caller.dispatcher.successor.lock().is_some();
+        if !is_replaced && let Some(status) = caller.own_status().await {
             let cosigner =
                 monitor.observe_cosigner(caller.dispatcher.cosigner.advice(&status), Instant::now());
             for warning in monitor.observe(&status, Instant::now()).into_iter().chain(cosigner) {

@@ -11,4 +11,5 @@ pub mod logging;
 pub mod metrics;
 pub mod series;
 pub mod stalls;
+pub mod succession;
 pub mod tally;

@@ -9,7 +9,7 @@ use crate::solo::{Solo, voting_key};
 #[test]
 fn a_home_that_cannot_run_says_why() {
     let solo = Solo::new(|config| config.localnet = false);
-    let why = |home: &Home| run(home).unwrap_err().to_string();
+    let why = |home: &Home| run(home, None).unwrap_err().to_string();
     assert!(why(&Home::at(solo.home.data())).contains("is not a node's home"));
     assert!(why(&solo.home).contains("give it a genesis or a checkpoint"));
     solo.home.found(&solo.genesis, None, voting_key()).unwrap();
@@ -22,13 +22,13 @@ fn a_home_that_cannot_run_says_why() {
 fn a_port_in_use_is_named_by_its_setting() {
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let solo = Solo::founded(|config| config.api_listen = taken.local_addr().unwrap());
-    assert!(matches!(run(&solo.home), Err(Error::PortInUse { setting: "api_listen", .. })));
+    assert!(matches!(run(&solo.home, None), Err(Error::PortInUse { setting: "api_listen", .. })));
 }
 
 #[test]
 fn a_home_serves_one_node_at_a_time_and_keeps_its_receipts() {
     let mut solo = Solo::ready();
-    assert!(matches!(run(&solo.home), Err(Error::HomeInUse(_))));
+    assert!(matches!(run(&solo.home, None), Err(Error::HomeInUse(_))));
     let (_, first) = solo.submit(solo.transfer(0, 5).bytes());
     assert!(matches!(solo.halt(), Some(Error::Halted(reason)) if reason == "the test says so"));
     solo.start();

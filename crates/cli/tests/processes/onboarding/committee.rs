@@ -106,7 +106,7 @@ impl Banks<'_> {
     }
 
     /// A client with that bank's profile, and no trust file.
-    fn sdk(&self, bank: char) -> Client {
+    pub(super) fn sdk(&self, bank: char) -> Client {
         let home = self.home(bank);
         let file = |name: &str| fs::read_to_string(home.path().join(name)).unwrap();
         let options = Options { token: Some(file("own.token")), ca_pem: Some(file("banks.pem").into()) };

@@ -44,6 +44,11 @@ pub fn gather(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> Registry
             (status.cosigner == CosignerState::Ready).into(),
         ),
         ("whole", "1 if the node has made up for anything that its disk lost", status.whole.into()),
+        (
+            "replaced",
+            "1 if its seat has gone to another node of its bank",
+            dispatcher.successor.lock().is_some().into(),
+        ),
         ("trouble", "1 if the node waits for its operator", status.trouble.is_some().into()),
         (
             "history_complete",
