@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochal_consensus::cosigning::Halves;
 use epochal_consensus::{Keyring, Signed};
 use epochal_protocol::{
-    Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
+    Block, Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
 };
 use epochal_replica::{Action, Call, Event, Message, Milestone, Replica, SiteName, Task, TaskResult, Tuning};
 
@@ -45,6 +45,9 @@ pub struct ByzantineNode {
     pub(crate) early_block: Option<(Epoch, View, Height)>,
     pub(crate) signers: Signers,
     pub(crate) first_site: Option<SiteName>,
+    pub(crate) hub_users: BTreeSet<PublicKey>,
+    /// The blocks that the replica stored in its latest step.
+    pub(crate) stored: Vec<Block>,
     /// The replica's configured grace period, which `whisper` overrides while it lasts.
     grace_ms: u64,
     stuffing: Stuffing,
@@ -79,6 +82,8 @@ impl ByzantineNode {
             early_block: None,
             signers: Signers::default(),
             first_site: None,
+            hub_users: BTreeSet::new(),
+            stored: Vec::new(),
             grace_ms: tuning.grace_ms,
             stuffing: Stuffing::default(),
             crowder: Crowder::default(),
@@ -120,8 +125,9 @@ impl ByzantineNode {
     /// Gives the replica an event, unless a behaviour drops or delays it.
     pub fn handle(&mut self, replica: &mut Replica, now: Time, mut event: Event) {
         self.now = now;
-        if let Event::Message { message, .. } = &event {
+        if let Event::Message { from, message } = &event {
             self.note_site(message);
+            self.hear_of_lanes(*from, message);
         }
         if self.tells(Lie::Crowd)
             && let Event::Message { from, message } = &event
@@ -137,12 +143,20 @@ impl ByzantineNode {
                 return self.swallowed.push(event);
             }
             Event::Message {
-                message: Message::Forward { .. } | Message::Overdue(_) | Message::Answer(_),
+                message:
+                    Message::Forward { .. } | Message::Overdue(_) | Message::Answer(_) | Message::ForHub { .. },
                 ..
             } if self.tells(Lie::Censor) => {
                 self.told += 1;
                 return;
             }
+            Event::Message { message: Message::Batch(_) | Message::BatchShard(_), .. }
+                if self.tells(Lie::Censor) && (self.leads(self.view) || self.leads(self.view.next())) =>
+            {
+                self.told += 1;
+                return;
+            }
+            Event::Message { message: Message::Names { proposal, .. }, .. } => self.see(&proposal.header),
             Event::Message { from, message: Message::Vote(vote) } => {
                 self.count_for_long_chain(from, vote);
             }
@@ -168,8 +182,9 @@ impl ByzantineNode {
         if self.tells(Lie::Whisper) != (replica.tuning_mut().grace_ms == NEVER_MS) {
             replica.tuning_mut().grace_ms = if self.tells(Lie::Whisper) { NEVER_MS } else { self.grace_ms };
         }
-        let mut actions = Vec::new();
-        for mut action in replica.advance(now) {
+        let (truths, mut actions) = (replica.advance(now), Vec::new());
+        self.note_stored(&truths);
+        for mut action in truths {
             match &mut action {
                 Action::Store(Task::Keep(certified)) => self.note_checkpoint(&certified.checkpoint),
                 Action::Reached(Milestone::EnteredView(view)) => self.enter(*view),
@@ -189,7 +204,7 @@ impl ByzantineNode {
         if let Some(period) = self.outburst_period().filter(|_| now >= self.next_outburst) {
             self.next_outburst = now + period;
             self.flood();
-            self.stuff();
+            self.stuff(replica.tuning_mut().lanes);
             self.spread_rival_history();
         }
         if self.tells(Lie::Crowd) && now >= self.next_crowding {
@@ -217,17 +232,10 @@ impl ByzantineNode {
         let mut sendings = vec![truth];
         for lie in self.lies.clone() {
             let mut rewrite = |(to, message): Sending| {
-                let rewritten = match lie {
-                    Lie::AnswerAndVanish => self.vanish(&message),
-                    Lie::HideCommits => self.hide_commit(&to, &message),
-                    Lie::LongChain => self.build_long_chain(&message),
-                    Lie::PackSite | Lie::InventSite => self.lie_about_site(lie, &to, &message),
-                    Lie::Amplify => self.amplify(&message),
-                    _ => None
-                        .or_else(|| self.as_leader(lie, &to, &message))
-                        .or_else(|| self.as_voter(lie, &to, &message))
-                        .or_else(|| self.as_server(lie, &to, &message)),
-                };
+                // A lie about a block is told as if that had been sent whole.
+                let whole = self.named_block(&message).map(Message::Block);
+                let rewritten =
+                    self.tell_one(lie, &to, &message).or_else(|| self.tell_one(lie, &to, &whole?));
                 self.told += u64::from(rewritten.is_some());
                 rewritten.unwrap_or_else(|| vec![(to, message)])
             };
@@ -236,12 +244,31 @@ impl ByzantineNode {
         sendings
     }
 
-    /// Stuffs the queues of the present leader and of the next.
-    fn stuff(&mut self) {
+    /// What one behaviour sends in place of a message, or `None` if it leaves that alone.
+    fn tell_one(&mut self, lie: Lie, to: &[PublicKey], message: &Message) -> Option<Vec<Sending>> {
+        match lie {
+            Lie::AnswerAndVanish => self.vanish(message),
+            Lie::HideCommits => self.hide_commit(to, message),
+            Lie::LongChain => self.build_long_chain(message),
+            Lie::PackSite | Lie::InventSite => self.lie_about_site(lie, to, message),
+            Lie::Amplify => self.amplify(message),
+            _ => None
+                .or_else(|| self.as_leader(lie, to, message))
+                .or_else(|| self.as_voter(lie, to, message))
+                .or_else(|| self.as_server(lie, to, message))
+                .or_else(|| self.in_lanes(lie, to, message)),
+        }
+    }
+
+    /// Stuffs the queues of the present leader and of the next. If it `has_lanes`, it stuffs its own too.
+    fn stuff(&mut self, has_lanes: bool) {
         if self.tells(Lie::Stuff) {
             let views = [self.view, self.view.next()].into_iter().filter(|&view| !self.leads(view));
             let leaders = views.map(|view| self.committee[self.committee.leader(view)].node_key).collect();
             let message = self.stuffing.next_message(self.committee.network(), &self.node_key);
+            if has_lanes && let Some(requests) = message.forwarded() {
+                self.announce(Message::Batch(requests.clone()));
+            }
             self.outbox.push_front((self.now, (leaders, message)));
             self.told += 1;
         }

@@ -8,6 +8,7 @@
 mod amplify;
 mod byzantine_node;
 mod crowd;
+mod lanes;
 mod leader;
 mod lie;
 mod long_chain;

@@ -61,18 +61,24 @@ pub enum Lie {
     PackSite,
     /// Declares a site that no other node does.
     InventSite,
+    /// As a hub, shows its batches only to the leaders and to its own users.
+    HideBatches,
+    /// As leader, names a forged batch of its own, or batches that do not make its block.
+    FalseNames,
+    /// Tells every leader that it lacks the batches which that has named.
+    LackBatches,
 }
 
 impl Lie {
     /// Every behaviour.
     #[rustfmt::skip]
-    pub const ALL: [Self; 29] = {
+    pub const ALL: [Self; 32] = {
         use Lie::*;
         [
             Equivocate, Withhold, Censor, ForgeReads, CorruptChunks, StaleKeys, Slow, BadStripes, BadRequests,
             WrongStatements, WrongTimes, SilentRelay, SpoilVotes, RogueKeys, AnswerAndVanish, Flood, DropRequests,
             EarlyBlocks, LateQc, FalseConfirmations, HideCommits, FalseAge, LongChain, Amplify, Whisper,
-            Stuff, Crowd, PackSite, InventSite,
+            Stuff, Crowd, PackSite, InventSite, HideBatches, FalseNames, LackBatches,
         ]
     };
 }

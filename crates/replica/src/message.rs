@@ -238,6 +238,15 @@ impl Message {
         }
     }
 
+    /// The signed header of the block that it spreads, if it does.
+    pub fn proposal(&self) -> Option<&Proposal> {
+        match self {
+            Self::Block(Block { proposal, .. }) | Self::Shard(Shard { proposal, .. }) => Some(proposal),
+            Self::Header(proposal) | Self::Names { proposal, .. } => Some(proposal),
+            _ => None,
+        }
+    }
+
     /// The stream that it takes, and the budget that pays for it.
     pub fn class(&self) -> TrafficClass {
         match self {
@@ -302,7 +311,10 @@ impl Message {
         self.epoch().is_some()
             || matches!(
                 self,
-                Self::Answer(_) | Self::Checkpoints(_) | Self::StateSync(StateSyncMessage::Answer { .. })
+                Self::Answer(_)
+                    | Self::BatchShard(_)
+                    | Self::Checkpoints(_)
+                    | Self::StateSync(StateSyncMessage::Answer { .. })
             )
     }
 

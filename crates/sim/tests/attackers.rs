@@ -41,7 +41,11 @@ fn pay_for(world: &mut World, span: Duration) -> Verdict {
 }
 
 fn outlast(attacks: &[Attack]) -> Verdict<World> {
-    let mut world = attacked(attacks)?;
+    outlast_in(Plan::calm(&[10; 8]), attacks)
+}
+
+fn outlast_in(plan: Plan, attacks: &[Attack]) -> Verdict<World> {
+    let mut world = attacked_in(plan, attacks)?;
     let newcomer = world.join(10);
     world.start(newcomer)?;
     world.run_until("the newcomer is ready", seconds(10), |world| {
@@ -96,6 +100,21 @@ outlasts! {
     long_chains: LongChain,
     amplified_shards: Amplify,
     whispered_answers: Whisper,
+}
+
+/// There are two sites, and the first liar is the hub of one.
+#[test]
+fn lanes_outlast_each_lie_of_a_hub_a_relay_or_a_leader() -> Verdict {
+    use Attack::*;
+    for attack in [HideBatches, FalseNames, LackBatches, Censor, BadRequests, Withhold, Equivocate, Stuff] {
+        let calm = Plan::calm(&[10; 8]);
+        println!("{attack}");
+        outlast_in(
+            Plan { sites: 2, tuning: Tuning { lanes: true, ..calm.tuning.clone() }, ..calm },
+            &[attack],
+        )?;
+    }
+    Ok(())
 }
 
 #[test]

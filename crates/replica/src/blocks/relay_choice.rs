@@ -66,7 +66,7 @@ impl Choice<'_> {
             };
             audiences.push((outside, relays));
         }
-        Relays { audiences, seats: self.cx.seats() }
+        Relays { audiences, seats: self.cx.seats(), are_for_batch: false }
     }
 
     /// The fewest relays that may pass so many shards to so many listeners.

@@ -36,7 +36,10 @@ impl Arrived {
             Self::Whole(batch) => batch,
             Self::Shards(header, held) => blocks::rebuild(&header.coding, (header.hash, header.len), &held)?,
         };
-        (!batch.requests().is_empty() && !batch.requests().iter().any(Request::is_costly)).then_some(batch)
+        // Names give lengths, and voters bound their sum. So a padded encoding would get an honest leader banned.
+        let weight = batch.requests().iter().map(Request::weight).sum();
+        let is_compact = (1..=weight).contains(&batch.bytes().len());
+        (is_compact && !batch.requests().iter().any(Request::is_costly)).then_some(batch)
     }
 }
 

@@ -32,3 +32,6 @@ pub(crate) struct Lanes {
     /// When the hubs are next told who relays in our site.
     pub next_vouching: epochal_protocol::Time,
 }
+
+#[cfg(test)]
+mod tests;

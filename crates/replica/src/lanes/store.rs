@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use epochal_flow::Budget;
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::{Invalid, Payload, PublicKey, Request, Time};
 
@@ -18,6 +19,7 @@ use crate::context::Context;
 use crate::job::Work;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::streams::TrafficClass;
 
 /// A hub's window is the least, and half of what leaders have proposed within the horizon, up to the most. Others allow it twice that.
 const LEAST_WINDOW: usize = 1 << 20;
@@ -50,6 +52,18 @@ pub(crate) struct BatchStore {
     seen_at: VecDeque<(Time, BatchName)>,
     /// The lengths of the payloads that were proposed within the horizon of the latest.
     proposed: VecDeque<(Time, usize)>,
+    relaying: RelayBudget,
+}
+
+/// What this node relays to each peer, for all hubs together. It follows what leaders propose, and is a quarter of what peers read of us
+/// at full speed. So no hub can have our own blocks held up.
+#[derive(Debug)]
+struct RelayBudget(Budget<()>);
+
+impl Default for RelayBudget {
+    fn default() -> Self {
+        Self(Budget::new(4 << 20, 256 << 10))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -145,13 +159,13 @@ impl BatchStore {
             held.len() == needed
         });
         self.unchecked.extend(is_complete.then_some((cx.now, name)));
-        if from == hub {
+        if from != hub {
+            peers.on_relayed(&from, cx.now);
+        } else if self.relaying.0.pay(cx.now, (), TrafficClass::Payloads.cost(shard.bytes.len())).is_ok() {
             let duty = &mut self.lanes.entry(hub).or_default().relay_duty;
             let to =
                 duty.take(cx, peers, (hub, header.time), (shard.index, shard.bytes.len()), &shard.audience);
             out.send_all(to, Message::BatchShard(shard));
-        } else {
-            peers.on_relayed(&from, cx.now);
         }
         Ok(is_complete)
     }
@@ -201,6 +215,7 @@ impl BatchStore {
 
     /// A leader has proposed a payload of this length.
     pub fn on_proposed(&mut self, now: Time, bytes: usize) {
+        self.relaying.0.add_for_all(now, bytes);
         self.proposed.push_back((now, bytes));
         while self.proposed.pop_front_if(|(at, _)| *at + HORIZON < now).is_some() {}
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::{BlockRef, Invalid, Payload, Proposal, PublicKey, Qc, Request};
 
 use super::Replica;
@@ -9,7 +10,7 @@ use crate::blocks::{self, BlockBody, Slot};
 use crate::job::Work;
 use crate::lanes::{self, BatchName, BatchShard, Lanes, Taken};
 use crate::mempool::proposal_queue;
-use crate::ordering::Supply;
+use crate::ordering::{Orderer, Supply};
 use crate::{Message, Milestone};
 
 /// How often hubs are told who relays in our site.
@@ -61,8 +62,10 @@ impl Replica {
             && let Some(executor) = self.catch_up.live_mut()
             && let Some(requests) = hub.cut(cx.now, pace, block_bytes, executor)
         {
-            let bytes = requests.iter().map(Request::weight).sum();
-            let relays = self.order(|_, env| crate::ordering::Orderer::relays_for(env, bytes, false));
+            let bytes: usize = requests.iter().map(Request::weight).sum();
+            // Whether relays are worth while depends on what all the lanes send together.
+            let in_all = MAX_PAYLOAD_BYTES.min(bytes * self.peers.sites().all().count());
+            let relays = self.order(|_, env| Orderer::relays_for(env, in_all, false)).for_batch(bytes);
             match blocks::is_built_inline(bytes, pace) {
                 true => self.spread_batch(BlockBody::new(&requests, relays)),
                 false => self.out.work(Work::Cut(requests, relays)),
@@ -189,7 +192,7 @@ impl Replica {
             return;
         }
         // Only a leader is in a hurry for batches that no block names.
-        store.check(if ordering.is_leading() { Duration::ZERO } else { pace }, out);
+        store.check(if ordering.is_leading() { Duration::ZERO } else { pace / 2 }, out);
         while let Some((at, batches, payload)) =
             named.next_to_join(store, |at| ordering.blocks().pending.contains(at))
         {

@@ -85,16 +85,14 @@ impl World {
                 bytes.len() <= limits::MAX_MESSAGE_BYTES && codec::decode::<Message>(&bytes).is_ok();
             ensure!(survives, KeepsRunning, "{message:?} does not survive the wire");
         }
-        if !self.machines[from].attacks.is_empty() {
-            let header = match message {
-                Message::Block(block) => Some(block.header()),
-                Message::Shard(shard) => Some(&shard.proposal.header),
-                Message::Header(proposal) => Some(&proposal.header),
-                _ => None,
-            };
-            if let Some(header) = header {
-                self.safety_checker.saw_attackers_header(header, self.machines[from].node_key, &self.history);
-            }
+        if !self.machines[from].attacks.is_empty()
+            && let Some(proposal) = message.proposal()
+        {
+            self.safety_checker.saw_attackers_header(
+                &proposal.header,
+                self.machines[from].node_key,
+                &self.history,
+            );
         }
         let mut to = to.to_vec();
         to.sort_unstable();

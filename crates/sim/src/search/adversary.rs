@@ -360,10 +360,5 @@ fn seat_of(world: &World, committee: &Committee, id: MachineId) -> Option<SeatIn
 
 /// The header of the block that a message spreads, if it does.
 fn header_of(message: &Message) -> Option<&Header> {
-    Some(match message {
-        Message::Block(block) => block.header(),
-        Message::Shard(shard) => &shard.proposal.header,
-        Message::Header(proposal) => &proposal.header,
-        _ => return None,
-    })
+    message.proposal().map(|proposal| &proposal.header)
 }
