@@ -460,11 +460,9 @@ impl Replica {
                 let is_backlogged = self.supply().has_full_block;
                 self.order(|ordering, env| ordering.build(env, slot.0, requests, is_backlogged))
             }
-            Some(Next::Ahead((view, parent))) => {
-                let executor = self.catch_up.executor_mut().expect("a node that can vote is live");
-                let on_branch = self.ordering.is_on_branch(executor, parent);
-                let requests = self.requests.fill_block(executor, on_branch, self.ordering.block_bytes());
-                self.order(|ordering, env| ordering.build(env, view, requests, true))
+            Some(Next::Ahead(slot)) => {
+                let requests = self.fill_block(slot);
+                self.order(|ordering, env| ordering.build(env, slot.0, requests, true))
             }
         };
         if let Some(body) = body {

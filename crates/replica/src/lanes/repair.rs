@@ -7,10 +7,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochal_protocol::{BlockRef, Header, PublicKey, Time};
+use epochal_protocol::{BlockRef, Payload, PublicKey, Request, RequestId, Time};
 
 use super::batch::BatchName;
-use crate::blocks::{Parcel, Slot};
+use crate::blocks::Parcel;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::{Message, limits};
@@ -18,11 +18,19 @@ use crate::{Message, limits};
 /// A node that has itself lacked a batch does not wait to be asked in its own terms, for this long.
 const WARY: Duration = Duration::from_secs(10);
 
+type Mark = (Option<RequestId>, usize);
+
+/// Enough to tell the few blocks apart that are being built at once: the first request, and the weight.
+fn mark(requests: &[Request]) -> Mark {
+    (requests.first().map(Request::id), requests.iter().map(Request::weight).sum())
+}
+
 /// Owns this node's named blocks, from their making until they are certified.
 #[derive(Debug, Default)]
 pub(crate) struct Repair {
-    /// The latest block that was filled, and its batches.
-    filled: Option<(Slot, Vec<BatchName>)>,
+    /// The batches of each block that is being built, under its [`mark`].
+    filled: VecDeque<(Mark, Vec<BatchName>)>,
+    was_unnamed: bool,
     kept: VecDeque<(BlockRef, Parcel)>,
     /// The seats that have lacked a batch in this term.
     lacking: Vec<PublicKey>,
@@ -39,21 +47,23 @@ impl Repair {
         while self.kept.pop_front_if(|(at, _)| !is_held(*at)).is_some() {}
     }
 
-    /// The block for this slot is made of these batches, or of none.
-    pub fn on_filled(&mut self, slot: Slot, names: Vec<BatchName>) {
-        self.filled = Some((slot, names));
+    /// A block has been filled with these requests, which are those of these batches, or of none.
+    pub fn on_filled(&mut self, requests: &[Request], names: Vec<BatchName>) {
+        self.was_unnamed = names.is_empty();
+        if !self.was_unnamed {
+            self.filled.push_back((mark(requests), names));
+        }
     }
 
     /// Whether the latest block of this term was filled from the leader's own queue.
     pub fn was_unnamed(&self) -> bool {
-        self.filled.as_ref().is_some_and(|(_, names)| names.is_empty())
+        self.was_unnamed
     }
 
-    /// The batches of the block with this header, if it has any.
-    pub fn names_for(&self, header: &Header) -> Option<Vec<BatchName>> {
-        let ((view, parent), names) = self.filled.as_ref()?;
-        let is_same = (*view, parent.id) == (header.view, header.parent) && header.payload_len > 0;
-        (is_same && !names.is_empty()).then(|| names.clone())
+    /// The batches of the block with this payload, if it has any.
+    pub fn take_names(&mut self, payload: &Payload) -> Option<Vec<BatchName>> {
+        let place = self.filled.iter().position(|(filled, _)| *filled == mark(payload.requests()))?;
+        self.filled.drain(..=place).next_back().map(|(_, names)| names)
     }
 
     /// Sends everyone a block's names, and the block itself to those who may need it.

@@ -110,13 +110,15 @@ impl Replica {
         let batched = if own.is_closed { 0 } else { self.lanes.store.ready_bytes() };
         Supply {
             has_ready: own.has_ready || batched > 0,
-            has_full_block: own.has_full_block || batched >= proposal_queue::FULL_BLOCK_BYTES,
+            has_full_block: own.has_full_block
+                || proposal_queue::is_full(batched, self.ordering.block_bytes()),
+            ready_bytes: own.ready_bytes.max(batched),
             ..own
         }
     }
 
     /// The requests for a block. It is made either of batches or from our own queue, which goes first and then has every other block.
-    pub(super) fn fill_block(&mut self, slot @ (_, parent): Slot) -> Vec<Request> {
+    pub(super) fn fill_block(&mut self, (_, parent): Slot) -> Vec<Request> {
         let (own, bytes) = (self.requests.supply(self.is_closed()), self.ordering.block_bytes());
         let executor = self.catch_up.executor_mut().expect("a node that can vote is live");
         let on_branch = self.ordering.is_on_branch(executor, parent);
@@ -140,7 +142,7 @@ impl Replica {
                 &mut self.out,
             );
         }
-        self.lanes.repair.on_filled(slot, names);
+        self.lanes.repair.on_filled(&requests, names);
         requests
     }
 
@@ -148,7 +150,7 @@ impl Replica {
     pub(super) fn publish(&mut self, proposal: Proposal) {
         let Some(parcel) = self.order(|ordering, env| ordering.publish(env, proposal)) else { return };
         let Lanes { store, named, repair, .. } = &mut self.lanes;
-        let Some(names) = repair.names_for(parcel.block.header()) else {
+        let Some(names) = repair.take_names(&parcel.block.payload) else {
             return parcel.send_to_all(&self.peers, &mut self.out);
         };
         named

@@ -177,7 +177,7 @@ impl ProposalQueue {
 
     /// Whether a block made now would be large enough that waiting for more saves nothing.
     pub fn has_full_block(&self) -> bool {
-        self.ready_bytes >= FULL_BLOCK_BYTES.max(self.block_bytes / 2)
+        is_full(self.ready_bytes, self.block_bytes)
     }
 
     /// Adds requests to those `taken` until they weigh `room`, and leaves out those that are `skipped`. A carried payload is
@@ -343,6 +343,11 @@ impl ProposalQueue {
         let first = if self.has_carried() { Vec::new() } else { overdue.take(room / 4, &mut skipped) };
         self.take_ready(first, room, |request| skipped(request) || overdue.has_taken(request))
     }
+}
+
+/// Whether so many bytes make a block that is large enough, where the limit is `block_bytes`.
+pub(crate) fn is_full(bytes: usize, block_bytes: usize) -> bool {
+    bytes >= FULL_BLOCK_BYTES.max(block_bytes / 2)
 }
 
 /// How much of `block_bytes` the executor has room for.
