@@ -141,19 +141,13 @@ impl Feed {
 
     /// The next items, or none if there is nothing new. All the items of one entry come together.
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
-        Ok(self.poll_notices(deadline).await?.iter().flat_map(FeedItem::all_of).collect())
-    }
-
-    /// The same as whole entries, each with its receipt.
-    pub async fn poll_notices(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
         let began = Instant::now();
         let left = || deadline.saturating_sub(began.elapsed());
         let admitted_at = self.client.admit(deadline).await?;
         let mut page = self.fetch(left()).await?;
         if page.is_last {
             // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
-            let pool = self.client.pool();
-            self.witnesses = pool.endpoints().iter().map(|endpoint| pool.connection(endpoint)).collect();
+            self.connect_to_all();
             let others = self.witnesses.iter().filter(|each| !Arc::ptr_eq(&each.endpoint, &page.source));
             let patience = limits::BACKGROUND_TIMEOUT.min(left() / 2);
             self.client.see_heads(others.cloned().collect(), patience).await;
@@ -167,11 +161,33 @@ impl Feed {
             }
         }
         let page = self.client.release(admitted_at, Ok::<_, Error>(page))?;
+        Ok(self.pass(page).iter().flat_map(FeedItem::all_of).collect())
+    }
+
+    /// The next entries, each with its receipt. It asks one endpoint, so a silent one does not hold it up as it does [`Self::poll`].
+    /// But that one can keep back whatever is later than all that the client has seen, so call [`Self::ask_all`] beside it.
+    pub async fn next_page(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
+        let page = self.fetch(deadline).await?;
+        Ok(self.pass(page))
+    }
+
+    /// Asks every endpoint how far the log has come. No later page, of any of the client's feeds, is older than what they prove.
+    pub async fn ask_all(&mut self) {
+        self.connect_to_all();
+        self.client.see_heads(self.witnesses.clone(), limits::BACKGROUND_TIMEOUT).await;
+    }
+
+    fn connect_to_all(&mut self) {
+        let pool = self.client.pool();
+        self.witnesses = pool.endpoints().iter().map(|endpoint| pool.connection(endpoint)).collect();
+    }
+
+    fn pass(&mut self, page: Page) -> Vec<Notice> {
         self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
         self.is_behind = !page.is_last;
         self.as_of = Some((page.head.epoch, page.head.position));
         self.through = if page.is_last { page.head.position } else { Position(self.next.0 - 1) };
-        Ok(page.notices)
+        page.notices
     }
 
     async fn fetch(&self, deadline: Duration) -> Result<Page, Error> {

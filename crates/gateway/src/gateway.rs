@@ -231,8 +231,11 @@ impl Gateway {
         position: Position,
     ) -> Result<Receipt, Error> {
         let (owner, _) = self.ledger().own_account(caller, account).await?;
-        let notices = self.ledger().client().feed(owner, position).poll_notices(TIMEOUT).await?;
-        match notices.into_iter().next() {
+        let mut feed = self.ledger().client().feed(owner, position);
+        if position > self.ledger().client().seen() {
+            feed.ask_all().await;
+        }
+        match feed.next_page(TIMEOUT).await?.into_iter().next() {
             Some(notice)
                 if notice.receipt.entry.position == position && notice.accounts.contains(&account) =>
             {

@@ -9,24 +9,24 @@ use std::time::Duration;
 use epochal_client::{Feed, FeedItem};
 use epochal_protocol::{AccountId, ClientId, MovementKind, Notice, Position, codec};
 use futures_util::future::join_all;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::Error;
 use crate::events::event::{Cursor, Event};
 use crate::events::stream::{Progress, Stream};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, TIMEOUT};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
 
-/// The least time from one round to the next, however many callers wait.
+/// How often every endpoint is asked if no caller waits for that, and how often at most if some do.
+const ASK_ALL_GAP: Duration = Duration::from_secs(1);
 const MIN_GAP: Duration = Duration::from_millis(5);
 /// The pause between rounds while there has been an event within `BUSY_FOR`, and otherwise.
 const BUSY_GAP: Duration = Duration::from_millis(20);
 const BUSY_FOR: Duration = Duration::from_secs(2);
 const IDLE_GAP: Duration = Duration::from_millis(200);
 const FAILURE_GAP: Duration = Duration::from_secs(1);
-/// A silent endpoint holds a poll up for half of this.
-const POLL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Events are committed once there are so many, even if the feed has more.
 const MAX_BATCH: usize = 512;
 
@@ -40,10 +40,28 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub async fn run(mut self) {
+    pub async fn run(self) {
+        let (asked, answers) = watch::channel(None);
+        let (stream, mut any_feed) =
+            (self.stream.clone(), self.ledger.client().feed(ClientId(0), Position(0)));
+        // This takes seconds while any endpoint is silent, so the copying does not wait for it.
+        let ask_all = async {
+            loop {
+                let began = Instant::now();
+                any_feed.ask_all().await;
+                asked.send_replace(Some(began));
+                _ = timeout(ASK_ALL_GAP, stream.hurry.notified()).await;
+                sleep_until(began + MIN_GAP).await;
+            }
+        };
+        tokio::join!(ask_all, self.copy_rounds(answers));
+    }
+
+    /// `asked` tells when every endpoint was last asked how far the log had come.
+    async fn copy_rounds(mut self, mut asked: watch::Receiver<Option<Instant>>) {
         let (mut feeds, mut busy_until) = (BTreeMap::new(), Instant::now());
         loop {
-            let (began, last) = (Instant::now(), *self.stream.last.borrow());
+            let (as_of, last) = (*asked.borrow_and_update(), *self.stream.last.borrow());
             if let Err(error) = self.round(&mut feeds).await {
                 tracing::warn!(%error, "cannot read new events");
                 self.stream.progress.send_modify(|progress| progress.failure = Some(error));
@@ -52,19 +70,20 @@ impl Copier {
                 sleep(FAILURE_GAP).await;
                 continue;
             }
-            self.stream.progress.send_replace(Progress { as_of: Some(began), failure: None });
-            let now = Duration::from_micros(epochal_client::now().0);
-            self.metrics.events_as_of.set(now.saturating_sub(began.elapsed()).as_secs() as i64);
-            if *self.stream.last.borrow() > last {
-                busy_until = began + BUSY_FOR;
+            self.stream.progress.send_replace(Progress { as_of, failure: None });
+            if let Some(as_of) = as_of {
+                let clock = Duration::from_micros(epochal_client::now().0);
+                self.metrics.events_as_of.set(clock.saturating_sub(as_of.elapsed()).as_secs() as i64);
             }
-            _ = timeout(if began < busy_until { BUSY_GAP } else { IDLE_GAP }, self.stream.hurry.notified())
-                .await;
-            sleep_until(began + MIN_GAP).await;
+            let now = Instant::now();
+            if *self.stream.last.borrow() > last {
+                busy_until = now + BUSY_FOR;
+            }
+            _ = timeout(if now < busy_until { BUSY_GAP } else { IDLE_GAP }, asked.changed()).await;
         }
     }
 
-    /// Copies all that was final when it began.
+    /// Copies each feed at least as far as the client has seen the log come.
     async fn round(&mut self, feeds: &mut BTreeMap<ClientId, Feed>) -> Result<(), Error> {
         let found = join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await;
         for (account, found) in self.accounts.clone().into_iter().zip(found) {
@@ -83,12 +102,12 @@ impl Copier {
     }
 
     async fn copy(&self, owner: ClientId, feed: &mut Feed) -> Result<(), Error> {
-        let (mut from, mut events, mut goal) = (feed.position(), Vec::new(), None);
+        let (mut from, mut events, goal) = (feed.position(), Vec::new(), self.ledger.client().seen());
         loop {
-            for notice in feed.poll_notices(POLL_TIMEOUT).await? {
+            for notice in feed.next_page(TIMEOUT).await? {
                 self.add_events(owner, &notice, &mut events).await?;
             }
-            let is_done = feed.through() >= *goal.get_or_insert(self.ledger.client().seen());
+            let is_done = feed.through() >= goal;
             if events.len() >= MAX_BATCH || (is_done && !events.is_empty()) {
                 from = self.commit(owner, from..feed.position(), std::mem::take(&mut events)).await?;
                 if from > feed.position() {

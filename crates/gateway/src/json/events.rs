@@ -139,7 +139,7 @@ impl Page {
 
 /// Read the caller's events from a cursor
 ///
-/// Each comes once, and those of one account come in the log's order. A page that is not full has all that was final when the call began.
+/// Each comes once, and those of one account come in the log's order. An empty page shows that you have all that was final when the call began. Without `wait`, so does any page that is not full.
 #[utoipa::path(get, path = "/v1/events", tag = "events", params(Page), responses(
     (status = 200, description = "A page of events", body = Events),
     (status = "default", description = "No answer", body = Problem),
@@ -150,11 +150,10 @@ pub async fn list_events(
     Options(asked): Options<Page>,
 ) -> Result<Json<Events>, Error> {
     let (after, limit, wait) = asked.read()?;
-    let mut page = gateway.events(&caller, after, limit, Duration::ZERO).await?;
-    if page.events.len() < limit {
+    let mut page = gateway.events(&caller, after, limit, wait).await?;
+    if page.events.is_empty() || (wait.is_zero() && page.events.len() < limit) {
         gateway.catch_up().await?;
-        let wait = if page.events.is_empty() { wait } else { Duration::ZERO };
-        let rest = gateway.events(&caller, page.next, limit - page.events.len(), wait).await?;
+        let rest = gateway.events(&caller, page.next, limit - page.events.len(), Duration::ZERO).await?;
         page.events.extend(rest.events);
         page.next = rest.next;
     }
