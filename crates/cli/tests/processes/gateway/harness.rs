@@ -33,7 +33,8 @@ impl Banks {
         let operator = |bank| format!("--as {bank} --key localnet/operator-{bank}.key");
         run(&format!("member register-client {} {}", run("keygen client-1.key"), operator(1)));
         run("account open EUR --as 1 --key client-1.key");
-        run("issue --to 10 --amount 10000.00");
+        // One random reference in 64 has the form of a UETR.
+        run(&format!("issue --to 10 --amount 10000.00 --reference {}", "1".repeat(32)));
         let profile = fs::read_to_string(banks.path().join("localnet/epochal.toml")).unwrap();
         for (bank, account, key) in [(0, 0, "localnet/client.key"), (1, 10, "client-1.key")] {
             run(&format!("governor set-bic {bank} {} --as 0 --key localnet/governor.key", BICS[bank]));
