@@ -8,6 +8,7 @@ use std::time::Duration;
 use epochal_client::Client;
 use epochal_protocol::{
     AccountId, ClientId, Currency, CurrencyStatus, MemberDirectory, MemberId, PaymentId, Transfer, is_bic,
+    state_tree,
 };
 use parking_lot::RwLock;
 use tokio::sync::Mutex;
@@ -76,6 +77,10 @@ impl Ledger {
 
     /// An account's owner and currency, if it has been opened.
     pub async fn account(&self, id: AccountId) -> Result<Option<(ClientId, Currency)>, Error> {
+        // A currency's supply reads as an account of its issuer's.
+        if id >= state_tree::supply_account(0) {
+            return Ok(None);
+        }
         let read = || async {
             Ok(self.client.balance(id, TIMEOUT).await?.account.map(|it| (it.owner, it.currency)))
         };

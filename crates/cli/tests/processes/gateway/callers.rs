@@ -18,6 +18,7 @@ fn a_caller_reaches_only_its_own_accounts_keys_holds_and_events() {
         bank.post(200, "/v1/holds", "hold", &with(payment("3", "4", "1.00"), json!({ "seconds": 600 })));
     let (id, hold) = (text(&paid["id"]), text(&held["hold"]));
 
+    bank.get(403, &format!("/v1/accounts/{}", epochal_protocol::state_tree::supply_account(0)));
     cards.get(404, "/v1/orders/key");
     cards.post(403, "/v1/payments", "key", &payment("3", "4", "1.00"));
     cards.post(403, "/v1/messages", "key", &json!({ "from": "3", "to": "4" }));
