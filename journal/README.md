@@ -173,6 +173,8 @@ a transfer's. The files and types that they name may have moved.
 | 1263 | [What a message costs the peers' thread: no gain found](1263-the-cost-of-a-message.md) | |
 | 1242 | [Bundling is an explicit call, with the caller's store](1242-bundling.md) | |
 | 1243 | [The SDK's time goes to cold memory, and small changes do not show](1243-where-the-sdks-time-goes.md) | |
+| 1380 | [A gateway signs under the store's lock](1380-one-key-one-request.md) | |
+| 1381 | [Where a gateway's time goes, and why it copies its events](1381-the-gateways-speed.md) | |
 
 ## Signatures, memory and operations
 
