@@ -115,6 +115,7 @@ a transfer's. The files and types that they name may have moved.
 | 1201 | [Clients follow the committee](1201-clients-follow-the-committee.md) | Its rule of who vouches is replaced by 1285 |
 | 1285 | [The committee stands in only for endpoints that a client saw depart](1285-the-committee-stands-in.md) | It adds to the rule of 360 |
 | 1420 | [One absent newcomer need not hold up fifty](1420-spare-stake.md) | |
+| 1421 | [Reading history faster, and why statements still miss their target](1421-reading-history.md) | |
 | 1286 | [A second look at credentials, the freeze's proof and the bundlers](1286-a-second-look-at-the-clients.md) | |
 | 1210 | [Protocol version 2 changes no byte of version 1](1210-protocol-version-2.md) | |
 | 1211 | [Details wrap an operation, and are sealed once for three readers](1211-sealed-details.md) | |

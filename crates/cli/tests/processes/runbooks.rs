@@ -286,6 +286,9 @@ impl Banks {
     fn raise_a_quota_and_allow_a_version(&self) {
         self.governors("governor set-quota", &[("MEMBER", "1")]);
         assert!(self.step("status --json", &[]).contains("200000"));
+        self.governors("governor set-spare-stake", &[("STAKE", "77")]);
+        let status: serde_json::Value = serde_json::from_str(&self.step("status --json", &[])).unwrap();
+        assert_eq!(status["spare_stake"], 77);
         self.governors("governor allow-version", &[("VERSION", "3")]);
         self.awaits(A, "the governors allow 3");
     }
