@@ -357,7 +357,7 @@ impl Replica {
         if !self.requests.holds_any() {
             return self.lanes.choice.on_idle();
         }
-        let (lag, is_live) = (self.catch_up.lag(now), self.catch_up.is_live());
+        let (lag, is_live) = (self.catch_up.lag(now) + self.delay_in_lanes(), self.catch_up.is_live());
         for refusal in self.requests.review(now, lag, is_live, self.catch_up.executor_mut(), &mut self.out) {
             self.refuse(refusal);
         }

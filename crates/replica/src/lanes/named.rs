@@ -46,7 +46,7 @@ impl NamedBlocks {
         }
         let at = header.reference();
         self.blocks.entry(at).or_insert_with(|| {
-            store.name(&names);
+            store.name(now, &names);
             self.waiting.insert(at);
             let payload = (header.payload_hash, header.payload_len);
             Named { names, view: header.view, payload, patient_since: Some(now) }

@@ -53,6 +53,8 @@ pub(crate) struct BatchStore {
     /// The lengths of the payloads that were proposed within the horizon of the latest.
     proposed: VecDeque<(Time, usize)>,
     relaying: RelayBudget,
+    /// When a block last named batches, and how long the oldest of them had waited.
+    last_named: Option<(Time, Duration)>,
 }
 
 /// What this node relays to each peer, for all hubs together. It follows what leaders propose, and is a quarter of what peers read of us
@@ -79,6 +81,7 @@ struct Lane {
 #[derive(Debug)]
 struct Batch {
     hub: PublicKey,
+    came: Time,
     body: Body,
     /// Whether this node's present term has no further use for it.
     is_taken: bool,
@@ -201,7 +204,7 @@ impl BatchStore {
     fn insert(&mut self, now: Time, hub: PublicKey, name: BatchName, body: Body) -> bool {
         let is_new = self.see(now, name);
         if is_new {
-            self.batches.insert(name, Batch { hub, body, is_taken: false });
+            self.batches.insert(name, Batch { hub, came: now, body, is_taken: false });
             self.lanes.entry(hub).or_default().batches.push_back((now, name));
         }
         is_new
@@ -271,8 +274,15 @@ impl BatchStore {
 /// Batches and the blocks that name them.
 impl BatchStore {
     /// One more block names these.
-    pub(super) fn name(&mut self, names: &[BatchName]) {
+    pub(super) fn name(&mut self, now: Time, names: &[BatchName]) {
+        let came = names.iter().filter_map(|name| Some(self.batches.get(name)?.came)).min();
+        self.last_named = came.map(|came| (now, now - came));
         names.iter().for_each(|name| *self.named.entry(*name).or_default() += 1);
+    }
+
+    /// How long batches are waiting to be named, if any has been within the horizon.
+    pub fn wait_for_leader(&self, now: Time) -> Option<Duration> {
+        self.last_named.filter(|(at, _)| now < *at + HORIZON).map(|(_, waited)| waited)
     }
 
     /// A block that named these is gone.

@@ -1,4 +1,4 @@
-//! How [lanes](crate::lanes) are wired: from a node to its hub, from hubs into the store, and from the store into blocks.
+//! How [lanes] are wired: from a node to its hub, from hubs into the store, and from the store into blocks.
 
 use std::time::Duration;
 
@@ -38,6 +38,13 @@ impl Replica {
             self.send_or_deliver(hub, message);
         }
         true
+    }
+
+    /// How much longer a request may take by way of a hub before it is overdue. In an overload batches queue for the leader, and it would
+    /// help nobody to send their requests again, or to blame the hub.
+    pub(super) fn delay_in_lanes(&self) -> Duration {
+        let waited = self.lanes.store.wait_for_leader(self.cx.now);
+        waited.map_or(Duration::ZERO, |waited| waited + self.pacemaker.timing().qc_latency())
     }
 
     fn send_or_deliver(&mut self, to: PublicKey, message: Message) {
