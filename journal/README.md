@@ -59,6 +59,8 @@ a transfer's. The files and types that they name may have moved.
 | 1320 | [What holds real machines back](1320-what-holds-real-machines-back.md) | Revises 1250 |
 | 1251 | [Declared sites, and relays in each](1251-site-relays.md) | Revises 003 |
 | 1252 | [A steady beat, and a slow disk as distance](1252-a-beat-and-slow-rounds.md) | Revises 024 |
+| 1340 | [What a failed view costs](1340-what-a-failed-view-costs.md) | |
+| 1341 | [One mechanism for long timeouts](1341-one-rule-for-long-timeouts.md) | W21 is a known issue |
 | 1253 | [How lanes should be built on the relays](1253-how-to-build-lanes.md) | Revised by 1300 |
 | 1300 | [Lanes are only a way to carry a payload](1300-lanes-as-a-way-to-carry-a-payload.md) | |
 
@@ -233,7 +235,7 @@ a transfer's. The files and types that they name may have moved.
 | 1271 | [An idle network rests, and its read gates doze](1271-an-idle-network.md) | |
 | 1272 | [Collectors by site and stake, for one view](1272-collectors-by-site.md) | |
 | 1273 | [The local steps of a round, and what still fails at 1,000 seats](1273-local-steps-and-a-thousand-seats.md) | |
-| 1290 | [A liar with a slow disk, and the attacks that failed](1290-a-liar-with-a-slow-disk.md) | |
+| 1290 | [A liar with a slow disk, and the attacks that failed](1290-a-liar-with-a-slow-disk.md) | Revised by 1341 |
 | 1291 | [A second reading of the tests that were changed](1291-the-changed-tests.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
@@ -314,7 +316,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 183 | [H2: a validator that was down while its peers were replaced refused the new committee](183-a-sleeper-refuses-the-new-committee.md) | |
 | 184 | [C2: one small message in each term starved a distant member](184-overdue-lists.md) | |
 | 185 | [C5: a validator whose link turned slow never had a request placed](185-a-link-that-turns-slow.md) | |
-| 186 | [C6: a healthy but slow network halted for good](186-timeouts-without-limit.md) | |
+| 186 | [C6: a healthy but slow network halted for good](186-timeouts-without-limit.md) | Revised by 1341 |
 | 187 | [C8: a member could still be starved through each leader's term](187-starvation-through-a-term.md) | |
 | 188 | [D4: late but truthful servers keep a state sync from ever ending](188-d4-dawdling-servers.md) | |
 | 189 | [L1: one lookup reads the index of every segment](189-l1-one-lookup.md) | |
@@ -480,7 +482,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 480 | [T30: a view that outlasted a start's wait for timeouts forked the log](480-a-view-that-outlasts-the-wait.md) | |
 | 481 | [T31: a pause or a leap of the clock ended a start's waits](481-a-pause-is-no-wait.md) | |
 | 490 | [W20: attackers kept timeouts short by helping only the terms that placed nothing](490-only-empty-terms-are-helped.md) | |
-| 491 | [W21: a validator returned in doubt, and Byzantine leaders had turns of minutes](491-a-validator-returns-in-doubt.md) | A known issue |
+| 491 | [W21: a validator returned in doubt, and Byzantine leaders had turns of minutes](491-a-validator-returns-in-doubt.md) | Revised by 1341 |
 | 492 | [W22: a voting key from a backup outlived the checkpoint that retired it](492-a-key-from-a-backup.md) | |
 | 493 | [W23: a seed stopped an evicted validator on which it had counted](493-a-seed-that-asked-too-much.md) | |
 | 500 | [Z1: a disaster dropped saved transfers if the one survivor with a state had missed two closes](500-a-laggard-several-closes-behind.md) | |
@@ -599,7 +601,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 847 | [BUG: W40, a state sync never ended if every answer took over 30 s](847-a-sync-waited-thirty-seconds-at-most.md) | |
 | 848 | [W26's test no longer met its bug](848-a-test-that-no-longer-timed-out.md) | |
 | 849 | [BUG: W41, a validator whose links all broke forgot every doubt each time](849-every-seat-returned-at-once.md) | |
-| 850 | [W21: one handover that ends all doubt was built, and not kept](850-one-handover-ends-all-doubt.md) | |
+| 850 | [W21: one handover that ends all doubt was built, and not kept](850-one-handover-ends-all-doubt.md) | Revised by 1341 |
 | 860 | [BUG: K20, an honest sender's votes are held up after its link has stood still](860-a-link-that-stood-still.md) | |
 | 861 | [BUG: K51, an overdrawn observer has its validator's requests dropped](861-an-observer-empties-its-members-queue.md) | |
 | 862 | [BUG: K52, repeats of a header refill a sender's bucket](862-a-header-that-counts-again.md) | |

@@ -2,8 +2,8 @@
 //! TC.
 //!
 //! It affects only liveness. The caller estimates the timeouts from the latency of QCs. Here they back off
-//! exponentially after repeated failures, up to a cap. Beyond that they follow [`Timeouts::needed`], which has none.
-//! Byzantine leaders can slow QCs and fail views at will, so all this works only below [`Timeouts::ceiling`].
+//! exponentially after repeated failures, up to a cap. Byzantine leaders can slow QCs and fail views at will, so
+//! that works only below [`Timeouts::ceiling`]. Beyond it they follow [`Timeouts::needed`], which has no limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,7 +39,7 @@ pub struct Timeouts {
     pub ceiling: Duration,
     /// How long a QC would take if every validator were as slow as this one. No timeout is shorter than this.
     pub least: Duration,
-    /// How long a QC is thought to need where the back-off is not enough. It has no limit but the ceiling.
+    /// What a turn needs beyond its term, where the back-off is not enough. Byzantine leaders alone must be unable to raise it.
     pub needed: Duration,
 }
 
@@ -118,6 +118,11 @@ impl Pacemaker {
         self.stage = self.stage.max(Stage::Proposed);
     }
 
+    /// Whether it has, or a QC has come in this view.
+    pub fn has_proposal(&self) -> bool {
+        self.stage > Stage::Entered
+    }
+
     /// Notes that the high QC rose, which restarts the stall timer.
     pub fn progress(&mut self, now: Time) {
         (self.progressed, self.stage) = (now, Stage::Certified);
@@ -145,7 +150,7 @@ impl Pacemaker {
     /// The current stall timeout: how long a leader, or a peer that was pinged, may be silent.
     pub fn wait(&self, view_timeouts: Timeouts) -> Duration {
         let Timeouts { stall, needed, ceiling, least, .. } = view_timeouts;
-        self.back_off(stall).max(needed).min(ceiling).max(least)
+        self.back_off(stall).min(ceiling).max(needed).max(least)
     }
 
     /// Lengthens a duration by the current back-off.
@@ -161,13 +166,17 @@ impl Pacemaker {
 
     /// When to time out: once the leader has stalled or has overstayed its term, whichever comes first.
     pub fn deadline(&self, view_timeouts: Timeouts) -> Time {
+        let waits = if self.stage == Stage::Proposed { FIRST_QC_WAITS } else { 1 };
+        (self.progressed + waits * self.wait(view_timeouts)).min(self.entered + self.turn(view_timeouts))
+    }
+
+    /// How long a view may last, however well it progresses.
+    pub fn turn(&self, view_timeouts: Timeouts) -> Duration {
         let Timeouts { stall, term, grace, ceiling, least, needed } = view_timeouts;
         // Opening a term and ending it take two QCs, and each gets what the back-off has added to the wait for one.
-        let turn = (term + grace + 2 * (self.back_off(stall) - stall)).max(3 * needed).min(ceiling);
+        let turn = (term + grace + 2 * (self.back_off(stall) - stall)).min(ceiling).max(term + needed);
         // Our own delays excuse a third, for the block that the view builds on.
-        let turn = turn.max(term + 3 * least);
-        let waits = if self.stage == Stage::Proposed { FIRST_QC_WAITS } else { 1 };
-        (self.progressed + waits * self.wait(view_timeouts)).min(self.entered + turn)
+        turn.max(term + 3 * least)
     }
 
     /// Whether this timeout would be counted, and so is worth verifying. It must report no higher a QC than we hold,

@@ -530,7 +530,11 @@ impl Replica {
         if leader != self.cx.me
             && self.pacemaker.poll_probe(&self.cx, waiting || self.ordering.was_woken(), &mut self.out)
         {
-            self.ping(vec![leader]);
+            let mut quiet = vec![leader];
+            if self.pacemaker.expects_blocks(&self.cx) {
+                quiet.extend(self.prober.watch_early(&self.cx, self.safety.view(), &self.peers));
+            }
+            self.ping(quiet);
         }
         let suspicion =
             self.ordering.suspicion_of_leader(&self.cx, &self.safety, &self.pacemaker, &self.peers);

@@ -3,18 +3,16 @@
 
 mod carryover;
 mod collector;
-mod doubts;
 mod evidence;
-mod failure_clock;
 mod leader_updates;
 mod lull;
 mod orderer;
 mod pacemaker;
+mod patience;
 mod proposer;
 mod routes;
 mod slew;
 mod timing;
-mod turn_ceiling;
 mod turnover;
 mod unverified;
 mod view_budget;

@@ -104,6 +104,8 @@ struct EpochState {
     proposer: Proposer,
     collector: Collector,
     lull: Lull,
+    /// This node's latest vote, and when it was last sent.
+    last_vote: Option<(Vote, Time)>,
     /// How often this node has sent its timeout in the present view.
     timeouts_sent: u32,
     /// Seats that have sent a false signature share. Theirs are not counted again.
@@ -129,6 +131,7 @@ impl EpochState {
             proposer: Proposer::default(),
             collector: Collector::default(),
             lull: Lull::new(cx.now),
+            last_vote: None,
             timeouts_sent: 0,
             forgers: BTreeSet::new(),
             accuser: Accuser::default(),
@@ -436,6 +439,16 @@ impl Orderer {
 
     pub fn vote(&mut self, env: &mut Env) {
         self.epoch.voter.vote(env.cx, env.safety, &self.epoch.tree, &self.budget, env.out);
+        if let Some((vote, sent)) = &mut self.epoch.last_vote
+            && vote.vote_data.view == env.safety.view()
+            && vote.vote_data.rank() > env.safety.high_qc().rank()
+            && !env.cx.leads(vote.vote_data.view)
+            && let Some(period) = env.pacemaker.vote_period(env.cx)
+            && env.out.poll(*sent + period)
+        {
+            *sent = env.cx.now;
+            env.out.send(env.cx.leader(vote.vote_data.view), Message::Vote(vote.clone()));
+        }
     }
 
     pub fn confirm(&mut self, env: &mut Env) {
@@ -445,8 +458,11 @@ impl Orderer {
     }
 
     /// Sends our vote to those who collect it, or else `to_everyone`. Returns whether this node collects it too.
-    pub fn send_vote(&self, env: &mut Env, vote: &Vote, to_everyone: bool) -> bool {
+    pub fn send_vote(&mut self, env: &mut Env, vote: &Vote, to_everyone: bool) -> bool {
         let voted = vote.vote_data;
+        if !voted.is_confirmation() {
+            self.epoch.last_vote = Some((vote.clone(), env.cx.now));
+        }
         stage(if voted.is_confirmation() { "confirmed" } else { "voted" }, voted.block.height);
         let mut to = routes::for_vote(env.cx, env.peers, &voted);
         let is_for_us = to.contains(&env.cx.me);
@@ -828,7 +844,7 @@ impl Orderer {
         voter.on_committed(commit.block.height);
         lull.on_commit(now);
         if !executions.is_empty() || qc.vote_data.last {
-            env.pacemaker.on_commit(qc.vote_data.view, now);
+            env.pacemaker.on_commit(qc.vote_data.view);
         }
         if !executions.is_empty() {
             self.block_size
@@ -944,6 +960,7 @@ impl Orderer {
         if leader.epoch == cx.epoch() && self.epoch.accuser.has_accused(cx.committee.leader(leader.view)) {
             return Some(Suspicion::Certain);
         }
-        peers.suspicion(&leader.key, leader.epoch, cx.now, pacemaker.ping_timeout(cx))
+        let timeout = pacemaker.ping_timeout(cx, leader.view, peers.distance(&leader.key));
+        peers.suspicion(&leader.key, leader.epoch, cx.now, timeout)
     }
 }

@@ -67,9 +67,7 @@ impl Pacemaker {
 
     /// Takes in what a round of pings has shown.
     pub fn measure(&mut self, cx: &Context, peers: &Peers) {
-        let (present, slowest) = (peers.present_seats(cx), peers.slowest_seat(cx));
-        let heeds_slowest = self.view_timer.on_present(&present, slowest, cx.now);
-        self.timing.measure_quorum(cx, peers, heeds_slowest, self.view_timer.clock_allowance());
+        self.timing.measure_quorum(cx, peers, self.view_timer.clock_allowance());
     }
 }
 
@@ -94,10 +92,8 @@ impl Pacemaker {
         if view == left {
             return false;
         }
-        self.view_timer.enter(cx, &self.timing, view);
-        if let ViewCertificate::Tc(tc) = safety.view_certificate() {
-            self.view_timer.on_failed(cx, tc.view);
-        }
+        let is_by_tc = matches!(safety.view_certificate(), ViewCertificate::Tc(_));
+        self.view_timer.enter(cx, &self.timing, view, is_by_tc);
         self.timing.on_views_ended(view.0 - left.0, safety.high_qc().vote_data.view >= left, cx.now);
         true
     }
@@ -111,8 +107,8 @@ impl Pacemaker {
     }
 
     /// A certificate of this view has committed entries, or a `last` block.
-    pub(super) fn on_commit(&mut self, view: View, now: Time) {
-        self.view_timer.on_commit(view, now);
+    pub(super) fn on_commit(&mut self, view: View) {
+        self.view_timer.on_commit(view);
     }
 
     /// This node has signed a timeout, for so many peers. Returns whether it is its first in the view.
@@ -150,6 +146,11 @@ impl Pacemaker {
         self.view_timer.poll_probe(cx, &self.timing, waiting, out)
     }
 
+    /// Whether a pause in the blocks would be a sign of trouble, and not the gap between two terms.
+    pub fn expects_blocks(&self, cx: &Context) -> bool {
+        self.view_timer.expects_blocks(cx)
+    }
+
     /// Why it is time to give up on the view, if it is.
     pub fn poll(&mut self, cx: &Context, leader: Option<Suspicion>, out: &mut Outbox) -> Option<Expiry> {
         self.view_timer.poll(cx, &self.timing, leader, out)
@@ -185,8 +186,13 @@ impl Pacemaker {
         self.view_timer.peer_timeout(cx, &self.timing)
     }
 
-    pub(super) fn ping_timeout(&self, cx: &Context) -> Duration {
-        self.view_timer.ping_timeout(cx, &self.timing)
+    /// How long the leader of `view`, which is at this `distance`, may leave a ping unanswered.
+    pub(super) fn ping_timeout(&self, cx: &Context, view: View, distance: Duration) -> Duration {
+        self.view_timer.ping_timeout(cx, &self.timing, view, distance)
+    }
+
+    pub(super) fn vote_period(&self, cx: &Context) -> Option<Duration> {
+        self.view_timer.vote_period(cx, &self.timing)
     }
 
     pub(super) fn term_ends(&self, cx: &Context) -> Time {

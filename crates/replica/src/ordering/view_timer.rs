@@ -7,10 +7,8 @@ use epochal_protocol::{
     Header, Invalid, MemberId, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View,
 };
 
-use super::doubts::Doubts;
-use super::failure_clock::FailureClock;
+use super::patience::Patience;
 use super::timing::{Demand, Timing};
-use super::turn_ceiling::TurnCeiling;
 use crate::context::{Context, REPEAT_PER_COPY};
 use crate::outbox::Outbox;
 use crate::peers::{MAX_ROUND_TRIP, ONE_SITE, Suspicion};
@@ -22,10 +20,14 @@ const ROUNDS_IN_A_TERM: u32 = 5;
 /// That limit, which is also the length of a term while leaders have backlogs.
 const LONG_TERM: Duration = Duration::from_millis(1400);
 /// All that slow rounds and failed views may add to one leader's turn, so that one Byzantine leader cannot cost a client
-/// five seconds. Only the [`TurnCeiling`] allows more.
+/// five seconds. Only [`Patience`] allows more.
 const MAX_EXTENSION: Duration = Duration::from_millis(3000);
+/// A leader is pinged once it has sent no block for one part in so many of the silence that it is allowed.
+const QUIET_PART: u32 = 4;
 /// A round passes through about this many threads and disks, one after another.
 const DELAYS_IN_A_ROUND: u32 = 5;
+/// A turn must have room for the block that the view builds on, for its first block and for its `last`.
+const ROUNDS_IN_A_TURN: u32 = 3;
 /// A view's first proposal and its votes each wait for the sync that is under way, and then for their own.
 const SYNCS_IN_A_ROUND: u32 = 4;
 /// The longest round that our own delays excuse, until views fail. A turn lasts three such rounds and a term, so a
@@ -39,9 +41,7 @@ const DECAYS_PER_VIEW: u32 = 2;
 #[derive(Debug)]
 pub(crate) struct ViewTimer {
     pacemaker: Pacemaker,
-    ceiling: TurnCeiling,
-    failures: FailureClock,
-    doubts: Doubts,
+    patience: Patience,
     /// How long the last leader outstayed its term. It is taken off the present term, so that Byzantine leaders in a
     /// row get little more than a grace each.
     overtime: Duration,
@@ -54,6 +54,8 @@ pub(crate) struct ViewTimer {
     commits: u32,
     /// When a block with requests was last seen.
     payload_seen: Time,
+    /// Whether the leader has proposed its `last` block.
+    has_seen_last: bool,
 }
 
 /// Why a timeout must be sent.
@@ -89,22 +91,20 @@ impl ViewTimer {
     pub fn new(view: View, now: Time) -> Self {
         Self {
             pacemaker: Pacemaker::new(view, now),
-            ceiling: TurnCeiling::default(),
-            failures: FailureClock::default(),
-            doubts: Doubts::default(),
+            patience: Patience::default(),
             overtime: Duration::ZERO,
             resend_at: None,
             quiet_since: now,
             commits: 0,
             payload_seen: Time(0),
+            has_seen_last: false,
         }
     }
 
-    /// Takes over what failed views have shown in the last epoch. Attackers could otherwise keep timeouts from growing, by
-    /// committing one close after another in their own views. It is kept by member, so giving up a seat clears no record.
+    /// Takes over what failed views have shown in the last epoch.
     pub fn inherit(&mut self, cx: &Context, last: Self) {
-        (self.ceiling, self.failures, self.doubts) = (last.ceiling, last.failures, last.doubts);
-        self.ceiling.on_new_committee(&cx.committee);
+        self.patience = last.patience;
+        self.patience.weigh(&cx.committee);
     }
 
     pub fn view(&self) -> View {
@@ -114,6 +114,11 @@ impl ViewTimer {
     /// The seats whose timeouts in this view have been counted.
     pub fn timed_out(&self) -> impl Iterator<Item = SeatIndex> {
         self.pacemaker.timed_out()
+    }
+
+    /// Whether blocks should be coming on a beat, as they do across sites between a leader's first block and its `last`.
+    pub fn expects_blocks(&self, cx: &Context) -> bool {
+        cx.round_trip >= ONE_SITE && self.pacemaker.has_proposal() && !self.has_seen_last
     }
 
     /// When the view began.
@@ -128,18 +133,22 @@ impl ViewTimer {
         let term = term_length(cx, timing, timing.demand() == Demand::High);
         // No round is shorter than a round trip, which is known sooner.
         let grace = timeout + 2 * timing.usual_round().max(cx.round_trip).min(MAX_ALLOWANCE);
-        let lowest_ceiling = configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION;
-        // While an honest validator is out of reach, the quickest quorum may include one that lies about its syncs.
-        let for_syncs = (SYNCS_IN_A_ROUND * timing.quorum_sync()).min(lowest_ceiling);
+        let ceiling = configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION;
+        let for_syncs = (SYNCS_IN_A_ROUND * timing.honest_sync()).min(ceiling);
+        // A leader needs no slow validator's help to propose, and one that is slow itself can be done without.
+        let slowest = if self.pacemaker.has_proposal() { timing.slowest_delay() } else { Duration::ZERO };
+        let [quorum, slowest] =
+            [timing.quorum_delay(), slowest].map(|step| ROUNDS_IN_A_TURN * DELAYS_IN_A_ROUND * step);
         Timeouts {
             stall: timeout + cx.round_trip + 2 * timing.qc_latency().min(MAX_ALLOWANCE),
             term: term.saturating_sub(self.overtime.min(grace)),
             grace: grace + leeway(cx, timing),
-            ceiling: self.ceiling.at_least(lowest_ceiling),
+            ceiling,
             least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now))
                 .min(self.pacemaker.back_off(MAX_EXCUSED))
-                .max(for_syncs),
-            needed: (DELAYS_IN_A_ROUND * timing.quorum_delay()).max(self.failures.allowance()),
+                .max(for_syncs)
+                .max(self.patience.without_a_claim()),
+            needed: self.patience.grant(quorum, slowest),
         }
     }
 
@@ -148,31 +157,48 @@ impl ViewTimer {
         self.pacemaker.wait(self.timeouts(cx, timing))
     }
 
-    /// How long a leader may leave a ping unanswered. A pong needs no disk, no quorum and no block, so this can be far
+    /// How long a leader may be silent, pings and all. A pong needs no disk, no quorum and no block, so this can be far
     /// shorter than the wait for a QC: two round trips, with a floor for the delays of a busy machine.
-    pub fn ping_timeout(&self, cx: &Context, timing: &Timing) -> Duration {
+    fn silence(&self, cx: &Context, timing: &Timing) -> Duration {
         let timeouts = self.timeouts(cx, timing);
         let floor = Duration::from_millis(cx.tuning.timeout_ms) / 2;
         let expected = floor.max(2 * cx.round_trip).max(2 * timing.qc_latency());
         self.pacemaker
             .back_off(expected)
             .max(timeouts.least)
-            .max(timeouts.needed)
+            .max(self.patience.grant(DELAYS_IN_A_ROUND * timing.quorum_delay(), Duration::ZERO))
             .min(self.pacemaker.wait(timeouts))
+    }
+
+    /// How long the leader of `view`, which is at this `distance`, may leave a ping unanswered. One whose blocks have stopped
+    /// has used up some of its silence by the time that it is pinged.
+    pub fn ping_timeout(&self, cx: &Context, timing: &Timing, view: View, distance: Duration) -> Duration {
+        let silence = self.silence(cx, timing);
+        if view != self.view() || !self.pacemaker.has_proposal() {
+            return silence;
+        }
+        let quiet = silence / QUIET_PART;
+        (distance + quiet).clamp(silence - quiet, silence)
     }
 
     /// Whether to ping the leader now, because several blocks are overdue. They are if we know of `waiting` requests, and
     /// also just after a block with requests: others probably have more, and cannot time the leader out without us.
     pub fn poll_probe(&mut self, cx: &Context, timing: &Timing, waiting: bool, out: &mut Outbox) -> bool {
-        let ping_timeout = self.ping_timeout(cx, timing);
-        let is_busy = waiting || cx.now < self.payload_seen + ping_timeout;
-        let quiet = (3 * timing.pace(cx)).max(ping_timeout / 4);
+        let silence = self.silence(cx, timing);
+        let is_busy = waiting || cx.now < self.payload_seen + silence;
+        let quiet = (3 * timing.pace(cx)).max(silence / QUIET_PART);
         let is_due = is_busy && self.resend_at.is_none() && out.poll(self.quiet_since + quiet);
         if is_due {
             self.quiet_since = cx.now;
             out.wake_at(cx.now + quiet);
         }
         is_due
+    }
+
+    /// How often to repeat a vote that no QC has followed, if the view may last too long to let a lost one fail it.
+    pub fn vote_period(&self, cx: &Context, timing: &Timing) -> Option<Duration> {
+        let Timeouts { needed, ceiling, .. } = self.timeouts(cx, timing);
+        (needed > ceiling && self.resend_at.is_none()).then_some(ceiling / 4)
     }
 
     /// When the leader should propose its `last` block.
@@ -188,7 +214,7 @@ impl ViewTimer {
 
     /// How far back the views that have failed let a leader date its blocks, for the sake of one slow clock.
     pub fn clock_allowance(&self) -> Duration {
-        self.failures.clock_allowance()
+        self.patience.clock_allowance()
     }
 
     /// How many whole terms may pass, after the present one, before a request that is forwarded now has arrived. This errs
@@ -199,39 +225,29 @@ impl ViewTimer {
         beyond.div_duration_f64(term) as u64
     }
 
-    pub fn enter(&mut self, cx: &Context, timing: &Timing, view: View) {
+    pub fn enter(&mut self, cx: &Context, timing: &Timing, view: View, is_by_tc: bool) {
         assert!(view > self.view(), "views only rise");
+        let timeouts = self.timeouts(cx, timing);
+        // Any more than a turn was an outage, ours or the quorum's, and says nothing of the time that a view needs.
+        let lasted = (cx.now - self.entered()).min(self.pacemaker.turn(timeouts));
+        let has_failed = is_by_tc || self.resend_at.is_some();
+        let used = if has_failed { lasted } else { lasted.saturating_sub(timeouts.term) };
+        self.patience.end_view(&cx.committee, leading_member(cx, self.view()), used, lasted);
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
-        (self.resend_at, self.quiet_since, self.commits) = (None, cx.now, 0);
-        self.failures.on_view_ended((cx.now - self.entered()).min(self.timeouts(cx, timing).ceiling));
-        self.ceiling.end_view(&cx.committee, leading_member(cx, self.view()), cx.now - self.entered());
+        (self.resend_at, self.quiet_since, self.commits, self.has_seen_last) = (None, cx.now, 0, false);
         self.pacemaker.enter(view, cx.now);
     }
 
     /// The `last` block of this view has been committed. Returns whether that counts, as Byzantine leaders' do only once each.
     pub fn on_handed_over(&mut self, cx: &Context, view: View) -> bool {
-        let counts = self.failures.on_handed_over(&cx.committee, leading_member(cx, view));
-        if counts {
-            self.doubts.on_handed_over();
-        }
-        counts
-    }
-
-    /// This view has ended in a TC.
-    pub fn on_failed(&mut self, cx: &Context, view: View) {
-        self.doubts.on_failed(&cx.committee, leading_member(cx, view));
-    }
-
-    /// Notes the seats that are present, and returns whether timeouts should follow the slowest of them.
-    pub fn on_present(&mut self, seats: &[MemberId], slowest: Option<MemberId>, now: Time) -> bool {
-        self.doubts.on_present(seats, slowest, now)
+        self.patience.on_handed_over(&cx.committee, leading_member(cx, view))
     }
 
     /// A peer has connected, as it does when it starts. Its challenge would not show that, since one that attackers keep behind
     /// sends another in every epoch.
     pub fn on_connected(&mut self, cx: &Context, peer: &PublicKey) {
         if let Some(seat) = cx.committee.seat_of(peer) {
-            self.failures.on_started(cx.committee[seat].member);
+            self.patience.on_returned(cx.committee[seat].member);
         }
     }
 
@@ -249,6 +265,7 @@ impl ViewTimer {
     pub fn on_header(&mut self, header: &Header, now: Time) {
         if header.view == self.view() {
             self.quiet_since = now;
+            self.has_seen_last |= header.last;
             self.pacemaker.proposed();
             if header.payload_len > 0 {
                 self.payload_seen = now;
@@ -257,10 +274,7 @@ impl ViewTimer {
     }
 
     /// Entries have committed, or an idle term has ended in good order, by a QC of `view`.
-    pub fn on_commit(&mut self, view: View, now: Time) {
-        if view == self.view() {
-            self.ceiling.on_outcome(now - self.entered());
-        }
+    pub fn on_commit(&mut self, view: View) {
         if self.commits < DECAYS_PER_VIEW {
             self.commits += 1;
             self.pacemaker.decay(view);
@@ -286,13 +300,12 @@ impl ViewTimer {
         if !is_hopeless && !out.poll(self.pacemaker.deadline(timeouts)) {
             return None;
         }
-        self.ceiling.on_timeout(cx.now - self.entered());
         if leader != Some(Suspicion::Certain) {
             self.pacemaker.give_up(timeouts, cx.now);
         }
         let was_absent = match leader {
             Some(Suspicion::Certain) => true,
-            Some(Suspicion::Likely) => cx.now - self.entered() < self.ping_timeout(cx, timing),
+            Some(Suspicion::Likely) => cx.now - self.entered() < self.silence(cx, timing),
             None => false,
         };
         Some(if was_absent { Expiry::LeaderAbsent } else { Expiry::NoProgress })

@@ -15,7 +15,7 @@ pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
 pub(crate) use sites::Site;
 pub(crate) use stand_ins::{LinkChange, StandIns};
-pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion};
+pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion, reached_by_a_blocking_set};
 #[cfg(test)]
 pub(crate) use weights::member;
 pub(crate) use weights::{Flow, FlowKey, MEAN_WEIGHT};

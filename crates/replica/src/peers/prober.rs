@@ -3,7 +3,7 @@
 //! They go only to the next few leaders and to one other peer, so their number grows with the committee, and not with
 //! its square.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochal_protocol::{PublicKey, Time, View};
@@ -85,17 +85,28 @@ impl Prober {
             let is_due = out.rng.random_ratio(1, ROUNDS_AT_REST);
             return Some(Vec::from_iter(is_due.then(|| pick(&peers.connected(), &mut out.rng)).flatten()));
         };
-        let is_watch_due = cx.now >= self.next_watch;
-        if is_watch_due {
-            self.next_watch = cx.now + watch_period(cx.seats());
-        }
-        let count = if is_watch_due { LEADERS_WATCHED } else { 0 };
-        let leaders = (1..=count).map(|ahead| cx.leader(View(view.0.saturating_add(ahead))));
-        let mut watched: Vec<_> = leaders.filter(|key| peers.is_connected(key)).collect();
+        let mut watched = if cx.now >= self.next_watch { self.watch(cx, view, peers) } else { Vec::new() };
         watched.extend(pick(&peers.connected(), &mut out.rng));
         watched.sort();
         watched.dedup();
         Some(watched)
+    }
+
+    /// The leader of `view` has fallen quiet, and whatever struck it may have struck its successors. Their next ping is brought
+    /// forward, so that one wait finds them all. They get no more pings in all.
+    pub fn watch_early(&mut self, cx: &Context, view: View, peers: &Peers) -> Vec<PublicKey> {
+        if self.next_watch > cx.now + watch_period(cx.seats()) {
+            return Vec::new();
+        }
+        let mut watched = self.watch(cx, view, peers);
+        watched.retain(|key| *key != cx.leader(view));
+        watched
+    }
+
+    fn watch(&mut self, cx: &Context, view: View, peers: &Peers) -> Vec<PublicKey> {
+        self.next_watch = self.next_watch.max(cx.now) + watch_period(cx.seats());
+        let leaders = (1..=LEADERS_WATCHED).map(|ahead| cx.leader(View(view.0.saturating_add(ahead))));
+        Vec::from_iter(BTreeSet::from_iter(leaders.filter(|key| peers.is_connected(key))))
     }
 }
 

@@ -575,23 +575,19 @@ impl Peers {
         self.within_a_quorum(cx, own, |known| known.sync)
     }
 
+    /// The time that a blocking set of the seats which are present each take for that, so that liars alone cannot raise it.
+    pub fn honest_sync(&self, cx: &Context, own: Duration) -> Duration {
+        reached_by_a_blocking_set(&cx.committee, |seat| match seat.node_key == cx.me {
+            true => Some(own),
+            false => self.present(cx, &seat.node_key).map(|known| known.sync),
+        })
+    }
+
     /// The longest step of any peer that has a seat and is not away. One that cannot vote counts, since it may be unable
     /// to catch up until views are longer.
     pub fn slowest_delay(&self, cx: &Context) -> Duration {
         let seats = cx.committee.seats().iter().filter_map(|seat| self.answering(cx, &seat.node_key));
         seats.map(PeerState::longest_step).max().unwrap_or_default()
-    }
-
-    /// The member whose delay that is.
-    pub fn slowest_seat(&self, cx: &Context) -> Option<MemberId> {
-        let delay_of = |seat: &Seat| Some((self.answering(cx, &seat.node_key)?.longest_step(), seat.member));
-        cx.committee.seats().iter().filter_map(delay_of).max().map(|(_, member)| member)
-    }
-
-    /// The members whose seats are present.
-    pub fn present_seats(&self, cx: &Context) -> Vec<MemberId> {
-        let seats = cx.committee.seats().iter();
-        seats.filter(|seat| self.present(cx, &seat.node_key).is_some()).map(|seat| seat.member).collect()
     }
 
     /// How far our clock is ahead of the slowest in the best quorum that is present.
@@ -635,12 +631,7 @@ impl Peers {
         let seats = cx.committee.seats().iter();
         let mut figures = Vec::from_iter(seats.filter_map(|seat| Some((figure(seat.node_key)?, seat.stake))));
         figures.sort_unstable();
-        let mut stake = 0;
-        let completes_a_quorum = figures.into_iter().find(|(_, more)| {
-            stake += u128::from(more.0);
-            stake >= cx.committee.quorum()
-        });
-        completes_a_quorum.map_or(Duration::ZERO, |(figure, _)| figure)
+        figure_at_stake(figures, cx.committee.quorum())
     }
 
     /// The failure detector: whether the peer will fail to lead in `epoch`, given how long a peer may be silent.
@@ -740,19 +731,33 @@ impl Peers {
     }
 }
 
+/// The greatest figure that seats with a blocking set of stake each reach, or zero. One of those seats is honest.
+pub(crate) fn reached_by_a_blocking_set(
+    committee: &Committee,
+    of: impl Fn(&Seat) -> Option<Duration>,
+) -> Duration {
+    let mut figures =
+        Vec::from_iter(committee.seats().iter().filter_map(|seat| Some((of(seat)?, seat.stake))));
+    figures.sort_unstable();
+    figure_at_stake(figures.into_iter().rev(), committee.blocking())
+}
+
+/// The figure with which these stakes, in this order, add up to the `threshold`, or zero.
+fn figure_at_stake(figures: impl IntoIterator<Item = (Duration, Stake)>, threshold: u128) -> Duration {
+    let mut stake = 0;
+    let completing = figures.into_iter().find(|(_, more)| {
+        stake += u128::from(more.0);
+        stake >= threshold
+    });
+    completing.map_or(Duration::ZERO, |(figure, _)| figure)
+}
+
 /// The round trip within which more than two thirds of this stake lies. Byzantine validators cannot inflate it,
 /// however many seats their stake is spread over.
 fn two_thirds_quantile(mut measured: Vec<(Duration, Stake)>) -> Duration {
     measured.sort();
     let total: u128 = measured.iter().map(|(_, stake)| u128::from(stake.0)).sum();
-    let mut within = 0;
-    for (round_trip, stake) in measured {
-        within += u128::from(stake.0);
-        if 3 * within > 2 * total {
-            return round_trip;
-        }
-    }
-    Duration::ZERO
+    figure_at_stake(measured, 2 * total / 3 + 1)
 }
 
 #[cfg(test)]

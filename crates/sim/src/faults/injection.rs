@@ -109,6 +109,11 @@ impl World {
         self.crash_points.push(crash_point);
     }
 
+    /// On finite hardware, makes every thread of a machine take so many times as long.
+    pub fn starve(&mut self, id: MachineId, times: u32) {
+        self.machines[id].starvation = times;
+    }
+
     /// Counts a milestone, and sets off any crash point that waits for it.
     pub(crate) fn reached(&mut self, id: MachineId, milestone: Milestone) {
         let text = format!("{milestone:?}");

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use epochal_replica::{Message, Tuning};
+use epochal_replica::{Message, PeerStatus, Tuning};
 use epochal_sim::{Load, MachineId, Plan, Verdict, ms, seconds};
 
 use crate::script::running;
@@ -38,6 +38,13 @@ fn syncs_of_a_second_leave_the_full_rate() -> Verdict {
 
 /// Two honest validators cannot reach each other, so the quickest quorum of each includes the liar. It never ends its term.
 fn views_stay_short(sync_ms: u16, sends: fn(&Message) -> bool) -> Verdict {
+    views_stay_short_despite(move |status| status.sync_ms = sync_ms, sends)
+}
+
+fn views_stay_short_despite(
+    claim: impl Fn(&mut PeerStatus) + 'static,
+    sends: fn(&Message) -> bool,
+) -> Verdict {
     const LIAR: MachineId = 3;
     let mut world =
         running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[10; 4]) })?;
@@ -50,7 +57,7 @@ fn views_stay_short(sync_ms: u16, sends: fn(&Message) -> bool) -> Verdict {
         let mut lie = message.clone();
         match &mut lie {
             _ if from != LIAR => return false,
-            Message::Ping(_, status) | Message::Pong(_, status) => status.sync_ms = sync_ms,
+            Message::Ping(_, status) | Message::Pong(_, status) => claim(status),
             other => return !sends(other),
         }
         tap.borrow_mut().push((to, lie));
@@ -83,7 +90,13 @@ fn a_leader_that_outstays_its_term_beside_a_cut_link_is_timed_out_within_seconds
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("W90", fails_with = "a view has lasted for over 5 s")]
 fn a_leader_that_claims_slow_syncs_and_outstays_its_term_is_timed_out_within_seconds() -> Verdict {
     views_stay_short(u16::MAX, |message| !matches!(message, Message::Timeout { .. }))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_leader_that_claims_every_step_to_be_slow_and_outstays_its_term_is_timed_out_within_seconds() -> Verdict {
+    let claim = |status: &mut PeerStatus| (status.sync_ms, status.delay_ms) = (u16::MAX, u32::MAX);
+    views_stay_short_despite(claim, |message| !matches!(message, Message::Timeout { .. }))
 }

@@ -27,7 +27,7 @@ impl Scene {
     }
 
     fn next_view(&mut self) {
-        self.timer.enter(&self.fixture.cx, &self.timing, self.timer.view().next());
+        self.timer.enter(&self.fixture.cx, &self.timing, self.timer.view().next(), true);
         self.timing.on_views_ended(1, true, self.fixture.cx.now);
     }
 
@@ -177,7 +177,7 @@ fn the_commits_of_one_view_undo_only_one_failed_view() {
     let timeout_after = |failures, commits| {
         let mut scene = Scene::new();
         (0..failures).for_each(|_| _ = scene.overstay());
-        (0..commits).for_each(|_| scene.timer.on_commit(scene.timer.view(), scene.fixture.cx.now));
+        (0..commits).for_each(|_| scene.timer.on_commit(scene.timer.view()));
         scene.timer.peer_timeout(&scene.fixture.cx, &scene.timing)
     };
     assert!(timeout_after(6, 0) > timeout_after(0, 0));

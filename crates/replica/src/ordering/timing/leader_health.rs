@@ -18,12 +18,17 @@ const SELDOM: u32 = 6;
 const TERMS_LATE: usize = 4;
 /// A term with fewer loaded rounds says nothing of speed, and is passed over. One with none shows that speed is not needed.
 const FEW_ROUNDS: u32 = 3;
+/// No leader can make us wait for our own processors. So a starved node needs no second term's word, and is slow if so many of the
+/// last sixteen QCs came before it had even voted. That shows that a quorum is not starved too.
+const OVERTAKEN: u32 = 12;
 
 #[derive(Debug, Default)]
 pub(crate) struct LeaderHealth {
     present: Term,
     /// The newest first.
     past: VecDeque<Term>,
+    /// A bit for each of the latest rounds, which is set if its QC came before we had voted.
+    overtaken: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,12 +49,13 @@ impl Term {
 }
 
 impl LeaderHealth {
-    /// A block's round has ended. We were `late` if its QC lacks our vote.
-    pub fn on_round(&mut self, height: Height, late: bool) {
+    /// A block's round has ended. We were `late` if its QC lacks our vote, and `overtaken` if we have yet to cast it.
+    pub fn on_round(&mut self, height: Height, late: bool, overtaken: bool) {
         let term = &mut self.present;
         if std::mem::replace(&mut term.timed, height) != height {
             term.rounds = term.rounds.saturating_add(1);
             term.in_time = term.in_time.saturating_add((!late).into());
+            self.overtaken = self.overtaken << 1 | u16::from(overtaken);
         }
     }
 
@@ -66,11 +72,12 @@ impl LeaderHealth {
         self.past.iter().filter(|term| term.led)
     }
 
-    pub fn should_sit_out(&self) -> bool {
+    pub fn should_sit_out(&self, is_starved: bool) -> bool {
         let telling = self.terms().filter(|term| term.rounds == 0 || term.is_loaded());
         let late = |term: &&Term| SELDOM * term.in_time < term.rounds;
-        telling.take(TERMS_LATE).filter(late).count() == TERMS_LATE
-            && self.past.len() - self.terms().count() < MOST_VACANT
+        let is_slow = (is_starved && self.overtaken.count_ones() >= OVERTAKEN)
+            || telling.take(TERMS_LATE).filter(late).count() == TERMS_LATE;
+        is_slow && self.past.len() - self.terms().count() < MOST_VACANT
     }
 }
 
@@ -80,7 +87,7 @@ mod tests {
 
     fn terms(health: &mut LeaderHealth, count: usize, late: bool) {
         for _ in 0..count {
-            (1..=10).for_each(|height| health.on_round(Height(height), late));
+            (1..=10).for_each(|height| health.on_round(Height(height), late, late));
             health.end_views(1, true);
         }
     }
@@ -90,15 +97,24 @@ mod tests {
         for is_idle in [false, true] {
             let mut health = LeaderHealth::default();
             terms(&mut health, 3, true);
-            assert!(!health.should_sit_out());
+            assert!(!health.should_sit_out(false));
             terms(&mut health, 1, true);
-            assert!(health.should_sit_out());
+            assert!(health.should_sit_out(false));
             if is_idle {
                 health.end_views(1, true)
             } else {
                 terms(&mut health, 1, false)
             }
-            assert!(!health.should_sit_out());
+            assert!(!health.should_sit_out(false));
+        }
+    }
+
+    #[test]
+    fn a_starved_node_sits_out_after_twelve_overtaken_and_not_while_it_keeps_up() {
+        for late in [false, true] {
+            let mut health = LeaderHealth::default();
+            (1..=12).for_each(|height| health.on_round(Height(height), late, late));
+            assert_eq!([false, true].map(|is_starved| health.should_sit_out(is_starved)), [false, late]);
         }
     }
 
@@ -109,7 +125,7 @@ mod tests {
         for view in 0..3000 {
             if view % 3 == 0 {
                 by_liars += 1;
-            } else if health.should_sit_out() {
+            } else if health.should_sit_out(false) {
                 health.end_views(1, false);
                 continue;
             } else {

@@ -29,6 +29,8 @@ use crate::peers::{ONE_SITE, Peers};
 
 /// Blocks are empty in a lull, and after views have failed. That does not show that there are processors to spare.
 const LONGEST_LULL: Duration = Duration::from_secs(30);
+/// A node is starved if the mean check of a block waits this long for a processor.
+const STARVED: Duration = Duration::from_millis(5);
 
 /// Takes what was seen when, and gives the pace of blocks and the allowances for timeouts.
 #[derive(Debug, Default)]
@@ -42,8 +44,10 @@ pub(crate) struct Timing {
     backlogs: Backlogs,
     own_delay: OwnDelay,
     quorum_delay: Duration,
+    slowest_delay: Duration,
     own_sync: SyncTime,
     quorum_sync: Duration,
+    honest_sync: Duration,
     clock_lead: Duration,
 }
 
@@ -62,15 +66,15 @@ impl Timing {
         // Our vote reaches ourselves in time however slow our links are.
         let is_telling = source != Source::Own || cx.round_trip >= ONE_SITE;
         if was_timed && is_telling && qc.vote_data.view == safety.view() {
+            let was_overtaken =
+                safety.seat().is_some() && safety.last_vote().is_none_or(|voted| voted.rank() < qc.rank());
             // One collector can choose the signers of every QC, so where there are collectors only our own record counts.
-            let was_late = safety.seat().is_some_and(|seat| {
-                if cx.round_trip < ONE_SITE && source != Source::Collector {
-                    qc.quorum.signers().all(|signer| signer != seat)
-                } else {
-                    safety.last_vote().is_none_or(|voted| voted.rank() < qc.rank())
-                }
-            });
-            self.health.on_round(qc.vote_data.block.height, was_late);
+            let was_late = if cx.round_trip < ONE_SITE && source != Source::Collector {
+                safety.seat().is_some_and(|seat| qc.quorum.signers().all(|signer| signer != seat))
+            } else {
+                was_overtaken
+            };
+            self.health.on_round(qc.vote_data.block.height, was_late, was_overtaken);
         }
     }
 
@@ -105,19 +109,13 @@ impl Timing {
         self.own_delay.on_handed_over();
     }
 
-    /// Takes the peers' latest figures. If it `heeds_slowest`, any one slow validator counts as if the quorum needed it.
-    /// So does any one slow clock, up to the `clock_allowance`.
-    pub fn measure_quorum(
-        &mut self,
-        cx: &Context,
-        peers: &Peers,
-        heeds_slowest: bool,
-        clock_allowance: Duration,
-    ) {
+    /// Takes the peers' latest figures. Any one slow clock counts as if the quorum needed it, up to the `clock_allowance`.
+    pub fn measure_quorum(&mut self, cx: &Context, peers: &Peers, clock_allowance: Duration) {
         let own = self.own_delay();
-        let delay =
-            if heeds_slowest { peers.slowest_delay(cx).max(own) } else { peers.quorum_delay(cx, own) };
-        self.quorum_delay = if delay > LONGEST_ROUND { delay } else { Duration::ZERO };
+        [self.quorum_delay, self.slowest_delay] =
+            [peers.quorum_delay(cx, own), peers.slowest_delay(cx).max(own)]
+                .map(|delay| if delay > LONGEST_ROUND { delay } else { Duration::ZERO });
+        self.honest_sync = peers.honest_sync(cx, self.own_sync());
         self.quorum_sync = peers.quorum_sync(cx, self.own_sync());
         let lead = peers.lead_over_quorum(cx).max(peers.lead_over_all(cx).min(clock_allowance));
         let drift = Duration::from_millis(cx.tuning.clock_drift_ms);
@@ -134,9 +132,9 @@ impl Timing {
         self.own_sync.get()
     }
 
-    /// How long the quickest quorum takes to put a signature on record.
-    pub fn quorum_sync(&self) -> Duration {
-        self.quorum_sync
+    /// A time that some honest validator takes to put a signature on record.
+    pub fn honest_sync(&self) -> Duration {
+        self.honest_sync
     }
 
     fn fixed_delay(&self, cx: &Context) -> Duration {
@@ -146,6 +144,11 @@ impl Timing {
     /// The longest step of the quickest quorum, if that is beyond what the other measures allow for.
     pub fn quorum_delay(&self) -> Duration {
         self.quorum_delay
+    }
+
+    /// The same for the slowest seat of all.
+    pub fn slowest_delay(&self) -> Duration {
+        self.slowest_delay
     }
 
     /// The time for our next block. It is that of our clock, unless no quorum would vote for that yet.
@@ -220,6 +223,7 @@ impl Timing {
 
     /// Whether this node is too slow to lead.
     pub fn should_sit_out(&self) -> bool {
-        self.health.should_sit_out()
+        let is_starved = self.pacer.starved() >= STARVED;
+        self.health.should_sit_out(is_starved)
     }
 }

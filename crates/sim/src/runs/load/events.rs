@@ -154,7 +154,7 @@ impl ScriptedEvent {
             }
             Action::Cosigner(act) => act(world, id),
             Action::SlowSyncs(delay) => world.machines[id].sync_delay = delay,
-            Action::Starve(times) => world.machines[id].starvation = times,
+            Action::Starve(times) => world.starve(id, times),
             Action::Backup => world.back_up(id),
             Action::Restore { keys } => world.restore(id, keys),
             Action::Join { stake } if id == world.machines().len() => {
