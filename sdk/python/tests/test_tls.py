@@ -1,5 +1,6 @@
 """A network that is founded as the runbook says, so that its API needs TLS and a credential."""
 
+import asyncio
 import dataclasses
 import datetime
 import http.server
@@ -61,6 +62,7 @@ def profile(
         f"--tls-certificate api.pem --tls-key api.key --peer-listen {peer} --api-listen {api} --out bank.json"
     )
     accounts = f"--client 0:{client} --accounts 0:EUR:0.09:2"
+    accounts += f" --client 0:{run('keygen service.key')} --accounts 1:EUR:9.00:2"
     run(f"genesis assemble bank.json --name n --governor {governor} {accounts}")
     digest = json.loads(run("genesis digest genesis.json --json"))["digest"]
     run(f"genesis install genesis.json --home home --digest {digest}")
@@ -69,6 +71,7 @@ def profile(
         f"endpoints = ['https://{api}']\ndigest = '{digest}'\n"
         "token_file = 'payroll.token'\nca_file = 'api.pem'\nkey = 'client.key'"
     )
+    run("credential service --client 1 --out service.token --home home")
     with subprocess.Popen([program, "node", "--home", "home"], cwd=folder) as node:
         try:
             profile = dataclasses.replace(epochal.Profile.read(folder / "epochal.toml"), trust_file=None)
@@ -85,6 +88,36 @@ def test_a_caller_with_a_credential_pays_over_tls(profile: epochal.Profile) -> N
         signer = epochal.Signer(client.light_client.network, key, epochal.Sender.client(0), 0)
         assert client.submit(signer.transfer(epochal.Transfer(0, 1, 4)), 120).entry.outcome == epochal.Done()
         assert client.balance(1).account == epochal.Account(13, 0, "EUR", postings=1)
+
+
+def test_a_credential_that_may_only_pay_pays_alone_and_in_batches_and_is_refused_all_else(
+    profile: epochal.Profile, tmp_path: Path
+) -> None:
+    assert profile.ca_file
+    folder, sender = profile.ca_file.parent, epochal.Sender.client(1)
+    key, token = epochal.open_key(folder / "service.key"), (folder / "service.token").read_text()
+
+    async def pay() -> None:
+        own = dataclasses.replace(profile, token=token, trust_file=tmp_path / "trust")
+        async with await epochal.AsyncClient.connect(own) as client:
+            network, amount = (
+                client.light_client.network,
+                (await client.currencies(120))["EUR"].minor_units("0.01"),
+            )
+            payment = epochal.Transfers.of([epochal.Transfer(2, 3, amount)])
+            first = await client.submit_once(epochal.Outbox(tmp_path, network, key, sender), "rent", payment)
+            signer = epochal.Signer(network, key, sender, (await client.sequences(sender)).next)
+            rest = await asyncio.gather(*(client.submit(signer.sign(payment)) for _ in range(50)))
+            assert all(each.entry.outcome for each in (first, *rest)) and await client.receipt(sender, 50)
+            assert client._endpoints[0]._has_spoken_grpc and (await client.directory()).members
+
+            others = epochal.Signer(network, profile.open_key(), epochal.Sender.client(0), 0)
+            calls = [client.balance(0), client.balance(2), client.log(1), client.sequences(others.sender)]
+            voids = (client.submit(others.void(sequence)) for sequence in (5, 6))
+            for error in await asyncio.gather(*calls, *voids, return_exceptions=True):
+                assert isinstance(error, epochal.Declined) and error.code == "FORBIDDEN"
+
+    asyncio.run(pay())
 
 
 @pytest.mark.parametrize("token", [None, "guess"])

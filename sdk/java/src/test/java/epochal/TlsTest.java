@@ -10,7 +10,10 @@ import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.function.Executable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,7 @@ class TlsTest {
     @Test
     void onlyACallerWithACredentialPaysAndOnlyAtACertifiedNode() throws Exception {
         String digest = found();
+        epochal("credential service --client 0 --out service.token --home home");
         ClientBuilder builder = Client.builder().endpoints("https://" + API).digest(digest);
         ClientBuilder inTheClear = Client.builder().endpoints("http://" + API).digest(digest);
         String token = Files.readString(folder.resolve("payroll.token"));
@@ -51,7 +55,11 @@ class TlsTest {
             Signer signer = client.signer(SecretKey.read(folder.resolve("client.key")), Sender.client(0));
             assertTrue(client.submit(signer.transfer(Transfer.of(0, 1, 4))).isDone());
 
-            Signer stranger = new Signer(client.network(), SecretKey.fromSeed(new byte[32]), Sender.client(0), 1);
+            try (Client service = builder.token(Files.readString(folder.resolve("service.token"))).connect()) {
+                assertMayOnlyPay(service);
+            }
+
+            Signer stranger = new Signer(client.network(), SecretKey.fromSeed(new byte[32]), Sender.client(0), 2);
             var declined =
                     assertThrows(DeclinedException.class, () -> client.submit(stranger.transfer(Transfer.of(0, 1, 4))));
             assertTrue(declined.getMessage().contains("do not sign"), declined.getMessage());
@@ -97,6 +105,20 @@ class TlsTest {
                 Access.tokenFor("https://A.example:7200/", "epochal-credential-" + "07".repeat(32), false));
         assertEquals("plain", Access.tokenFor("https://a:1", "plain", true));
         assertNull(Access.tokenFor("https://a:1", "plain", false));
+    }
+
+    private void assertMayOnlyPay(Client service) throws Exception {
+        assertEquals(2, service.currencies().get("EUR").decimals());
+        Outbox outbox = service.outbox(folder.resolve("outbox"), SecretKey.read(folder.resolve("client.key")), Sender.client(0));
+        assertTrue(outbox.transfer("rent", 0, 1, 1).isDone());
+        assertTrue(service.receipt(Sender.client(0), 1).isPresent());
+        assertEquals(1, service.directory().members().size());
+        Stream.<Executable>of(
+                        () -> service.balance(0),
+                        () -> service.balances(List.of(0L, 1L)),
+                        () -> service.log(1),
+                        () -> service.sequences(Sender.operator(0)))
+                .forEach(call -> assertEquals("FORBIDDEN", assertThrows(DeclinedException.class, call).code()));
     }
 
     /** Prepares the home of the only validator, and returns the digest of genesis. */
