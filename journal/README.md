@@ -124,6 +124,7 @@ a transfer's. The files and types that they name may have moved.
 | 1212 | [A payee proves a payment before it returns it](1212-checked-returns.md) | |
 | 1213 | [Limits apply to ordinary payments](1213-limits-on-spending.md) | |
 | 1214 | [Payers queue, anyone searches, and the ledger checks](1214-netting.md) | |
+| 1410 | [Python and Java put a batch through the retry loop of a lone call](1410-batches-in-python-and-java.md) | |
 | 1411 | [Python and Java open every key, and seal with libraries](1411-keys-and-bank-features-in-python-and-java.md) | |
 | 1400 | [Reading limits and the queue back](1400-reading-limits-back.md) | |
 | 1401 | [A service sees only its own](1401-a-service-sees-only-its-own.md) | |

@@ -127,6 +127,8 @@
         <configuration>
           <!-- The tests mostly wait, and each process has localnets of its own. -->
           <forkCount>3</forkCount>
+          <!-- In this order the longest classes begin early. -->
+          <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>
       <!-- The linter, beside the compiler's own warnings. -->

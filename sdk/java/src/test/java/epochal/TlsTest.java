@@ -13,11 +13,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.function.Executable;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A network that is founded as the runbook says, so that its API needs TLS and a credential. */
@@ -55,7 +54,8 @@ class TlsTest {
             Signer signer = client.signer(SecretKey.read(folder.resolve("client.key")), Sender.client(0));
             assertTrue(client.submit(signer.transfer(Transfer.of(0, 1, 4))).isDone());
 
-            try (Client service = builder.token(Files.readString(folder.resolve("service.token"))).connect()) {
+            try (Client service = builder.token(Files.readString(folder.resolve("service.token")))
+                    .connect()) {
                 assertMayOnlyPay(service);
             }
 
@@ -109,7 +109,8 @@ class TlsTest {
 
     private void assertMayOnlyPay(Client service) throws Exception {
         assertEquals(2, service.currencies().get("EUR").decimals());
-        Outbox outbox = service.outbox(folder.resolve("outbox"), SecretKey.read(folder.resolve("client.key")), Sender.client(0));
+        Outbox outbox = service.outbox(
+                folder.resolve("outbox"), SecretKey.read(folder.resolve("client.key")), Sender.client(0));
         assertTrue(outbox.transfer("rent", 0, 1, 1).isDone());
         assertTrue(service.receipt(Sender.client(0), 1).isPresent());
         assertEquals(1, service.directory().members().size());
@@ -118,7 +119,8 @@ class TlsTest {
                         () -> service.balances(List.of(0L, 1L)),
                         () -> service.log(1),
                         () -> service.sequences(Sender.operator(0)))
-                .forEach(call -> assertEquals("FORBIDDEN", assertThrows(DeclinedException.class, call).code()));
+                .forEach(call -> assertEquals(
+                        "FORBIDDEN", assertThrows(DeclinedException.class, call).code()));
     }
 
     /** Prepares the home of the only validator, and returns the digest of genesis. */
