@@ -30,7 +30,9 @@ pub struct Ledger {
     members: Facts<ClientId, MemberId>,
     currencies: Facts<Currency, CurrencyStatus>,
     /// With the time at which its reading began.
-    directory: Mutex<Option<(Instant, Arc<MemberDirectory>)>>,
+    directory: RwLock<Option<(Instant, Arc<MemberDirectory>)>>,
+    /// Only those who find it too old take this. It is fair, so its queue would never drain if every payment joined it.
+    reading_directory: Mutex<()>,
 }
 
 struct Facts<K, V>(RwLock<HashMap<K, V>>);
@@ -66,7 +68,8 @@ impl Ledger {
             accounts: Facts(RwLock::default()),
             members: Facts(RwLock::default()),
             currencies: Facts(RwLock::default()),
-            directory: Mutex::default(),
+            directory: RwLock::default(),
+            reading_directory: Mutex::default(),
         }
     }
 
@@ -133,16 +136,19 @@ impl Ledger {
 
     async fn directory_within(&self, age: Duration) -> Result<Arc<MemberDirectory>, Error> {
         let asked = Instant::now();
-        let late = |_| Error::Unavailable("no validator has given the directory".into());
-        let mut kept = timeout(TIMEOUT, self.directory.lock()).await.map_err(late)?;
-        match &*kept {
-            Some((read, directory)) if *read + age >= asked => Ok(directory.clone()),
-            _ => {
-                let began = Instant::now();
-                let directory = Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?);
-                Ok(kept.insert((began, directory)).1.clone())
-            }
+        let kept =
+            || Some(self.directory.read().as_ref().filter(|(read, _)| *read + age >= asked)?.1.clone());
+        if let Some(directory) = kept() {
+            return Ok(directory);
         }
+        let late = |_| Error::Unavailable("no validator has given the directory".into());
+        let _turn = timeout(TIMEOUT, self.reading_directory.lock()).await.map_err(late)?;
+        if let Some(directory) = kept() {
+            return Ok(directory);
+        }
+        let began = Instant::now();
+        let directory = Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?);
+        Ok(self.directory.write().insert((began, directory)).1.clone())
     }
 
     /// Looks something up in the directory. Only a fresh copy can make that fail.
