@@ -78,9 +78,9 @@ impl Bank {
 
     async fn read(&mut self) -> Result<Vec<Message>> {
         let request = self.http.get(format!("{}&limit=1000&after={}", self.url, self.cursor));
-        let inbox: Inbox = serde_json::from_slice(
-            &request.bearer_auth(&self.token).send().await?.error_for_status()?.bytes().await?,
-        )?;
+        let text = request.bearer_auth(&self.token).send().await?.text().await?;
+        let inbox: Inbox =
+            serde_json::from_str(&text).with_context(|| format!("not a page of messages: {text:.500}"))?;
         ensure!(!inbox.messages.is_empty(), "nothing has come for a minute");
         self.cursor = inbox.next;
         Ok(inbox.messages)

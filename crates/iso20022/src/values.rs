@@ -46,6 +46,11 @@ impl Bic {
         Self(if text.len() == 8 { format!("{text}XXX") } else { text.into() })
     }
 
+    /// The same bank, without any branch.
+    pub fn head_office(&self) -> Self {
+        Self::new(self.0.get(..8).unwrap_or(&self.0))
+    }
+
     /// Its 11 characters.
     pub fn as_str(&self) -> &str {
         &self.0

@@ -6,8 +6,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The `sh` blocks of these are run whole, beside a localnet.
-const GUIDES: [&str; 7] =
-    ["api.md", "auditing.md", "banking.md", "gateway.md", "keys.md", "paying.md", "recipes.md"];
+const GUIDES: [&str; 8] = [
+    "api.md",
+    "auditing.md",
+    "banking.md",
+    "gateway.md",
+    "iso20022.md",
+    "keys.md",
+    "paying.md",
+    "recipes.md",
+];
 /// The commands of these pages are run by drills of their own.
 const DRILLED: [&str; 2] = ["disaster.md", "second-site.md"];
 /// In these, `epochal …` is the label of a hash or a file.

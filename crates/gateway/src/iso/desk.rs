@@ -12,6 +12,7 @@ use epochal_iso20022::{
 use epochal_protocol::{AccountId, Currency, Hold, MovementKind, PaymentId, Position, Reference};
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::task::JoinError;
 
 use crate::caller::Caller;
 use crate::error::Error;
@@ -20,6 +21,9 @@ use crate::gateway::Gateway;
 
 /// About 30 MB, and half a minute of payments at full speed.
 const MAX_REMEMBERED: usize = 100_000;
+/// A whole page of events is begun at once, so it waits only once for a busy gateway's cores.
+const TASKS_AT_ONCE: usize = 32;
+const ITEMS_PER_TASK: usize = 32;
 
 /// Why a transaction goes no further.
 pub enum Stop {
@@ -113,18 +117,21 @@ pub struct Desk {
 }
 
 impl Desk {
-    /// Works on so many items at once, on all cores, and gives the results in order.
-    pub fn each<T, F>(
+    /// Does work that seldom waits on all cores, and gives the results in order.
+    pub fn each<T: Send + 'static, R: Send + 'static, F>(
         &self,
-        items: impl IntoIterator<Item = T>,
-        at_once: usize,
-        work: impl Fn(Self, T) -> F,
-    ) -> impl Stream<Item = Result<F::Output, Error>>
+        items: Vec<T>,
+        work: impl Fn(Self, T) -> F + Copy + Send + 'static,
+    ) -> impl Stream<Item = Result<R, Error>>
     where
-        F: Future<Output: Send> + Send + 'static,
+        F: Future<Output = Result<R, Error>> + Send + 'static,
     {
-        let tasks = stream::iter(items).map(move |item| tokio::spawn(work(self.clone(), item)));
-        tasks.buffered(at_once).map(|done| done.map_err(|why| Error::Unavailable(why.to_string())))
+        let tasks = stream::iter(items).chunks(ITEMS_PER_TASK).map(move |part| {
+            let desk = self.clone();
+            tokio::spawn(stream::iter(part).then(move |item| work(desk.clone(), item)).collect::<Vec<_>>())
+        });
+        let lost = |why: JoinError| vec![Err(Error::Unavailable(why.to_string()))];
+        tasks.buffered(TASKS_AT_ONCE).flat_map(move |done| stream::iter(done.unwrap_or_else(lost)))
     }
 
     /// The payment, as far as the stream has come.
@@ -155,15 +162,20 @@ impl Desk {
         hint: Option<Reference>,
         side: Side,
     ) -> Result<Option<Payment>, Error> {
-        let is_it = |payment: &Payment| payment.end.as_ref().is_some_and(|end| end.id() == id);
-        if let Some(hint) = hint
-            && let Some(payment) = self.payment_so_far(hint, side).await?.filter(is_it)
-        {
-            return Ok(Some(payment));
-        }
-        self.gateway.ledger().client().has_seen(id.position);
-        let Some(transfer) = self.gateway.ledger().payment(id).await? else { return Ok(None) };
-        Ok(self.payment_so_far(transfer.reference, side).await?.filter(is_it))
+        let reference = match hint {
+            Some(hint)
+                if self.gateway.search_so_far(&self.caller, hint).await?.iter().any(|it| it.id() == id) =>
+            {
+                hint
+            }
+            _ => {
+                self.gateway.ledger().client().has_seen(id.position);
+                let Some(transfer) = self.gateway.ledger().payment(id).await? else { return Ok(None) };
+                transfer.reference
+            }
+        };
+        let payment = self.payment_so_far(reference, side).await?;
+        Ok(payment.filter(|payment| payment.end.as_ref().is_some_and(|end| end.id() == id)))
     }
 
     pub async fn unit(&self, currency: Currency) -> Result<Unit, Error> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochal_iso20022::{Flaw, Kind, Message, Reason, Transaction, Uetr, status_report};
 use epochal_protocol::{MovementKind, PaymentId, Reference};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::TryStreamExt;
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -13,8 +13,6 @@ use crate::events::{Cursor, Event};
 use crate::iso::desk::{Desk, Payment, Side, Stop, stamp};
 use crate::json::views;
 use crate::order::{Action, Order};
-
-const EVENTS_AT_ONCE: usize = 64;
 
 #[derive(Serialize)]
 pub struct Inbox {
@@ -64,17 +62,15 @@ impl Delivery {
 pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) -> Result<Inbox, Error> {
     let (Desk { gateway, caller, .. }, until) = (desk, Instant::now() + wait);
     loop {
-        let mut page = gateway.events(caller, after, limit, Duration::ZERO).await?;
+        let mut page =
+            gateway.events(caller, after, limit, until.saturating_duration_since(Instant::now())).await?;
         if page.events.is_empty() {
             gateway.catch_up().await?;
-            page = gateway
-                .events(caller, page.next, limit, until.saturating_duration_since(Instant::now()))
-                .await?;
+            page = gateway.events(caller, page.next, limit, Duration::ZERO).await?;
         }
         let is_last = page.events.is_empty();
-        let each =
-            desk.each(page.events, EVENTS_AT_ONCE, |desk, event| async move { deliver(&desk, &event).await });
-        let delivered: Vec<_> = each.map(Result::flatten).try_collect().await?;
+        let each = desk.each(page.events, |desk, event| async move { deliver(&desk, &event).await });
+        let delivered: Vec<_> = each.try_collect().await?;
         let messages = Vec::from_iter(delivered.into_iter().flatten());
         after = page.next;
         if is_last || !messages.is_empty() {
@@ -164,9 +160,12 @@ async fn offered(
     reference: Reference,
     mut message: Transaction,
 ) -> Result<Option<Delivery>, Stop> {
-    let first =
-        desk.payment_so_far(reference, Side::Payee).await?.filter(|it| it.placed.cursor == event.cursor);
-    let payment = first.ok_or_else(|| message.flaw("AM05", "PmtId/UETR", "an earlier payment has it"))?;
+    // This hold is itself in the index, so finding none says nothing against it.
+    let unindexed = || Stop::NoAnswer("the store's index lacks an event".into());
+    let payment = desk.payment_so_far(reference, Side::Payee).await?.ok_or_else(unindexed)?;
+    if payment.placed.cursor != event.cursor {
+        return Err(message.flaw("AM05", "PmtId/UETR", "an earlier payment has it").into());
+    }
     desk.check_payment(&mut message, &payment).await?;
     Ok(forward(desk, event, &payment, message).await?)
 }

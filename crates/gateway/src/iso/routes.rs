@@ -13,7 +13,7 @@ use axum::{Extension, Json, Router};
 use epochal_iso20022::{Flaw, Message, Stamp, Unreadable, refusal, status_report};
 use epochal_protocol::AccountId;
 use epochal_protocol::limits::MAX_HOLD_SECONDS;
-use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout};
 
@@ -104,11 +104,10 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
     };
     let terms = Terms { account, hold_seconds, until: Instant::now() + wait };
     // All at once, so that none has to wait for another's outcome before it is stored.
-    let count = transactions.len();
-    let statuses: Vec<_> = desk
-        .each(transactions, count, |desk, each| Sender { desk, terms }.send(each, kind))
-        .try_collect()
-        .await?;
+    let tasks = transactions
+        .into_iter()
+        .map(|each| tokio::spawn(Sender { desk: desk.clone(), terms }.send(each, kind)));
+    let statuses = try_join_all(tasks).await.map_err(|why| Error::Unavailable(why.to_string()))?;
     Ok(xml(status_report(&fresh_stamp(), &statuses)).into_response())
 }
 

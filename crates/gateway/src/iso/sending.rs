@@ -144,7 +144,7 @@ impl Sender {
     }
 
     async fn hold_for(&self, message: &mut Transaction) -> Result<Order, Stop> {
-        let (desk, (payee, element)) = (&self.desk, message.next_agent()?);
+        let (desk, (mut payee, element)) = (&self.desk, message.next_agent()?);
         let no_currency = |error| Stop::blaming(error, |why| message.flaw_in_amount("AM03", why));
         let currency = message.currency().expect("a payment has an amount");
         let minor_units = message.minor_units(desk.unit(currency).await.map_err(no_currency)?)?;
@@ -152,7 +152,11 @@ impl Sender {
             Some(account) => account,
             None => self.settlement_account(currency).await.map_err(no_currency)?,
         };
-        let to = desk.gateway.ledger().account_at(payee.as_str(), currency).await;
+        let mut to = desk.gateway.ledger().account_at(payee.as_str(), currency).await;
+        if matches!(to, Err(Error::Invalid(_))) && element != "InstdAgt" && payee != payee.head_office() {
+            payee = payee.head_office();
+            to = desk.gateway.ledger().account_at(payee.as_str(), currency).await;
+        }
         let to = to.map_err(|error| Stop::blaming(error, |why| message.flaw("CNOR", element, why)))?;
         let payer = desk.listed_bank(from).await?;
         if payer == payee {
@@ -279,6 +283,12 @@ impl Sender {
 
     /// pacs.004.
     async fn pay_back(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
+        let key = format!("iso20022/return/{}/{}", message.uetr(), message.text("RtrId").unwrap_or_default());
+        // While an earlier attempt may still settle, no check may reject this one.
+        let earlier = self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await?;
+        if let Some(outcome @ order::State::Pending) = earlier.map(|status| status.state) {
+            return Ok(status_of(ids, outcome, State::Settled));
+        }
         let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee, |_| false).await?);
         let Some(settled) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Accept)
         else {
@@ -306,7 +316,6 @@ impl Sender {
                 .flaw("FF01", "RtrId", "a partial return needs one, which tells it from the next")
                 .into());
         }
-        let key = format!("iso20022/return/{}/{}", message.uetr(), message.text("RtrId").unwrap_or_default());
         let money = Some(Money { minor_units, currency: settled.currency });
         match self
             .submit(&key, &carrying(Action::Return { payment: settled.id(), money }, message, &payment)?)

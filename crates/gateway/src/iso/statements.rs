@@ -11,7 +11,6 @@ use crate::iso::desk::{Desk, Side, Stop};
 
 /// About 250 MB of XML.
 const MAX_ENTRIES: usize = 200_000;
-const LINES_AT_ONCE: usize = 64;
 
 pub struct Period {
     pub mark: Mark,
@@ -58,12 +57,13 @@ pub async fn write(
             "the period has over {MAX_ENTRIES} entries; ask for it in parts, with `until`"
         )));
     }
+    // The messages come from the stream, which must have every line of the statement.
+    gateway.catch_up().await?;
     let first = statement.lines.first().map_or(statement.time, |line| line.time);
     let times = [period.since.unwrap_or(first), statement.time];
-    let mut bookings =
-        pin!(desk.each(statement.lines, LINES_AT_ONCE, |desk, line| booking(desk, account, line)));
+    let mut bookings = pin!(desk.each(statement.lines, move |desk, line| booking(desk, account, line)));
     while let Some(booking) = bookings.next().await {
-        report.add(&booking??);
+        report.add(&booking?);
     }
 
     let identity = format!("{has_balances} {account} {} {times:?}", statement.start);

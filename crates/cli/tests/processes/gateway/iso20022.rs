@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use epochal_client::{Client, Network, Options, Signer};
 use epochal_iso20022::samples::*;
+use epochal_protocol::{AccountId, ClientId, Operation, SecretKey, Sender, Sequence, Transfer};
 use serde_json::{Value, json};
 
 use super::harness::{Api, BICS, Banks, Gateway, column, payment, text, with};
-use crate::command::{eventually, succeeds, until};
+use crate::command::{DEADLINE, eventually, succeeds, until};
 
 const MESSAGES: &str = "/v1/iso20022/messages";
 const A: &str = BICS[0];
@@ -69,6 +71,21 @@ fn report(api: &Api, account: u64, name: &str) -> String {
     let (status, xml) = api.send(&format!("/v1/iso20022/accounts/{account}/{name}"), &[], None).unwrap();
     assert_eq!(status, 200, "{xml}");
     xml
+}
+
+/// Carries out what neither a gateway nor the command would sign.
+fn sign_as_payee(banks: &Banks, operation: &Operation) {
+    let read = |file| std::fs::read_to_string(banks.path().join(file)).unwrap();
+    let profile: toml::Table = read("bank-1.toml").parse().unwrap();
+    let endpoints: Vec<String> = profile["endpoints"].clone().try_into().unwrap();
+    let digest = profile["digest"].as_str().unwrap().parse().unwrap();
+    let key = SecretKey::from_seed(&hex::decode(read("client-1.key").trim()).unwrap().try_into().unwrap());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let network = Network::discover(digest, &endpoints).await.unwrap();
+        let signer = Signer::new(network.id(), key, Sender::Client(ClientId(1)), Sequence(1000));
+        let client = Client::new(network, endpoints, Options::default());
+        assert!(client.submit(&signer.sign(operation).unwrap(), DEADLINE).await.unwrap().is_done());
+    });
 }
 
 #[test]
@@ -226,6 +243,15 @@ fn a_sealed_message_that_the_ledger_contradicts_is_never_delivered() {
         (all(text(&last["document"]), "RtrdIntrBkSttlmAmt"), text(&last["uetr"])),
         (vec!["0.01"], &*uetr(1))
     );
+    // Its reference is no more believed than its message.
+    let reference = epochal_input::parse_reference(&uetr(2)).unwrap();
+    let transfer = Transfer { from: AccountId(10), to: AccountId(2), amount: 2, reference };
+    sign_as_payee(&banks, &Operation::Return { transfer, original: settlement.parse().unwrap() });
+    let last = inbox(&a).pop().unwrap();
+    assert_eq!(
+        (all(text(&last["document"]), "RtrdIntrBkSttlmAmt"), text(&last["uetr"])),
+        (vec!["0.02"], &*uetr(1))
+    );
 }
 
 #[test]
@@ -254,8 +280,10 @@ fn a_bad_message_or_a_caller_without_the_right_moves_nothing_and_is_told_why() {
     assert_eq!(gateway.as_caller("nobody").send(MESSAGES, &[], Some(&message)).unwrap().0, 401);
     assert_eq!(banks.balance(0), before);
 
-    assert_eq!(send(&api, &message), "ACSP");
+    assert_eq!(send(&api, &message.replace(B, "BANKDEFF370")), "ACSP");
     assert_eq!(send(&gateway.as_caller("other"), &pacs028(&uetr(1))), "PDNG NOOR");
+    assert_eq!(statuses(&post(&gateway.as_caller("other"), "account=3&wait=60", &one(2, "1.00"))), "ACSP");
+    assert_eq!(banks.balance(3), 999_900);
     gateway.as_caller("other").get(403, "/v1/iso20022/accounts/0/camt.053");
 }
 
