@@ -77,7 +77,10 @@ impl OpenCall {
                 let error = executor.directory().why_skipped(request).and_then(CallError::for_skip);
                 error.is_some_and(|error| error.retry_after().is_none())
             }
-            (Call::Submit(_) | Call::Log { .. } | Call::Receipts(_) | Call::OwnStatus, _) => false,
+            (
+                Call::Submit(_) | Call::Log { .. } | Call::Receipts(_) | Call::OwnStatus | Call::Snapshot,
+                _,
+            ) => false,
             _ => true,
         }
     }
@@ -319,6 +322,13 @@ mod tests {
         let first = reads.take_new(&mut fixture.out);
         assert!(first.len() == limits::CALLS_PER_STEP && first.iter().any(|call| call.id == CallId(1)));
         assert_eq!(fixture.out.deadline(), fixture.cx.now);
+    }
+
+    #[test]
+    fn what_the_node_asks_itself_every_second_does_not_wake_a_dormant_gate() {
+        let fixture = Fixture::new();
+        let wakes = |call| open(&fixture, 0, call).depends_on(Gate::Dormant, None);
+        assert_eq!([Call::OwnStatus, Call::Snapshot, Call::Status].map(wakes), [false, false, true]);
     }
 
     #[test]
