@@ -45,6 +45,8 @@ pub const STRANGER_VISIT: Duration = Duration::from_secs(30);
 pub const STRANGER_STAY: Duration = Duration::from_secs(2);
 /// A quiet link is probed after this long, and is dead when nothing is acknowledged for twice as long.
 pub const PEER_KEEPALIVE: Duration = Duration::from_secs(2);
+/// It must first have been quiet for this long for each link that the node has.
+pub const KEEPALIVE_PER_LINK: Duration = Duration::from_millis(20);
 /// A link that has had nothing to send for this long sends an empty frame.
 pub const LINK_HEARTBEAT: Duration = Duration::from_secs(15);
 

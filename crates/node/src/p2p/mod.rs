@@ -278,7 +278,11 @@ impl Peers {
         loop {
             let (socket, from) = lobby.next(strangers, &pending).await;
             let slowest = self.slowest.get();
-            _ = listen::tune(&socket, slowest.keepalive().max(limits::PEER_KEEPALIVE));
+            _ = listen::tune_one_of(
+                self.known.lock().len(),
+                &socket,
+                slowest.keepalive().max(limits::PEER_KEEPALIVE),
+            );
             pending.set_patience(slowest.handshake());
             let peers = self.clone();
             let handshake = |authenticated: Authenticated| async move {
@@ -372,7 +376,7 @@ impl Peers {
         channel: Channel,
     ) -> io::Result<Connection> {
         self.slowest.note(round_trip);
-        listen::tune(&socket, round_trip.keepalive())?;
+        listen::tune_one_of(self.known.lock().len(), &socket, round_trip.keepalive())?;
         let call = Box::pin(self.handshaker.call(socket, key, channel));
         let outcome = timeout(round_trip.handshake(), call).await.unwrap_or_else(|late| Err(late.into()));
         if outcome.as_ref().is_err_and(|error| error.kind() != OVERTAKEN) {

@@ -66,9 +66,16 @@ pub fn move_to(runtime: &tokio::runtime::Handle, stream: TcpStream) -> io::Resul
 /// Turns off Nagle's algorithm, and has the kernel detect a dead link with keepalives, which cost the node no wake-
 /// ups.
 pub fn tune(stream: &TcpStream, keepalive: Duration) -> io::Result<()> {
+    tune_one_of(1, stream, keepalive)
+}
+
+/// The same for one of so many `links`. Each probe is two packets, so a quiet link is probed less often the more there are. It is given
+/// up later too, since a machine that is busy with a thousand handshakes would otherwise lose its links and have to make them again.
+pub fn tune_one_of(links: usize, stream: &TcpStream, keepalive: Duration) -> io::Result<()> {
+    let quiet = keepalive.max(limits::KEEPALIVE_PER_LINK * links as u32);
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(2 * keepalive))?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive).with_interval(keepalive / 2))
+    socket.set_tcp_user_timeout(Some(quiet.max(2 * keepalive)))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(quiet).with_interval(keepalive / 2))
 }
