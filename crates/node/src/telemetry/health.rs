@@ -21,6 +21,8 @@ const OUTAGE_REPEAT: Duration = Duration::from_secs(10);
 const RIVAL_REPEAT: Duration = Duration::from_secs(600);
 /// The time between two warnings of the same pending changes of key.
 const KEY_CHANGE_REPEAT: Duration = Duration::from_secs(3600);
+/// A warning names only so many seats, the heaviest first.
+const MOST_NAMED: usize = 20;
 
 /// Runs for as long as the node does.
 pub async fn watch(caller: Caller) {
@@ -160,6 +162,11 @@ fn names(status: &Status, is_wanted: impl Fn(&SeatStatus) -> bool) -> String {
         let link = if seat.connected { "" } else { " (not connected)" };
         format!("{}{link}", status.name_of(seat.member))
     };
-    let names: Vec<_> = status.committee.iter().filter(|seat| is_wanted(seat)).map(name).collect();
+    let mut seats = Vec::from_iter(status.committee.iter().filter(|seat| is_wanted(seat)));
+    seats.sort_by_key(|seat| std::cmp::Reverse(seat.stake));
+    let mut names = Vec::from_iter(seats.iter().copied().take(MOST_NAMED).map(name));
+    if seats.len() > MOST_NAMED {
+        names.push(format!("and {} with no more stake than those", seats.len() - MOST_NAMED));
+    }
     if names.is_empty() { "nobody".into() } else { names.join(", ") }
 }
