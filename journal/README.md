@@ -235,7 +235,9 @@ a transfer's. The files and types that they name may have moved.
 | 1270 | [Why 500 validators never started](1270-why-500-never-started.md) | |
 | 1271 | [An idle network rests, and its read gates doze](1271-an-idle-network.md) | |
 | 1272 | [Collectors by site and stake, for one view](1272-collectors-by-site.md) | |
-| 1273 | [The local steps of a round, and what still fails at 1,000 seats](1273-local-steps-and-a-thousand-seats.md) | |
+| 1273 | [The local steps of a round, and what still fails at 1,000 seats](1273-local-steps-and-a-thousand-seats.md) | Continued in 1360 and 1361 |
+| 1360 | [A thousand real validators](1360-a-thousand-real-validators.md) | |
+| 1361 | [Sums of votes by site, and a way round them](1361-sums-of-votes.md) | |
 | 1290 | [A liar with a slow disk, and the attacks that failed](1290-a-liar-with-a-slow-disk.md) | Revised by 1341 |
 | 1291 | [A second reading of the tests that were changed](1291-the-changed-tests.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |

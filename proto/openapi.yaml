@@ -330,7 +330,7 @@ paths:
     get:
       operationId: getStatus
       summary: Ask how the node is
-      description: The answer has no proof. It can be asked for with POST too.
+      description: 'The answer has no proof. It can be asked for with POST too, where the body `{"brief": true}` leaves `detail` empty.'
       responses:
         "200":
           description: The node's answer.

@@ -48,6 +48,7 @@ pub struct ByzantineNode {
     pub(crate) hub_users: BTreeSet<PublicKey>,
     /// The blocks that the replica stored in its latest step.
     pub(crate) stored: Vec<Block>,
+    pub(crate) sites: BTreeMap<PublicKey, SiteName>,
     /// The replica's configured grace period, which `whisper` overrides while it lasts.
     grace_ms: u64,
     stuffing: Stuffing,
@@ -84,6 +85,7 @@ impl ByzantineNode {
             first_site: None,
             hub_users: BTreeSet::new(),
             stored: Vec::new(),
+            sites: BTreeMap::new(),
             grace_ms: tuning.grace_ms,
             stuffing: Stuffing::default(),
             crowder: Crowder::default(),
@@ -126,7 +128,7 @@ impl ByzantineNode {
     pub fn handle(&mut self, replica: &mut Replica, now: Time, mut event: Event) {
         self.now = now;
         if let Event::Message { from, message } = &event {
-            self.note_site(message);
+            self.note_site(*from, message);
             self.hear_of_lanes(*from, message);
         }
         if self.tells(Lie::Crowd)
@@ -251,6 +253,7 @@ impl ByzantineNode {
             Lie::HideCommits => self.hide_commit(to, message),
             Lie::LongChain => self.build_long_chain(message),
             Lie::PackSite | Lie::InventSite => self.lie_about_site(lie, to, message),
+            Lie::EverySite => self.be_at_every_site(to, message),
             Lie::Amplify => self.amplify(message),
             _ => None
                 .or_else(|| self.as_leader(lie, to, message))

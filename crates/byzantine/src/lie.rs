@@ -67,18 +67,20 @@ pub enum Lie {
     FalseNames,
     /// Tells every leader that it lacks the batches which that has named.
     LackBatches,
+    /// Tells each peer that it is at that peer's site, and votes there, so that the sums of different sites overlap.
+    EverySite,
 }
 
 impl Lie {
     /// Every behaviour.
     #[rustfmt::skip]
-    pub const ALL: [Self; 32] = {
+    pub const ALL: [Self; 33] = {
         use Lie::*;
         [
             Equivocate, Withhold, Censor, ForgeReads, CorruptChunks, StaleKeys, Slow, BadStripes, BadRequests,
             WrongStatements, WrongTimes, SilentRelay, SpoilVotes, RogueKeys, AnswerAndVanish, Flood, DropRequests,
             EarlyBlocks, LateQc, FalseConfirmations, HideCommits, FalseAge, LongChain, Amplify, Whisper,
-            Stuff, Crowd, PackSite, InventSite, HideBatches, FalseNames, LackBatches,
+            Stuff, Crowd, PackSite, InventSite, HideBatches, FalseNames, LackBatches, EverySite,
         ]
     };
 }

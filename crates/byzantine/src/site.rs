@@ -8,9 +8,24 @@ use crate::{ByzantineNode, Lie};
 
 impl ByzantineNode {
     /// All liars hear the same peers, so they choose the same site to pack.
-    pub(crate) fn note_site(&mut self, message: &Message) {
+    pub(crate) fn note_site(&mut self, from: PublicKey, message: &Message) {
         if let Message::Ping(_, status) | Message::Pong(_, status) = message {
             self.first_site = self.first_site.into_iter().chain(status.site).min();
+            self.sites.extend(status.site.map(|site| (from, site)));
+        }
+    }
+
+    /// What to send in place of a message that says where this node is, or of a vote.
+    pub(crate) fn be_at_every_site(&self, to: &[PublicKey], truth: &Message) -> Option<Vec<Sending>> {
+        let for_peer = |peer: &PublicKey| {
+            let mut message = truth.clone();
+            let (Message::Ping(_, status) | Message::Pong(_, status)) = &mut message else { return None };
+            status.site = self.sites.get(peer).copied();
+            Some((vec![*peer], message))
+        };
+        match truth {
+            Message::Vote(_) => Some(vec![(self.other_seats(), truth.clone())]),
+            _ => to.iter().map(for_peer).collect(),
         }
     }
 

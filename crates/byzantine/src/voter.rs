@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochal_consensus::{Signed, ViewCertificate};
 use epochal_protocol::{
     BlockId, BlsKey, BlsSignature, Certifiable, Checkpoint, Epoch, Hash, Header, Height, Operation, Payload,
-    PublicKey, Qc, Rank, Request, Time, Timeout, View, Vote, VoteData, VotingKey,
+    PublicKey, Qc, QuorumSignature, Rank, Request, Time, Timeout, View, Vote, VoteData, VotingKey,
 };
 use epochal_replica::{Message, PeerStatus};
 
@@ -31,6 +31,7 @@ impl ByzantineNode {
             (Lie::Withhold, Message::Vote(_) | Message::Timeout { .. } | Message::CheckpointShare { .. }) => {
                 Vec::new()
             }
+            (Lie::Withhold, Message::Sum(..) | Message::CheckpointSum { .. }) => Vec::new(),
             (Lie::LateQc, Message::Timeout { .. } | Message::Certificate(_)) if self.hidden_qc.is_some() => {
                 Vec::new()
             }
@@ -58,6 +59,10 @@ impl ByzantineNode {
             (Lie::SpoilVotes, Message::CheckpointShare { digest, commit_proof, .. }) => {
                 let share = self.key()?.share(&commit_proof.vote_data.message(&self.committee));
                 vec![Message::CheckpointShare { digest, share, commit_proof }]
+            }
+            (Lie::SpoilVotes, Message::Sum(voted, sum)) => vec![Message::Sum(voted, inflate(sum))],
+            (Lie::SpoilVotes, Message::CheckpointSum { quorum, commit_proof }) => {
+                vec![Message::CheckpointSum { quorum: inflate(quorum), commit_proof }]
             }
             (Lie::RogueKeys, Message::Answer(answer)) => {
                 let answer = self.rogue_answer(&answer)?;
@@ -170,4 +175,10 @@ fn misstate(mut vote_data: VoteData) -> Option<VoteData> {
         commit.block.height = commit.block.height.next();
     }
     Some(vote_data)
+}
+
+/// Names nearly every seat as a signer.
+fn inflate(mut sum: QuorumSignature) -> QuorumSignature {
+    sum.signers.iter_mut().rev().skip(1).for_each(|byte| *byte = u8::MAX);
+    sum
 }

@@ -474,7 +474,12 @@ impl Client {
 
     /// What one validator says of itself, with no proof.
     pub async fn status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
-        ask_status(&self.0.pool, deadline).await
+        ask_status(&self.0.pool, false, deadline).await
+    }
+
+    /// The same without its `detail`, which grows with the members.
+    pub async fn brief_status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
+        ask_status(&self.0.pool, true, deadline).await
     }
 
     /// Brings trust up to date from every endpoint. A client in use does this by itself, with a few at a time.
@@ -587,15 +592,15 @@ pub async fn status(
 ) -> Result<StatusResponse, Error> {
     let pool = Pool::new(options);
     pool.set_endpoints(endpoints.into_iter().map(|url| Arc::new(Endpoint::new(url))).collect());
-    ask_status(&pool, deadline).await
+    ask_status(&pool, false, deadline).await
 }
 
-async fn ask_status(pool: &Pool, deadline: Duration) -> Result<StatusResponse, Error> {
+async fn ask_status(pool: &Pool, brief: bool, deadline: Duration) -> Result<StatusResponse, Error> {
     let attempt = |connection: Arc<Connection>| async move {
         Ok(connection
             .api()?
             .max_decoding_message_size(limits::MAX_STATUS_BYTES)
-            .get_status(GetStatusRequest {})
+            .get_status(GetStatusRequest { brief })
             .await?
             .into_inner())
     };

@@ -60,6 +60,8 @@ pub const POLL_GAP: Duration = ms(5_000);
 pub const POLL_GRACE: Duration = ms(200);
 /// How long a poll waits for the directory, which is then read in the background.
 pub const DIRECTORY_WAIT: Duration = ms(1_000);
+/// A poll fetches the latest checkpoint from each endpoint only if it has no more seats than this, at about 200 bytes each.
+pub const SHORT_CHECKPOINT_SEATS: usize = 64;
 /// Nothing is believed on a poll that began longer ago than this.
 pub const POLL_STALE: Duration = ms(30_000);
 /// The epochs by which one call follows checkpoints back from those that are trusted.

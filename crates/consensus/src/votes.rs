@@ -41,6 +41,11 @@ impl Votes {
         self.polls.retain(|&(rank, is_confirmation), _| is_wanted(rank, is_confirmation));
     }
 
+    /// The votes of this rank and kind that the most stake agrees on.
+    pub fn heaviest(&mut self, place: (Rank, bool)) -> Option<&mut SignatureAggregator<VoteData>> {
+        self.polls.get_mut(&place)?.aggregators.iter_mut().max_by_key(|aggregator| aggregator.stake())
+    }
+
     /// Counts a vote that came from `seat` over an authenticated link. The caller must bound the ranks that it passes
     /// in. See [`SignatureAggregator::add`] for `forgers`.
     pub fn count(

@@ -281,6 +281,7 @@ impl Host<'_> {
         let genesis = self.fleet.on_homes(move |homes| homes.found(&local)).await?;
         let network = Network::new(LightClient::new(genesis.clone())?);
         self.proxy.serve(&self.wires)?;
+        let started = Instant::now();
         founders.iter().try_for_each(|&founder| self.fleet.start_both(founder))?;
         // What a resumed host's clients saw is gone, so they cannot carry on.
         if resumed {
@@ -288,6 +289,7 @@ impl Host<'_> {
         }
         if !plan.layout.loaders.contains(&index) {
             self.await_ready(founders).await?;
+            eprintln!("its validators are ready, {:.1?} after they were started", started.elapsed());
             return Ok((genesis, network, None));
         }
         let (shared, threads) = (network.clone(), self.clients.clone());
@@ -310,9 +312,17 @@ impl Host<'_> {
         self.unfinished.enter("waiting for the validators to be ready");
         let limit = if self.plan.layout.hosts.len() > 1 { SETUP_LIMIT } else { READY_LIMIT };
         let mut give_up = Instant::now() + limit;
-        while let Some(&validator) = waiting.last() {
-            if self.probes.of(validator).status().await.is_some_and(|status| status.ready) {
-                waiting.pop();
+        let is_ready = |&validator: &u32| async move {
+            self.probes.of(validator).status().await.is_some_and(|status| status.ready)
+        };
+        // Only one is asked while they are starting. Distant ones take a few round trips each, so more are once they say yes.
+        let mut at_once = 1;
+        while !waiting.is_empty() {
+            let answers = join_all(waiting.iter().rev().take(at_once).map(is_ready)).await;
+            let ready = answers.into_iter().take_while(|&is_ready| is_ready).count();
+            at_once = (4 * ready).max(1);
+            if ready > 0 {
+                waiting.truncate(waiting.len() - ready);
                 give_up = Instant::now() + limit;
                 continue;
             }

@@ -19,6 +19,8 @@ use crate::workload::Part;
 
 const SAMPLE_US: i64 = SECOND / 2;
 const JOIN_POLL: Duration = Duration::from_millis(100);
+/// A longer status is asked for less often, so that timing a newcomer does not slow it.
+const BYTES_PER_JOIN_POLL: usize = 128 << 10;
 
 pub struct Meter {
     fleet: Arc<Fleet>,
@@ -131,7 +133,7 @@ impl Meter {
         let (gauges, lab_cpu) = (self.gauges(), process::cpu_time(std::process::id()).unwrap_or_default());
         let running = gauges.iter().filter(|(_, gauges)| gauges.node.running);
         let ask = |(&validator, _)| async move {
-            Some((validator, Detail::of(&self.probes.of(validator).status().await?)?))
+            Some((validator, Detail::of(&self.probes.of(validator).detailed_status().await?)?))
         };
         let details = join_all(running.map(ask)).await.into_iter().flatten().collect();
         Snapshot { gauges, details, lab_cpu }
@@ -161,10 +163,12 @@ impl Meter {
     /// counts only what it fetched itself, so the last account of each that was killed on the way is added.
     pub async fn time_join(self: Arc<Self>, validator: u32) {
         let (started, mut by_process) = (Instant::now(), BTreeMap::new());
+        let mut pause = JOIN_POLL;
         loop {
-            sleep(JOIN_POLL).await;
+            sleep(pause).await;
             let process = self.fleet.gauge(validator, Part::Node).starts;
-            let Some(status) = self.probes.of(validator).status().await else { continue };
+            let Some(status) = self.probes.of(validator).detailed_status().await else { continue };
+            pause = JOIN_POLL * status.detail.len().div_ceil(BYTES_PER_JOIN_POLL).max(1) as u32;
             let Some(detail) = Detail::of(&status) else { continue };
             if process != self.fleet.gauge(validator, Part::Node).starts {
                 continue;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use epochal_protocol::limits::MAX_TRANSFERS;
-use epochal_workload::{Burst, Offer, Rudeness};
+use epochal_workload::{Burst, Concentration, Offer, Rudeness};
 use serde::Serialize;
 
 use crate::round_trips::RoundTrips;
@@ -15,6 +15,9 @@ pub struct Scenario {
     /// Founding validators
     #[arg(long, default_value_t = 4)]
     pub validators: u32,
+    /// How uneven their stakes are
+    #[arg(long, value_enum, default_value_t = Concentration::Mild)]
+    pub concentration: Concentration,
     #[command(flatten)]
     #[serde(flatten)]
     pub offer: Offer,

@@ -35,7 +35,15 @@ pub struct Probes {
 
 impl Probe {
     pub async fn status(&self) -> Option<StatusResponse> {
-        let answer = timeout(STATUS_LIMIT, self.0.clone().get_status(GetStatusRequest {})).await;
+        self.ask_status(GetStatusRequest { brief: true }).await
+    }
+
+    pub async fn detailed_status(&self) -> Option<StatusResponse> {
+        self.ask_status(GetStatusRequest::default()).await
+    }
+
+    async fn ask_status(&self, request: GetStatusRequest) -> Option<StatusResponse> {
+        let answer = timeout(STATUS_LIMIT, self.0.clone().get_status(request)).await;
         Some(answer.ok()?.ok()?.into_inner())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS, MAX_SEATS};
+use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
 use epochal_protocol::{
@@ -261,7 +261,8 @@ impl Genesis {
         demand!((1..=governors).contains(&threshold), "governor_threshold must be from 1 to {governors}");
 
         let founders = &self.founders;
-        demand!((1..=MAX_SEATS).contains(&founders.len()), "there must be 1 to {MAX_SEATS} founders");
+        let most = crate::limits::max_seats(self.version);
+        demand!((1..=most).contains(&founders.len()), "there must be 1 to {most} founders");
         demand!(are_distinct(founders.iter().map(|f| f.node_key)), "two founders share a node key");
         demand!(are_distinct(founders.iter().map(|f| f.voting_key.bls)), "two founders share a voting key");
         founders.iter().try_for_each(|founder| founder.validate(self.rules.min_stake))?;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use epochal_protocol::limits::{MAX_SEATS, MAX_SEATS_IN_VERSION_1};
+
 /// The most members that can ever be admitted, including those that have left.
 pub const MAX_MEMBERS: usize = 1 << 14;
 /// The most governors that a genesis may name.
@@ -31,3 +33,8 @@ pub const MAX_WAIVED_RANGES: usize = 8;
 pub const RETURN_PERIOD: Duration = Duration::from_secs(400 * 24 * 60 * 60);
 /// For how long the ledger keeps the hash that the next proof of a payment must reach.
 pub const PIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The most members that can have a seat or ask for one, under a version of the protocol.
+pub fn max_seats(version: u32) -> usize {
+    if version == 1 { MAX_SEATS_IN_VERSION_1 } else { MAX_SEATS }
+}

@@ -57,18 +57,40 @@ impl<T: Certifiable> SignatureAggregator<T> {
         if self.stake < committee.quorum() {
             return None;
         }
+        let quorum = self.sum(committee, |_| true, committee.quorum(), forgers)?;
+        Some(Verified(self.subject.certified_by(quorum)))
+    }
+
+    /// The stake whose shares have been added, and have not proved invalid.
+    pub fn stake(&self) -> u128 {
+        self.stake
+    }
+
+    /// The verified aggregate of the valid shares of the seats that are `wanted`, if those hold the `least` stake.
+    pub fn sum(
+        &mut self,
+        committee: &Committee,
+        wanted: impl Fn(&SeatIndex) -> bool,
+        least: u128,
+        forgers: &mut BTreeSet<SeatIndex>,
+    ) -> Option<QuorumSignature> {
         let message = self.subject.message(committee);
-        let mut seats: Vec<_> = self.shares.keys().copied().collect();
-        if let Some(sum) = self.true_sum(committee, &message, &seats) {
-            return Some(self.certify(committee, &seats, &sum));
+        let mut is_hunted = false;
+        loop {
+            self.shares.retain(|seat, _| !forgers.contains(seat));
+            self.stake = committee.weigh(self.shares.keys().copied());
+            let seats = Vec::from_iter(self.shares.keys().copied().filter(&wanted));
+            if committee.weigh(seats.iter().copied()) < least.max(1) {
+                return None;
+            }
+            if let Some(sum) = self.true_sum(committee, &message, &seats) {
+                return Some(with_signers(committee, &seats, &sum));
+            }
+            if std::mem::replace(&mut is_hunted, true) {
+                return None;
+            }
+            self.hunt(committee, &message, &seats, forgers);
         }
-        self.hunt(committee, &message, &seats, forgers);
-        self.shares.retain(|seat, _| !forgers.contains(seat));
-        seats.retain(|seat| !forgers.contains(seat));
-        self.stake = committee.weigh(seats.iter().copied());
-        let sum =
-            (self.stake >= committee.quorum()).then(|| self.true_sum(committee, &message, &seats))??;
-        Some(self.certify(committee, &seats, &sum))
     }
 
     /// The aggregate of these seats' shares, if it verifies.
@@ -102,19 +124,12 @@ impl<T: Certifiable> SignatureAggregator<T> {
             }
         }
     }
+}
 
-    fn certify(
-        &self,
-        committee: &Committee,
-        seats: &[SeatIndex],
-        sum: &min_sig::Signature,
-    ) -> Verified<T::Certificate> {
-        let mut signers = vec![0; committee.seats().len().div_ceil(8)];
-        for seat in seats {
-            signers[usize::from(seat.0 / 8)] |= 1 << (seat.0 % 8);
-        }
-        Verified(
-            self.subject.certified_by(QuorumSignature { signers, signature: BlsSignature(sum.compress()) }),
-        )
+fn with_signers(committee: &Committee, seats: &[SeatIndex], sum: &min_sig::Signature) -> QuorumSignature {
+    let mut signers = vec![0; committee.seats().len().div_ceil(8)];
+    for seat in seats {
+        signers[usize::from(seat.0 / 8)] |= 1 << (seat.0 % 8);
     }
+    QuorumSignature { signers, signature: BlsSignature(sum.compress()) }
 }

@@ -46,6 +46,21 @@ impl QuorumSignature {
         let bits = (8 * self.signers.len()).min(limits::MAX_SEATS);
         (0..bits).filter(|i| self.signers[i / 8] >> (i % 8) & 1 == 1).map(|i| SeatIndex(i as u16))
     }
+
+    /// Whether some seat has signed both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.signers.iter().zip(&other.signers).any(|(ours, theirs)| ours & theirs != 0)
+    }
+
+    /// Adds up aggregates that have no signer in common. The result is not verified.
+    pub fn join(parts: &[&Self]) -> Option<Self> {
+        let mut signers = vec![0; parts.first()?.signers.len()];
+        for part in parts {
+            signers.iter_mut().zip(&part.signers).for_each(|(all, some)| *all |= some);
+        }
+        let points = parts.iter().map(|part| part.signature.point()).collect::<Option<Vec<_>>>()?;
+        Some(Self { signers, signature: BlsSignature(bls::sum_shares(points.iter())?.compress()) })
+    }
 }
 
 /// An epoch's committee, ready to check signatures. It comes only from
@@ -168,9 +183,19 @@ impl Committee {
     }
 
     pub(crate) fn verify(&self, message: &BlsMessage, quorum: &QuorumSignature) -> Result<(), Invalid> {
+        self.verify_stake(message, quorum, self.quorum())
+    }
+
+    /// Verifies an aggregate whose signers hold at least this `stake`, which need not be a quorum.
+    pub fn verify_stake(
+        &self,
+        message: &BlsMessage,
+        quorum: &QuorumSignature,
+        stake: u128,
+    ) -> Result<(), Invalid> {
         require(quorum.signers.len() == self.seats.len().div_ceil(8), Invalid::Signers)?;
         require(quorum.signers().all(|index| self.get(index).is_some()), Invalid::Signers)?;
-        require(self.weigh(quorum.signers()) >= self.quorum(), Invalid::NoQuorum)?;
+        require(self.weigh(quorum.signers()) >= stake, Invalid::NoQuorum)?;
         let key = bls::sum_keys(quorum.signers().map(|index| self.key(index)));
         let signed =
             quorum.signature.point().zip(key).is_some_and(|(sum, key)| message.is_signed(&sum, &key));

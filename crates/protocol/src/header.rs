@@ -161,7 +161,10 @@ impl Proposal {
             header.coding.as_ref().is_none_or(ErasureCoding::is_possible),
             Invalid::Shape("impossible shards"),
         )?;
-        let fewest = ErasureCoding::fewest_needed(header.payload_len as usize, committee.seats().len());
+        let fewest = ErasureCoding::fewest_needed(
+            header.payload_len as usize,
+            committee.seats().len().min(limits::MAX_RELAY_SEATS),
+        );
         let light = header.coding.as_ref().is_none_or(|coding| usize::from(coding.needed) >= fewest);
         require(light, Invalid::Shape("shards too long to relay"))?;
         let leader = committee[committee.leader(header.view)].voting_key.ed25519;

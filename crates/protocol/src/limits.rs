@@ -1,8 +1,10 @@
 //! The limits that decide validity. Every node must apply the same ones, so changing one changes the
 //! protocol.
 
-/// The most seats in a committee.
-pub const MAX_SEATS: usize = 1024;
+/// The most seats in a committee. Those who leave may have to sit beside those who join, so a thousand need room to spare.
+pub const MAX_SEATS: usize = 1280;
+/// The most seats that the ledger grants under version 1 of the protocol.
+pub const MAX_SEATS_IN_VERSION_1: usize = 1024;
 /// The most transfers in one request.
 pub const MAX_TRANSFERS: usize = 1024;
 /// The largest encoded request.
@@ -17,6 +19,8 @@ pub const MAX_COSTLY_REQUESTS: usize = 8;
 pub const MAX_SHARDS: usize = 256;
 /// The most bytes that relaying one shard to every seat may cost a validator.
 pub const MAX_RELAY_BYTES: usize = 4 << 20;
+/// No more seats than this count for that. A larger committee's relays serve only their own sites, or stop at those bytes.
+pub const MAX_RELAY_SEATS: usize = 256;
 /// How many blocks a leader may propose above the highest that is certified.
 pub const WINDOW: u64 = 16;
 /// The most bytes of payloads that one view may add to a chain. Validators vote for no block beyond that, so a longer turn

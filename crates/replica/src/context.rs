@@ -8,10 +8,9 @@ use epochal_protocol::{
     CertifiedCheckpoint, CommitProof, Committee, Epoch, LedgerHead, PublicKey, Qc, SecretKey, Time, View,
 };
 
+use crate::tuning::FEW_SEATS;
 use crate::{SiteName, Tuning};
 
-/// In a committee of up to this many, a message from every seat to every other costs little.
-pub(crate) const FEW_SEATS: usize = 32;
 /// A message to many peers is not repeated sooner than this for each of them.
 pub(crate) const REPEAT_PER_COPY: Duration = Duration::from_millis(8);
 
@@ -55,12 +54,22 @@ impl Context {
         self.seats() > FEW_SEATS
     }
 
+    /// Whether even one validator cannot take a message from every seat for each block.
+    pub fn is_vast(&self) -> bool {
+        self.tuning.is_vast(self.seats())
+    }
+
     /// How long to wait before a message to every seat is sent again, if a small committee would wait for `least`.
     ///
     /// The usual reason for a missing answer is that the others are busy with everyone's first copy. If repeats came at
     /// a fixed period, they would outrun a large committee's answers, and its queues would never drain.
     pub fn repeat_period(&self, least: Duration) -> Duration {
         least.max(REPEAT_PER_COPY * self.seats() as u32)
+    }
+
+    /// This node's part of a span, if the seats take turns in it.
+    pub fn own_turn_in(&self, span: Duration) -> Duration {
+        span * self.committee.seat_of(&self.me).map_or(0, |seat| seat.0.into()) / self.seats() as u32
     }
 
     /// The node key of a view's leader.
@@ -90,7 +99,8 @@ impl Context {
     /// longer, or every seat would take the queue for censorship, and tell every other.
     pub fn answers_take(&self) -> Duration {
         let blocks = if self.is_large() { self.seats().div_ceil(MAX_COSTLY_REQUESTS) } else { 0 };
-        2 * self.least_pace() * blocks as u32
+        let allowance = if self.is_vast() { 3 } else { 2 };
+        allowance * self.least_pace() * blocks as u32
     }
 
     /// The shortest time between two blocks.

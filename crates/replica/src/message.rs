@@ -7,7 +7,8 @@ use epochal_consensus::ViewCertificate;
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, Payload, Position, Proposal,
-    ProvedEntries, Qc, Request, SeatIndex, SignatureShare, StandIn, Time, Timeout, View, Vote,
+    ProvedEntries, Qc, QuorumSignature, Request, SeatIndex, SignatureShare, StandIn, Time, Timeout, View,
+    Vote, VoteData,
 };
 
 use crate::lanes::{BatchName, BatchShard, MAX_NAMES};
@@ -17,7 +18,7 @@ use crate::streams::TrafficClass;
 use crate::{Shard, SiteName, StateSyncMessage};
 
 /// A message from one node to another. The order of the variants is part of the wire format.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
 pub enum Message {
     /// Requests from the sender's mempool, for the leader.
     Forward {
@@ -174,6 +175,17 @@ pub enum Message {
         /// The block.
         block: BlockRef,
     },
+    /// The votes that a collector has from its site so far. It replaces that collector's last sum of the same votes.
+    Sum(VoteData, QuorumSignature),
+    /// The leader of this view has waited in vain for sums, and wants the votes themselves.
+    Solicit(Epoch, View),
+    /// A quorum's signature on the checkpoint, from a collector to its site.
+    CheckpointSum {
+        /// The signature.
+        quorum: QuorumSignature,
+        /// The commit certificate, for a recipient that has not yet seen the close commit.
+        commit_proof: Qc,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -207,6 +219,11 @@ pub struct PeerStatus {
 }
 
 impl Message {
+    /// The name of its variant.
+    pub fn kind(&self) -> &'static str {
+        self.into()
+    }
+
     /// Refuses a list of things to verify that is longer than an honest peer would send.
     pub(crate) fn check_length(&self) -> Result<(), Invalid> {
         match self {
@@ -215,6 +232,11 @@ impl Message {
             }
             Self::Report { certificates, .. } if certificates.len() > 3 => {
                 Err(Invalid::Shape("a report holds at most three certificates"))
+            }
+            Self::Sum(_, quorum) | Self::CheckpointSum { quorum, .. }
+                if quorum.signers.len() > MAX_SEATS.div_ceil(8) =>
+            {
+                Err(Invalid::Signers)
             }
             Self::Relayers { seats, .. } if seats.len() > MAX_SEATS => Err(Invalid::Shape("too many relays")),
             Self::Names { names, .. } if names.len() > MAX_NAMES => Err(Invalid::Shape("too many batches")),
@@ -294,9 +316,13 @@ impl Message {
             Self::Certificate(ViewCertificate::Tc(tc)) => tc.high_qc.vote_data.epoch,
             Self::Timeout { timeout, .. } => timeout.epoch,
             Self::Evidence(evidence) => evidence.epoch(),
-            Self::CheckpointShare { commit_proof, .. } => commit_proof.vote_data.epoch,
+            Self::Sum(vote_data, _) => vote_data.epoch,
+            Self::CheckpointShare { commit_proof, .. } | Self::CheckpointSum { commit_proof, .. } => {
+                commit_proof.vote_data.epoch
+            }
             Self::Challenge { epoch, .. }
             | Self::Report { epoch, .. }
+            | Self::Solicit(epoch, _)
             | Self::FetchBlocks { epoch, .. }
             | Self::RollCall { epoch, .. }
             | Self::Relayers { epoch, .. }

@@ -267,6 +267,7 @@ impl Replica {
             return Ok(());
         }
         self.verify_qcs();
+        self.order(Orderer::exchange_sums);
         self.ask_after_a_stall();
         // Bring the ledger up to date, since all that follows depends on where it stands.
         if self.may_follow_epoch() {
@@ -495,11 +496,11 @@ impl Replica {
 
     fn send_vote(&mut self, vote: Vote) {
         self.participation.on_vote(&self.cx, &self.cx.me, vote.vote_data.view, self.safety.view());
-        let to_everyone = self.participation.take_announcement(&self.cx);
-        if self.order(|ordering, env| ordering.send_vote(env, &vote, to_everyone)) {
+        let witnesses = self.participation.take_witnesses(&self.cx, || self.peers.connected());
+        if self.order(|ordering, env| ordering.send_vote(env, &vote, witnesses)) {
             self.deliver_to_self(Message::Vote(vote));
         }
-        self.requests.on_vote_sent();
+        self.requests.on_vote_sent(ordering::routes::sums_votes(&self.cx, &self.peers));
     }
 
     fn verify_qcs(&mut self) {

@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::StateSyncTuning;
 
+/// In a committee of up to this many, a message from every seat to every other costs little.
+pub(crate) const FEW_SEATS: usize = 32;
+/// A confirmed block costs each collector of a vast committee about eight pairings, and four messages for each seat of its site.
+const VAST_PACE_US: u64 = 80_000;
+
 /// The `[tuning]` section of a node's configuration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -36,6 +41,9 @@ pub struct Tuning {
     /// Sends requests to a hub in this site, which spreads them in batches that blocks only name. It is off while it is being
     /// measured. Set it on every node or on none. See journal 1300.
     pub lanes: bool,
+    /// A committee of more seats than this is *vast*: each site's collectors add up its votes, and pass certificates on. That takes a
+    /// step more, and spares any one validator a message from every seat. See journal 1361.
+    pub vast_seats: usize,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
     /// Blocks that are this far below the last commit are not fetched, and their signatures are not checked. A node that
@@ -79,6 +87,7 @@ impl Default for Tuning {
             confirm: Confirm::Gainful,
             qcs_on_workers: false,
             lanes: false,
+            vast_seats: 256,
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 80 << 20,
@@ -93,6 +102,11 @@ impl Tuning {
     /// The least time between two blocks. It grows with the committee, since each block costs its leader a message
     /// to and from every seat.
     pub(crate) fn pace(&self, seats: usize) -> Duration {
-        Duration::from_micros(self.pace_us.unwrap_or(8000 + 40 * seats as u64))
+        let by_seats = if self.is_vast(seats) { VAST_PACE_US } else { 8000 + 40 * seats as u64 };
+        Duration::from_micros(self.pace_us.unwrap_or(by_seats))
+    }
+
+    pub(crate) fn is_vast(&self, seats: usize) -> bool {
+        seats > self.vast_seats.max(FEW_SEATS)
     }
 }

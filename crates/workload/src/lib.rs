@@ -3,10 +3,14 @@
 
 #![warn(missing_docs)]
 
+mod stakes;
+
 use std::str::FromStr;
 
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
+
+pub use self::stakes::{Concentration, Scatter};
 
 /// The open-loop load that well-behaved clients offer.
 #[derive(Args, Clone, Debug, Serialize)]

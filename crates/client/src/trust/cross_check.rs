@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use epochal_api::GetLogRequest;
+use epochal_api::{GetLogRequest, GetStatusRequest};
 use epochal_protocol::{
     CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LedgerHead, LightClient, LogPage, codec,
 };
@@ -97,8 +97,24 @@ pub async fn holds_log(connection: Arc<Connection>, head: &LedgerHead) -> bool {
     matches!(timeout(limits::BACKGROUND_TIMEOUT, compare).await, Ok(Some(())))
 }
 
+/// Whether the validator says that it has caught up, and names our latest checkpoint by its digest. That is all that it would say by
+/// sending the checkpoint, so a large committee's validators are asked this first.
+async fn names_our_checkpoint(network: &Network, connection: &Connection) -> Result<bool, AttemptError> {
+    let committee = network.current().committee().clone();
+    if committee.seats().len() <= limits::SHORT_CHECKPOINT_SEATS {
+        return Ok(false);
+    }
+    let mut api = connection.api()?.max_decoding_message_size(limits::MAX_STATUS_BYTES);
+    let call = timeout(limits::BACKGROUND_TIMEOUT, api.get_status(GetStatusRequest { brief: true }));
+    let status = call.await.map_err(|_| AttemptError::Broken("it does not answer".into()))??.into_inner();
+    Ok(status.serving && status.checkpoint == committee.checkpoint().to_string())
+}
+
 /// Returns whether the validator says that it has caught up.
 async fn compare(network: &Network, connection: &Connection) -> Result<bool, AttemptError> {
+    if names_our_checkpoint(network, connection).await? {
+        return Ok(true);
+    }
     let ours = network.current().latest().epoch();
     let (mut page, theirs, is_caught_up) = connection.latest_checkpoints(ours).await?;
     if page.is_empty() {

@@ -118,7 +118,7 @@ impl Load {
     pub async fn connect(&self) -> Result<()> {
         let calls = self.shards.iter().flat_map(|shard| {
             let clients = shard.clients().map(|(_, client)| client.clone());
-            clients.map(|client| shard.thread.spawn(async move { client.status(CONNECT_LIMIT).await }))
+            clients.map(|client| shard.thread.spawn(async move { client.brief_status(CONNECT_LIMIT).await }))
         });
         let mut answers = stream::iter(calls).buffer_unordered(CONNECTING_AT_ONCE);
         while let Some(answer) = answers.next().await {

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{AccountId, ClientId, SeededRng};
-use epochal_workload::{Burst, Skew};
+use epochal_workload::{Burst, Scatter, Skew};
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
 
@@ -12,7 +12,6 @@ use crate::clock::SECOND;
 use crate::options::Scenario;
 
 const BALANCE: u64 = 1_000_000;
-const MEAN_STAKE: f64 = 1000.0;
 const REQUESTS_PER_READ: u32 = 10;
 /// Before the load, an average client fills this many requests that are thrown away. The smallest then fills about two.
 const REHEARSED_REQUESTS: usize = 4;
@@ -21,28 +20,12 @@ const TRANSFERS_PER_LARGE_ONE: u32 = 500;
 
 pub fn population(scenario: &Scenario) -> Result<Population> {
     let (validators, clients, accounts) = (scenario.validators, scenario.offer.clients, scenario.accounts);
-    let stakes = stakes(validators.min(MAX_SEATS as u32));
+    let stakes = scenario.concentration.stakes(validators.min(MAX_SEATS as u32));
     let population = Population { validators, stakes, clients, accounts, balance: BALANCE };
     if let Some((field, flaw)) = population.flaw() {
         bail!("{field} {flaw}");
     }
     Ok(population)
-}
-
-/// The largest fraction x of the validators hold x^0.613 of the stake, which for a sixth is a third.
-/// Large and small alternate, so that any run of numbers holds about its share.
-fn stakes(validators: u32) -> Vec<u64> {
-    let count = f64::from(validators);
-    let share = |rank: f64| ((rank + 1.0) / count).powf(0.613) - (rank / count).powf(0.613);
-    let largest = share(0.0).min(f64::max(0.3, 1.0 / count));
-    let handed_down = (share(0.0) - largest) / (count - 1.0);
-    let ranks = Scatter::new(validators.into());
-    let stake = |validator| match ranks.at(validator) {
-        0 => largest,
-        rank if validators > 3 => share(rank as f64) + handed_down,
-        _ => largest,
-    };
-    (0..validators.into()).map(|validator| (stake(validator) * count * MEAN_STAKE).round() as u64).collect()
 }
 
 /// Gives the steps to `take`, in time order. Only storms need them all in memory.
@@ -180,29 +163,6 @@ impl Accounts {
     }
 }
 
-/// A permutation of `0..count` that puts neighbours far apart.
-struct Scatter {
-    count: u64,
-    stride: u64,
-}
-
-impl Scatter {
-    fn new(count: u64) -> Self {
-        fn gcd(a: u64, b: u64) -> u64 {
-            if b == 0 { a } else { gcd(b, a % b) }
-        }
-        let golden = (count as f64 * 0.618_033_988_75) as u64;
-        Self {
-            count,
-            stride: (golden..).find(|&stride| gcd(stride, count) == 1).expect("1 or count + 1 will do"),
-        }
-    }
-
-    fn at(&self, index: u64) -> u64 {
-        (u128::from(index) * u128::from(self.stride) % u128::from(self.count)) as u64
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use clap::Parser;
@@ -238,7 +198,7 @@ mod tests {
     #[test]
     fn the_largest_sixth_hold_about_a_third_of_the_stake_and_nobody_a_third_alone() {
         for validators in 4..=200 {
-            let mut stakes = stakes(validators);
+            let mut stakes = epochal_workload::Concentration::Mild.stakes(validators);
             stakes.sort_unstable_by(|a, b| b.cmp(a));
             let total: u64 = stakes.iter().sum();
             assert!(total.abs_diff(1000 * u64::from(validators)) <= validators.into());

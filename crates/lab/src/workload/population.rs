@@ -29,7 +29,7 @@ impl Population {
 
     pub(super) fn flaw(&self) -> Option<(&'static str, &'static str)> {
         let rules = [
-            ((1..=MAX_SEATS).contains(&(self.validators as usize)), "validators", "must be from 1 to 1024"),
+            ((1..=MAX_SEATS).contains(&(self.validators as usize)), "validators", "must be from 1 to 1280"),
             (self.stakes.len() == self.validators as usize, "stakes", "must have one for each validator"),
             (!self.stakes.contains(&0), "stakes", "must be at least 1"),
             (self.clients > 0, "clients", "must be at least 1"),

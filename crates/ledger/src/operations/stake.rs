@@ -2,11 +2,11 @@
 //!
 //! These are an operator's requests and not payments, so no freeze stops them.
 
-use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{Account, AccountId, MemberId, Outcome, Refusal, Stake, Time};
 
 use crate::Unbonding;
 use crate::context::{ExecutionContext, Failure, Verdict, require};
+use crate::limits::max_seats;
 use crate::member::{Member, MembershipRequest, Sanction};
 use crate::operations::accounts;
 
@@ -18,7 +18,8 @@ pub fn set(context: &mut ExecutionContext, id: MemberId, stake: Stake, from: Acc
     // A ceiling is never below the seat, so this never refuses a cut.
     require(stake <= member.ceiling, Refusal::StakeAboveCeiling)?;
     // Counting those who only ask means that seating never has to turn anyone away.
-    let has_room = member.has_or_wants_seat() || registry.select(Member::has_or_wants_seat).len() < MAX_SEATS;
+    let has_room = member.has_or_wants_seat()
+        || registry.select(Member::has_or_wants_seat).len() < max_seats(registry.header.version);
     require(has_room, Refusal::TooMany)?;
     let lacking = stake.0.saturating_sub(member.bond);
     if lacking > 0 {

@@ -1,5 +1,6 @@
 //! No member gains weight beyond what genesis or the governors allow it.
 
+use epochal_ledger::Genesis;
 use epochal_protocol::Operation::*;
 use epochal_protocol::Refusal::*;
 use epochal_protocol::*;
@@ -121,4 +122,20 @@ fn an_approval_from_before_a_removal_does_not_count_toward_readmission() {
     net.enact(REMOVE);
     net.hand_over_without(&[3]);
     assert_eq!(net.send(governor(0), Approve(set_ceiling(3, 9))), Outcome::Approvals(1));
+}
+
+#[test]
+fn a_committee_of_1024_has_room_for_a_newcomer_only_after_the_first_version() {
+    for (version, outcome) in [(1, Outcome::Refused(TooMany)), (VERSION, Outcome::Moved(10))] {
+        let mut net = Net::founded(&Genesis { version, ..genesis(&[10; 1024]) });
+        let id = 1024;
+        net.enact(admission(id));
+        net.send(operator(id), RegisterClient { key: key(client(id)).public() });
+        let Outcome::Created(account) = net.send(client(id), OpenAccount { currency: currency("EUR") })
+        else {
+            panic!("no account was opened")
+        };
+        net.does(client(0), pay(0, account, 10));
+        assert_eq!(net.send(operator(id), set_stake(10, account)), outcome);
+    }
 }

@@ -136,7 +136,10 @@ impl Ledger for Grpc {
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<StatusResponse> {
-        let status = call(request, async |caller, _| methods::get_status(caller).await).await?;
+        let status = call(request, async |caller, call: GetStatusRequest| {
+            methods::get_status(caller, call.brief).await
+        })
+        .await?;
         status.into_inner().map(Into::into).ok_or_else(|| Status::unavailable("too many calls at once"))
     }
 }

@@ -150,7 +150,7 @@ pub async fn get_records(caller: Caller, call: GetRecordsRequest) -> RecordsResp
 }
 
 /// Reads the node's status. Returns `None` if the replica is stuck or the connection has no credit.
-pub async fn get_status(caller: Caller) -> Option<StatusResponse> {
+pub async fn get_status(caller: Caller, is_brief: bool) -> Option<StatusResponse> {
     let status = caller.status().await?;
     Some(StatusResponse {
         epoch: status.epoch.0,
@@ -162,7 +162,11 @@ pub async fn get_status(caller: Caller) -> Option<StatusResponse> {
         role: status.role.to_string(),
         ready: caller.dispatcher.is_ready(&status),
         serving: caller.dispatcher.is_serving(&status),
-        detail: serde_json::to_string(&caller.dispatcher.detail(&status)).ok()?,
+        detail: if is_brief {
+            String::new()
+        } else {
+            serde_json::to_string(&caller.dispatcher.detail(&status)).ok()?
+        },
     })
 }
 

@@ -156,6 +156,7 @@ impl Driver {
         for action in actions {
             match action {
                 Action::Send { to, message } => {
+                    self.metrics.sent(message.kind(), to.len());
                     self.peers
                         .send(&to, message.class(), |wire| (WireVersion::numbered(wire).encode)(&message));
                 }

@@ -45,6 +45,7 @@ pub struct Metrics {
     turns: Histogram,
     problems: Labelled,
     milestones: Labelled,
+    sent: Labelled,
 }
 
 impl Metrics {
@@ -67,6 +68,7 @@ impl Metrics {
             turns: Histogram::new(exponential_buckets(0.000_25, 4.0, 7)),
             problems: Labelled::default(),
             milestones: Labelled::default(),
+            sent: Labelled::default(),
         };
         // An alert on an increase would miss the first, unless the series had been there at zero.
         let timed_out =
@@ -97,6 +99,11 @@ impl Metrics {
     /// What to tell a caller that has no credit.
     pub fn why_not_admitted(&self) -> CallError {
         if self.is_stalled.load(Relaxed) { CallError::NoQuorum } else { CallError::Busy }
+    }
+
+    /// Counts the copies of a message to peers.
+    pub fn sent(&self, kind: &'static str, copies: usize) {
+        self.sent.get_or_create(&[("kind", kind)]).inc_by(copies as u64);
     }
 
     /// Counts a milestone.
@@ -157,6 +164,7 @@ impl Metrics {
         registry.register("turn_seconds", "One turn of the replica's thread", self.turns.clone());
         registry.register("problems", "Calls that got a problem for an answer", self.problems.clone());
         registry.register("milestones", "Steps of the protocol", self.milestones.clone());
+        registry.register("sent_messages", "Messages for peers, by kind", self.sent.clone());
         registry.register(
             "forward_window",
             "Transfers that may be with the leader",

@@ -38,6 +38,8 @@ fn json_settles_a_transfer_and_reads_it_back() {
     let detail: Value =
         serde_json::from_str(solo.post("get_status", "").1["detail"].as_str().unwrap()).unwrap();
     assert_eq!(json!([detail["position"], detail["traffic"]["bulk"]["sent"]["bytes"]]), json!([2, 0]));
+    let (_, brief) = solo.post("get_status", r#"{"brief": true}"#);
+    assert_eq!(json!([brief["position"], brief["serving"], brief["detail"]]), json!(["2", true, ""]));
 }
 
 #[test]

@@ -45,7 +45,7 @@ async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
     let malformed = ["", "Bearer ", "Bearer guess", &token_for(&url)].map(String::from);
     for offered in malformed.into_iter().chain(known.map(|text| format!("Bearer {text}"))) {
         let channel = target.connect().await.unwrap();
-        let mut request = tonic::Request::new(GetStatusRequest {});
+        let mut request = tonic::Request::new(GetStatusRequest::default());
         request.metadata_mut().insert("authorization", offered.parse().unwrap());
         let refusal = LedgerClient::new(channel).get_status(request).await.unwrap_err();
         assert_eq!(refusal.code(), tonic::Code::Unauthenticated);

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochal_protocol::limits::{MAX_RELAY_BYTES, MAX_SHARDS};
+use epochal_protocol::limits::{MAX_RELAY_BYTES, MAX_RELAY_SEATS, MAX_SHARDS};
 use epochal_protocol::{ErasureCoding, PublicKey, Seat, SeatIndex, SeededRng, Stake};
 use rand::RngExt;
 
@@ -41,7 +41,8 @@ impl Choice<'_> {
     /// No relays if the payload is small, and otherwise enough that none sends for long.
     pub fn relays(&self, rng: &mut SeededRng) -> Relays {
         let (mut rest, sites) = (self.peers.connected(), self.peers.sites());
-        let fewest = fewest_shards(self.bytes, self.cx.seats());
+        let fewest = fewest_shards(self.bytes, self.cx.seats().min(MAX_RELAY_SEATS));
+        let mut widest = MAX_RELAY_SEATS;
         if self.bytes * rest.len() <= self.cx.tuning.direct_bytes || fewest > MAX_SHARDS {
             return Relays::default();
         }
@@ -55,6 +56,7 @@ impl Choice<'_> {
                 if let Some(relays) = self.for_site(&proven, seats, listeners, fewest, rng) {
                     audiences.push((audience, relays));
                     served.push(name);
+                    widest = widest.max(listeners);
                 }
             }
         }
@@ -66,7 +68,12 @@ impl Choice<'_> {
             };
             audiences.push((outside, relays));
         }
-        Relays { audiences, seats: self.cx.seats(), are_for_batch: false }
+        Relays {
+            audiences,
+            seats: self.cx.seats(),
+            widest: self.cx.seats().min(widest.max(rest.len())),
+            are_for_batch: false,
+        }
     }
 
     /// The fewest relays that may pass so many shards to so many listeners.

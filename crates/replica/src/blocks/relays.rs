@@ -16,6 +16,8 @@ const BATCH_RELAYS_SEND: usize = 3 << 20;
 pub(crate) struct Relays {
     pub(super) audiences: Vec<(Audience, Vec<PublicKey>)>,
     pub(super) seats: usize,
+    /// A shard must be short enough to relay to this many.
+    pub(super) widest: usize,
     /// Whether they carry a batch, whose coding no rule of validity constrains.
     pub(super) are_for_batch: bool,
 }
@@ -29,7 +31,12 @@ impl Relays {
     /// One shard for each of these, to pass to everyone.
     #[cfg(test)]
     pub fn for_everyone(relays: Vec<PublicKey>) -> Self {
-        Self { are_for_batch: false, seats: relays.len(), audiences: vec![(Audience::EVERYONE, relays)] }
+        Self {
+            are_for_batch: false,
+            seats: relays.len(),
+            widest: relays.len(),
+            audiences: vec![(Audience::EVERYONE, relays)],
+        }
     }
 
     /// Keeps only the few that a batch of this weight needs. Each relay costs every listener a message, and a block has several batches.
@@ -43,7 +50,7 @@ impl Relays {
     /// Into how many shards a payload of this length is coded, if it is.
     pub fn shards_for(&self, bytes: usize) -> Option<usize> {
         let relays = self.audiences.iter().map(|(_, relays)| relays.len()).min()?;
-        Some(if self.are_for_batch { relays } else { relays.max(fewest_shards(bytes, self.seats)) })
+        Some(if self.are_for_batch { relays } else { relays.max(fewest_shards(bytes, self.widest)) })
     }
 
     /// Who gets the shard with this index, and for which audience. A site with few seats has several shards for each relay.

@@ -1,21 +1,26 @@
 //! From a committed close to a certified checkpoint. Everyone signs it and sends the share to everyone, and whoever holds
 //! a quorum of shares moves on. No leader is involved, so none can hold the handover up.
+//!
+//! A vast committee first tries a way with fewer messages: shares go to each site's collectors, who send their sites the sum.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Equivocation, Hash, Invalid, LightClient, Qc, SeatIndex,
-    SignatureAggregator, SignatureShare, Time,
+    Certifiable, CertifiedCheckpoint, Checkpoint, Equivocation, Hash, Invalid, LightClient, PublicKey, Qc,
+    QuorumSignature, SeatIndex, SignatureAggregator, SignatureShare, Time, View,
 };
 
 use crate::Message;
 use crate::context::Context;
+use crate::ordering::routes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 
 const RESEND_PERIOD: Duration = Duration::from_millis(500);
+/// Validators may see the close in different views, so the checkpoint's collectors are those of a view that never comes.
+const CLOSING_VIEW: View = View(0);
 
 /// The signatures on this epoch's checkpoint.
 #[derive(Debug, Default)]
@@ -24,6 +29,8 @@ pub(crate) struct Handover {
     /// Each seat's first share, and those of them not yet counted. They may come before we see the close.
     shares: BTreeMap<SeatIndex, (Hash, SignatureShare)>,
     uncounted: Vec<SeatIndex>,
+    /// Each collector's first sum of the shares, until it is verified.
+    sums: BTreeMap<PublicKey, Option<QuorumSignature>>,
 }
 
 #[derive(Debug)]
@@ -35,6 +42,7 @@ struct Closing {
     /// Our own share, once it is on record.
     share: Option<SignatureShare>,
     next_resend: Time,
+    has_sent: bool,
     /// Made while we wait for the others' shares, since it takes a square root for each seat's key.
     successor: Option<LightClient>,
 }
@@ -65,8 +73,15 @@ impl Handover {
     pub fn on_close(&mut self, checkpoint: Checkpoint, commit_qc: Arc<Qc>, now: Time) {
         assert!(self.closing.is_none(), "an epoch closes once");
         let (digest, aggregator) = (checkpoint.digest(), SignatureAggregator::new(checkpoint));
-        self.closing =
-            Some(Closing { aggregator, digest, commit_qc, share: None, next_resend: now, successor: None });
+        self.closing = Some(Closing {
+            aggregator,
+            digest,
+            commit_qc,
+            share: None,
+            next_resend: now,
+            has_sent: false,
+            successor: None,
+        });
     }
 
     /// A light client that starts from the checkpoint which we have signed, and so holds the next committee.
@@ -101,15 +116,21 @@ impl Handover {
             .then(|| Equivocation::TwoCheckpoints(cx.epoch(), Box::new([first, (digest, share)])))
     }
 
-    /// Returns the certified checkpoint if the shares now make a quorum. Until they do, keeps sending ours.
-    pub fn poll(
-        &mut self,
-        cx: &Context,
-        peers: &Peers,
-        forgers: &mut BTreeSet<SeatIndex>,
-        out: &mut Outbox,
-    ) -> Option<CertifiedCheckpoint> {
+    /// Keeps the first sum of each collector. Anyone else's would cost a pairing, however little stake it has.
+    pub fn on_sum(&mut self, cx: &Context, peers: &Peers, from: PublicKey, quorum: QuorumSignature) {
+        if cx.is_vast() && routes::collects(cx, peers, &from, CLOSING_VIEW) {
+            self.sums.entry(from).or_insert(Some(quorum));
+        }
+    }
+
+    fn certify(&mut self, cx: &Context, forgers: &mut BTreeSet<SeatIndex>) -> Option<CertifiedCheckpoint> {
         let closing = self.closing.as_mut()?;
+        for quorum in self.sums.values_mut().filter_map(Option::take) {
+            let (checkpoint, committee) = (closing.aggregator.subject(), &cx.committee);
+            if committee.verify_stake(&checkpoint.message(committee), &quorum, committee.quorum()).is_ok() {
+                return Some(checkpoint.certified_by(quorum));
+            }
+        }
         for seat in self.uncounted.drain(..) {
             let (digest, share) = &self.shares[&seat];
             if *digest == closing.digest
@@ -118,13 +139,41 @@ impl Handover {
                 return Some(certified.into_inner());
             }
         }
+        None
+    }
+
+    /// Returns the certified checkpoint if the shares now make a quorum. Until they do, keeps sending ours.
+    pub fn poll(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        forgers: &mut BTreeSet<SeatIndex>,
+        out: &mut Outbox,
+    ) -> Option<CertifiedCheckpoint> {
+        let certified = self.certify(cx, forgers);
+        let closing = self.closing.as_mut()?;
+        if let Some(certified) = certified {
+            if cx.is_vast() {
+                let (quorum, commit_proof) = (certified.quorum.clone(), closing.commit_qc.as_ref().clone());
+                out.send_all(
+                    routes::served_in(cx, peers, CLOSING_VIEW),
+                    Message::CheckpointSum { quorum, commit_proof },
+                );
+            }
+            return Some(certified);
+        }
         let share = closing.share?;
-        if out.poll_every(cx.repeat_period(RESEND_PERIOD), &mut closing.next_resend) {
+        let is_for_few = cx.is_vast() && !closing.has_sent;
+        let period =
+            if is_for_few { 2 * RESEND_PERIOD + cx.round_trip } else { cx.repeat_period(RESEND_PERIOD) };
+        if out.poll_every(period, &mut closing.next_resend) {
+            closing.has_sent = true;
+            let to = match is_for_few {
+                true => routes::all_collectors(cx, peers, CLOSING_VIEW).filter(|key| *key != cx.me).collect(),
+                false => peers.connected(),
+            };
             let commit_proof = Qc::clone(&closing.commit_qc);
-            out.send_all(
-                peers.connected(),
-                Message::CheckpointShare { digest: closing.digest, share, commit_proof },
-            );
+            out.send_all(to, Message::CheckpointShare { digest: closing.digest, share, commit_proof });
         } else if closing.successor.is_none() {
             closing.successor = Some(closing.make_successor());
         }

@@ -195,7 +195,8 @@ impl OwnRequests {
     }
 
     /// Returns what to forward to the leader, if that is new or it is time to send again. Our own answer goes to every
-    /// validator instead, so that no leader can quietly leave it out.
+    /// validator instead, so that no leader can quietly leave it out. In a vast committee it first goes only to each leader, and
+    /// the others summon it if it does not reach the log.
     pub fn poll(&mut self, cx: &Context, leader: Leader, peers: &Peers, out: &mut Outbox) -> Option<Message> {
         let is_due = out.poll_every(resend_period(cx), &mut self.next_resend);
         if self.sent_to.replace(leader) == Some(leader) && !is_due {
@@ -203,8 +204,11 @@ impl OwnRequests {
         }
         let is_own_answer = |request: &&Request| is_answer(request) && request.key() == cx.node_key.public();
         let (own_answers, mut others): (Vec<_>, Vec<_>) = self.uncommitted.iter().partition(is_own_answer);
-        if is_due {
-            for answer in own_answers {
+        let is_for_leader = cx.is_vast() && cx.now < self.waiting_since + resend_period(cx);
+        for answer in own_answers {
+            if is_for_leader && leader.key != cx.me {
+                out.send(leader.key, Message::Answer(answer.clone()));
+            } else if is_due && !is_for_leader {
                 out.send_all(peers.connected_seats(cx), Message::Answer(answer.clone()));
             }
         }

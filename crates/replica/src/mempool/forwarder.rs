@@ -92,16 +92,19 @@ impl Forwarder {
         }
     }
 
-    pub fn on_vote_sent(&mut self) {
-        self.next_forward = Time(0);
+    /// Votes that are summed do not go to the leader, which could not take a message from every seat for each of them.
+    pub fn on_vote_sent(&mut self, is_summed: bool) {
+        if !is_summed || self.hub.is_some() {
+            self.next_forward = Time(0);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::context::FEW_SEATS;
     use crate::testing::{Fixture, millis, next_checkpoint};
+    use crate::tuning::FEW_SEATS;
 
     #[test]
     fn suspected_leaders_are_passed_over_unless_all_are() {
@@ -145,7 +148,7 @@ mod tests {
                 (Fixture::with_stakes(&vec![1; seats]), Forwarder::default());
             forwarder.on_forwarded(&cx, millis(10));
             assert_eq!(forwarder.next_forward() > cx.now, waits);
-            forwarder.on_vote_sent();
+            forwarder.on_vote_sent(false);
             assert!(forwarder.next_forward() <= cx.now);
         }
     }

@@ -42,6 +42,8 @@ pub(crate) struct OverdueSender {
     next_send: Time,
     /// Whether the validators keep anything for us. If so, they are told when the list is empty.
     has_listed: bool,
+    /// Whether anything was overdue at the last look.
+    was_overdue: bool,
 }
 
 impl OverdueSender {
@@ -56,6 +58,13 @@ impl OverdueSender {
             return None;
         }
         let list = list();
+        // One failed view makes requests overdue at every node. Lists from all of a vast committee would fail the next.
+        if !std::mem::replace(&mut self.was_overdue, !list.is_empty()) && self.was_overdue && cx.is_vast() {
+            let period = cx.repeat_period(SEND_PERIOD);
+            self.next_send = cx.now + period / 2 + cx.own_turn_in(2 * period);
+            out.wake_at(self.next_send);
+            return None;
+        }
         if !std::mem::replace(&mut self.has_listed, !list.is_empty()) && list.is_empty() {
             return None;
         }
@@ -341,6 +350,17 @@ mod tests {
         for requests in [transfers(0, 0..17, 1), transfers(0, 0..3, 1024)] {
             assert!(OverdueRequests::default().on_list(member(0).key, node(0), &requests).is_err());
         }
+    }
+
+    #[test]
+    fn a_vast_committee_is_not_sent_what_was_overdue_only_for_a_moment() {
+        let (mut fixture, mut sender) = (Fixture::with_stakes(&[1; 40]), OverdueSender::default());
+        fixture.cx.tuning.vast_seats = 0;
+        let sent = [1, 0, 0, 1, 1].map(|length| {
+            fixture.advance(SEND_PERIOD);
+            sender.poll(&fixture.cx, || transfers(0, 0..length, 1), &mut fixture.out).is_some()
+        });
+        assert_eq!(sent, [false, false, false, false, true]);
     }
 
     #[test]

@@ -232,8 +232,8 @@ impl Requests {
     }
 
     /// What waits to be forwarded can share a packet with the vote.
-    pub fn on_vote_sent(&mut self) {
-        self.forwarder.on_vote_sent();
+    pub fn on_vote_sent(&mut self, is_summed: bool) {
+        self.forwarder.on_vote_sent(is_summed);
     }
 
     /// The list of our overdue requests, when it is time to send it to every validator. The node's `own` come first.

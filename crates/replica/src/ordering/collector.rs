@@ -6,16 +6,21 @@
 use std::collections::BTreeSet;
 
 use epochal_consensus::{BlockTree, Counted, Safety, Votes};
-use epochal_protocol::{PublicKey, Qc, Rank, SeatIndex, View, Vote};
+use epochal_protocol::{PublicKey, Qc, QuorumSignature, Rank, SeatIndex, Verified, View, Vote, VoteData};
 
+use super::routes;
+use super::sums::Sums;
 use super::voter::commits_entries;
 use crate::context::Context;
 use crate::limits;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
 
 /// The votes that this node is counting.
 #[derive(Debug, Default)]
 pub(crate) struct Collector {
     votes: Votes,
+    sums: Sums,
     /// The latest view of which we, as its leader, have sent a QC alone. A heartbeat would then bring no news, and voters
     /// would take us for stalled, so every later QC of that view is sent too.
     announced: View,
@@ -72,9 +77,49 @@ impl Collector {
         self.votes.count(&cx.committee, seat, vote, forgers)
     }
 
+    /// A vote has been counted, and belongs in this node's next sum if it makes any.
+    pub fn on_counted(&mut self, cx: &Context, safety: &Safety, peers: &Peers, voted: &VoteData) {
+        if routes::sums_votes(cx, peers)
+            && is_open(safety, voted.rank(), voted.is_confirmation())
+            && routes::collects(cx, peers, &cx.me, voted.view)
+        {
+            self.sums.on_vote(voted, cx.now);
+        }
+    }
+
+    /// The next of this node's sums that is due.
+    pub fn poll_sum(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        forgers: &mut BTreeSet<SeatIndex>,
+        out: &mut Outbox,
+    ) -> Option<(VoteData, QuorumSignature)> {
+        self.sums.poll(cx, peers, &mut self.votes, forgers, out)
+    }
+
+    /// Counts a sum, if it is a collector's. Those are drawn by stake, so many small seats cannot spoil every QC.
+    pub fn count_sum(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        peers: &Peers,
+        from: PublicKey,
+        sum: (VoteData, QuorumSignature),
+        forgers: &mut BTreeSet<SeatIndex>,
+    ) -> Option<Verified<Qc>> {
+        let voted = sum.0;
+        let counts = routes::sums_votes(cx, peers)
+            && is_open(safety, voted.rank(), voted.is_confirmation())
+            && routes::collects(cx, peers, &from, voted.view);
+        let seat = cx.committee.seat_of(&from)?;
+        if counts { self.sums.count(cx, peers, seat, sum, forgers) } else { None }
+    }
+
     /// Forgets the votes that a new certificate has made useless.
     pub fn prune(&mut self, safety: &Safety) {
         self.votes.retain(|rank, is_confirmation| is_open(safety, rank, is_confirmation));
+        self.sums.retain(|rank, is_confirmation| is_open(safety, rank, is_confirmation));
     }
 
     /// Whether to send everyone a new QC, whoever made it, because we led its view. The next block will carry it too, but

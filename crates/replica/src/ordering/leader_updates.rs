@@ -8,9 +8,11 @@ use epochal_consensus::{Safety, ViewCertificate};
 use epochal_protocol::{PublicKey, Qc};
 
 use super::collector::Source;
+use super::routes;
 use crate::Message;
 use crate::context::Context;
 use crate::outbox::Outbox;
+use crate::peers::Peers;
 
 /// Takes a new QC, before the safety rules have seen it. Nobody votes for a block that is certified already, so if we have
 /// yet to vote for this one, its leader gets the QC in place of our vote.
@@ -36,14 +38,32 @@ pub(crate) fn send_in_place_of_vote(
 ///
 /// A large committee's TCs are too long for all to send. It then returns the leader, who should be pinged instead: a peer whose
 /// pong shows an earlier view is sent the certificate.
-pub(crate) fn send_new_view(cx: &Context, safety: &Safety, out: &mut Outbox) -> Option<PublicKey> {
+pub(crate) fn send_new_view(
+    cx: &Context,
+    safety: &Safety,
+    peers: &Peers,
+    out: &mut Outbox,
+) -> Option<PublicKey> {
     if safety.seat().is_some() && !cx.leads(safety.view()) {
         if cx.is_large() && matches!(safety.view_certificate(), ViewCertificate::Tc(_)) {
             return Some(cx.leader(safety.view()));
         }
-        out.send(cx.leader(safety.view()), Message::Certificate(safety.view_certificate().clone()));
+        out.send_all(
+            routes::towards_leader(cx, peers, safety.view()),
+            Message::Certificate(safety.view_certificate().clone()),
+        );
     }
     None
+}
+
+/// Sends voters the TC by which this node leads, if it is by one. Those who have not heard of its last commit may take no payload.
+pub(crate) fn send_tc(safety: &Safety, voters: impl Fn() -> Vec<PublicKey>, out: &mut Outbox) {
+    if let certificate @ ViewCertificate::Tc(_) = safety.view_certificate() {
+        out.send_all(voters(), Message::Certificate(certificate.clone()));
+        if let Some(qc) = safety.commit_qc() {
+            out.send_all(voters(), Message::certificate(qc));
+        }
+    }
 }
 
 #[cfg(test)]
@@ -90,7 +110,7 @@ mod tests {
         for _ in 0..8 {
             fixture.fail_view();
             let view = fixture.safety.view();
-            send_new_view(&fixture.cx, &fixture.safety, &mut fixture.out);
+            send_new_view(&fixture.cx, &fixture.safety, &fixture.peers, &mut fixture.out);
             match &fixture.sent()[..] {
                 [] => assert!(fixture.cx.leads(view)),
                 [(to, Message::Certificate(certificate))] => {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use epochal_consensus::{BlockTree, Safety};
 use epochal_protocol::{Header, Position, Time, View};
 
+use super::routes;
 use super::voter::committed_position;
 use crate::Message;
 use crate::context::Context;
@@ -105,15 +106,18 @@ impl Lull {
         self.state = match self.state {
             _ if !cx.is_large() => State::Awake,
             State::Woken(Some(due)) if out.poll(due) => {
-                out.send(cx.leader(view), Message::Wake);
+                out.send_all(routes::towards_leader(cx, peers, view), Message::Wake);
                 State::Woken(None)
             }
             State::Woken(_) | State::Awake => return,
-            _ if is_woken => State::Woken((!cx.leads(view)).then_some(cx.now + PATIENCE)),
+            _ if is_woken => {
+                out.send_all(routes::onward(cx, peers, view), Message::Wake);
+                State::Woken((!cx.leads(view)).then_some(cx.now + PATIENCE))
+            }
             // Nobody rests before the view's first QC.
             _ if safety.high_qc().vote_data.view < view => State::Idle,
             State::Waiting(due) if is_waiting && out.poll(due) => {
-                out.send_all(peers.connected_seats(cx), Message::Wake);
+                out.send_all(routes::for_every_seat(cx, peers, view), Message::Wake);
                 State::Awake
             }
             State::Waiting(_) if is_waiting => return,

@@ -3,6 +3,9 @@
 //! The [`Orderer`] knows nothing of where requests come from. A leader is told its [`Supply`], and is handed the
 //! requests for each block that it [opens](Next::Open). What the rest of the node must hear of comes out as [`Outcome`]s.
 
+mod resting;
+mod vast;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -10,8 +13,7 @@ use epochal_consensus::{BlockSizeLimit, BlockTree, Counted, Safety, ViewCertific
 use epochal_ledger::Execution;
 use epochal_protocol::{
     Block, BlockId, BlockRef, Checkpoint, CommitProof, Equivocation, Evidence, Height, Invalid, LedgerHead,
-    Payload, Position, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, View,
-    Vote,
+    Payload, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, View, Vote,
 };
 
 use super::carryover::Carryover;
@@ -22,9 +24,10 @@ use super::lull::Lull;
 use super::pacemaker::Pacemaker;
 use super::proposer::{Content, HandoverBlock, Proposer, Supply};
 use super::routes;
+use super::solicitation::Solicitation;
 use super::unverified::Unverified;
 use super::view_budget::ViewBudget;
-use super::voter::Voter;
+use super::voter::{Voter, commits_entries};
 use crate::blocks::{
     self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, Parcel, PendingBlocks, RelayDuty,
     Relays, Shard, Shortfall, Slot, Verdict,
@@ -103,6 +106,9 @@ struct EpochState {
     voter: Voter,
     proposer: Proposer,
     collector: Collector,
+    solicitation: Solicitation,
+    /// The latest whole block that this node has passed on to its site.
+    passed_on: Rank,
     lull: Lull,
     /// This node's latest vote, and when it was last sent.
     last_vote: Option<(Vote, Time)>,
@@ -130,6 +136,8 @@ impl EpochState {
             voter: Voter::new(safety),
             proposer: Proposer::default(),
             collector: Collector::default(),
+            solicitation: Solicitation::default(),
+            passed_on: Rank::default(),
             lull: Lull::new(cx.now),
             last_vote: None,
             timeouts_sent: 0,
@@ -286,6 +294,9 @@ impl Orderer {
         let parcel = self.epoch.proposer.publish(env.safety.view(), proposal, env.peers, env.out)?;
         let Block { proposal, payload } = parcel.block.clone();
         let at = proposal.header.reference();
+        if routes::sums_votes(env.cx, env.peers) {
+            self.epoch.solicitation.on_published(proposal.header.rank(), env.cx.now);
+        }
         env.outcomes.push(Outcome::Published { bytes: payload.bytes().len() });
         if self.on_header(env, at, &proposal) == Ok(true) {
             self.epoch.pending.on_checked(at, Verdict::Valid(payload));
@@ -306,6 +317,7 @@ impl Orderer {
             self.epoch.pending.on_payload(at, block.payload)?;
             self.epoch.fetcher.on_block(env.cx, from, at, env.peers);
         }
+        self.pass_on(env, from, &block.proposal.header);
         Ok(())
     }
 
@@ -375,6 +387,10 @@ impl Orderer {
         env.pacemaker.on_header(at, header, env.safety.view(), cx.now);
         if header.view == env.safety.view() {
             self.epoch.lull.on_header(header, cx.now);
+            // Nothing else comes from a vast committee's leader, whose pongs can queue behind everyone's requests.
+            if cx.is_vast() && sighting.is_first {
+                env.peers.on_message(&cx.leader(header.view), cx.now);
+            }
         }
         // A block that we have evicted has been counted.
         if sighting.is_first {
@@ -457,18 +473,16 @@ impl Orderer {
         }
     }
 
-    /// Sends our vote to those who collect it, or else `to_everyone`. Returns whether this node collects it too.
-    pub fn send_vote(&mut self, env: &mut Env, vote: &Vote, to_everyone: bool) -> bool {
+    /// Sends our vote to those who collect it, and to these `witnesses`. Returns whether this node collects it too.
+    pub fn send_vote(&mut self, env: &mut Env, vote: &Vote, witnesses: Vec<PublicKey>) -> bool {
         let voted = vote.vote_data;
         if !voted.is_confirmation() {
             self.epoch.last_vote = Some((vote.clone(), env.cx.now));
         }
         stage(if voted.is_confirmation() { "confirmed" } else { "voted" }, voted.block.height);
-        let mut to = routes::for_vote(env.cx, env.peers, &voted);
+        let others = witnesses.into_iter().chain(self.epoch.solicitation.wanted_by(env.cx, &voted));
+        let mut to = routes::distinct(routes::for_vote(env.cx, env.peers, &voted).into_iter().chain(others));
         let is_for_us = to.contains(&env.cx.me);
-        if to_everyone {
-            to = env.peers.connected();
-        }
         to.retain(|peer| *peer != env.cx.me);
         env.out.send_all(to, Message::Vote(vote.clone()));
         is_for_us
@@ -487,53 +501,20 @@ impl Orderer {
 
     pub fn on_vote(&mut self, env: &mut Env, from: PublicKey, vote: Vote) -> Result<(), Invalid> {
         let Some(seat) = env.cx.committee.seat_of(&from) else { return Ok(()) };
+        let voted = vote.vote_data;
         match self.epoch.collector.count(env.cx, env.safety, seat, vote, &mut self.epoch.forgers) {
-            Counted::Nothing => {}
+            Counted::Nothing => self.epoch.collector.on_counted(env.cx, env.safety, env.peers, &voted),
             Counted::Twice(votes) => {
                 self.accuse(env, seat, Equivocation::TwoVotes(votes, env.cx.committee.checkpoint()))?
             }
-            Counted::Certified(qc) => {
-                stage(
-                    if qc.vote_data.is_confirmation() { "sealed" } else { "certified" },
-                    qc.vote_data.block.height,
-                );
-                self.observe_qc(env, *qc, Source::Own);
-            }
+            Counted::Certified(qc) => self.on_certified(env, *qc),
         }
         Ok(())
     }
 
-    // ---- Lulls ----
-
-    /// A peer has work waiting, or has given up on a view.
-    pub fn on_woken(&mut self) {
-        self.epoch.lull.on_woken();
-    }
-
-    /// Stops the view's clocks while the network rests. Something of this node's own `is_waiting` for a block, or is not.
-    pub fn rest(&mut self, env: &mut Env, is_waiting: bool) {
-        let EpochState { lull, proposer, tree, .. } = &mut self.epoch;
-        let was_resting = lull.is_resting();
-        lull.poll(env.cx, env.safety, tree, is_waiting || self.has_resigned, env.peers, env.out);
-        if was_resting {
-            env.pacemaker.on_rested(env.cx.now);
-        }
-        if was_resting && !self.has_resigned {
-            proposer.on_rested(env.cx.now, env.pacemaker.term_ends(env.cx));
-        }
-    }
-
-    /// Whether a peer has said that work waits, and the leader has proposed nothing since.
-    pub fn was_woken(&self) -> bool {
-        self.epoch.lull.awaits_block()
-    }
-
-    pub fn rested_at(&self) -> Position {
-        self.epoch.lull.rested_at()
-    }
-
-    pub fn is_resting(&self) -> bool {
-        self.epoch.lull.is_resting()
+    fn on_certified(&mut self, env: &mut Env, qc: Verified<Qc>) {
+        stage(if qc.vote_data.is_confirmation() { "sealed" } else { "certified" }, qc.vote_data.block.height);
+        self.observe_qc(env, qc, Source::Own);
     }
 
     // ---- Certificates and views ----
@@ -577,7 +558,10 @@ impl Orderer {
                 self.observe_qc(env, Qc::clone(&qc).verify(&cx.committee)?, source);
             }
             ViewCertificate::Tc(tc) if Voter::is_tc_news(env.safety, &tc) => {
-                self.observe_tc(env, Tc::clone(&tc).verify(&cx.committee)?);
+                let verified = Tc::clone(&tc).verify(&cx.committee)?;
+                let to = routes::onward(cx, env.peers, tc.view.next());
+                env.out.send_all(to, Message::Certificate(ViewCertificate::Tc(tc)));
+                self.observe_tc(env, verified);
             }
             _ => {}
         }
@@ -631,14 +615,23 @@ impl Orderer {
 
     fn announce(&mut self, env: &mut Env, qc: &Qc, source: Source) {
         let EpochState { collector, proposer, tree, .. } = &mut self.epoch;
-        let is_under_way = proposer.is_leading() && tree.head().height > qc.vote_data.block.height;
+        let (view, is_summed) = (qc.vote_data.view, routes::sums_votes(env.cx, env.peers));
+        let is_under_way =
+            (is_summed || proposer.is_leading()) && tree.head().height > qc.vote_data.block.height;
         let to = match collector.is_for_everyone(env.cx, env.safety, tree, qc) {
+            // Only receipts must not wait for a site's collectors, if no later block will bring as much.
+            true if is_summed && (is_under_way || !commits_entries(env.cx, env.safety, qc)) => {
+                routes::for_every_seat(env.cx, env.peers, view)
+            }
             true => routes::for_leaders_qc(env.cx, env.peers, is_under_way),
-            false if source == Source::Own => routes::for_own_qc(env.cx, env.peers, qc.vote_data.view),
+            false if is_summed => routes::for_summed_qc(env.cx, env.peers, &qc.vote_data),
+            false if source == Source::Own => routes::for_own_qc(env.cx, env.peers, view),
             false => Vec::new(),
         };
         env.out.send_all(to, Message::certificate(qc));
-        send_in_place_of_vote(env.cx, env.safety, qc, source, env.out);
+        if !is_summed || self.epoch.solicitation.is_for(view) {
+            send_in_place_of_vote(env.cx, env.safety, qc, source, env.out);
+        }
     }
 
     fn observe_tc(&mut self, env: &mut Env, tc: Verified<Tc>) {
@@ -671,7 +664,7 @@ impl Orderer {
                 "this node's votes keep coming too late to count, so it sits out its turn as leader"
             );
         }
-        env.outcomes.extend(send_new_view(env.cx, env.safety, env.out).map(Outcome::MayLackView));
+        env.outcomes.extend(send_new_view(env.cx, env.safety, env.peers, env.out).map(Outcome::MayLackView));
         self.epoch.lull.on_view(env.cx.now);
         self.epoch.timeouts_sent = 0;
         self.report_on_relays(env);

@@ -8,9 +8,10 @@ use std::time::Duration;
 use epochal_consensus::{BlockTree, Safety, SafetyError, ViewCertificate};
 use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View};
 
-use super::slew;
+use super::leader_updates::send_tc;
 use super::timing::Timing;
 use super::view_budget::TermBudget;
+use super::{routes, slew};
 use crate::blocks::{BlockBody, Parcel, Shards, is_long_stall};
 use crate::bottleneck::Limit;
 use crate::context::Context;
@@ -201,13 +202,7 @@ impl Proposer {
         peers: &Peers,
         out: &mut Outbox,
     ) {
-        if let certificate @ ViewCertificate::Tc(_) = safety.view_certificate() {
-            out.send_all(peers.connected_seats(cx), Message::Certificate(certificate.clone()));
-            // Voters that have not heard of our last commit may take no payload.
-            if let Some(qc) = safety.commit_qc() {
-                out.send_all(peers.connected_seats(cx), Message::certificate(qc));
-            }
-        }
+        send_tc(safety, || routes::for_every_seat(cx, peers, safety.view()), out);
         let base = safety.high_qc().vote_data.block;
         assert!(self.term.is_none() && tree.holds(base));
         let mut uncommitted = tree.ancestry(base).take_while(|node| node.at.height > tree.root().height);

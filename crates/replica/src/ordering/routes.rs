@@ -6,11 +6,14 @@
 //! site only the hops that they would have saved, and only for that view.
 //!
 //! Collectors are drawn by stake from the view's number, so choosing them takes no message and no state.
+//!
+//! In a vast committee a vote goes only to the collectors of its own site, who exchange [sums](super::sums).
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use epochal_protocol::{Domain, PublicKey, SeatIndex, View, VoteData};
+use epochal_protocol::limits::MAX_RELAY_BYTES;
+use epochal_protocol::{Domain, Header, PublicKey, SeatIndex, View, VoteData};
 
 use crate::context::Context;
 use crate::peers::{Peers, Site};
@@ -22,7 +25,7 @@ const WIDENING: u64 = 6;
 /// A site's collectors in a view: the first two in a random order by stake, but for those that are away or know themselves to be slow.
 ///
 /// Nodes may disagree on who is at a site. So each seat's place follows from the view and that seat alone, as in rendezvous hashing.
-/// The leader counts as one of its own site's, where its blocks soon bring each QC.
+/// The leader counts as one of its own site's, where its blocks soon bring each QC. It is too busy to make sums, so there it comes last.
 fn collectors_of(cx: &Context, peers: &Peers, site: Site, view: View) -> Vec<PublicKey> {
     let (leader, draw) = (cx.leader(view), Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), view)));
     let [offset, step] = [0, 1].map(|nth| u64::from_le_bytes(draw.0.as_chunks().0[nth]));
@@ -36,7 +39,30 @@ fn collectors_of(cx: &Context, peers: &Peers, site: Site, view: View) -> Vec<Pub
     let others = std::iter::from_fn(|| order.pop()).map(|Reverse((_, seat))| cx.committee[seat].node_key);
     let others = others.filter(|key| *key != leader && (*key == cx.me || peers.is_fit(cx, key)));
     let is_leader_one = peers.sites().of(&leader) == site;
-    is_leader_one.then_some(leader).into_iter().chain(others).take(COLLECTORS).collect()
+    let leader = is_leader_one.then_some(leader).into_iter();
+    match sums_votes(cx, peers) {
+        true => others.chain(leader).take(COLLECTORS).collect(),
+        false => leader.chain(others).take(COLLECTORS).collect(),
+    }
+}
+
+/// Whether votes are added up in each site. Within one site that would only move the leader's work to others.
+pub(crate) fn sums_votes(cx: &Context, peers: &Peers) -> bool {
+    cx.is_vast() && peers.sites().all().nth(1).is_some()
+}
+
+/// Every site's collectors, which may include this node.
+pub(crate) fn all_collectors(cx: &Context, peers: &Peers, view: View) -> impl Iterator<Item = PublicKey> {
+    peers.sites().all().flat_map(move |(site, _)| collectors_of(cx, peers, site, view))
+}
+
+fn own_collectors(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    collectors_of(cx, peers, peers.sites().of(&cx.me), view)
+}
+
+/// Whether this node takes a peer, or itself, for one of its site's collectors.
+pub(crate) fn collects(cx: &Context, peers: &Peers, node: &PublicKey, view: View) -> bool {
+    collectors_of(cx, peers, peers.sites().of(node), view).contains(node)
 }
 
 /// Whether a site has collectors of votes. Within one site the leader is near everyone, and the rest may be far apart.
@@ -45,7 +71,7 @@ fn collects_votes(peers: &Peers, site: Site) -> bool {
 }
 
 fn is_collector(cx: &Context, peers: &Peers, view: View) -> bool {
-    collectors_of(cx, peers, peers.sites().of(&cx.me), view).contains(&cx.me)
+    collects(cx, peers, &cx.me, view)
 }
 
 /// Whether a large committee's leader leaves to its site's other collector what progress does not depend on.
@@ -61,7 +87,7 @@ fn leaders_for(cx: &Context, peers: &Peers, voted: &VoteData) -> impl Iterator<I
     own.into_iter().chain(opens).map(|view| cx.leader(view))
 }
 
-fn distinct(keys: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
+pub(super) fn distinct(keys: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
     let mut keys = Vec::from_iter(keys);
     keys.sort_unstable();
     keys.dedup();
@@ -70,6 +96,9 @@ fn distinct(keys: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
 
 /// Those who count such a vote, which may include this node.
 pub(super) fn for_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
+    if sums_votes(cx, peers) {
+        return own_collectors(cx, peers, voted.view);
+    }
     let sites = peers.sites().all().filter(|&(site, _)| collects_votes(peers, site));
     let collectors = sites.flat_map(|(site, _)| collectors_of(cx, peers, site, voted.view));
     distinct(collectors.filter(|key| *key != cx.leader(voted.view)).chain(leaders_for(cx, peers, voted)))
@@ -77,8 +106,58 @@ pub(super) fn for_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<Pub
 
 /// Whether this node is one of them.
 pub(super) fn counts_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> bool {
+    if sums_votes(cx, peers) {
+        return cx.leads(voted.view) || is_collector(cx, peers, voted.view);
+    }
     leaders_for(cx, peers, voted).any(|leader| leader == cx.me)
         || (collects_votes(peers, peers.sites().of(&cx.me)) && is_collector(cx, peers, voted.view))
+}
+
+/// Those who count the sums of such votes, which may include this node.
+pub(super) fn for_sum(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
+    let leaders = leaders_for(cx, peers, voted).chain([cx.leader(voted.view)]);
+    distinct(all_collectors(cx, peers, voted.view).chain(leaders))
+}
+
+/// Those to whom a collector of sums passes a QC that is news, whoever made it. It will make no more sums of those votes,
+/// so all who would count them get it too.
+pub(super) fn for_summed_qc(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
+    if !is_collector(cx, peers, voted.view) {
+        return Vec::new();
+    }
+    let (sites, mut to) = (peers.sites(), for_sum(cx, peers, voted));
+    to.retain(|peer| sites.of(peer) != sites.of(&cx.me));
+    to.extend(served_in(cx, peers, voted.view));
+    to
+}
+
+/// Those who are sent what every seat should hear in a view. Collectors of sums pass it on.
+pub(super) fn for_every_seat(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    if !sums_votes(cx, peers) {
+        return peers.connected_seats(cx);
+    }
+    let to = all_collectors(cx, peers, view).chain([cx.leader(view)]).chain(served_in(cx, peers, view));
+    distinct(to.filter(|key| *key != cx.me))
+}
+
+/// Whether a block goes out by way of the collectors. Any larger one has relays of its own.
+pub(super) fn is_passed_on(cx: &Context, peers: &Peers, header: &Header) -> bool {
+    sums_votes(cx, peers)
+        && header.coding.is_none()
+        && header.payload_len as usize * cx.seats() <= MAX_RELAY_BYTES
+}
+
+/// Those to whom this node passes on what was sent [for every seat](for_every_seat).
+pub(super) fn onward(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    if sums_votes(cx, peers) { served_in(cx, peers, view) } else { Vec::new() }
+}
+
+/// Those who are sent what every seat would tell a view's leader. Collectors of sums tell it the same in their turn.
+pub(super) fn towards_leader(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    match sums_votes(cx, peers) && !is_collector(cx, peers, view) {
+        true => own_collectors(cx, peers, view),
+        false => vec![cx.leader(view)],
+    }
 }
 
 /// Those who are sent a QC of `view` that this node has made.
@@ -101,12 +180,16 @@ pub(super) fn for_own_tc(cx: &Context, peers: &Peers, view: View) -> Vec<PublicK
     if cx.is_large() { served_in(cx, peers, view.next()) } else { Vec::new() }
 }
 
-/// The peers at this node's site, if it is a collector there.
-fn served_in(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
-    let (sites, mut served) = (peers.sites(), Vec::new());
-    if is_collector(cx, peers, view) {
-        let own = sites.of(&cx.me);
-        served.extend(peers.connected().into_iter().filter(|peer| sites.of(peer) == own));
+/// The peers at this node's site, if it is a collector there. The second of a vast committee's begins from the other end.
+pub(crate) fn served_in(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    let Some(place) = own_collectors(cx, peers, view).iter().position(|key| *key == cx.me) else {
+        return Vec::new();
+    };
+    let (sites, mut served) = (peers.sites(), peers.connected());
+    let own = sites.of(&cx.me);
+    served.retain(|peer| sites.of(peer) == own);
+    if cx.is_vast() && place > 0 {
+        served.reverse();
     }
     served
 }
@@ -122,6 +205,6 @@ pub(super) fn for_timeout(cx: &Context, peers: &Peers, view: View, before: u32) 
         return peers.connected_seats(cx);
     }
     let leaders = (0..=ahead).map(|ahead| cx.leader(View(view.0.saturating_add(ahead))));
-    let collectors = peers.sites().all().flat_map(|(site, _)| collectors_of(cx, peers, site, view.next()));
+    let collectors = all_collectors(cx, peers, view.next());
     distinct(leaders.chain(collectors).filter(|key| peers.is_connected(key)))
 }

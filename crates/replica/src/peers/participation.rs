@@ -20,6 +20,8 @@ use crate::context::Context;
 /// How long a validator's votes may go unseen before it sends one to every peer, at least, and for each seat.
 const ANNOUNCE_PERIOD: Duration = Duration::from_secs(2);
 const ANNOUNCE_PER_SEAT: Duration = Duration::from_millis(60);
+/// However long a vast committee has gone without a vote, the next goes to no more than one peer in so many.
+const MOST_WITNESSES_DIVISOR: usize = 8;
 /// A vote counts for that period and this much more, which covers five seconds of faulty leaders.
 const SLACK: Duration = Duration::from_secs(6);
 /// A vote cast more than this many views from ours comes from a validator that is not keeping up.
@@ -42,8 +44,9 @@ pub enum Activity {
 pub(crate) struct Participation {
     /// Only members that have held a seat get an entry.
     members: BTreeMap<MemberId, Sightings>,
-    /// Only connected peers are in it.
     next_announcement: Time,
+    /// When this node last voted in a vast committee.
+    announced_until: Option<Time>,
     /// The connected peers that say that they are whole, and what this node last said of itself.
     whole: BTreeSet<PublicKey>,
     was_whole: bool,
@@ -60,7 +63,9 @@ struct Sightings {
 }
 
 fn announce_period(cx: &Context) -> Duration {
-    ANNOUNCE_PERIOD.max(ANNOUNCE_PER_SEAT * cx.seats() as u32)
+    let least =
+        if cx.is_vast() { 2 * MOST_WITNESSES_DIVISOR as u32 * ANNOUNCE_PERIOD } else { ANNOUNCE_PERIOD };
+    least.max(ANNOUNCE_PER_SEAT * cx.seats() as u32)
 }
 
 impl Participation {
@@ -129,8 +134,27 @@ impl Participation {
         std::mem::replace(&mut self.was_whole, is_whole) != is_whole
     }
 
-    /// Whether the vote that this node has just cast should go to every peer. If so, the period starts again.
-    pub fn take_announcement(&mut self, cx: &Context) -> bool {
+    /// Those of the `connected` peers who should be sent the vote that this node has just cast, only to see it.
+    ///
+    /// In a vast committee each site sees its own QCs, and all to all would stop the log. So there each vote goes to a few peers in turn.
+    pub fn take_witnesses(
+        &mut self,
+        cx: &Context,
+        connected: impl FnOnce() -> Vec<PublicKey>,
+    ) -> Vec<PublicKey> {
+        if !cx.is_vast() {
+            return if self.take_announcement(cx) { connected() } else { Vec::new() };
+        }
+        let (peers, period) = (connected(), announce_period(cx).as_micros());
+        let own = peers.partition_point(|peer| *peer < cx.me) as u128;
+        let turn_at = |time: Time| own + u128::from(time.0) * peers.len() as u128 / period;
+        let since = self.announced_until.replace(cx.now).unwrap_or(cx.now);
+        let turns = (turn_at(since)..turn_at(cx.now)).take(peers.len().div_ceil(MOST_WITNESSES_DIVISOR));
+        turns.map(|turn| peers[(turn % peers.len() as u128) as usize]).collect()
+    }
+
+    /// Whether that vote should go to every peer. If so, the period starts again.
+    fn take_announcement(&mut self, cx: &Context) -> bool {
         // When a large committee starts, most first votes are about to show in a QC.
         if self.next_announcement == Time(0) && cx.is_large() {
             self.next_announcement = cx.now + ANNOUNCE_PERIOD;

@@ -17,7 +17,7 @@ const LEADERS_WATCHED: u64 = 5;
 /// In a lull, one peer is pinged in about so many rounds.
 const ROUNDS_AT_REST: u32 = 5;
 /// The first ping to a peer meets the rush in which everyone connects, and would make a neighbour seem distant.
-/// So a few more follow, to a few peers at a time.
+/// So a few more follow, to a few peers at a time. In a vast committee one has to do.
 const FIRST_PROBES: u8 = 3;
 const FIRST_PROBE_PERIOD: Duration = Duration::from_millis(50);
 const FIRST_PROBES_AT_ONCE: usize = 6;
@@ -28,23 +28,31 @@ pub(crate) struct Prober {
     next_round: Time,
     next_round_for_all: Time,
     next_watch: Time,
+    next_measurement: Time,
     /// New peers that are owed further pings, in turn, with how many.
     new_peers: VecDeque<(PublicKey, u8)>,
     next_first_probe: Time,
     could_lead: bool,
+    next_news: Time,
 }
 
 impl Prober {
     /// A peer has connected whose distance is unknown.
-    pub fn on_new_peer(&mut self, peer: PublicKey) {
+    pub fn on_new_peer(&mut self, cx: &Context, peer: PublicKey) {
         if self.new_peers.iter().all(|(owed, _)| *owed != peer) {
-            self.new_peers.push_back((peer, FIRST_PROBES));
+            self.new_peers.push_back((peer, if cx.is_vast() { 1 } else { FIRST_PROBES }));
         }
     }
 
     /// Returns whether we have just become able to lead. Peers must be told, since they skip our views until then.
-    pub fn note_can_lead(&mut self, can_lead: bool) -> bool {
-        !std::mem::replace(&mut self.could_lead, can_lead) && can_lead
+    /// That can change often on a busy machine, so a vast committee is told only now and then.
+    pub fn note_can_lead(&mut self, cx: &Context, can_lead: bool) -> bool {
+        let is_news = can_lead && !self.could_lead && (!cx.is_vast() || cx.now >= self.next_news);
+        self.could_lead = is_news || (can_lead && self.could_lead);
+        if is_news {
+            self.next_news = cx.now + 2 * cx.repeat_period(PING_PERIOD);
+        }
+        is_news
     }
 
     /// The new peers to ping now.
@@ -62,6 +70,15 @@ impl Prober {
         let is_due = cx.now >= self.next_round_for_all;
         if is_due {
             self.next_round_for_all = cx.now + cx.repeat_period(PING_PERIOD);
+        }
+        is_due
+    }
+
+    /// Whether to work out distances and delays in this round. That takes several looks at every seat, so a vast committee skips most.
+    pub fn take_measurement(&mut self, cx: &Context) -> bool {
+        let is_due = !cx.is_vast() || cx.now >= self.next_measurement;
+        if is_due {
+            self.next_measurement = cx.now + watch_period(cx.seats());
         }
         is_due
     }
@@ -143,7 +160,7 @@ mod tests {
     fn new_peers_get_their_first_probes_a_few_at_a_time_however_often_they_reconnect() {
         let (mut fixture, mut prober) = (Fixture::new(), Prober::default());
         for seat in (1..=10).chain([1; 5]) {
-            prober.on_new_peer(node(seat));
+            prober.on_new_peer(&fixture.cx, node(seat));
         }
         let mut probes = BTreeMap::new();
         for _ in 0..20 {
@@ -160,8 +177,9 @@ mod tests {
 
     #[test]
     fn peers_are_told_each_time_that_we_become_able_to_lead() {
-        let mut prober = Prober::default();
-        let told = [false, true, true, false, true].map(|can_lead| prober.note_can_lead(can_lead));
+        let (fixture, mut prober) = (Fixture::new(), Prober::default());
+        let told =
+            [false, true, true, false, true].map(|can_lead| prober.note_can_lead(&fixture.cx, can_lead));
         assert_eq!(told, [false, true, false, false, true]);
     }
 }

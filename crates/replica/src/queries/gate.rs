@@ -17,6 +17,8 @@ use crate::sync::Readiness;
 const SILENT_TURNS: u32 = 5;
 /// When a quorum's latest word is so many turns old, the node asks the validators where they are.
 const INQUIRY_TURNS: u32 = 2;
+/// A vast committee is asked a few seats at a time, and a lap takes so many turns. It is asked at once only if that falls a turn behind.
+const LAP_TURNS: u32 = 3;
 
 /// Whether answers that can go stale may be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,14 @@ pub(crate) struct GateInputs {
     pub view: (Epoch, View),
     /// Whether the committee is so large that it is asked only for the sake of a read.
     pub may_doze: bool,
+    /// Whether it is asked in laps.
+    pub is_vast: bool,
+}
+
+impl GateInputs {
+    fn inquiry_turns(&self) -> u32 {
+        if self.is_vast { LAP_TURNS + 1 } else { INQUIRY_TURNS }
+    }
 }
 
 /// Remembers what the gate must wait for.
@@ -145,7 +155,7 @@ impl GateKeeper {
 
     /// Whether the gate should be kept open. An inquiry that a read has begun goes on until it succeeds.
     fn is_wanted(&self, inputs: GateInputs) -> bool {
-        let is_recent = |at| inputs.now - at <= self.turn.saturating_mul(INQUIRY_TURNS);
+        let is_recent = |at| inputs.now - at <= self.turn.saturating_mul(inputs.inquiry_turns());
         !inputs.may_doze || self.lapsed_at.is_some() || self.read_at.is_some_and(is_recent)
     }
 
@@ -161,11 +171,17 @@ impl GateKeeper {
     /// Whether the validators should be asked where they are.
     pub fn needs_pings(&self, inputs: GateInputs) -> bool {
         let vouched_at = self.awaited.map_or(self.level_at, |(at, _)| at);
-        let is_old = inputs.committed_at - vouched_at > self.turn.saturating_mul(INQUIRY_TURNS);
+        let is_old = inputs.committed_at - vouched_at > self.turn.saturating_mul(inputs.inquiry_turns());
         inputs.readiness == Readiness::Readable
             && !self.is_silent(inputs)
             && self.is_wanted(inputs)
             && (is_old || self.has_lapsed(inputs))
+    }
+
+    /// How long a lap of pings should take, if the gate is to be kept open by laps.
+    pub fn lap(&self, inputs: GateInputs) -> Option<Duration> {
+        (inputs.is_vast && self.floor.is_some() && self.is_wanted(inputs))
+            .then(|| self.turn.saturating_mul(LAP_TURNS))
     }
 
     fn has_lapsed(&self, inputs: GateInputs) -> bool {
@@ -211,6 +227,7 @@ mod tests {
         least_turn: TURN,
         view: (Epoch(1), View(1)),
         may_doze: false,
+        is_vast: false,
     };
 
     fn step(keeper: &mut GateKeeper, inputs: GateInputs) -> Gate {

@@ -14,7 +14,12 @@ impl Replica {
         let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
         let Self { cx, peers, out, gate_keeper, inquiry, .. } = self;
         gate_keeper.update(inputs, || inquiry.level_at(cx, (view, inputs.known_position), peers, out));
-        let asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs), peers, out);
+        let mut asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs), peers, out);
+        if let Some(lap) = gate_keeper.lap(inputs)
+            && asked.is_empty()
+        {
+            asked = inquiry.poll_lap(cx, lap, peers, out);
+        }
         self.ping(asked);
     }
 

@@ -74,7 +74,10 @@ impl Replica {
             }
             _ if self.is_outdated() && !message.asks_for_the_past() => {}
             Some(epoch) if epoch > self.cx.epoch() => {
-                self.trust.on_later_epoch(&self.cx, from, &mut self.peers, &mut self.out);
+                // A vast committee's checkpoint is long, and one who has made it lacks only a signature that is on its way.
+                if !(self.cx.is_vast() && self.safety.signed_checkpoint().is_some()) {
+                    self.trust.on_later_epoch(&self.cx, from, &mut self.peers, &mut self.out);
+                }
                 if epoch == self.cx.epoch().next() {
                     self.epoch.keep_early(self.peers.flow(&from), from, message);
                 }
@@ -138,6 +141,10 @@ impl Replica {
                 self.participation.on_vote(&self.cx, &from, vote.vote_data.view, self.safety.view());
                 self.ordering.defer_vote(&self.cx, &self.peers, from, vote)
             }
+            Message::Sum(voted, signature) => {
+                self.order(|ordering, env| ordering.on_sum(env, from, (voted, signature)))
+            }
+            Message::Solicit(_, view) => self.order(|ordering, env| ordering.on_solicited(env, from, view)),
             Message::Certificate(ViewCertificate::Qc(qc)) => self.ordering.defer_qc(from, qc, &mut self.out),
             Message::Certificate(tc) => {
                 self.order(|ordering, env| ordering.on_certificate(env, Some(from), tc))?
@@ -172,6 +179,12 @@ impl Replica {
                 {
                     self.order(|ordering, env| ordering.accuse(env, seat, equivocation))?;
                 }
+            }
+            Message::CheckpointSum { quorum, commit_proof } => {
+                if !self.epoch.is_closing() {
+                    self.order(|ordering, env| ordering.learn_from(env, &commit_proof))?;
+                }
+                self.epoch.handover().on_sum(&self.cx, &self.peers, from, quorum);
             }
             Message::Checkpoints(page) => self.on_checkpoints(from, page)?,
 

@@ -158,7 +158,7 @@ impl Replica {
         let Some(parcel) = self.order(|ordering, env| ordering.publish(env, proposal)) else { return };
         let Lanes { store, named, repair, .. } = &mut self.lanes;
         let Some(names) = repair.take_names(&parcel.block.payload) else {
-            return parcel.send_to_all(&self.peers, &mut self.out);
+            return self.order(|ordering, env| ordering.send_block(env, parcel));
         };
         named
             .insert(self.cx.now, parcel.block.header(), names.clone(), store)

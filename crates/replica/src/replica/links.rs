@@ -1,11 +1,14 @@
 //! Links to peers: whom the node wants, by which name each goes, and the pings by which they learn where the others stand.
 
 use epochal_protocol::PublicKey;
+use rand::RngExt;
 
 use super::Replica;
 use crate::execution::ExecutorHandle;
 use crate::peers::{LinkChange, MAX_ROUND_TRIP, StandIns};
 use crate::{Message, PeerStatus};
+
+const PEERS_PER_HINT: u32 = 16;
 
 impl Replica {
     pub(super) fn change_links(&mut self, change: impl FnOnce(&mut StandIns) -> Vec<LinkChange>) {
@@ -20,7 +23,7 @@ impl Replica {
     fn on_connected(&mut self, peer: PublicKey) {
         self.claim_seat(vec![peer]);
         if !self.peers.is_measured(&peer) {
-            self.prober.on_new_peer(peer);
+            self.prober.on_new_peer(&self.cx, peer);
         }
         self.peers.on_connected(peer);
         self.pacemaker.on_connected(&self.cx, &peer);
@@ -86,7 +89,7 @@ impl Replica {
     }
 
     pub(super) fn probe_peers(&mut self) {
-        let can_lead_again = self.prober.note_can_lead(self.can_lead());
+        let can_lead_again = self.prober.note_can_lead(&self.cx, self.can_lead());
         if self.participation.note_whole(self.is_whole()) {
             self.out.send_all(self.peers.connected(), Message::Pong(None, self.peer_status()));
         } else if can_lead_again {
@@ -109,10 +112,12 @@ impl Replica {
         }
         let is_for_all = self.trust.wants_to_hear() && self.prober.take_round_for_all(&self.cx);
         self.ping(if is_for_all { self.peers.connected() } else { watched });
-        self.pacemaker.measure(&self.cx, &self.peers);
-        let shortest = self.peers.quorum_round_trip(&self.cx);
-        self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
-        self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);
+        if self.prober.take_measurement(&self.cx) {
+            self.pacemaker.measure(&self.cx, &self.peers);
+            let shortest = self.peers.quorum_round_trip(&self.cx);
+            self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
+            self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);
+        }
         self.hear_strangers();
         self.trust.let_doubt_lapse(&self.cx, &self.peers, &mut self.out);
     }
@@ -140,13 +145,20 @@ impl Replica {
         self.on_peer_status(from, status);
     }
 
+    /// A node that is behind pings hundreds of a vast committee, and a TC from each would keep it behind. So only a few answer.
+    fn is_to_hint(&mut self, peer: &PublicKey) -> bool {
+        !self.cx.is_vast()
+            || [self.cx.me, *peer].contains(&self.cx.leader(self.safety.view()))
+            || self.out.rng.random_ratio(1, PEERS_PER_HINT)
+    }
+
     /// A peer that is ahead is asked for its checkpoints, and one in an earlier view is sent the way into ours.
     /// In a stall the other validators are sent our last commit, since no later block will tell them of it.
     pub(super) fn on_peer_status(&mut self, peer: PublicKey, status: PeerStatus) {
         self.peers.on_status(&peer, status, self.cx.now);
         self.trust.on_peer_status(&self.cx, peer, status, &mut self.peers, &mut self.out);
         self.participation.set_whole(peer, status.is_whole && self.peers.is_connected(&peer));
-        if status.checkpoint == self.cx.committee.checkpoint() {
+        if status.checkpoint == self.cx.committee.checkpoint() && self.is_to_hint(&peer) {
             if status.view < self.safety.view() && self.peers.take_hint(&peer, self.cx.now) {
                 self.out.send(peer, Message::Certificate(self.safety.view_certificate().clone()));
             } else if let Some(qc) = self.safety.commit_qc()

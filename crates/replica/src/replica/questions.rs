@@ -58,6 +58,7 @@ impl Replica {
                 + 2 * Duration::from_millis(self.cx.tuning.timeout_ms),
             view: (self.cx.epoch(), self.safety.view()),
             may_doze: self.cx.is_large(),
+            is_vast: self.cx.is_vast(),
         }
     }
 

@@ -365,7 +365,7 @@ impl FaultPhase {
                 // Nor has any site enough seats for relays of its own.
                 let is_idle = |attack: &Attack| {
                     matches!(attack, Attack::FalseAge | Attack::Amplify | Attack::Stuff | Attack::Crowd)
-                        || matches!(attack, Attack::PackSite | Attack::InventSite)
+                        || matches!(attack, Attack::PackSite | Attack::InventSite | Attack::EverySite)
                         || (matches!(attack, Attack::HideBatches | Attack::FalseNames | Attack::LackBatches)
                             && !world.plan.tuning.lanes)
                 };

@@ -12,7 +12,7 @@ from .domains import frame, hash_as
 from .errors import Invalid
 from .operations import VotingKey
 
-_MAX_SEATS = 1024
+_MAX_SEATS = 1280
 _TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
 

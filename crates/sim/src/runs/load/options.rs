@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Parser;
 use epochal_replica::Tuning;
 use epochal_storage::Options;
-use epochal_workload::{Offer, Rudeness};
+use epochal_workload::{Concentration, Offer, Rudeness};
 
 use super::events::{Script, ScriptedEvent};
 use crate::{Costs, Hardware, HostSpec, LinkFaults, Plan, Population, RoundTrips, ms};
@@ -16,9 +16,12 @@ use crate::{Costs, Hardware, HostSpec, LinkFaults, Plan, Population, RoundTrips,
 #[derive(Parser, Clone, Debug)]
 pub struct Load {
     /// Founding validators
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1280))]
     validators: u16,
-    /// Their stakes, dealt in turn [default: the lab's, in which a sixth of them hold a third]
+    /// How uneven their stakes are
+    #[arg(long, value_enum, default_value_t = Concentration::Mild, conflicts_with = "stakes")]
+    concentration: Concentration,
+    /// Their stakes, dealt in turn
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u64).range(1..1 << 24))]
     stakes: Vec<u64>,
     /// Observers, dealt over the founders in turn, and numbered after them
@@ -131,7 +134,7 @@ impl Load {
     pub fn plan(&self) -> Plan {
         let validators = usize::from(self.validators);
         let stakes = match self.stakes.is_empty() {
-            true => lab_stakes(validators),
+            true => self.concentration.stakes(self.validators.into()),
             false => self.stakes.iter().copied().cycle().take(validators).collect(),
         };
         let accounts = self.accounts.max(self.offer.clients.into());
@@ -188,25 +191,4 @@ impl Load {
         events.sort_by_key(|event| event.at);
         events
     }
-}
-
-/// The largest fraction x of the validators hold x^0.613 of the stake, which for a sixth is a third, but nobody holds
-/// over 30%. Large and small alternate, so that each site holds about its share.
-fn lab_stakes(validators: usize) -> Vec<u64> {
-    const MEAN_STAKE: f64 = 1000.0;
-    if validators <= 3 {
-        return vec![MEAN_STAKE as u64; validators];
-    }
-    let count = validators as f64;
-    let share = |rank: usize| ((rank + 1) as f64 / count).powf(0.613) - (rank as f64 / count).powf(0.613);
-    let largest = share(0).min(0.3);
-    let handed_down = (share(0) - largest) / (count - 1.0);
-    let is_coprime =
-        |stride: &usize| (2..=*stride).all(|n| !stride.is_multiple_of(n) || !validators.is_multiple_of(n));
-    let stride = ((count * 0.618) as usize..).find(is_coprime).expect("one more than their number will do");
-    let stake = |validator: usize| match validator * stride % validators {
-        0 => largest,
-        rank => share(rank) + handed_down,
-    };
-    (0..validators).map(|validator| (stake(validator) * count * MEAN_STAKE).round() as u64).collect()
 }

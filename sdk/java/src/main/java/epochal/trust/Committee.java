@@ -33,7 +33,7 @@ import org.bouncycastle.math.ec.ECPoint;
  * draft-irtf-cfrg-bls-signature is composed here from its hash to the curve, subgroup check and pairing.
  */
 final class Committee {
-    private static final int MAX_SEATS = 1024;
+    private static final int MAX_SEATS = 1280;
     private static final String TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
     private static final ECCurve G1 = BLS12_381G1.createCurve();
 
@@ -54,7 +54,7 @@ final class Committee {
         checkpointDigest = seatedBy.digest();
         epoch = seatedBy.epoch() + 1;
         seats = seatedBy.next();
-        verifyThat(!seats.isEmpty() && seats.size() <= MAX_SEATS, "a committee has 1 to 1024 seats");
+        verifyThat(!seats.isEmpty() && seats.size() <= MAX_SEATS, "a committee has 1 to 1280 seats");
         var nodeKeys = new HashSet<Bytes>();
         long lastMember = -1;
         for (Seat seat : seats) {

@@ -1,0 +1,194 @@
+//! A vast committee adds up its votes by site, and sends nothing from all to all. These committees are told that they are vast.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochal_consensus::ViewCertificate;
+use epochal_replica::{Activity, Message, Tuning};
+use epochal_sim::{Attack, LinkFaults, MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const SEATS: usize = 60;
+const SITES: usize = 3;
+/// The rest, who are most by head count, hold under a tenth of the stake.
+const HEAVY_SEATS: usize = 24;
+const HOP: Duration = ms(10);
+const PACE: Duration = ms(80);
+
+fn vast() -> Verdict<World> {
+    let stake = |seat| match seat {
+        HEAVY_SEATS.. => 6,
+        _ if seat % SITES == 0 => 90,
+        _ => 105,
+    };
+    let mut world = running(Plan {
+        sites: SITES,
+        tuning: Tuning { vast_seats: 32, ..Tuning::default() },
+        link_faults: LinkFaults { jitter: Duration::ZERO, ..LinkFaults::delay_only(HOP) },
+        disk: Duration::ZERO,
+        job: Duration::ZERO,
+        load: None,
+        audit: 0,
+        ..Plan::calm(&Vec::from_iter((0..SEATS).map(stake)))
+    })?;
+    world.run_for(seconds(1))?;
+    Ok(world)
+}
+
+fn sent(world: &World, kind: &str) -> u64 {
+    world.messages_sent().get(kind).copied().unwrap_or(0)
+}
+
+/// The longest wait of some payments, one after another, at a validator that no test makes faulty.
+fn longest_wait(world: &mut World, payments: usize) -> Verdict<Duration> {
+    let mut longest = Duration::ZERO;
+    for _ in 0..payments {
+        let began = world.elapsed();
+        settle(world, Some(HEAVY_SEATS - 1))?;
+        longest = longest.max(world.elapsed() - began);
+    }
+    Ok(longest)
+}
+
+/// The same for the payments before, during and after a handover.
+fn longest_wait_in_a_handover(world: &mut World) -> Verdict<Duration> {
+    let (epoch, mut longest) = (world.history.epoch(), longest_wait(world, 20)?);
+    let called = world.elapsed();
+    world.call_close();
+    while world.history.epoch() == epoch {
+        longest = longest.max(longest_wait(world, 1)?);
+        assert!(world.elapsed() < called + seconds(15), "the epoch does not close");
+    }
+    Ok(longest.max(longest_wait(world, 10)?))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_handover_sends_no_message_from_every_seat_to_every_other() -> Verdict {
+    let mut world = vast()?;
+    let at_the_start = world.coverage.count("TimedOut");
+    let longest = longest_wait_in_a_handover(&mut world)?;
+    assert!(longest < 25 * HOP + 2 * PACE, "{longest:?}");
+    let each = |kind| (kind, sent(&world, kind) / SEATS as u64);
+    let each = BTreeMap::from(["Answer", "RollCall", "CheckpointShare", "CheckpointSum"].map(each));
+    assert!(each.values().sum::<u64>() < 16, "{each:?}");
+    assert_eq!((sent(&world, "Solicit"), world.coverage.count("TimedOut")), (0, at_the_start));
+    assert!(stakes(&world).iter().all(|&stake| stake > 0));
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn no_view_fails_and_the_epoch_closes_although_no_sum_ever_arrives() -> Verdict {
+    let mut world = vast()?;
+    let at_the_start = world.coverage.count("TimedOut");
+    world.lose_messages(Box::new(|_, _, message| {
+        matches!(message, Message::Sum(..) | Message::CheckpointSum { .. })
+    }));
+    let longest = longest_wait_in_a_handover(&mut world)?;
+    assert!(longest < seconds(2) && sent(&world, "Solicit") > 0, "{longest:?}");
+    // The checkpoint's collectors are alone in the next epoch for a while.
+    assert!(world.coverage.count("TimedOut") <= at_the_start + 2 * SITES as u64);
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_tc_that_no_collector_passes_on_comes_from_the_next_leader() -> Verdict {
+    let mut world = vast()?;
+    let at_the_start = world.coverage.count("TimedOut");
+    let committee = world.history.checkpoints()[0].checkpoint.next_committee().expect("it is genesis");
+    world.lose_messages(Box::new(move |from, _, message| {
+        matches!(message, Message::Certificate(ViewCertificate::Tc(tc))
+            if usize::from(committee.leader(tc.view.next()).0) != from)
+    }));
+    wait(&mut world, "another leads", |world| leader(world, 0) != HEAVY_SEATS - 1)?;
+    world.partition(&[leader(&world, 0)], false);
+    assert!(longest_wait(&mut world, 1)? < seconds(1));
+    assert!(world.coverage.count("TimedOut") <= at_the_start + SEATS as u64, "a second view failed");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn small_seats_that_vote_in_every_site_do_not_keep_the_sums_from_adding_up() -> Verdict {
+    let mut world = vast()?;
+    for liar in SEATS - 3..SEATS {
+        world.attack(liar, &[Attack::EverySite]);
+        // Every peer hears where a node is when the two connect.
+        world.partition(&[liar], true);
+        world.run_for(ms(100))?;
+        world.heal_network();
+    }
+    world.run_for(seconds(2))?;
+    let before = sent(&world, "Solicit");
+    assert!(longest_wait(&mut world, 30)? < 25 * HOP);
+    assert_eq!(sent(&world, "Solicit"), before);
+    Ok(())
+}
+
+fn withstands(faulty: &[MachineId]) -> Verdict {
+    let attacks = [Attack::Withhold, Attack::SpoilVotes, Attack::EverySite, Attack::PackSite, Attack::Censor];
+    for attack in attacks.map(Some).into_iter().chain([None]) {
+        let mut world = vast()?;
+        match attack {
+            Some(attack) => faulty.iter().for_each(|&liar| world.attack(liar, &[attack])),
+            None => world.partition(faulty, false),
+        }
+        let longest = longest_wait_in_a_handover(&mut world)?;
+        assert!(longest < seconds(2), "{attack:?}: {longest:?}");
+        assert!(world.machines().all(|id| faulty.contains(&id) || world.stake(id) > 0), "{attack:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn no_payment_waits_two_seconds_while_most_seats_by_head_count_lie_or_are_cut_off() -> Verdict {
+    withstands(&Vec::from_iter(HEAVY_SEATS..SEATS))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn no_payment_waits_two_seconds_while_a_site_with_three_tenths_of_the_stake_lies_or_is_cut_off() -> Verdict {
+    withstands(&Vec::from_iter((0..SEATS).step_by(SITES)))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn no_payment_waits_two_seconds_while_heavy_seats_of_every_site_lie_or_are_cut_off() -> Verdict {
+    withstands(&Vec::from_iter(0..8))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_member_whose_answer_no_leader_has_placed_is_summoned_and_keeps_its_seat() -> Verdict {
+    let (mut world, victim) = (vast()?, SEATS - 1);
+    world.lose_messages(Box::new(move |from, _, message| {
+        from == victim && matches!(message, Message::Answer(_))
+    }));
+    let next = world.history.epoch().next();
+    world.call_close();
+    wait(&mut world, "half have summoned it", |world| sent(world, "RollCall") > SEATS as u64 / 2)?;
+    world.heal_network();
+    wait_for_epoch(&mut world, next)?;
+    assert!(world.stake(victim) > 0);
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn every_seat_reads_as_voting_although_its_site_is_in_no_qc() -> Verdict {
+    let mut world = vast()?;
+    world.lose_messages(Box::new(|from, to, message| {
+        (from % SITES == 0 || to % SITES == 0) && matches!(message, Message::Sum(..))
+    }));
+    world.run_for(seconds(40))?;
+    for _ in 0..40 {
+        world.run_for(seconds(1))?;
+        let status = world.status(SEATS - 1).expect("running");
+        assert!(status.committee.iter().all(|seat| seat.activity == Activity::Voting));
+    }
+    Ok(())
+}
