@@ -179,6 +179,9 @@ a transfer's. The files and types that they name may have moved.
 | 1243 | [The SDK's time goes to cold memory, and small changes do not show](1243-where-the-sdks-time-goes.md) | |
 | 1380 | [A gateway signs under the store's lock](1380-one-key-one-request.md) | |
 | 1381 | [Where a gateway's time goes, and why it copies its events](1381-the-gateways-speed.md) | |
+| 1390 | [An ISO 20022 message is a tree of texts, checked by a library's types](1390-a-library-for-iso-20022.md) | |
+| 1391 | [ISO 20022 keeps no state of its own](1391-iso-20022-without-a-store.md) | |
+| 1392 | [The treasurer's page counts when it is asked](1392-the-treasurers-page.md) | |
 
 ## Signatures, memory and operations
 
@@ -652,6 +655,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 1230 | [Turns and places go by address](1230-turns-and-places-by-address.md) | Supersedes the fix of 906 |
 | 1231 | [The API pays by the message, so messages gather](1231-what-a-message-costs.md) | |
 | 1232 | [Cached keys stay; verifying once and cheaper queues do not, yet](1232-signatures-and-the-mempool.md) | |
+| 1393 | [A gateway's reader saw an event before its index](bugs/1393-an-event-before-its-index.md) | |
 
 ## Where the replaced designs are
 
