@@ -11,6 +11,7 @@ use crate::events::stream::Stream;
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::order::{Action, Kind, Money, Order, Payee, State};
 use crate::outbox::{Draft, Outbox, Terms};
+use crate::recovery::Trace;
 use crate::store::keys::{Key, Table};
 
 pub fn fingerprint(order: &Order) -> [u8; 32] {
@@ -66,11 +67,20 @@ impl Drafter<'_> {
                 sealed.await?
             }
         };
-        let terms = Terms { fingerprint: fingerprint(order), kind, transfer, currency };
+        let trace = match order.action {
+            _ if order.is_new => None,
+            Action::Message { .. } => None,
+            Action::Accept { hold } | Action::Reject { hold } => Some(Trace::Answer(kind, hold)),
+            Action::Pay { reference: None, .. } | Action::Hold { reference: None, .. } => {
+                Some(Trace::Key(reference))
+            }
+            _ => Some(Trace::of_terms(kind, transfer)),
+        };
+        let terms = Terms { fingerprint: fingerprint(order), kind, transfer, currency, trace };
         if let Action::Return { payment, .. } = order.action
             && self.outbox.stored(self.place).await?.is_none()
         {
-            Box::pin(self.prove(payment, terms)).await?;
+            Box::pin(self.prove(payment, Terms { trace: None, ..terms })).await?;
         }
         Ok(Draft { terms, operation, deadline: order.deadline })
     }

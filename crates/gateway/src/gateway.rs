@@ -256,7 +256,14 @@ impl Gateway {
         let (stream, until) = (&self.0.stream, Instant::now() + wait);
         let mut last = stream.last.subscribe();
         if after > *last.borrow() && after > self.last_cursor().await? {
-            return Err(Error::Invalid(format!("this gateway's store never gave the cursor {}", after.0)));
+            // A store that went back is still reading its events again.
+            self.catch_up().await?;
+            if after > self.last_cursor().await? {
+                return Err(Error::Invalid(format!(
+                    "this gateway's store never gave the cursor {}",
+                    after.0
+                )));
+            }
         }
         let mut page = stream.page(caller, None, after, limit).await?;
         while page.events.is_empty() {

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `store` | ordered keys and values, in a folder or in PostgreSQL |
 //! | `outbox` | idempotency keys and sequences: each order is signed, stored, and only then sent |
+//! | `recovery` | the requests that the ledger has and the store did not sign, which may be orders that it forgot |
 //! | `events` | the durable stream, copied from proved feeds |
 //! | `ledger` | proved facts that are kept in memory |
 //! | `drafting` | what a caller may order, and the operation that carries it out |
@@ -27,6 +28,7 @@ mod metrics;
 mod order;
 mod outbox;
 mod page;
+mod recovery;
 mod server;
 mod store;
 mod webhooks;

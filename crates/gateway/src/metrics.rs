@@ -9,6 +9,7 @@ use prometheus_client::registry::{Metric, Registry};
 pub struct Metrics {
     pub responses: Family<[(&'static str, u16); 1], Counter>,
     pub signed: Counter,
+    pub strays: Counter,
     pub commits: Counter,
     pub storing: Histogram,
     pub settling: Histogram,
@@ -30,6 +31,12 @@ impl Metrics {
         Self {
             responses: add(to, "responses", "Answers, by their HTTP status", Family::default()),
             signed: add(to, "signed", "Requests that were signed and stored", Counter::default()),
+            strays: add(
+                to,
+                "strays",
+                "Requests of this client that the store did not sign",
+                Counter::default(),
+            ),
             commits: add(to, "commits", "Group commits of orders", Counter::default()),
             storing: add(to, "storing_seconds", "The time to queue, sign and store an order", times()),
             settling: add(to, "settling_seconds", "The time from sending an order to its receipt", times()),

@@ -52,11 +52,14 @@ pub struct Order {
     pub details: Option<Vec<u8>>,
     /// From this time on, the ledger can only refuse it.
     pub deadline: Option<Time>,
+    /// The caller's word that it repeats nothing which the store has forgotten. This alone is no part of what the key stands for.
+    #[borsh(skip)]
+    pub is_new: bool,
 }
 
 impl From<Action> for Order {
     fn from(action: Action) -> Self {
-        Self { action, reason: None, details: None, deadline: None }
+        Self { action, reason: None, details: None, deadline: None, is_new: false }
     }
 }
 

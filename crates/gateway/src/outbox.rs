@@ -5,12 +5,12 @@
 //!
 //! - An order is looked up, signed and stored under one lock, and a request is sent only once the store has it.
 //! - A stored request is replaced only when a receipt shows that another request got its sequence.
+//! - Nothing is signed while the store may have forgotten an order, as [`Recovery`] tells.
 //!
 //! The sequences come from the store, in the same transaction, so a crash leaves no gap. Whichever gateway is up sends what is pending.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,14 +20,14 @@ use epochal_protocol::{
     Transfer, codec,
 };
 use futures_util::future::join_all;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
-use crate::ledger::TIMEOUT;
 use crate::metrics::Metrics;
 use crate::order::{Kind, Logged, State};
+use crate::recovery::{Recovery, Stray, Trace};
 use crate::store::keys::{Key, Lock, Table, Value, Writes, count};
 use crate::store::transactions::Store;
 
@@ -53,6 +53,8 @@ pub struct Terms {
     pub kind: Kind,
     pub transfer: Transfer,
     pub currency: Currency,
+    /// How to recognise it in the log, unless it may be signed whatever is there.
+    pub trace: Option<Trace>,
 }
 
 /// An order that is ready to be signed.
@@ -87,10 +89,7 @@ pub struct Outbox {
     metrics: Arc<Metrics>,
     placings: mpsc::Sender<(Placing, oneshot::Sender<Placed>)>,
     outcomes: mpsc::Sender<(Key, Signed)>,
-    /// Lower sequences may have been used, by another holder of the key if not by a gateway.
-    unused_from: AtomicU64,
-    /// Whether the ledger has been asked for that.
-    has_read_sequences: Mutex<bool>,
+    recovery: Recovery,
 }
 
 impl Outbox {
@@ -105,18 +104,8 @@ impl Outbox {
             (mpsc::channel(MAX_BATCH), mpsc::channel(64 * MAX_BATCH));
         let limit = if matches!(key, SigningKey::Local(_)) { MAX_BATCH } else { MAX_BATCH_IN_MODULE };
         let signer = Arc::new(Signer::new(client.network().id(), key, sender, Sequence(0)));
-        let (unused_from, has_read_sequences) = Default::default();
-        let outbox = Arc::new(Self {
-            store,
-            client,
-            sender,
-            signer,
-            metrics,
-            placings,
-            outcomes,
-            unused_from,
-            has_read_sequences,
-        });
+        let recovery = Recovery::new(store.clone(), client.clone(), sender, signer.clone(), metrics.clone());
+        let outbox = Arc::new(Self { store, client, sender, signer, metrics, placings, outcomes, recovery });
         tasks.spawn(outbox.clone().sign_in_groups(unsigned, limit));
         tasks.spawn(outbox.clone().write_outcomes(unwritten));
         tasks.spawn(outbox.clone().sweep());
@@ -136,7 +125,6 @@ impl Outbox {
             draft.deadline,
         );
         Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).map_err(|flaw| Error::Invalid(flaw.0))?;
-        self.read_sequences(None).await?;
         self.enqueue(Placing { key, draft, lost: None }).await
     }
 
@@ -149,21 +137,6 @@ impl Outbox {
         placed
     }
 
-    /// Asks the ledger which sequences are used: at first, and whenever one that seemed unused was `taken`.
-    async fn read_sequences(&self, taken: Option<Sequence>) -> Result<(), Error> {
-        let read = async {
-            let mut has_read = self.has_read_sequences.lock().await;
-            if !*has_read || taken.is_some_and(|taken| taken.0 >= self.unused_from.load(Ordering::Relaxed)) {
-                let used = Box::pin(self.client.sequences(self.sender, TIMEOUT)).await?;
-                self.unused_from.fetch_max(used.next.max(used.floor).0, Ordering::Relaxed);
-                *has_read = true;
-            }
-            Ok(())
-        };
-        let late = |_| Err(Error::Unavailable("no validator has said which sequences are used".into()));
-        tokio::time::timeout(2 * TIMEOUT, read).await.unwrap_or_else(late)
-    }
-
     /// Sends a stored order until it has an outcome.
     pub async fn settle(&self, key: Key, mut signed: Signed, timeout: Duration) -> Placed {
         let began = Instant::now();
@@ -172,7 +145,8 @@ impl Outbox {
                 match self.client.submit(&signed.request, timeout.saturating_sub(began.elapsed())).await {
                     Ok(receipt) => state_of(&receipt),
                     Err(epochal_client::Error::CalledOff(void)) => State::CalledOff(logged(&void)),
-                    Err(epochal_client::Error::SequenceTaken(_)) => {
+                    Err(epochal_client::Error::SequenceTaken(taker)) => {
+                        Box::pin(self.recovery.on_taken(&taker)).await?;
                         signed = Box::pin(self.sign_again(key.clone(), signed)).await?;
                         continue;
                     }
@@ -186,7 +160,6 @@ impl Outbox {
     }
 
     async fn sign_again(&self, key: Key, Signed { terms, request, .. }: Signed) -> Placed {
-        self.read_sequences(Some(request.id().sequence)).await?;
         let operation = match request.details() {
             Some(details) => request.operation().with(*details),
             None => request.operation(),
@@ -217,20 +190,39 @@ impl Outbox {
     async fn sign_and_store(&self, placings: Vec<Placing>) -> Result<Vec<Placed>, Error> {
         let (keys, counter) =
             (Vec::from_iter(placings.iter().map(|it| it.key.clone())), Table::NextSequence.key(&[]));
-        let transaction = self.store.begin(Lock::Signing).await?;
-        let mut stored = transaction.get_many(keys.iter().chain([&counter]).cloned().collect()).await?;
-        let first = count(stored.pop().flatten())?.max(self.unused_from.load(Ordering::Relaxed));
+        let traces = Vec::from_iter(placings.iter().filter_map(|it| it.draft.terms.trace.map(Trace::key)));
+        let (transaction, mut stored, first) = loop {
+            let transaction = self.store.begin(Lock::Signing).await?;
+            let mut stored =
+                transaction.get_many(keys.iter().chain(&traces).chain([&counter]).cloned().collect()).await?;
+            let first = count(stored.pop().flatten())?;
+            if self.recovery.is_complete(first) {
+                break (transaction, stored, first);
+            }
+            // The other gateways must not wait while this one asks the ledger.
+            drop(transaction);
+            self.recovery.catch_up().await?;
+        };
+        let mut strays = stored.split_off(keys.len()).into_iter();
 
         let (mut placed, mut unsigned, mut writes) = (HashMap::new(), Vec::new(), Writes::new());
         for (Placing { key, draft, lost }, stored) in placings.into_iter().zip(stored) {
             let is_lost = |earlier: &Signed| lost.as_ref() == Some(&earlier.request);
+            let stray = draft.terms.trace.and_then(|_| strays.next().flatten());
             match stored.map(|bytes| codec::decode(&bytes).map_err(Error::from)) {
-                Some(earlier) if !earlier.as_ref().is_ok_and(is_lost) => _ = placed.insert(key, earlier),
+                Some(earlier) if !earlier.as_ref().is_ok_and(is_lost) => {
+                    _ = placed.entry(key).or_insert(earlier)
+                }
                 // The same key may come several times in one group.
-                _ if writes.insert(key.clone(), None).is_some() => {}
+                _ if writes.contains_key(&key) => {}
                 _ => {
                     writes.extend(lost.map(|lost| (Table::Pending.at(lost.id().sequence.0), None)));
-                    unsigned.push((key, Sequence(first + unsigned.len() as u64), draft));
+                    let adopted = stray.map(|bytes| codec::decode::<Stray>(&bytes)?.adopt(draft.terms));
+                    writes.insert(key.clone(), adopted.iter().flatten().next().map(codec::encode));
+                    match adopted {
+                        Some(adopted) => _ = placed.insert(key, adopted),
+                        None => unsigned.push((key, Sequence(first + unsigned.len() as u64), draft)),
+                    }
                 }
             }
         }
@@ -242,6 +234,7 @@ impl Outbox {
         }
         writes.insert(counter, Some(codec::encode(&(first + count))));
         transaction.commit(writes).await?;
+        self.recovery.has_given_out(first + count);
         self.metrics.commits.inc();
         self.metrics.signed.inc_by(count);
         Ok(keys.iter().map(|key| placed[key].clone()).collect())
@@ -321,7 +314,7 @@ fn logged(receipt: &VerifiedReceipt) -> Logged {
     Logged { position: receipt.entry.position, time: receipt.entry.time, hold }
 }
 
-fn state_of(receipt: &VerifiedReceipt) -> State {
+pub fn state_of(receipt: &VerifiedReceipt) -> State {
     match receipt.is_done() {
         true => State::Done(logged(receipt)),
         // Only a payment's proof that the log has outgrown is neither done nor refused.

@@ -1,14 +1,16 @@
 //! Copies the feeds of the clients that own the callers' accounts into the store.
 //!
 //! A feed's position is written with its events, under one lock. So each event is stored once and in order, however many gateways copy it.
+//! The feeds are merged in the order of the log, so a store that is built again gives each event the same cursor.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::{Feed, FeedItem};
 use epochal_protocol::{AccountId, ClientId, MovementKind, Notice, Position, codec};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -39,6 +41,21 @@ pub struct Copier {
     pub accounts: BTreeSet<AccountId>,
 }
 
+/// One client's feed, and what has been read of it but not stored.
+struct Source {
+    feed: Feed,
+    /// The position before which the store has all its events.
+    from: Position,
+    events: Vec<Event>,
+}
+
+impl Source {
+    /// How many of the events lie at or before a position.
+    fn ready(&self, through: Position) -> usize {
+        self.events.partition_point(|event| event.position <= through)
+    }
+}
+
 impl Copier {
     pub async fn run(self) {
         let (asked, answers) = watch::channel(None);
@@ -59,14 +76,14 @@ impl Copier {
 
     /// `asked` tells when every endpoint was last asked how far the log had come.
     async fn copy_rounds(mut self, mut asked: watch::Receiver<Option<Instant>>) {
-        let (mut feeds, mut busy_until) = (BTreeMap::new(), Instant::now());
+        let (mut sources, mut busy_until) = (BTreeMap::new(), Instant::now());
         loop {
             let (as_of, last) = (*asked.borrow_and_update(), *self.stream.last.borrow());
-            if let Err(error) = self.round(&mut feeds).await {
+            if let Err(error) = self.round(&mut sources).await {
                 tracing::warn!(%error, "cannot read new events");
                 self.stream.progress.send_modify(|progress| progress.failure = Some(error));
                 // A feed may have gone past events that were not stored.
-                feeds.clear();
+                sources.clear();
                 sleep(FAILURE_GAP).await;
                 continue;
             }
@@ -84,7 +101,7 @@ impl Copier {
     }
 
     /// Copies each feed at least as far as the client has seen the log come.
-    async fn round(&mut self, feeds: &mut BTreeMap<ClientId, Feed>) -> Result<(), Error> {
+    async fn round(&mut self, sources: &mut BTreeMap<ClientId, Source>) -> Result<(), Error> {
         let found = join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await;
         for (account, found) in self.accounts.clone().into_iter().zip(found) {
             if let Some((owner, _)) = found? {
@@ -92,32 +109,47 @@ impl Copier {
                 self.accounts.remove(&account);
             }
         }
+        let known = *self.stream.last.borrow();
+        let stored = Cursor(count(self.stream.store.get(Table::LastCursor.key(&[])).await?)?);
+        self.stream.last.send_if_modified(|last| std::mem::replace(last, stored) != stored);
+        if stored < known {
+            return Err(gone_back());
+        }
         for &owner in &self.owners {
-            if let std::collections::btree_map::Entry::Vacant(place) = feeds.entry(owner) {
+            if let Entry::Vacant(place) = sources.entry(owner) {
                 let from = count(self.stream.store.get(Table::Feeds.at(owner.0.into())).await?)?;
-                place.insert(self.ledger.client().feed(owner, Position(from)));
+                place.insert(self.source(owner, Position(from)));
             }
         }
-        join_all(feeds.iter_mut().map(|(&owner, feed)| self.copy(owner, feed))).await.into_iter().collect()
-    }
-
-    async fn copy(&self, owner: ClientId, feed: &mut Feed) -> Result<(), Error> {
-        let (mut from, mut events, goal) = (feed.position(), Vec::new(), self.ledger.client().seen());
+        let goal = self.ledger.client().seen();
+        let mut due = Vec::from_iter(sources.iter_mut());
         loop {
-            for notice in feed.next_page(TIMEOUT).await? {
-                self.add_events(owner, &notice, &mut events).await?;
+            try_join_all(due.into_iter().map(|(&owner, source)| self.read_page(owner, source))).await?;
+            let through = sources.values().map(|source| source.feed.through()).min().unwrap_or(goal);
+            let ready: usize = sources.values().map(|source| source.ready(through)).sum();
+            if ready >= MAX_BATCH || (through >= goal && ready > 0) {
+                self.commit(sources, through).await?;
             }
-            let is_done = feed.through() >= goal;
-            if events.len() >= MAX_BATCH || (is_done && !events.is_empty()) {
-                from = self.commit(owner, from..feed.position(), std::mem::take(&mut events)).await?;
-                if from > feed.position() {
-                    *feed = self.ledger.client().feed(owner, from);
-                }
-            }
-            if is_done {
+            if through >= goal {
                 return Ok(());
             }
+            // A feed that is ahead of the others waits for them, which bounds the events in memory.
+            due = Vec::from_iter(sources.iter_mut());
+            due.retain(|(_, source)| {
+                source.feed.through() < goal && source.ready(through) == source.events.len()
+            });
         }
+    }
+
+    fn source(&self, owner: ClientId, from: Position) -> Source {
+        Source { feed: self.ledger.client().feed(owner, from), from, events: Vec::new() }
+    }
+
+    async fn read_page(&self, owner: ClientId, source: &mut Source) -> Result<(), Error> {
+        for notice in source.feed.next_page(TIMEOUT).await? {
+            self.add_events(owner, &notice, &mut source.events).await?;
+        }
+        Ok(())
     }
 
     async fn add_events(
@@ -147,36 +179,50 @@ impl Copier {
         Ok(())
     }
 
-    /// Stores the events of these positions, but for those that another gateway has. Returns where the stored feed now ends.
-    async fn commit(
-        &self,
-        owner: ClientId,
-        read: std::ops::Range<Position>,
-        events: Vec<Event>,
-    ) -> Result<Position, Error> {
-        let (feed_key, cursor_key) = (Table::Feeds.at(owner.0.into()), Table::LastCursor.key(&[]));
+    /// Stores the events through a position that every feed has reached, but for those that another gateway has stored.
+    async fn commit(&self, sources: &mut BTreeMap<ClientId, Source>, through: Position) -> Result<(), Error> {
+        let cursor_key = Table::LastCursor.key(&[]);
+        let feed_keys = Vec::from_iter(sources.keys().map(|owner| Table::Feeds.at(owner.0.into())));
         let transaction = self.stream.store.begin(Lock::Events).await?;
-        let mut stored = transaction.get_many(vec![cursor_key.clone(), feed_key.clone()]).await?;
-        let copied_before = Position(count(stored.pop().flatten())?);
-        let (mut last, mut writes) = (Cursor(count(stored.pop().flatten())?), Writes::new());
-        if copied_before < read.start {
-            return Err(Error::Unavailable("the store has lost events that it had confirmed".into()));
+        let mut stored =
+            transaction.get_many(feed_keys.iter().chain([&cursor_key]).cloned().collect()).await?;
+        let (mut last, mut writes, mut events) =
+            (Cursor(count(stored.pop().flatten())?), Writes::new(), Vec::new());
+        for ((&owner, source), (key, stored)) in sources.iter_mut().zip(feed_keys.into_iter().zip(stored)) {
+            let copied_before = Position(count(stored)?);
+            if copied_before < source.from {
+                return Err(gone_back());
+            }
+            source.from = copied_before;
+            for event in
+                source.events.drain(..source.ready(through)).filter(|it| it.position >= copied_before)
+            {
+                source.from = event.position.next();
+                events.push(event);
+            }
+            if source.from > copied_before {
+                writes.insert(key, Some(codec::encode(&source.from)));
+            } else if copied_before > source.feed.position() {
+                *source = self.source(owner, copied_before);
+            }
         }
-        for event in events.into_iter().filter(|event| event.position >= copied_before) {
+        events.sort_by_key(|event| event.position);
+        for event in events {
             last.0 += 1;
             write(&Event { cursor: last, ..event }, &mut writes);
         }
-        if read.end > copied_before {
-            writes.extend([
-                (feed_key, Some(codec::encode(&read.end))),
-                (cursor_key, Some(codec::encode(&last))),
-            ]);
+        if !writes.is_empty() {
+            writes.insert(cursor_key, Some(codec::encode(&last)));
         }
         transaction.commit(writes).await?;
         self.stream.last.send_modify(|known| *known = last.max(*known));
         self.metrics.cursor.set(last.0 as i64);
-        Ok(read.end.max(copied_before))
+        Ok(())
     }
+}
+
+fn gone_back() -> Error {
+    Error::Unavailable("the store has lost events that it had confirmed".into())
 }
 
 /// Adds an event and its rows in the indexes.

@@ -252,6 +252,8 @@ pub struct Patience {
     wait: Option<u32>,
     /// Whether an outcome should bring its receipt.
     receipt: Option<bool>,
+    /// After `in_doubt`, your word that this order is not the earlier one that it resembles. Never set it by default.
+    new: Option<bool>,
 }
 
 impl Patience {
@@ -295,6 +297,7 @@ impl FromRequestParts<Gateway> for Call {
 
 impl Call {
     async fn submit(self, order: order::Order) -> Result<Answer, Error> {
+        let order = order::Order { is_new: self.patience.new == Some(true), ..order };
         let (wait, wants_receipt) = self.patience.read()?;
         let status = self.gateway.submit(&self.caller, &self.key.0, &order, wait).await?;
         Answer::new(&self.gateway, status, wants_receipt).await

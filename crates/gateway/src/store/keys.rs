@@ -24,6 +24,8 @@ pub enum Table {
     Proofs = b'x',
     /// A sequence that has no outcome yet, to its key in `Orders` or `Proofs`.
     Pending = b'p',
+    /// A trace, to the first request with it that the log has and the store did not sign.
+    Strays = b't',
     /// The cursor of the last event.
     LastCursor = b'c',
     /// A client, to the position from which its feed has yet to be copied.

@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,6 +24,7 @@ const OPTIONS: &str = "-c idle_in_transaction_session_timeout=5s -c tcp_user_tim
 
 const CREATE: &str =
     "CREATE TABLE IF NOT EXISTS epochal_gateway (key bytea PRIMARY KEY, value bytea NOT NULL)";
+const STARTED: &str = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint";
 const GET: &str = "SELECT (SELECT value FROM epochal_gateway WHERE key = wanted) \
                    FROM unnest($1::bytea[]) WITH ORDINALITY AS keys (wanted, nth) ORDER BY nth";
 const SCAN: &str =
@@ -32,7 +34,10 @@ const WRITE: &str = "WITH deleted AS (DELETE FROM epochal_gateway WHERE key = AN
                      ON CONFLICT (key) DO UPDATE SET value = excluded.value";
 
 #[derive(Clone)]
-pub struct Postgres(Pool);
+pub struct Postgres {
+    pool: Pool,
+    started: Arc<AtomicU64>,
+}
 
 /// A connection that is closed unless it is released, since after a failure it may be stuck, or within a transaction.
 pub struct Connection(Option<Object>);
@@ -54,7 +59,8 @@ impl Postgres {
         .with_root_certificates(roots)
         .with_no_client_auth();
         let manager = Manager::new(config, MakeRustlsConnect::new(tls));
-        let store = Self(Pool::builder(manager).max_size(CONNECTIONS).build()?);
+        let store =
+            Self { pool: Pool::builder(manager).max_size(CONNECTIONS).build()?, started: Arc::default() };
 
         let transaction = store.begin(Lock::Records).await?;
         transaction.batch_execute(CREATE).await?;
@@ -63,7 +69,17 @@ impl Postgres {
     }
 
     async fn connect(&self) -> Result<Connection> {
-        Ok(Connection(Some(self.0.get().await?)))
+        let connection = Connection(Some(self.pool.get().await?));
+        if Object::metrics(&connection).recycle_count == 0 {
+            let started: i64 = connection.query_one(STARTED, &[]).await?.try_get(0)?;
+            self.started.store(started.unsigned_abs(), Ordering::Relaxed);
+        }
+        Ok(connection)
+    }
+
+    /// When the server of the newest connection started. A failover or a restore changes that.
+    pub fn started(&self) -> u64 {
+        self.started.load(Ordering::Relaxed)
     }
 
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {

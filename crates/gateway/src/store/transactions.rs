@@ -58,6 +58,14 @@ impl Store {
         Ok(store)
     }
 
+    /// A number above 0 that changes whenever the store may have gone back while this process ran. A transaction brings it up to date.
+    pub fn incarnation(&self) -> u64 {
+        match self {
+            Self::Embedded(_) => 1,
+            Self::Postgres(store) => store.started(),
+        }
+    }
+
     pub async fn get(&self, key: Key) -> Result<Option<Value>, Error> {
         Ok(self.get_many(vec![key]).await?.pop().flatten())
     }

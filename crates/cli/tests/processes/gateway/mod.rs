@@ -8,3 +8,4 @@ mod iso20022;
 mod kills;
 mod orders;
 mod postgres;
+mod restores;

@@ -70,6 +70,13 @@ impl Postgres {
         }
     }
 
+    /// Crashes it, and starts it again once a script has worked on its folder `data`.
+    pub fn restart_after(&mut self, script: &str) {
+        self.crash();
+        crate::shell::succeeds(crate::shell::shell(self.folder.path(), script));
+        self.start();
+    }
+
     pub fn setting(&self) -> String {
         format!("store = 'postgres://bank@{}:{PORT}/postgres'", self.host)
     }
