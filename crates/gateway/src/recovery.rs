@@ -12,8 +12,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::{Client, Signer, VerifiedReceipt};
 use epochal_protocol::{
-    AccountId, ClientId, HoldId, Operation, PaymentId, Position, Reference, Request, RequestId, Sender,
-    Sequence, Transfer, codec,
+    AccountId, ClientId, HoldId, Operation, PaymentId, Position, Reference, Refusal, Request, RequestId,
+    Sender, Sequence, Transfer, codec,
 };
 use futures_util::future::try_join_all;
 use tokio::time::{sleep, timeout};
@@ -36,7 +36,7 @@ const GRACE: Duration = Duration::from_secs(2);
 pub enum Trace {
     /// A reference that follows from the idempotency key.
     Key(Reference),
-    /// The answer that ended a hold.
+    /// An answer to a hold.
     Answer(Kind, HoldId),
     /// The payer, the amount and the reference, which two orders may share. The payee is left out, since a BIC's account can change.
     Terms(Kind, AccountId, u64, Reference),
@@ -47,7 +47,7 @@ impl Trace {
         Self::Terms(kind, transfer.from, transfer.amount, transfer.reference)
     }
 
-    /// Where the first stray with this trace is stored.
+    /// Where a stray with this trace is stored.
     pub fn key(self) -> Key {
         Table::Strays.key(&[&codec::encode(&self)])
     }
@@ -71,18 +71,25 @@ impl Stray {
     }
 
     fn traces(&self) -> Vec<Trace> {
-        match (self.payment(), self.request.operation(), self.state) {
-            (Some((kind, paid)), ..) => vec![Trace::Key(paid.reference), Trace::of_terms(kind, paid)],
-            (_, Operation::Accept { hold, .. }, State::Done(_)) => vec![Trace::Answer(Kind::Accept, hold)],
-            (_, Operation::Reject { hold }, State::Done(_)) => vec![Trace::Answer(Kind::Reject, hold)],
+        match (self.payment(), self.request.operation()) {
+            (Some((kind, paid)), _) => vec![Trace::Key(paid.reference), Trace::of_terms(kind, paid)],
+            (_, Operation::Accept { hold, .. }) => vec![Trace::Answer(Kind::Accept, hold)],
+            (_, Operation::Reject { hold }) => vec![Trace::Answer(Kind::Reject, hold)],
             _ => Vec::new(),
         }
     }
 
-    /// Gives an order with its trace its outcome, if it is certain to be that order.
+    /// Gives an order with its trace its outcome, if it is that order, or the same answer to a hold that has ended.
     pub fn adopt(self, terms: Terms) -> Result<Signed, Error> {
-        let is_same = self.payment() == Some((terms.kind, terms.transfer));
-        if let (Some(Trace::Answer(..)), _) | (Some(Trace::Key(_)), true) = (terms.trace, is_same) {
+        let is_certain = match (terms.trace, self.state) {
+            (Some(Trace::Key(_)), _) => self.payment() == Some((terms.kind, terms.transfer)),
+            (Some(Trace::Answer(..)), State::Done(_)) => true,
+            (Some(Trace::Answer(..)), State::Refused(_, why)) => {
+                matches!(why, Refusal::HoldResolved | Refusal::HoldExpired)
+            }
+            _ => false,
+        };
+        if is_certain {
             return Ok(Signed { terms, request: self.request, state: self.state });
         }
         let id =
@@ -186,19 +193,26 @@ impl Recovery {
 
     /// Stores these strays, and moves the counter to the end of `sequences` if it lies among them.
     async fn record(&self, sequences: Range<u64>, receipts: &[VerifiedReceipt]) -> Result<(), Error> {
-        let (mut rows, counter) = (Writes::new(), Table::NextSequence.key(&[]));
+        let (mut writes, mut if_absent, counter) =
+            (Writes::new(), Writes::new(), Table::NextSequence.key(&[]));
         for receipt in receipts {
             let (request, _) = receipt.entry.request().expect("a sequence's entry is a request");
             let stray = Stray { request: request.clone(), state: state_of(receipt) };
             for trace in stray.traces() {
-                rows.entry(trace.key()).or_insert_with(|| Some(codec::encode(&stray)));
+                // A key's request is the first with its reference. Of several attempts, a caller must hear of one that paid.
+                if matches!(stray.state, State::Done(_)) && !matches!(trace, Trace::Key(_)) {
+                    writes.insert(trace.key(), Some(codec::encode(&stray)));
+                } else {
+                    if_absent.entry(trace.key()).or_insert_with(|| Some(codec::encode(&stray)));
+                }
             }
         }
         let transaction = self.store.begin(Lock::Signing).await?;
-        let mut stored = transaction.get_many(rows.keys().chain([&counter]).cloned().collect()).await?;
+        let mut stored = transaction.get_many(if_absent.keys().chain([&counter]).cloned().collect()).await?;
         let has_reached = sequences.contains(&count(stored.pop().flatten())?);
-        let new = rows.into_iter().zip(stored).filter_map(|(row, earlier)| earlier.is_none().then_some(row));
-        let mut writes = Writes::from_iter(new);
+        for ((key, stray), _) in if_absent.into_iter().zip(stored).filter(|(_, earlier)| earlier.is_none()) {
+            writes.entry(key).or_insert(stray);
+        }
         if has_reached {
             writes.insert(counter, Some(codec::encode(&sequences.end)));
         }

@@ -24,7 +24,7 @@ pub enum Table {
     Proofs = b'x',
     /// A sequence that has no outcome yet, to its key in `Orders` or `Proofs`.
     Pending = b'p',
-    /// A trace, to the first request with it that the log has and the store did not sign.
+    /// A trace, to a request with it that the log has and the store did not sign.
     Strays = b't',
     /// The cursor of the last event.
     LastCursor = b'c',

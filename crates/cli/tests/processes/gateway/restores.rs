@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::harness::{BICS, Banks, payment, text, with};
 use super::postgres::Postgres;
-use crate::command::{eventually, fails, succeeds};
+use crate::command::{self, eventually, succeeds};
 use crate::shell;
 
 fn run(banks: &Banks, script: &str) {
@@ -72,22 +72,50 @@ fn an_order_that_may_repeat_a_forgotten_one_waits_for_its_callers_word() {
 }
 
 #[test]
-fn a_forgotten_request_that_is_still_on_its_way_cannot_settle_beside_its_repetition() {
+fn a_forgotten_refusal_is_not_tried_again_and_hides_no_attempt_that_paid() {
     let banks = Banks::start();
-    let next =
-        banks.gateway(0).api().post(200, "/v1/payments", "first", &payment("4", "5", "1.00"))["sequence"]
-            .as_u64()
-            .unwrap()
-            + 1;
-    let pay = format!("transfer --from 2 --to 10 --amount 1.00 --reference {}", uetr(1));
-    succeeds(banks.path(), &format!("{pay} --sequence {next} --sign-to late.json"));
-    succeeds(banks.path(), &format!("void client:0 {} --key localnet/client.key", next + 1));
+    let mut gateway =
+        banks.gateway_with(0, &format!("store = 'store-0'\n{}", banks.caller("both", "clients = [0, 1]")));
+    let (api, body) =
+        (gateway.as_caller("both"), with(payment("2", "3", "15000.00"), json!({ "reference": uetr(1) })));
+    api.post(402, "/v1/payments", "first", &body);
+    api.post(200, "/v1/payments", "funding", &payment("4", "2", "9000.00"));
+    api.post(200, "/v1/payments", "second", &body);
+    let held = api.post(200, "/v1/holds", "hold", &with(payment("2", "10", "1"), json!({ "seconds": 600 })));
+    let accept = format!("/v1/holds/{}/accept", text(&held["hold"]));
+    assert_eq!(api.post(402, &accept, "accept", &json!({}))["refusal"], "not_payee");
+    gateway.kill();
+    fs::remove_dir_all(banks.path().join("store-0")).unwrap();
+    gateway.start();
+    assert!(text(&api.post(409, &accept, "accept", &json!({}))["message"]).contains("refused"));
+    assert!(text(&api.post(409, "/v1/payments", "second", &body)["message"]).contains("carried out"));
+}
 
-    let gateway = banks.gateway(0);
+/// Repeats an order whose first request, one sequence beyond the next, comes only afterwards. Returns the cents that were paid.
+fn paid_with_a_late_request(is_overtaken: bool) -> u64 {
+    let banks = Banks::start();
+    let first = banks.gateway(0).api().post(200, "/v1/payments", "first", &payment("4", "5", "1.00"));
+    let late = first["sequence"].as_u64().unwrap() + 2;
+    let pay = format!("transfer --from 2 --to 10 --amount 1.00 --reference {}", uetr(1));
+    succeeds(banks.path(), &format!("{pay} --sequence {late} --sign-to late.json"));
+    if is_overtaken {
+        succeeds(banks.path(), &format!("void client:0 {} --key localnet/client.key", late + 1));
+    }
     let body = with(payment("2", "10", "1.00"), json!({ "reference": uetr(1) }));
-    gateway.api().post(200, "/v1/payments", "repeated", &body);
-    fails(banks.path(), "submit late.json", 1, "called off");
-    assert_eq!(banks.balance(10), 1_000_100);
+    banks.gateway(0).api().post(200, "/v1/payments", "repeated", &body);
+    command::run(banks.path(), "submit late.json");
+    banks.balance(10) - 1_000_000
+}
+
+#[test]
+fn a_forgotten_request_that_a_later_one_overtook_cannot_settle_beside_its_repetition() {
+    assert_eq!(paid_with_a_late_request(true), 100);
+}
+
+#[test]
+#[epochal_known_bug::known_bug("G30", fails_with = "it was paid twice")]
+fn a_forgotten_request_of_which_the_ledger_shows_no_sign_cannot_settle_beside_its_repetition() {
+    assert_eq!(paid_with_a_late_request(false), 100, "it was paid twice");
 }
 
 #[test]
