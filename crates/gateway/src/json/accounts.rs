@@ -98,7 +98,10 @@ pub struct Period {
 impl Period {
     pub fn read(&self) -> Result<(Mark, Option<Time>, Option<Time>), Error> {
         let mark = optional("mark", &self.mark, str::parse)?.unwrap_or_default();
-        Ok((mark, optional("since", &self.since, parse_time)?, optional("until", &self.until, parse_time)?))
+        // In a URL, the plus sign of an offset reads as a space unless it was escaped.
+        let time =
+            |text: &str| parse_time(text).or_else(|why| parse_time(&text.replace(' ', "+")).or(Err(why)));
+        Ok((mark, optional("since", &self.since, time)?, optional("until", &self.until, time)?))
     }
 }
 

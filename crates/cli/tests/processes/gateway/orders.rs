@@ -90,6 +90,10 @@ fn two_banks_hold_accept_reject_and_return_and_their_statements_agree() {
     let changes = column(statement["lines"].as_array().unwrap(), "change");
     assert_eq!(changes, ["-50.00", "-7.00", "0.00", "7.00", "30.00", "0.00", "-1.00", "1.00"]);
     assert_eq!(statement["closing"], "9980.00");
+    assert_eq!(
+        payer.get(200, "/v1/accounts/2/statement?since=2020-01-01T00:00:00+01:00")["lines"],
+        statement["lines"]
+    );
     let later = payer.get(200, &format!("/v1/accounts/2/statement?mark={}", text(&statement["mark"])));
     assert_eq!((&later["opening"], &later["lines"]), (&statement["closing"], &json!([])));
     assert_eq!(payee.get(200, "/v1/accounts")["accounts"][0]["balance"], "10020.00");
