@@ -32,6 +32,8 @@ use crate::store::keys::{Key, Table, count};
 use crate::store::records::Records;
 use crate::store::transactions::Store;
 
+/// A key that begins with this belongs to all the callers. No HTTP header can hold it.
+pub(crate) const SHARED: char = '\0';
 const MAX_KEY_BYTES: usize = 255;
 /// How long an order's caller is still kept waiting once the gateway is stopping.
 const LAST_WAIT: Duration = Duration::from_secs(2);
@@ -177,7 +179,7 @@ impl Gateway {
         let signed = match draft {
             Ok(draft) => outbox.place(place.clone(), draft).await?,
             // The order may have been sound when it was first given, and an error would then say that it was never sent.
-            Err(error) => outbox.stored(&place).await?.ok_or(error)?,
+            Err(error) => self.stored(caller, key, &place).await?.ok_or(error)?,
         };
         if signed.terms.fingerprint != fingerprint(order) {
             return Err(Error::KeyReused);
@@ -188,8 +190,17 @@ impl Gateway {
     /// How the order with this key stands, if one has been stored. It waits as [`Self::submit`] does.
     pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
         let place = place_of(caller, key)?;
-        let Some(signed) = self.0.outbox.stored(&place).await? else { return Ok(None) };
+        let Some(signed) = self.stored(caller, key, &place).await? else { return Ok(None) };
         Ok(Some(self.await_outcome(key, place, signed, wait).await))
+    }
+
+    /// An order under a shared key is shown only to those who reach the account that it pays from.
+    async fn stored(&self, caller: &Caller, key: &str, place: &Key) -> Result<Option<Signed>, Error> {
+        let Some(signed) = self.0.outbox.stored(place).await? else { return Ok(None) };
+        let from = signed.terms.transfer.from;
+        let is_shown = !key.starts_with(SHARED)
+            || self.ledger().account(from).await?.is_some_and(|(owner, _)| caller.reaches(from, owner));
+        Ok(is_shown.then_some(signed))
     }
 
     async fn await_outcome(&self, key: &str, place: Key, mut signed: Signed, wait: Duration) -> Status {
@@ -407,10 +418,11 @@ impl Gateway {
     }
 }
 
-/// Where the order with a caller's idempotency key is stored. No name has a zero byte, so no two callers share a place.
+/// Where the order with a caller's idempotency key is stored. No name has a zero byte, so only a shared key has one place for two callers.
 fn place_of(caller: &Caller, key: &str) -> Result<Key, Error> {
     if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
         return Err(Error::Invalid(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
     }
-    Ok(Table::Orders.key(&[caller.name().as_bytes(), &[0], key.as_bytes()]))
+    let owner = if key.starts_with(SHARED) { "" } else { caller.name() };
+    Ok(Table::Orders.key(&[owner.as_bytes(), &[0], key.as_bytes()]))
 }

@@ -5,6 +5,7 @@
 
 mod desk;
 mod inbox;
+mod rejections;
 mod routes;
 mod sending;
 mod statements;

@@ -9,7 +9,9 @@ use epochal_protocol::{AccountId, Currency, MovementKind, PaymentId, Refusal};
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Error;
+use crate::gateway::SHARED;
 use crate::iso::desk::{Desk, Payment, Side, Stop, stamp};
+use crate::iso::rejections::Attempt;
 use crate::ledger::TIMEOUT;
 use crate::order::{self, Action, Logged, Money, Order, Payee};
 
@@ -30,7 +32,7 @@ pub struct Sender {
 }
 
 fn payment_key(uetr: Uetr) -> String {
-    format!("iso20022/pay/{uetr}")
+    format!("{SHARED}iso20022/pay/{uetr}")
 }
 
 fn line(Logged { position, time, .. }: Logged) -> Stamp {
@@ -81,7 +83,10 @@ impl Sender {
                 (Ok(it), Kind::CustomerTransfer | Kind::BankTransfer) => Box::pin(self.pay(it)).await,
                 (Ok(it), Kind::Status) => Box::pin(self.answer(it)).await,
                 (Ok(it), Kind::Enquiry) => Box::pin(self.enquire(it.uetr())).await,
-                (Ok(it), Kind::Return) => Box::pin(self.pay_back(it, ids.clone())).await,
+                (Ok(it), Kind::Return) => {
+                    let attempt = Attempt::new(&self.desk, &it, None);
+                    attempt.record(Box::pin(self.pay_back(it, ids.clone(), &attempt)).await).await
+                }
                 (Ok(it), Kind::Recall | Kind::Resolution) => Box::pin(self.pass_on(it, ids.clone())).await,
             }
         };
@@ -117,8 +122,13 @@ impl Sender {
         if let Some(payment) = desk.payment_so_far(uetr.reference(), Side::Payer).await? {
             return self.repeat(&message, &payment).await;
         }
-        let sent = async { Ok(self.submit(&payment_key(uetr), &self.hold_for(&mut message).await?).await?) };
-        let refusal = match Stop::verdict(sent.await)? {
+        let attempt = Attempt::new(desk, &message, self.terms.account);
+        let sent = async {
+            let order = self.hold_for(&mut message).await?;
+            attempt.check().await?;
+            Ok(self.submit(&payment_key(uetr), &order).await?)
+        };
+        let refusal = match Stop::verdict(attempt.record(sent.await).await)? {
             Ok(outcome @ order::State::Pending) => return Ok(status_of(ids, outcome, State::Held)),
             Ok(outcome @ order::State::Done(logged)) => {
                 desk.checked.remember(logged.position, ids.clone());
@@ -282,8 +292,12 @@ impl Sender {
     }
 
     /// pacs.004.
-    async fn pay_back(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
-        let key = format!("iso20022/return/{}/{}", message.uetr(), message.text("RtrId").unwrap_or_default());
+    async fn pay_back(&self, mut message: Transaction, ids: Ids, attempt: &Attempt) -> Result<Status, Stop> {
+        let key = format!(
+            "{SHARED}iso20022/return/{}/{}",
+            message.uetr(),
+            message.text("RtrId").unwrap_or_default()
+        );
         // While an earlier attempt may still settle, no check may reject this one.
         let earlier = self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await?;
         if let Some(outcome @ order::State::Pending) = earlier.map(|status| status.state) {
@@ -316,6 +330,7 @@ impl Sender {
                 .flaw("FF01", "RtrId", "a partial return needs one, which tells it from the next")
                 .into());
         }
+        attempt.check().await?;
         let money = Some(Money { minor_units, currency: settled.currency });
         match self
             .submit(&key, &carrying(Action::Return { payment: settled.id(), money }, message, &payment)?)

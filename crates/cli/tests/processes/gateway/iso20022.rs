@@ -170,6 +170,63 @@ fn a_uetr_pays_once_in_any_message_and_after_the_store_is_lost() {
 }
 
 #[test]
+fn two_callers_that_send_one_uetr_or_one_return_at_once_pay_once() {
+    let banks = Banks::start();
+    let gateways = [0, 1].map(|bank| {
+        let twin = banks.caller("twin", &format!("clients = [{bank}]"));
+        banks.gateway_with(bank, &format!("store = 'store-{bank}'\n{twin}"))
+    });
+    let race = |gateway: &Gateway, [first, second]: [String; 2]| {
+        let mut answers = thread::scope(|scope| {
+            let calls = [("bank", first), ("twin", second)].map(|(name, message)| {
+                let api = gateway.as_caller(name);
+                scope.spawn(move || send(&api, &message))
+            });
+            calls.map(|call| call.join().unwrap())
+        });
+        answers.sort();
+        answers
+    };
+    let message = one(1, "50.00");
+    let held = race(&gateways[0], [message.replace("Anne", "Eve"), message]);
+    assert_eq!(send(&gateways[1].api(), &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!(race(&gateways[1], [0, 1].map(|_| pacs004("R-1", &uetr(1), "20.00"))), ["ACSC"; 2]);
+    assert_eq!((banks.balance(10), &*held.join(", ")), (1_003_000, "ACSP, RJCT AM05"));
+}
+
+#[test]
+fn a_rejected_transaction_stays_so_when_a_duplicate_comes_after_the_cause_has_gone() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    let (early_return, misrouted) = (pacs004("R-1", &uetr(1), "1.00"), one(2, "7.00").replace(B, "OTHRDEFF"));
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!([send(&b, &early_return), send(&a, &misrouted)], ["RJCT NOOR", "RJCT CNOR"]);
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!(send(&b, &early_return), "RJCT NARR");
+    assert_eq!(send(&b, &pacs004("R-2", &uetr(1), "1.00")), "ACSC");
+    succeeds(banks.path(), "governor set-bic 1 OTHRDEFF --as 0 --key localnet/governor.key");
+    let again = post(&a, "", &misrouted.replace("M-1", "M-2"));
+    assert!(statuses(&again) == "RJCT NARR" && again.contains("CNOR"), "{again}");
+    assert_eq!(banks.balance(2), 999_600);
+}
+
+#[test]
+#[epochal_known_bug::known_bug("G32", fails_with = "the true payment was withheld")]
+fn a_third_banks_hold_does_not_use_up_the_uetr_of_a_payment_that_follows() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    let run = |line: &str| succeeds(banks.path(), line);
+    run(&format!("member register-client {} --as 2 --key localnet/operator-2.key", run("keygen third.key")));
+    run("account open EUR --as 2 --key third.key");
+    run("issue --to 11 --amount 0.01");
+    banks.write("details", "anything");
+    run(&format!(
+        "hold --from 11 --to 10 --amount 0.01 --reference {} --details details --as 2 --key third.key",
+        uetr(1)
+    ));
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!(column(&inbox(&b), "type"), ["pacs.008"], "the true payment was withheld");
+}
+
+#[test]
 fn a_payment_is_pending_while_the_ledger_is_down_and_one_that_nobody_answers_expires() {
     let (banks, _gateways, [a, b]) = two_banks();
     assert_eq!(statuses(&post(&a, "expires_in=1&wait=60", &one(1, "1.00"))), "ACSP");
@@ -284,6 +341,8 @@ fn a_bad_message_or_a_caller_without_the_right_moves_nothing_and_is_told_why() {
     assert_eq!(send(&gateway.as_caller("other"), &pacs028(&uetr(1))), "PDNG NOOR");
     assert_eq!(statuses(&post(&gateway.as_caller("other"), "account=3&wait=60", &one(2, "1.00"))), "ACSP");
     assert_eq!(banks.balance(3), 999_900);
+    assert_eq!(send(&gateway.as_caller("other"), &message), "RJCT NARR");
+    gateway.as_caller("other").get(404, &format!("/v1/orders/%00iso20022%2Fpay%2F{}", uetr(1)));
     gateway.as_caller("other").get(403, "/v1/iso20022/accounts/0/camt.053");
 }
 
