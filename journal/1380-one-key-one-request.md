@@ -28,4 +28,4 @@ A timer ends the session of a frozen gateway, but safety does not rest on it: it
 **Does the test see anything?** Twelve callers send each key to two gateways, which are killed and frozen in turn, and the database crashes twice. With the lock made a shared one, the test failed in 3 s.
 With the override of `synchronous_commit` removed, key 412 was paid as both P413-0 and P416-0.
 
-**Not solved.** A store that is put back from a backup forgets keys. The gateway cannot tell that from another signer's use of the same client, which a localnet's command does all the time. A default reference follows from the key, so such a payment can at least be found.
+**Not solved here,** but in [1430](1430-a-store-that-goes-back.md). A store that is put back from a backup forgets keys. The gateway cannot tell that from another signer's use of the same client, which a localnet's command does all the time. A default reference follows from the key, so such a payment can at least be found.
