@@ -180,7 +180,7 @@ a transfer's. The files and types that they name may have moved.
 | 1380 | [A gateway signs under the store's lock](1380-one-key-one-request.md) | |
 | 1381 | [Where a gateway's time goes, and why it copies its events](1381-the-gateways-speed.md) | |
 | 1390 | [An ISO 20022 message is a tree of texts, checked by a library's types](1390-a-library-for-iso-20022.md) | |
-| 1391 | [ISO 20022 keeps no state of its own](1391-iso-20022-without-a-store.md) | In part by 1431 |
+| 1391 | [ISO 20022 keeps no state of its own](1391-iso-20022-without-a-store.md) | Rejections are stored since 1431 |
 | 1392 | [The treasurer's page counts when it is asked](1392-the-treasurers-page.md) | |
 | 1430 | [A gateway learns from the ledger what its store forgot](1430-a-store-that-goes-back.md) | |
 | 1431 | [A day between banks, checked from outside](1431-a-day-between-banks.md) | |

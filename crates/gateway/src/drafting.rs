@@ -10,8 +10,8 @@ use crate::error::Error;
 use crate::events::stream::Stream;
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::order::{Action, Kind, Money, Order, Payee, State};
-use crate::outbox::{Draft, Outbox, Terms};
-use crate::recovery::Trace;
+use crate::outbox::{Draft, Outbox};
+use crate::signed::{Terms, Trace};
 use crate::store::keys::{Key, Table};
 
 pub fn fingerprint(order: &Order) -> [u8; 32] {

@@ -30,6 +30,7 @@ mod outbox;
 mod page;
 mod recovery;
 mod server;
+mod signed;
 mod store;
 mod webhooks;
 

@@ -13,12 +13,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_client::{Client, SignError, Signer, SigningKey, VerifiedReceipt};
-use epochal_protocol::{
-    Currency, Operation, Outcome, PublicKey, Refusal, Request, RequestId, Sender, Sequence, Signature, Time,
-    Transfer, codec,
-};
+use epochal_client::{Client, SignError, Signer, SigningKey};
+use epochal_protocol::{Operation, PublicKey, Request, RequestId, Sender, Sequence, Signature, Time, codec};
 use futures_util::future::join_all;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -26,8 +22,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
 use crate::metrics::Metrics;
-use crate::order::{Kind, Logged, State};
-use crate::recovery::{Recovery, Stray, Trace};
+use crate::order::State;
+use crate::recovery::{Recovery, Stray};
+use crate::signed::{Signed, Terms, Trace, logged, state_of};
 use crate::store::keys::{Key, Lock, Table, Value, Writes, count};
 use crate::store::transactions::Store;
 
@@ -45,31 +42,11 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 const MAX_SWEPT: usize = 4096;
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// What an order's status says of it, whichever request carries it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
-    /// The hash of the order as its caller gave it, since a BIC's account can change and no two seals are alike.
-    pub fingerprint: [u8; 32],
-    pub kind: Kind,
-    pub transfer: Transfer,
-    pub currency: Currency,
-    /// How to recognise it in the log, unless it may be signed whatever is there.
-    pub trace: Option<Trace>,
-}
-
 /// An order that is ready to be signed.
 pub struct Draft {
     pub terms: Terms,
     pub operation: Operation,
     pub deadline: Option<Time>,
-}
-
-/// An order as it is stored.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Signed {
-    pub terms: Terms,
-    pub request: Request,
-    pub state: State,
 }
 
 struct Placing {
@@ -302,22 +279,5 @@ impl Outbox {
         };
         let sent = join_all(keys.into_iter().zip(stored).map(send)).await;
         sent.into_iter().try_fold(0, |count, sent| sent.map(|_| count + 1))
-    }
-}
-
-fn logged(receipt: &VerifiedReceipt) -> Logged {
-    let hold = match receipt.outcome() {
-        Outcome::Held { hold, expires } => Some((*hold, *expires)),
-        Outcome::Resolved(hold) => Some((hold.id, hold.expires)),
-        _ => None,
-    };
-    Logged { position: receipt.entry.position, time: receipt.entry.time, hold }
-}
-
-pub fn state_of(receipt: &VerifiedReceipt) -> State {
-    match receipt.is_done() {
-        true => State::Done(logged(receipt)),
-        // Only a payment's proof that the log has outgrown is neither done nor refused.
-        false => State::Refused(logged(receipt), receipt.refusal_of(0).unwrap_or(Refusal::NotProved)),
     }
 }

@@ -12,8 +12,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::{Client, Signer, VerifiedReceipt};
 use epochal_protocol::{
-    AccountId, ClientId, HoldId, Operation, PaymentId, Position, Reference, Refusal, Request, RequestId,
-    Sender, Sequence, Transfer, codec,
+    ClientId, Operation, PaymentId, Position, Refusal, Request, RequestId, Sender, Sequence, Transfer, codec,
 };
 use futures_util::future::try_join_all;
 use tokio::time::{sleep, timeout};
@@ -22,36 +21,14 @@ use crate::error::Error;
 use crate::ledger::TIMEOUT;
 use crate::metrics::Metrics;
 use crate::order::{Kind, State};
-use crate::outbox::{Signed, Terms, state_of};
-use crate::store::keys::{Key, Lock, Table, Writes, count};
+use crate::signed::{Signed, Terms, Trace, state_of};
+use crate::store::keys::{Lock, Table, Writes, count};
 use crate::store::transactions::Store;
 
 /// The most receipts that are fetched at once, and recorded in one commit.
 const BATCH: u64 = 256;
 /// How long another signer gets to fill a gap before it is voided. This is a courtesy, on which no safety rests.
 const GRACE: Duration = Duration::from_secs(2);
-
-/// What an order leaves in the log, by which a repetition of it can be recognised.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub enum Trace {
-    /// A reference that follows from the idempotency key.
-    Key(Reference),
-    /// An answer to a hold.
-    Answer(Kind, HoldId),
-    /// The payer, the amount and the reference, which two orders may share. The payee is left out, since a BIC's account can change.
-    Terms(Kind, AccountId, u64, Reference),
-}
-
-impl Trace {
-    pub fn of_terms(kind: Kind, transfer: Transfer) -> Self {
-        Self::Terms(kind, transfer.from, transfer.amount, transfer.reference)
-    }
-
-    /// Where a stray with this trace is stored.
-    pub fn key(self) -> Key {
-        Table::Strays.key(&[&codec::encode(&self)])
-    }
-}
 
 /// A request of the gateway's client that is in the log, and that this store did not sign.
 #[derive(BorshSerialize, BorshDeserialize)]
