@@ -46,6 +46,20 @@ Clients of a struck validator fill the slowest hundredth of a small committee, a
 | It times itself out instead | The same | 764 | 841 | Dropped |
 
 With the first two, the leader and 28% of the stake freezing in a roll call gave a worst window of 798 ms, where it was 954. `failed_views.rs` guards all three.
+The first table's frozen leader now gives 372 ms, and its two starved leaders 678. With 150 seats at 30,000 a second, two frozen leaders gave two seconds with a p99 of about 600 ms, and then 242.
+On real processes, `bench/latency`'s frozen leader gave 456, 521 and 481 ms, in runs of 20 s with a development build on a very busy machine. There was no control.
+
+## The SDK took the stall for an overload
+
+With 14 seats at 200,000 a second, of which the leader and three others freeze in a roll call, receipts paused for only 163 ms. Yet the p99 of five seconds was 3,027 ms. The backlog made every validator seem congested, and a client then bore with a
+silent one for three seconds. The last two columns are from four real validators and their clients on two cores, offered 50,000 a second for 6 s, in runs that alternated with the old code's (in brackets).
+
+| In an overload, a validator that no stream hears gets | That p99, ms | Thousands resent in a true overload | Its longest wait, s |
+|---|---|---|---|
+| The usual timeout | 1,072 | 79, 66, 141 (57, 34, 26) | 25, 21, 30 (19, 20, 20) |
+| **Half a second more** | 1,218 | 97, 91, 31 (77, 74, 16) | 23, 26, 20 (23, 23, 19) |
+
+So the rule that was kept still costs some resends where the clients themselves are starved.
 
 ## Wrong guesses
 

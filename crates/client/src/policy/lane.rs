@@ -155,10 +155,15 @@ impl<V: Validator> Lane<V> {
     }
 
     /// Freezes the lane after too many ticks of silence. A validator that other streams still hear is only busy, so it
-    /// gets longer and is not ejected for all clients. In an overload every validator gets longer.
+    /// gets longer and is not ejected for all clients. One that none hears gets only a little longer in an overload, since the
+    /// stall that a frozen leader causes looks like one.
     pub fn count_silence(&mut self, now: Time, timeout: Duration, is_overloaded: bool) {
         let is_heard = now < self.validator.health().last_heard() + timeout;
-        let limit = if is_heard || is_overloaded { limits::MAX_TIMEOUT } else { timeout };
+        let limit = match (is_heard, is_overloaded) {
+            (true, _) => limits::MAX_TIMEOUT,
+            (false, true) => limits::MAX_TIMEOUT.min(timeout + limits::MIN_TIMEOUT),
+            (false, false) => timeout,
+        };
         if self.tick_silence(limit) && !is_heard {
             self.validator.health().eject(now, Fault::Down);
         }

@@ -136,6 +136,13 @@ fn late_reads_are_not_resent_into_an_overload() {
 }
 
 #[test]
+fn a_validator_that_no_client_hears_is_ejected_after_a_second_even_in_an_overload() {
+    let mut rigs = overloaded_neighbours();
+    rigs[0].wait(2 * MIN_TIMEOUT + 2 * TICK, 1..4, INITIAL_CREDIT);
+    assert_eq!(rigs[0].nodes[0].health().fault(), Some(Fault::Down));
+}
+
+#[test]
 fn one_silent_stream_does_not_eject_a_validator_that_other_clients_hear() {
     let [mut unlucky, mut other] = neighbours();
     other.policy.set_validators(other.nodes.clone());
