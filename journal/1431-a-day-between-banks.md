@@ -12,6 +12,8 @@ Callers hang up, repeat themselves, send three copies at once, accept and reject
 | The first version of [1430](1430-a-store-that-goes-back.md) | The same | 48 | 12,286 | 2,271 | | The money reconciled, but two refused acceptances were signed again |
 | After the fixes | Seed 1, 180 s | 53 | 13,659 | 3,082 | 9,427 | It reconciled |
 | After the fixes | Seed 2, 150 s, `--restore` | 48 | 12,080 | 2,178 | 6,381 | It reconciled |
+| fd64423c | Seed 3, 150 s | 46 | 10,024 | 2,256 | all | It reconciled |
+| fd64423c | Seed 4, 150 s, `--restore` | 47 | 12,105 | 2,194 | all | It reconciled |
 
 These were debug builds on four shared cores, so they say nothing of speed. `--restore` was added after the source was read. It sends no recalls, since a forgotten message is sent again.
 
