@@ -4,6 +4,8 @@ How Epochal came to be as it is. Each entry gives a problem, the options with th
 [The documents](../docs/README.md) say what is true now. An entry is not rewritten when a later one overturns it, so look at the
 last column first.
 
+**Start with [the guide to the ten entries that matter most](GUIDE.md).**
+
 Entries before 074 may use the project's earlier words: *liar* for a Byzantine validator, *copy* for state sync, *stripe* for a shard,
 *seal* for a commit proof, *statement* for a ledger head, *Trust* for the light client, *round* for a QC's latency, and *wait* for
 a transfer's. The files and types that they name may have moved.
@@ -691,5 +693,5 @@ then dropped is named, with its commit, in its own entry.
 
 - [Performance](performance-history.md), with every run that the performance page once listed.
 - [Sizing](sizing-history.md), with the earlier runs of large states and of the soak.
-- [Assurance](assurance-history.md), with the audits' seeds.
+- [Assurance](assurance-history.md), with the audits' seeds, the real power losses, and the test of each lesser promise.
 - [The promises](promises-history.md), with the outside runs up to the first release, and the bugs that were found against each.
