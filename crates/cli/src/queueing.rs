@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use epochal_client::resolver::{Resolver, Waiting};
 use epochal_input::Amount;
 use epochal_protocol::{
-    AccountId, Operation, Outcome, Position, QueuedPayment, Reference, Sender, Transfer, set_digest,
+    AccountId, Operation, Outcome, Position, QueuedPayment, Reference, Refusal, Sender, Transfer, set_digest,
 };
 use serde_json::json;
 
@@ -224,6 +224,12 @@ async fn resolve(start: &Start, signing: &SigningArgs, session: &Session, output
         if let Outcome::BatchRefused(index, refusal) = *saved.outcome() {
             let position = payments[index as usize].position;
             output.remark(format_args!("Leaving out the payment at position {position}: {refusal}."));
+            resolver.forget(position);
+        } else if *saved.outcome() == Outcome::Refused(Refusal::InsufficientFunds) {
+            let position = payments[payments.len() - 1].position;
+            output.remark(format_args!(
+                "A balance has just fallen. Leaving out the payment at position {position}."
+            ));
             resolver.forget(position);
         } else {
             receipt::show(&saved.receipt(), output)?;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use epochal_protocol::Refusal::*;
 use epochal_protocol::{
-    AccountId, ApprovalRule, Caps, ClientId, Hold, HoldId, MemberId, Refusal, Time, Transfer,
+    AccountId, ApprovalRule, Caps, ClientId, Hold, HoldId, MemberId, Operation, PublicKey, Refusal, Time,
+    Transfer,
 };
 
 #[derive(Clone, Default)]
@@ -12,13 +13,28 @@ pub struct Mandates {
     pub allowances: BTreeMap<(AccountId, ClientId), Option<Caps>>,
     pub treasuries: BTreeMap<MemberId, Option<ClientId>>,
     rules: BTreeMap<AccountId, Option<ApprovalRule>>,
-    /// Each with its spender, and the time at which it lapses.
-    approvals: Vec<(ClientId, Transfer, Time)>,
+    /// Each with its spender, the time at which it lapses, and the key that signed it.
+    approvals: Vec<(ClientId, Transfer, (Time, Option<PublicKey>))>,
+    /// The present key of each client whose first was replaced or revoked.
+    keys: BTreeMap<ClientId, Option<PublicKey>>,
     /// What was drawn on allowances in this business day, and by which hold.
     drawn: Vec<(ClientId, Transfer, Option<HoldId>)>,
 }
 
 impl Mandates {
+    /// Follows an operator's request that was done.
+    pub fn follow(&mut self, operation: &Operation) {
+        match *operation {
+            Operation::RotateClient { client, key } => self.keys.insert(client, Some(key)),
+            Operation::RevokeClient { client } => self.keys.insert(client, None),
+            _ => None,
+        };
+    }
+
+    pub fn still_has(&self, client: ClientId, key: Option<PublicKey>) -> bool {
+        self.keys.get(&client).is_none_or(|present| *present == key)
+    }
+
     pub fn end_day(&mut self) {
         self.drawn.clear();
     }
@@ -51,21 +67,25 @@ impl Mandates {
         spender: ClientId,
         payment: Transfer,
         until: Time,
+        key: Option<PublicKey>,
     ) -> Result<(), Refusal> {
         self.rule_of(payment.from).filter(|rule| rule.approver == by && by != spender).ok_or(NotApprover)?;
         self.take_approval(spender, payment);
-        self.approvals.push((spender, payment, until));
+        self.approvals.push((spender, payment, (until, key)));
         Ok(())
     }
 
     pub fn use_approval(&mut self, spender: ClientId, payment: Transfer, now: Time) -> Result<(), Refusal> {
-        if self.rule_of(payment.from).is_none_or(|rule| payment.amount <= rule.above) {
+        let Some(rule) = self.rule_of(payment.from).filter(|rule| payment.amount > rule.above) else {
             return Ok(());
-        }
-        self.take_approval(spender, payment).filter(|&until| now < until).map(drop).ok_or(NotApproved)
+        };
+        self.take_approval(spender, payment)
+            .filter(|&(until, key)| now < until && self.still_has(rule.approver, key))
+            .map(drop)
+            .ok_or(NotApproved)
     }
 
-    fn take_approval(&mut self, spender: ClientId, payment: Transfer) -> Option<Time> {
+    fn take_approval(&mut self, spender: ClientId, payment: Transfer) -> Option<(Time, Option<PublicKey>)> {
         let at = self.approvals.iter().position(|it| (it.0, it.1) == (spender, payment))?;
         Some(self.approvals.remove(at).2)
     }

@@ -196,7 +196,8 @@ impl Books {
             }
             (Sender::Client(client), Operation::ApprovePayment { spender, transfer, seconds }) => {
                 let until = entry.time + std::time::Duration::from_secs(seconds.into());
-                payments.mandates().approve(client, spender, transfer, until).map(|()| Outcome::Done)?
+                let key = entry.request().map(|(request, _)| request.key());
+                payments.mandates().approve(client, spender, transfer, until, key).map(|()| Outcome::Done)?
             }
             (Sender::Client(client), operation) => match operation {
                 Operation::Transfers { all_or_nothing, transfers } => {
@@ -245,7 +246,7 @@ impl Books {
                         payments = made;
                         Outcome::Done
                     }
-                    Err((index, why)) => Outcome::BatchRefused(index, why),
+                    Err(refused) => refused,
                 },
                 Operation::Message { from, to, .. } => payments.message(client, from, to)?,
                 _ => Outcome::Done,
@@ -313,7 +314,7 @@ impl Books {
                 }
                 self.changed.push(supply_account(index as u8));
             }
-            (Sender::Operator(_), operation, Outcome::Done) => self.queue.follow(&operation),
+            (Sender::Operator(_), operation, Outcome::Done) => self.state.mandates.follow(&operation),
             (_, _, Outcome::Refused(Refusal::Late)) => return Ok(Outcome::Done),
             _ => {}
         }

@@ -204,13 +204,22 @@ impl<'a> Payments<'a> {
         self.post(&[(from, 0, 0), (to, 0, 0)]).map(|()| Outcome::Done)
     }
 
-    /// Credits all the transfers, and then debits them. A refusal comes with its transfer's index.
-    pub fn net(&mut self, transfers: &[Transfer]) -> Result<(), (u32, Refusal)> {
+    /// If no payer would be short, it credits all the transfers, and then debits them.
+    pub fn net(&mut self, transfers: &[Transfer]) -> Result<(), Outcome> {
+        for payer in transfers.iter().map(|transfer| transfer.from) {
+            let share = |it: &Transfer| {
+                i128::from(it.amount) * (i128::from(it.from == payer) - i128::from(it.to == payer))
+            };
+            let owes: i128 = transfers.iter().map(share).sum();
+            self.get(payer)
+                .and_then(|it| unless(owes > it.balance.into(), InsufficientFunds))
+                .map_err(Outcome::Refused)?;
+        }
         for (payer, payee) in [(0, 1), (-1, 0)] {
             for (index, transfer) in (0..).zip(transfers) {
                 let amount = i128::from(transfer.amount);
                 self.post(&[(transfer.from, payer * amount, 0), (transfer.to, payee * amount, 0)])
-                    .map_err(|why| (index, why))?;
+                    .map_err(|why| Outcome::BatchRefused(index, why))?;
             }
         }
         Ok(())

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use epochal_protocol::Refusal::*;
 use epochal_protocol::{
-    ClientId, Entry, Hash, Operation, Outcome, Position, PublicKey, QueuedPayment, Refusal, Time, Transfer,
-    set_digest,
+    ClientId, Entry, Hash, Outcome, Position, PublicKey, QueuedPayment, Refusal, Time, Transfer, set_digest,
 };
 
 use super::payments::{Payments, unless};
@@ -23,20 +22,9 @@ struct Waiting {
 #[derive(Default)]
 pub struct Queue {
     waiting: BTreeMap<Position, Waiting>,
-    /// The present key of each client whose first was replaced or revoked.
-    keys: BTreeMap<ClientId, Option<PublicKey>>,
 }
 
 impl Queue {
-    /// Follows an operator's request that was done.
-    pub fn follow(&mut self, operation: &Operation) {
-        match *operation {
-            Operation::RotateClient { client, key } => self.keys.insert(client, Some(key)),
-            Operation::RevokeClient { client } => self.keys.insert(client, None),
-            _ => None,
-        };
-    }
-
     pub fn add(
         &mut self,
         entry: &Entry,
@@ -64,26 +52,23 @@ impl Queue {
         Ok(Outcome::Done)
     }
 
-    /// The changes that the set makes, or the index at which it is refused, and why.
-    pub fn settle<'a>(
-        &mut self,
-        state: &'a State,
-        set: &[QueuedPayment],
-    ) -> Result<Payments<'a>, (u32, Refusal)> {
+    /// The changes that the set makes, or the outcome that refuses it.
+    pub fn settle<'a>(&mut self, state: &'a State, set: &[QueuedPayment]) -> Result<Payments<'a>, Outcome> {
         let transfers = Vec::from_iter(set.iter().map(|payment| payment.transfer));
         let (digest, mut payments, mut taken) =
             (set_digest(transfers.clone()), Payments::over(state), BTreeSet::new());
         for (index, QueuedPayment { position, transfer }) in (0..).zip(set) {
-            state.account(transfer.from).ok_or((index, UnknownAccount))?;
+            let refused = |why| Outcome::BatchRefused(index, why);
+            state.account(transfer.from).ok_or(refused(UnknownAccount))?;
             let stands = |it: &&Waiting| {
                 it.transfer == *transfer
                     && state.now < it.until
                     && it.set.is_none_or(|set| set == digest)
-                    && self.keys.get(&it.sender).is_none_or(|key| *key == it.key)
+                    && state.mandates.still_has(it.sender, it.key)
                     && taken.insert(*position)
             };
-            let waiting = self.waiting.get(position).filter(stands).ok_or((index, NotQueued))?;
-            payments.allow(waiting.sender, transfer, None).map_err(|why| (index, why))?;
+            let waiting = self.waiting.get(position).filter(stands).ok_or(refused(NotQueued))?;
+            payments.allow(waiting.sender, transfer, None).map_err(refused)?;
         }
         payments.net(&transfers)?;
         self.waiting.retain(|position, _| !taken.contains(position));

@@ -66,35 +66,49 @@ pub fn settle(context: &mut ExecutionContext, payments: &[QueuedPayment]) -> Ver
         }
         Err((index, Failure::Refused(refusal))) => {
             savepoint.restore(context)?;
-            Ok(Outcome::BatchRefused(index, refusal))
+            Ok(index.map_or(Outcome::Refused(refusal), |index| Outcome::BatchRefused(index, refusal)))
         }
         Err((_, damage)) => Err(damage),
     }
 }
 
 /// Takes the payments out of the queue, and returns their accounts as they are to be. A failure comes with the index of
-/// the payment that met it.
+/// the payment that met it, unless it is the whole set's.
 fn net(
     context: &mut ExecutionContext,
     payments: &[QueuedPayment],
-) -> Result<BTreeMap<AccountId, Account>, (u32, Failure)> {
+) -> Result<BTreeMap<AccountId, Account>, (Option<u32>, Failure)> {
     let set = set_digest(payments.iter().map(|payment| payment.transfer));
     let mut after = BTreeMap::new();
     for (index, payment) in (0..).zip(payments) {
-        let parties = take(context, payment, set).map_err(|failure| (index, failure))?;
+        let parties = take(context, payment, set).map_err(|failure| (Some(index), failure))?;
         let Transfer { from, to, .. } = payment.transfer;
         // A payment is two movements, each of which names both accounts.
         for (id, account) in BTreeMap::from_iter([from, to].into_iter().zip(parties)) {
             after.entry(id).or_insert(account).postings += 2;
         }
     }
-    for (index, &QueuedPayment { transfer: Transfer { to, amount, .. }, .. }) in (0..).zip(payments) {
-        after.insert(to, accounts::credit(after[&to], amount).map_err(|refusal| (index, refusal.into()))?);
+    // Anyone can queue any amount to any account, at no cost. If a set that is not covered could overflow, or named who
+    // is short, its sender could find another's balance by bisection.
+    if !is_covered(&after, payments) {
+        return Err((None, Refusal::InsufficientFunds.into()));
     }
-    for (index, &QueuedPayment { transfer: Transfer { from, amount, .. }, .. }) in (0..).zip(payments) {
-        after.insert(from, accounts::debit(after[&from], amount).map_err(|refusal| (index, refusal.into()))?);
+    for (index, &QueuedPayment { transfer: Transfer { to, amount, .. }, .. }) in (0..).zip(payments) {
+        after.insert(to, accounts::credit(after[&to], amount).map_err(|why| (Some(index), why.into()))?);
+    }
+    for &QueuedPayment { transfer: Transfer { from, amount, .. }, .. } in payments {
+        after.insert(from, accounts::debit(after[&from], amount).map_err(|why| (None, why.into()))?);
     }
     Ok(after)
+}
+
+fn is_covered(before: &BTreeMap<AccountId, Account>, payments: &[QueuedPayment]) -> bool {
+    let mut left = BTreeMap::from_iter(before.iter().map(|(&id, it)| (id, i128::from(it.balance))));
+    for &QueuedPayment { transfer: Transfer { from, to, amount, .. }, .. } in payments {
+        *left.entry(from).or_default() -= i128::from(amount);
+        *left.entry(to).or_default() += i128::from(amount);
+    }
+    left.values().all(|&balance| balance >= 0)
 }
 
 /// Takes one payment out of the queue, if its sender could still make it, and returns its two accounts.

@@ -17,8 +17,15 @@ use crate::notes::{self, Key, NEVER, Note};
 use crate::operations::clients;
 use crate::state::Damage;
 
-fn approval_key(guard: Guard, spender: ClientId, transfer: &Transfer) -> Key {
-    Key::Approval(Domain::APPROVAL.digest(&(guard.since, spender, transfer)))
+/// It includes the approver's key, so that replacing or revoking a stolen key also ends what the thief has approved.
+fn approval_key(
+    context: &mut ExecutionContext,
+    guard: Guard,
+    spender: ClientId,
+    transfer: &Transfer,
+) -> Result<Key, Failure> {
+    let key = clients::key(context, guard.rule.approver)?;
+    Ok(Key::Approval(Domain::APPROVAL.digest(&(guard.since, key, spender, transfer))))
 }
 
 /// What a payment uses up.
@@ -91,7 +98,8 @@ fn permit(
         notes::get::<Guard>(context, member, Key::ApprovalRule(transfer.from))?
         && transfer.amount > guard.rule.above
     {
-        let approval = notes::get(context, member, approval_key(guard, client, transfer))?;
+        let key = approval_key(context, guard, client, transfer)?;
+        let approval = notes::get(context, member, key)?;
         permit.approval = Some(approval.ok_or(Refusal::NotApproved)?);
     }
     Ok(permit)
@@ -174,5 +182,6 @@ pub fn approve(
     let guard = guard.ok_or(Refusal::NotApprover)?.value;
     require(guard.rule.approver == client && spender != client, Refusal::NotApprover)?;
     let approval = (seconds > 0).then(|| (context.time + Duration::from_secs(seconds.into()), ()));
-    notes::set(context, member, approval_key(guard, spender, transfer), approval).map(|()| Outcome::Done)
+    let key = approval_key(context, guard, spender, transfer)?;
+    notes::set(context, member, key, approval).map(|()| Outcome::Done)
 }

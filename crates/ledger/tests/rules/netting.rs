@@ -26,7 +26,7 @@ fn payments_that_no_payer_can_afford_alone_settle_once_if_each_net_sum_is_covere
     let mut net = Net::newest();
     let (out, short) = (queue(&mut net, 0, 1, 10 * BALANCE), queue(&mut net, 1, 0, 9 * BALANCE - 1));
     let enough = queue(&mut net, 1, 0, 9 * BALANCE);
-    assert_eq!(settle(&mut net, &[short, out]), BatchRefused(1, InsufficientFunds));
+    assert_eq!(settle(&mut net, &[short, out]), Outcome::Refused(InsufficientFunds));
     assert_eq!(net.account(0), Account::new(BALANCE, ClientId(0), currency("EUR")));
     assert_eq!(settle(&mut net, &[out, enough]), Done);
     assert_eq!(
@@ -116,4 +116,25 @@ fn sums_beyond_64_bits_are_refused_and_a_netted_payment_can_be_returned() {
     net.refuses(client(1), net.proof_of(PaymentId { index: 3, ..original }), UnknownPayment);
     net.does(client(1), net.proof_of(original));
     net.does(client(1), Return { transfer: transfer(1, 0, 5), original });
+}
+
+#[test]
+fn a_set_that_its_sender_cannot_cover_tells_it_nothing_of_the_payees_balance() {
+    let mut net = Net::newest();
+    let [fits, overflows] = [0, 1].map(|more| {
+        let probe = queue(&mut net, 0, 1, u64::MAX - BALANCE + more);
+        settle(&mut net, &[probe])
+    });
+    assert_eq!(fits, overflows);
+}
+
+#[test]
+fn a_set_that_its_sender_cannot_cover_tells_it_nothing_of_what_another_payer_lacks() {
+    let mut net = Net::newest();
+    let owed = queue(&mut net, 1, 2, 10 * BALANCE);
+    let [covered, short] = [0, 1].map(|less| {
+        let probe = queue(&mut net, 0, 1, 9 * BALANCE - less);
+        settle(&mut net, &[owed, probe])
+    });
+    assert_eq!(covered, short);
 }

@@ -193,3 +193,17 @@ fn no_hold_exchange_return_or_redemption_gets_round_the_approver() {
     net.does(client(0), redemption.clone());
     net.refuses(client(0), redemption, NotApproved);
 }
+
+#[test]
+fn replacing_or_revoking_a_stolen_approvers_key_ends_what_it_has_approved() {
+    let approver = ClientId(APPROVER);
+    for remedy in
+        [RevokeClient { client: approver }, RotateClient { client: approver, key: key("new").public() }]
+    {
+        let mut net = bank();
+        net.does(operator(0), require_approval(0, APPROVER, 100));
+        net.does(client(APPROVER), approve(0, transfer(0, 1, 101), 600));
+        net.does(operator(0), remedy);
+        net.refuses(client(0), pay(0, 1, 101), NotApproved);
+    }
+}
