@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use epochal_keys::Location;
 use epochal_node::Home;
 use epochal_protocol::{
-    KeyUse, MemberId, NetworkId, OfferedKey, Operation, PublicKey, RequestId, Sender, Sequence, is_address,
+    Hash, KeyUse, MemberId, NetworkId, OfferedKey, Operation, PublicKey, RequestId, Sender, Sequence,
+    is_address,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -37,6 +38,13 @@ struct Standby {
     /// One node key, with its proof for each use.
     as_observer: OfferedKey,
     as_validator: OfferedKey,
+}
+
+impl Standby {
+    /// The proofs cover only the node key. Whoever carries the file could otherwise put in a credential or a certificate of their own.
+    fn digest(&self) -> Result<Hash> {
+        Ok(Hash(blake3::hash(&serde_json::to_vec(self)?).into()))
+    }
 }
 
 #[derive(clap::Args)]
@@ -73,11 +81,11 @@ impl InitArgs {
         };
         files::Json::STANDBY.write(&self.out, &standby)?;
         let text = format!(
-            "Its node key is {}. Take {} to your operator key.",
-            node_key.public(),
+            "Its digest is {}. Take {} to your operator key, and pass the digest on by another way.",
+            standby.digest()?,
             self.out.display()
         );
-        output.show(standby, text)
+        output.show(json!({ "digest": standby.digest()?, "standby": standby }), text)
     }
 }
 
@@ -88,6 +96,9 @@ impl InitArgs {
 pub struct SignArgs {
     /// From `epochal standby init`
     standby: PathBuf,
+    /// The digest that `epochal standby init` printed
+    #[arg(long)]
+    digest: Hash,
     /// The operator key: a file, or a pkcs11: URI
     #[arg(long)]
     key: Location,
@@ -104,8 +115,13 @@ pub struct SignArgs {
 
 impl SignArgs {
     pub fn run(self, output: Output) -> Result<()> {
-        let Standby { member, address, endpoint, credential, as_observer, as_validator } =
-            files::read_json(&self.standby)?;
+        let standby: Standby = files::read_json(&self.standby)?;
+        ensure!(
+            standby.digest()? == self.digest,
+            "{} has been altered, or that digest is another standby's; nothing was signed",
+            self.standby.display()
+        );
+        let Standby { member, address, endpoint, credential, as_observer, as_validator } = standby;
         let (key, sender) = (as_validator.key, Sender::Operator(member));
         // The address goes first, since the close that moves the key takes along only an address that waits.
         let promotion = [

@@ -24,6 +24,7 @@ struct Drill<'a> {
     runtime: Runtime,
     /// What the operator was told on signing.
     signed: String,
+    digest: String,
 }
 
 /// Whether the output has these words, which the page must tell its reader to expect.
@@ -118,10 +119,20 @@ fn a_promotion_that_could_not_be_completed_is_refused_with_the_reason_and_sends_
     refuses("standby.papers --home ../a/home", "for another node");
     banks.run(STANDBY, "jq '.promotion[2] |= .[:100]' standby.papers > cut.papers");
     refuses("cut.papers", "damaged");
+    let digest = &drill.digest;
+    for swap in [".credential = .as_observer[:64]", ".endpoint.certificates = null"] {
+        banks.run('a', &format!("jq '{swap}' standby.json > swapped.json"));
+        let sign = format!(
+            "epochal standby sign swapped.json --digest {digest} --key operator.key --network {}",
+            drill.network()
+        );
+        let said = banks.run('a', &format!("! {sign} --out swapped.papers 2>&1 && test ! -e swapped.papers"));
+        assert!(said.contains("has been altered"), "{said}");
+    }
     for (key, network, words) in
         [("a", "ab".repeat(32), "another network"), ("b", drill.network(), "present operator key")]
     {
-        banks.run(STANDBY, &format!("epochal standby sign standby.json --key ../{key}/operator.key --network {network} --out {key}.papers"));
+        banks.run(STANDBY, &format!("epochal standby sign standby.json --digest {digest} --key ../{key}/operator.key --network {network} --out {key}.papers"));
         refuses(&format!("{key}.papers"), words);
     }
     for (children, words) in
@@ -152,8 +163,12 @@ fn signal(child: &Child, signal: Signal) {
 
 impl<'a> Drill<'a> {
     fn prepare(manual: &'a Manual, rules: &str) -> Self {
-        let mut this =
-            Self { banks: Banks::new(manual), runtime: Runtime::new().unwrap(), signed: String::new() };
+        let mut this = Self {
+            banks: Banks::new(manual),
+            runtime: Runtime::new().unwrap(),
+            signed: String::new(),
+            digest: String::new(),
+        };
         this.banks.found_with(rules);
         let (runbook, network, banks) =
             (Manual::of_section(PAGE, "Prepare a standby"), this.network(), &mut this.banks);
@@ -162,9 +177,12 @@ impl<'a> Drill<'a> {
         let (address, listeners) = banks.place(STANDBY);
         let place =
             [HOME, ("NUMBER", "0"), ("a2.example:7100", &address), ("127.0.0.1:7300", &listeners), PAIRING];
-        assert!(has(&banks.run(STANDBY, &runbook.take("standby init", &place)), "Its node key is"));
+        let said = banks.run(STANDBY, &runbook.take("standby init", &place));
+        assert!(has(&said, "Its digest is"));
+        this.digest = said.split_once("Its digest is ").unwrap().1[..64].into();
         banks.send(STANDBY, "standby.json", &['a']);
-        this.signed = banks.run('a', &runbook.take("standby sign", &[("ID", &network)]));
+        this.signed =
+            banks.run('a', &runbook.take("standby sign", &[("ID", &network), ("DIGEST", &this.digest)]));
         assert!(has(&this.signed, "Signed for the node key"));
         assert!(has(&banks.run('a', &runbook.take("standby admit", &[HOME])), "Admitted."));
         banks.run('a', "mv standby.papers invitation.json ../s");
