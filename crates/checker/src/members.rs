@@ -51,6 +51,8 @@ pub(crate) struct Members {
     withdrawn: BTreeMap<MemberId, u64>,
     /// How much new stake the governors let a close do without.
     spare: Stake,
+    /// What `spare` becomes at the next roll call.
+    declared_spare: Stake,
 }
 
 struct Answer {
@@ -70,6 +72,7 @@ impl Members {
             Content::RollCall => {
                 self.rekeys_only = std::mem::take(&mut self.rekey_requested);
                 if !self.rekeys_only {
+                    self.spare = self.declared_spare;
                     self.frozen = self.asked.clone();
                     self.roll_calls += 1;
                     self.removals_due = self.being_removed.clone();
@@ -223,7 +226,9 @@ impl Members {
                 }
                 self.cap(member);
             }
-            (_, Operation::Approve(Motion::SetSpareStake { stake })) => self.spare = stake,
+            (_, Operation::Approve(Motion::SetSpareStake { stake })) => {
+                (self.spare, self.declared_spare) = (self.spare.min(stake), stake)
+            }
             (_, Operation::Accuse(evidence)) => {
                 let sits = self.seats.values().any(|seat| seat.voting_key == evidence.key);
                 let charged = if sits { &mut self.evicted } else { &mut self.accused };

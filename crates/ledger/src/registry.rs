@@ -91,6 +91,9 @@ pub struct Header {
     pub spare_stake: Stake,
     /// How often the governors have changed that.
     pub spare_revision: u64,
+    /// The least that it has been since the latest ordinary roll call opened, which is what the close goes by. A later
+    /// rise may count on stake that was asked for too late to be called, and so cannot be found missing.
+    pub least_spare: Stake,
 }
 
 impl Header {
@@ -177,6 +180,7 @@ impl Registry {
             returns_counted_from: Epoch(0),
             spare_stake: Stake(0),
             spare_revision: 0,
+            least_spare: Stake(0),
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),

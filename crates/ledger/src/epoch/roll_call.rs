@@ -76,6 +76,7 @@ pub fn open(registry: &mut Registry) -> Content {
         member.call = Some(Call { frozen: member.asked.take(), ..Call::default() });
         member.removal = member.removal.map(|_| Removal::Due);
     }
+    registry.header.least_spare = registry.header.spare_stake;
     date_gains(registry);
     Content::RollCall
 }
@@ -159,7 +160,7 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
     let weighed = registry.select(|member| member.call.is_some() || member.awaited.is_withdrawn());
     let candidates: Vec<_> =
         weighed.iter().map(|&id| candidate(&registry[id], departure.epoch, rekeys_only)).collect();
-    let spare = registry.header.spare_stake;
+    let spare = registry.header.least_spare;
     let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove, spare);
     let newest_used = seating::newest_ceiling_used(&candidates, &decisions);
     let has_all_stake = !rekeys_only && !seating::is_new_stake_missing(&candidates, spare);

@@ -285,6 +285,7 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
         }
         Motion::SetSpareStake { stake } => {
             registry.header.spare_stake = stake;
+            registry.header.least_spare = stake.min(registry.header.least_spare);
             registry.header.spare_revision += 1;
         }
         Motion::AllowVersion { version } => {

@@ -238,6 +238,8 @@ struct Game {
     honest: Vec<u32>,
     /// What each last asked for.
     wants: Vec<u64>,
+    /// What the governors have declared, and so do not count on.
+    spare_stake: u64,
 }
 
 impl Game {
@@ -255,7 +257,7 @@ impl Game {
         wants.extend([0; 4]);
         let byzantine = vec![0, founders, founders + 1];
         let honest = (0..founders + 4).filter(|id| !byzantine.contains(id)).collect();
-        Self { net, rng, byzantine, honest, wants }
+        Self { net, rng, byzantine, honest, wants, spare_stake: 0 }
     }
 
     fn account(founders: u32, member: u32) -> u64 {
@@ -273,7 +275,7 @@ impl Game {
     /// How much the Byzantine ceilings could still grow, if all the honest stake that was asked for came.
     fn room(&self) -> u64 {
         let honest: u64 = self.honest.iter().map(|&id| self.wants[id as usize]).sum();
-        (honest - 1) / 2 - self.byzantine.iter().map(|&id| self.ceiling(id)).sum::<u64>()
+        (honest - self.spare_stake - 1) / 2 - self.byzantine.iter().map(|&id| self.ceiling(id)).sum::<u64>()
     }
 
     fn ask(&mut self, member: u32, stake: u64) {
@@ -506,20 +508,71 @@ impl Game {
     }
 }
 
+impl Game {
+    fn keeps_the_minority_one(mut self, seed: u64, step: fn(&mut Self)) {
+        for _ in 0..16 {
+            (0..self.rng.random_range(0..6)).for_each(|_| step(&mut self));
+            self.net.open_roll_call();
+            (0..self.rng.random_range(0..6)).for_each(|_| step(&mut self));
+            if self.net.ledger.committed().roll_call().is_some() {
+                self.close();
+            }
+            let (byzantine, honest) = (self.weigh(&self.byzantine), self.weigh(&self.honest));
+            assert!(2 * byzantine < honest, "seed {seed}: {:?}", self.net.seats());
+        }
+    }
+
+    /// The governors change the spare stake, and honest members ask for amounts that it may cover.
+    fn step_with_spare_stake(&mut self) {
+        match self.rng.random_range(0..8) {
+            0 => {
+                let tenth = self.net.seats().iter().map(|seat| seat.1).sum::<u64>() / 10;
+                let stake =
+                    tenth.min(self.spare_stake + 2 * self.room()) * self.rng.random_range(0..5).min(2) / 2;
+                if self.carry(spare(stake)) {
+                    self.spare_stake = stake;
+                }
+            }
+            1..3 => {
+                let id = self.honest[self.rng.random_range(0..self.honest.len())];
+                let stake = self.wants[id as usize] + self.rng.random_range(1..=self.spare_stake + 1);
+                if stake > self.ceiling(id) {
+                    set_ceiling(&mut self.net, id, stake);
+                }
+                self.ask(id, stake);
+            }
+            // The attackers keep out just as much as passes unnoticed.
+            3 if self.net.ledger.committed().roll_call().is_none() => {
+                let (mut absent, mut left) = (Vec::new(), self.spare_stake);
+                for &id in &self.honest {
+                    if let gain @ 1.. = self.wants[id as usize].saturating_sub(self.stake(id))
+                        && gain <= left
+                    {
+                        left -= gain;
+                        absent.push(id);
+                    }
+                }
+                self.net.hand_over_without(&absent);
+                assert!(2 * self.weigh(&self.byzantine) < self.weigh(&self.honest), "{:?}", self.net.seats());
+            }
+            _ => self.step_with_replacements(),
+        }
+    }
+}
+
 #[test]
 fn a_minority_stays_one_whenever_honest_members_are_replaced() {
     for seed in 250..350 {
+        Game::new(seed).keeps_the_minority_one(seed, Game::step_with_replacements);
+    }
+}
+
+#[test]
+fn a_minority_that_is_one_without_the_spare_stake_stays_one_however_that_changes() {
+    for seed in (0..50).chain([177, 373, 743, 1180]) {
         let mut game = Game::new(seed);
-        for _ in 0..16 {
-            (0..game.rng.random_range(0..6)).for_each(|_| game.step_with_replacements());
-            game.net.open_roll_call();
-            (0..game.rng.random_range(0..6)).for_each(|_| game.step_with_replacements());
-            if game.net.ledger.committed().roll_call().is_some() {
-                game.close();
-            }
-            let (byzantine, honest) = (game.weigh(&game.byzantine), game.weigh(&game.honest));
-            assert!(2 * byzantine < honest, "seed {seed}: {:?}", game.net.seats());
-        }
+        game.net.upgrade();
+        game.keeps_the_minority_one(seed, Game::step_with_spare_stake);
     }
 }
 
@@ -616,6 +669,22 @@ fn spare_stake_does_not_cover_the_successor_of_a_newcomer_that_is_removed_in_its
     net.enact(Motion::Remove { member: MemberId(removed) });
     net.close_without(&[removed]);
     assert_eq!(net.seats().len(), 10);
+}
+
+#[test]
+fn a_close_goes_by_the_least_spare_stake_since_its_roll_call_opened() {
+    for (before, during) in [(40, 60), (60, 40)] {
+        let mut net = ten_of_the_newest_version();
+        net.enact(spare(before));
+        let absent = net.newcomer(50);
+        net.does(operator(0), Operation::Leave);
+        net.open_roll_call();
+        net.enact(spare(during));
+        net.close_without(&[absent]);
+        assert_eq!(net.seats().len(), 10);
+        net.hand_over_without(&[absent]);
+        assert_eq!(net.seats().len(), if during > 50 { 9 } else { 10 });
+    }
 }
 
 #[test]
