@@ -40,3 +40,15 @@ fn an_accounts_queue_has_only_its_own_payments_that_still_wait() {
     assert_eq!(Vec::from_iter(listed.lines().map(position)), [waiting, later]);
     assert_eq!(cluster.succeeds("queue list --account 4"), "");
 }
+
+#[test]
+#[epochal_known_bug::known_bug("H141", fails_with = "the deal still waits")]
+fn a_deal_is_resolved_though_a_stray_leg_names_it_too() {
+    let cluster = Cluster::running(&[1000], "");
+    for (from, to) in [(0, 1), (0, 1), (1, 0)] {
+        let deal = format!("--with {to}:{from}:1.00 --reference {}", "7".repeat(32));
+        cluster.succeeds(&format!("queue add --from {from} --to {to} --amount 1.00 {deal}"));
+    }
+    cluster.succeeds("queue resolve");
+    assert_eq!(cluster.succeeds("queue list --account 1"), "", "the deal still waits");
+}

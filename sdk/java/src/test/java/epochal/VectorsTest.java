@@ -194,6 +194,8 @@ class VectorsTest {
                 .filter(path -> path.endsWith(".jar") && !path.contains("ipkcs11wrapper"))
                 .toList();
         assertTrue(jars.stream().anyMatch(jar -> jar.contains("bcprov")));
+        assertTrue(Stream.of(Files.readString(Path.of("pom.xml")).split("</?dependency>"))
+                .anyMatch(it -> it.contains(">ipkcs11wrapper<") && it.contains("<optional>true<")));
         for (String jar : jars) {
             try (var zip = new ZipFile(jar)) {
                 assertFalse(zip.stream().anyMatch(file -> file.getName().matches(".*\\.(so|dll|dylib|jnilib)")), jar);
