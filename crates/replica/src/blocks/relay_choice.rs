@@ -82,8 +82,9 @@ impl Choice<'_> {
         shards.div_ceil((MAX_RELAY_BYTES / for_one_shard).clamp(1, MAX_SHARDS_PER_RELAY)).max(MIN_RELAYS)
     }
 
-    /// How many relays it takes for each to send `relay_bytes`, so many `times`.
+    /// How many relays it takes for each to send `relay_bytes`, so many `times`. In a vast committee it is always messages that are scarce.
     fn by_load(&self, listeners: usize, times: usize) -> usize {
+        let times = if self.cx.is_vast() { 2 * WITHIN_SITE } else { times };
         (self.bytes * listeners * 3 / 2).div_ceil(self.cx.tuning.relay_bytes.max(1).saturating_mul(times))
     }
 
