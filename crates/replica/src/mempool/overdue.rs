@@ -23,6 +23,8 @@ use crate::{Message, limits};
 
 /// The least time between two lists from one node.
 const SEND_PERIOD: Duration = Duration::from_secs(1);
+/// The same in a vast committee. In an overload every node has a list, and those must not keep the overload going.
+const VAST_SEND_PERIOD: Duration = Duration::from_secs(32);
 /// Long lists are sent less often, so that they add little to an overload of links.
 const SENT_BYTES_PER_MS: usize = 1 << 10;
 /// The rest between two jobs of checks, and the time between two searches for requests that are no longer of use.
@@ -57,11 +59,11 @@ impl OverdueSender {
         if !out.poll(self.next_send) {
             return None;
         }
-        let list = list();
+        let (list, period) =
+            (list(), if cx.is_vast() { VAST_SEND_PERIOD } else { cx.repeat_period(SEND_PERIOD) });
         // One failed view makes requests overdue at every node. Lists from all of a vast committee would fail the next.
         if !std::mem::replace(&mut self.was_overdue, !list.is_empty()) && self.was_overdue && cx.is_vast() {
-            let period = cx.repeat_period(SEND_PERIOD);
-            self.next_send = cx.now + period / 2 + cx.own_turn_in(2 * period);
+            self.next_send = cx.now + period / 8 + cx.own_turn_in(period);
             out.wake_at(self.next_send);
             return None;
         }
@@ -71,7 +73,7 @@ impl OverdueSender {
         let requests = Payload::new(&list);
         let bytes = requests.bytes().len();
         let sending = bytes * cx.seats() / SENT_BYTES_PER_MS;
-        self.next_send = cx.now + cx.repeat_period(SEND_PERIOD).max(Duration::from_millis(sending as u64));
+        self.next_send = cx.now + period.max(Duration::from_millis(sending as u64));
         out.wake_at(self.next_send);
         Some(Message::Overdue(requests))
     }
@@ -357,7 +359,7 @@ mod tests {
         let (mut fixture, mut sender) = (Fixture::with_stakes(&[1; 40]), OverdueSender::default());
         fixture.cx.tuning.vast_seats = 0;
         let sent = [1, 0, 0, 1, 1].map(|length| {
-            fixture.advance(SEND_PERIOD);
+            fixture.advance(VAST_SEND_PERIOD);
             sender.poll(&fixture.cx, || transfers(0, 0..length, 1), &mut fixture.out).is_some()
         });
         assert_eq!(sent, [false, false, false, false, true]);
