@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub distance: Duration,
     /// The same without queues, up to the longest that timeouts allow for.
     pub round_trip: Duration,
+    /// The time between blocks. It stands still while a roll call is open, so that the grace cannot shrink past the summonses.
+    pub usual_pace: Duration,
     /// How long an epoch lasts, by the committed ledger's rules.
     pub epoch_length: Duration,
 }
@@ -99,8 +101,8 @@ impl Context {
     /// longer, or every seat would take the queue for censorship, and tell every other.
     pub fn answers_take(&self) -> Duration {
         let blocks = if self.is_large() { self.seats().div_ceil(MAX_COSTLY_REQUESTS) } else { 0 };
-        let allowance = if self.is_vast() { 3 } else { 2 };
-        allowance * self.least_pace() * blocks as u32
+        let least = self.least_pace();
+        blocks as u32 * if self.is_vast() { (3 * least).max(2 * self.usual_pace) } else { 2 * least }
     }
 
     /// The shortest time between two blocks.

@@ -130,6 +130,7 @@ impl Replica {
             committee,
             distance: Duration::ZERO,
             round_trip: Duration::ZERO,
+            usual_pace: Duration::ZERO,
             epoch_length: Duration::MAX,
         };
 

@@ -87,6 +87,7 @@ impl Fixture {
             committee,
             distance: Duration::ZERO,
             round_trip: Duration::ZERO,
+            usual_pace: Duration::ZERO,
             epoch_length: Duration::MAX,
         };
         let mut peers = Peers::new(Vec::new());

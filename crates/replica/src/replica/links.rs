@@ -118,6 +118,9 @@ impl Replica {
             self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
             self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);
         }
+        if self.epoch.open_roll_call().is_none() {
+            self.cx.usual_pace = self.pacemaker.timing().pace(&self.cx);
+        }
         self.hear_strangers();
         self.trust.let_doubt_lapse(&self.cx, &self.peers, &mut self.out);
     }
