@@ -289,6 +289,12 @@ fn with_one_of_four_dead_a_restored_node_and_a_killed_or_restored_cosigner_stop_
     let summary = summary_among_equals(rows, 22, "");
     assert!(summary["longest_gap_ms"].as_f64().unwrap() < 2000.0, "{summary}");
     assert_eq!(summary["handovers"], json!([]), "nobody needs a new key");
+    let limited = |limit: &str| summary["limited"][limit].as_f64().unwrap();
+    assert!(
+        limited("leader_requests") + limited("leader_pace") > 0.0,
+        "leaders have room to spare: {summary}"
+    );
+    assert_eq!([limited("leader_view_budget"), limited("leader_block_size")], [0.0; 2]);
     let (cosigner, whole) = (&summary["cosigner"], &summary["per_validator"]);
     for (part, whole) in
         [(&cosigner["cores"], &whole["cores"]), (&cosigner["max_rss_mib"], &summary["max_rss_mib"])]

@@ -42,6 +42,8 @@ const BYTES_PER_PAGE: usize = 64;
 /// Jobs at once, until the block size limit grows with the rate. Their number and size then grow as much. Each job's result waits
 /// for a turn of the ordering thread, so any fixed amount in flight would cap the rate. See journal 1320.
 const JOBS: usize = 3;
+/// More would keep blocks from being built on eight cores, and check much that the term has no room for.
+const MAX_JOBS: usize = 6;
 /// What is checked further ahead than this is wasted if the view fails.
 const BLOCKS_AHEAD: usize = 4;
 
@@ -277,8 +279,11 @@ impl ProposalQueue {
         self.block_bytes = block_bytes;
         // Blocks shrink when views fail, and a term then has few. What has been checked is served in order, so a member that
         // forwarded early could fill them all.
-        let (blocks_ahead, most_jobs) =
-            if block_bytes < FULL_BLOCK_BYTES { (1, 1) } else { (BLOCKS_AHEAD, self.grown(JOBS)) };
+        let (blocks_ahead, most_jobs) = if block_bytes < FULL_BLOCK_BYTES {
+            (1, 1)
+        } else {
+            (BLOCKS_AHEAD, self.grown(JOBS).min(MAX_JOBS))
+        };
         while self.unchecked.len() > 0
             && self.jobs < most_jobs
             && self.ready_bytes < blocks_ahead * block_bytes
