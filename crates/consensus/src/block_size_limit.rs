@@ -23,6 +23,8 @@ const SPAN: Duration = Duration::from_millis(40);
 const MEMORY: Duration = Duration::from_millis(320);
 /// About the weight of a request for one transfer. Longer requests cost less for each byte.
 const BYTES_PER_ENTRY: f64 = 168.0;
+/// So many transfers of a bundle weigh about as much.
+const TRANSFERS_PER_ENTRY: usize = 4;
 
 /// The most bytes of requests that the next block should carry. It is a leader's policy, not a validity rule.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +71,11 @@ impl BlockSizeLimit {
         self.bytes = FULL;
     }
 
+    /// How many entries one with so many transfers counts as. Otherwise no rate of bundles would raise the limit.
+    pub fn entries_for(transfers: usize) -> usize {
+        (transfers / TRANSFERS_PER_ENTRY).max(1)
+    }
+
     /// Notes that so many entries were committed. A limit that had shrunk doubles.
     pub fn committed(&mut self, entries: usize, now: Time) {
         self.bytes = (2 * self.bytes).min(FULL);
@@ -92,6 +99,12 @@ mod tests {
     #[test]
     fn blocks_grow_only_on_a_fast_network_and_never_beyond_what_is_valid() {
         assert_eq!([300, 2_000, 9_000].map(|entries| settled(entries).bytes() >> 10), [512, 1312, 2048]);
+    }
+
+    #[test]
+    fn a_million_transfers_a_second_raise_the_limit_though_they_come_in_few_bundles() {
+        assert!(settled(40 * BlockSizeLimit::entries_for(256)).has_grown());
+        assert_eq!([0, 1].map(BlockSizeLimit::entries_for), [1, 1]);
     }
 
     #[test]

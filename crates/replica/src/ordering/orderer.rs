@@ -840,8 +840,10 @@ impl Orderer {
             env.pacemaker.on_commit(qc.vote_data.view);
         }
         if !executions.is_empty() {
-            self.block_size
-                .committed(executions.iter().map(|(_, execution)| execution.entries.len()).sum(), now);
+            let entries = executions.iter().flat_map(|(_, execution)| &execution.entries);
+            let transfers =
+                entries.map(|entry| entry.request().map_or(0, |(request, _)| request.transfer_count()));
+            self.block_size.committed(transfers.map(BlockSizeLimit::entries_for).sum(), now);
         }
     }
 
