@@ -540,3 +540,16 @@ Otherwise [the comparison](../bench/cometbft/README.md) is generous to CometBFT,
 | Four validators, 16 GB in 1 GB each, uniform | about 15,000 a second | 30,000; p99 271 ms, but 808 in the worst 10 s | 30,000; 300 ms |
 | Four with 8 GB cached are all restarted: seconds until a quorum votes | 17, until a receipt | 3.4 on four cores each; 2.8 on one machine | 3 |
 | A newcomer on 1 Gbit/s, 80 ms from most peers: MB/s | 78 | 99.6 to 105 | 100 |
+
+## Peak throughput at 4b04c57f
+
+One run each, on the machines of [1132](1132-the-main-job-with-site-relays.md#the-peak), with a million accounts.
+
+| Flags of `epochal-lab host` | Settled a second | p50 | Worst-window p99 | Cores that a validator used |
+|---|---|---|---|---|
+| `--validators 150 --threads 2 --rate 100000 --warm-up 30 --seconds 20`, and a `close-epoch` at 8 s | **93,436** | 592 | 23,057 | 1.05 of 1.9 |
+| The same with `--rate 200000` | **104,211** | 24,732 | Infinite | 1.06 of 1.9 |
+| `--validators 150 --threads 2 --rate 150000 --warm-up 20 --seconds 15`, with blocks traced | **89,465** | 9,447 | 31,605 | 0.98 of 1.9 |
+| `--validators 24 --threads 8 --rate 450000 --warm-up 5 --seconds 20`, with blocks traced | **205,087** | 13,710 | 38,300 | 2.5 of 8 |
+
+The lab failed the second run, because 604,621 transfers were still waiting 40 s after the load had ended.
