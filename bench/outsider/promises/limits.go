@@ -39,6 +39,7 @@ type approver struct {
 
 type approval struct {
 	since    uint64
+	by       client // the approver, with the key that it signed with
 	spender  uint32
 	transfer proof.Transfer
 }
@@ -76,7 +77,7 @@ func (l *ledger) drawsOn(sender uint32, t proof.Transfer) (grantDay, bool) {
 // approvalOf does the same for an approval.
 func (l *ledger) approvalOf(sender uint32, t proof.Transfer) (approval, bool) {
 	if rule := l.approvers[t.From]; rule != nil && t.Amount > rule.above {
-		return approval{rule.since, sender, t}, true
+		return approval{rule.since, l.clients[rule.client], sender, t}, true
 	}
 	return approval{}, false
 }
@@ -150,7 +151,7 @@ func (l *ledger) forBanks(sender uint32, q proof.Body) (why string) {
 		if rule == nil || rule.client != sender || q.Client == sender {
 			return "not_approver"
 		}
-		put(l, &l.approvals, approval{rule.since, q.Client, q.Transfers[0]}, ends)
+		put(l, &l.approvals, approval{rule.since, l.clients[sender], q.Client, q.Transfers[0]}, ends)
 	case proof.OpQueue:
 		put(l, &l.queue, l.position, queued{sender, l.clients[sender], q.Transfers[0], q.Deal, ends})
 		return l.mayOwe(sender, q.Transfers[0])
@@ -162,30 +163,29 @@ func (l *ledger) forBanks(sender uint32, q proof.Body) (why string) {
 	return ""
 }
 
-func (l *ledger) settleNet(q proof.Body) (o proof.Outcome) {
-	for pass := range 3 {
-		for i, t := range q.Transfers {
-			why := ""
-			switch p := l.queue[q.Positions[i]]; {
-			case pass == 1:
-				l.move("net_credit", t, 0, 1)
-			case pass == 2:
-				why = l.covers(t)
-				l.move("net_debit", t, -1, 0)
-			case l.time >= p.ends || p.transfer != t || p.as != l.clients[p.sender] || p.deal != nil && *p.deal != proof.Deal(q.Transfers):
-				why = "not_queued"
-			default:
-				why = l.mayOwe(p.sender, t)
-				l.useLimits(p.sender, t)
-				put(l, &l.queue, q.Positions[i], queued{})
-			}
-			if why != "" {
-				l.rollBack()
-				return proof.Outcome{Kind: proof.BatchRefused, Refusals: []proof.Refusal{{Index: uint32(i), Why: why}}}
-			}
+func (l *ledger) settleNet(q proof.Body) (o proof.Outcome, why string) {
+	for i, t := range q.Transfers {
+		p := l.queue[q.Positions[i]]
+		if l.time >= p.ends || p.transfer != t || p.as != l.clients[p.sender] || p.deal != nil && *p.deal != proof.Deal(q.Transfers) {
+			why = "not_queued"
+		} else {
+			why = l.mayOwe(p.sender, t)
 		}
+		if why != "" {
+			l.rollBack()
+			return proof.Outcome{Kind: proof.BatchRefused, Refusals: []proof.Refusal{{Index: uint32(i), Why: why}}}, ""
+		}
+		l.useLimits(p.sender, t)
+		put(l, &l.queue, q.Positions[i], queued{})
 	}
-	return o
+	for _, t := range q.Transfers {
+		l.move("net_credit", t, 0, 1)
+	}
+	for _, t := range q.Transfers {
+		why = cmp.Or(why, l.covers(t))
+		l.move("net_debit", t, -1, 0)
+	}
+	return o, why
 }
 
 // provePayment does not climb the proof. A true entry may thus be taken or put off, but a false one is never taken.
