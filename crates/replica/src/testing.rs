@@ -29,8 +29,14 @@ pub(crate) fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+/// Distinct for each number.
+fn seed<const BYTES: usize>(number: u16) -> [u8; BYTES] {
+    let [low, high] = number.to_le_bytes();
+    std::array::from_fn(|index| if index == 0 { low ^ high } else { low })
+}
+
 pub(crate) fn node_key(seat: u16) -> SecretKey {
-    SecretKey::from_seed(&[seat as u8; 32])
+    SecretKey::from_seed(&seed(seat))
 }
 
 /// The name by which peers know a seat's node. A number beyond the committee gives a stranger.
@@ -39,11 +45,11 @@ pub(crate) fn node(seat: u16) -> PublicKey {
 }
 
 pub(crate) fn operator_key(seat: u16) -> SecretKey {
-    SecretKey::from_seed(&[seat as u8 + 128; 32])
+    SecretKey::from_seed(&seed(seat | 1 << 15))
 }
 
 pub(crate) fn voting_key(seat: u16) -> VotingSecret {
-    VotingSecret::from_seed(&[seat as u8; 64])
+    VotingSecret::from_seed(&seed(seat))
 }
 
 /// The surroundings of a part. The fields are public so that a test can lend several of them at once.

@@ -261,6 +261,13 @@ mod tests {
     }
 
     #[test]
+    fn the_largest_payload_has_a_valid_coding_although_one_site_has_hundreds_of_seats() {
+        let bytes = epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+        let shards = choose(&mut in_sites(&[360]), bytes).shards_for(bytes).unwrap();
+        assert!((fewest_shards(bytes, MAX_RELAY_SEATS)..=MAX_SHARDS).contains(&shards), "{shards}");
+    }
+
+    #[test]
     fn another_sites_relays_are_those_that_most_of_its_stake_has_seen_at_work() {
         let mut fixture = in_sites(&[20, 20]);
         let (silent, working) = (20..29, 29..40);

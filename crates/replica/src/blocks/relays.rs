@@ -1,5 +1,6 @@
 //! Which relays get which of a payload's shards.
 
+use epochal_protocol::limits::MAX_SHARDS;
 use epochal_protocol::{ErasureCoding, PublicKey};
 
 use crate::Audience;
@@ -50,7 +51,9 @@ impl Relays {
     /// Into how many shards a payload of this length is coded, if it is.
     pub fn shards_for(&self, bytes: usize) -> Option<usize> {
         let relays = self.audiences.iter().map(|(_, relays)| relays.len()).min()?;
-        Some(if self.are_for_batch { relays } else { relays.max(fewest_shards(bytes, self.widest)) })
+        // More would make the block invalid. Relays then stop short of a vast audience, and the rest of it fetches the block.
+        let fewest = fewest_shards(bytes, self.widest).min(MAX_SHARDS);
+        Some(if self.are_for_batch { relays } else { relays.max(fewest) })
     }
 
     /// Who gets the shard with this index, and for which audience. A site with few seats has several shards for each relay.

@@ -98,7 +98,8 @@ impl Collector {
         self.sums.poll(cx, peers, &mut self.votes, forgers, out)
     }
 
-    /// Counts a sum, if it is a collector's. Those are drawn by stake, so many small seats cannot spoil every QC.
+    /// Counts a sum, if it is a collector's. Those are drawn by stake, so many small seats cannot spoil every QC. One that was drawn from
+    /// little stake may speak only for its own site.
     pub fn count_sum(
         &mut self,
         cx: &Context,
@@ -108,10 +109,13 @@ impl Collector {
         sum: (VoteData, QuorumSignature),
         forgers: &mut BTreeSet<SeatIndex>,
     ) -> Option<Verified<Qc>> {
-        let voted = sum.0;
+        let (voted, sites) = (sum.0, peers.sites());
+        let site = sites.of(&from);
+        let is_at_site = |seat| sites.seats_in(site).binary_search(&seat).is_ok();
         let counts = routes::sums_votes(cx, peers)
             && is_open(safety, voted.rank(), voted.is_confirmation())
-            && routes::collects(cx, peers, &from, voted.view);
+            && routes::collects(cx, peers, &from, voted.view)
+            && (sites.is_weighty(site) || sum.1.signers().all(is_at_site));
         let seat = cx.committee.seat_of(&from)?;
         if counts { self.sums.count(cx, peers, seat, sum, forgers) } else { None }
     }

@@ -294,7 +294,8 @@ impl Orderer {
         let parcel = self.epoch.proposer.publish(env.safety.view(), proposal, env.peers, env.out)?;
         let Block { proposal, payload } = parcel.block.clone();
         let at = proposal.header.reference();
-        if routes::sums_votes(env.cx, env.peers) {
+        // Voters may be sending their votes to collectors although we expect no sums, since liars can show them other sites.
+        if env.cx.is_vast() {
             self.epoch.solicitation.on_published(proposal.header.rank(), env.cx.now);
         }
         env.outcomes.push(Outcome::Published { bytes: payload.bytes().len() });

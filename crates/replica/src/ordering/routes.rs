@@ -48,7 +48,8 @@ fn collectors_of(cx: &Context, peers: &Peers, site: Site, view: View) -> Vec<Pub
 
 /// Whether votes are added up in each site. Within one site that would only move the leader's work to others.
 pub(crate) fn sums_votes(cx: &Context, peers: &Peers) -> bool {
-    cx.is_vast() && peers.sites().all().nth(1).is_some()
+    let sites = peers.sites();
+    cx.is_vast() && sites.all().filter(|&(site, _)| sites.is_weighty(site)).nth(1).is_some()
 }
 
 /// Every site's collectors, which may include this node.

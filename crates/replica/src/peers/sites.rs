@@ -26,6 +26,7 @@ pub(crate) struct Sites {
     /// It outlasts a link, so that a site does not stop counting because some of its seats are down.
     declared: BTreeMap<PublicKey, SiteName>,
     seats: BTreeMap<Site, Vec<SeatIndex>>,
+    is_rest_weighty: bool,
 }
 
 impl Sites {
@@ -54,17 +55,18 @@ impl Sites {
             claims.entry(self.declared.get(&committee[seat].node_key)).or_default().push(seat);
         }
         let total = committee.weigh(committee.indices());
+        let is_a_tenth =
+            |seats: &[SeatIndex]| MAX_SITES as u128 * committee.weigh(seats.iter().copied()) >= total;
         self.seats.clear();
         for (name, seats) in claims {
             let site = match name {
-                Some(name) if MAX_SITES as u128 * committee.weigh(seats.iter().copied()) >= total => {
-                    Site::Named(*name)
-                }
+                Some(name) if is_a_tenth(&seats) => Site::Named(*name),
                 _ => Site::Rest,
             };
             self.seats.entry(site).or_default().extend(seats);
         }
         self.seats.values_mut().for_each(|seats| seats.sort_unstable());
+        self.is_rest_weighty = is_a_tenth(self.seats_in(Site::Rest));
     }
 }
 
@@ -83,6 +85,11 @@ impl Sites {
     /// The seats that count as one site, in order, whether or not they are connected.
     pub fn seats_in(&self, site: Site) -> &[SeatIndex] {
         self.seats.get(&site).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether a site has a tenth of the stake. One seat of any stake can make up the rest, and so be drawn for each of its duties.
+    pub fn is_weighty(&self, site: Site) -> bool {
+        site != Site::Rest || self.is_rest_weighty
     }
 
     /// Every site with its seats. Each seat is in exactly one, and none is empty.

@@ -1,10 +1,12 @@
 //! A vast committee adds up its votes by site, and sends nothing from all to all. These committees are told that they are vast.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use epochal_consensus::ViewCertificate;
-use epochal_replica::{Activity, Message, Tuning};
+use epochal_replica::{Activity, Message, PeerStatus, SiteName, Tuning};
 use epochal_sim::{Attack, LinkFaults, MachineId, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -17,13 +19,17 @@ const HOP: Duration = ms(10);
 const PACE: Duration = ms(80);
 
 fn vast() -> Verdict<World> {
+    vast_in(SITES)
+}
+
+fn vast_in(sites: usize) -> Verdict<World> {
     let stake = |seat| match seat {
         HEAVY_SEATS.. => 6,
         _ if seat % SITES == 0 => 90,
         _ => 105,
     };
     let mut world = running(Plan {
-        sites: SITES,
+        sites,
         tuning: Tuning { vast_seats: 32, ..Tuning::default() },
         link_faults: LinkFaults { jitter: Duration::ZERO, ..LinkFaults::delay_only(HOP) },
         disk: Duration::ZERO,
@@ -125,6 +131,89 @@ fn small_seats_that_vote_in_every_site_do_not_keep_the_sums_from_adding_up() -> 
     let before = sent(&world, "Solicit");
     assert!(longest_wait(&mut world, 30)? < 25 * HOP);
     assert_eq!(sent(&world, "Solicit"), before);
+    Ok(())
+}
+
+/// The `liars` tell each peer a `site` that depends on whether it is in the leaders' half of the committee. They pass off each sum as theirs.
+/// Ten payments must each be saved within two seconds. Returns how many solicitations were sent meanwhile.
+fn solicitations_beside(
+    mut world: World,
+    liars: &'static [MachineId],
+    site: fn(bool) -> Option<SiteName>,
+) -> Verdict<u64> {
+    world.judge_outcomes_only();
+    let heard = Rc::new(RefCell::new(Vec::new()));
+    let tap = heard.clone();
+    world.lose_messages(Box::new(move |from, to, message| {
+        let is_taken = match message {
+            Message::Ping(..) | Message::Pong(..) => liars.contains(&from),
+            Message::Sum(..) => liars.contains(&to),
+            _ => false,
+        };
+        tap.borrow_mut().extend(is_taken.then(|| (from, to, message.clone())));
+        is_taken
+    }));
+    let honest = Vec::from_iter(world.machines().filter(|id| !liars.contains(id)));
+    let (mut statuses, mut told) = (BTreeMap::new(), BTreeMap::new());
+    let mut step = |world: &mut World| -> Verdict {
+        world.run_for(ms(2))?;
+        let leaders = Vec::from_iter(
+            world.next_leaders(HEAVY_SEATS - 1).take(1).chain([leader(world, HEAVY_SEATS - 1)]),
+        );
+        let is_odd_or_leads = |peer: MachineId| peer % 2 == 1 || leaders.contains(&peer);
+        for (from, to, mut message) in heard.take() {
+            if let Message::Ping(_, status) | Message::Pong(_, status) = &mut message {
+                statuses.insert(from, *status);
+                status.site = site(is_odd_or_leads(to));
+                world.slip(from, to, message);
+            } else {
+                honest.iter().for_each(|&peer| world.slip(to, peer, message.clone()));
+            }
+        }
+        for (&liar, &status) in &statuses {
+            for &peer in &honest {
+                let site = site(is_odd_or_leads(peer));
+                if told.insert((liar, peer), site) != Some(site) {
+                    world.slip(liar, peer, Message::Pong(None, PeerStatus { site, ..status }));
+                }
+            }
+        }
+        Ok(())
+    };
+    (0..1000).try_for_each(|_| step(&mut world))?;
+    let before = sent(&world, "Solicit");
+    for _ in 0..10 {
+        let (began, payment) = (world.elapsed(), world.pay(Some(HEAVY_SEATS - 1)));
+        while world.saved(payment).is_none() {
+            assert!(world.elapsed() < began + seconds(2), "no receipt");
+            step(&mut world)?;
+        }
+    }
+    Ok(sent(&world, "Solicit") - before)
+}
+
+/// It is alone among those of no site, and so is their collector in every view.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_small_seat_of_no_site_whose_sums_name_others_does_not_keep_the_sums_from_adding_up() -> Verdict {
+    assert_eq!(solicitations_beside(vast()?, &[SEATS - 1], |_| None)?, 0);
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_small_seat_that_shows_half_the_voters_a_second_site_changes_no_route() -> Verdict {
+    let site = |leads: bool| leads.then(|| SiteName::numbered(0));
+    assert_eq!(solicitations_beside(vast_in(1)?, &[SEATS - 1], site)?, 0);
+    Ok(())
+}
+
+/// Those voters then send their votes to collectors, while the leader expects no sums.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_tenth_of_the_stake_that_shows_half_the_voters_a_second_site_does_not_stop_the_log() -> Verdict {
+    let site = |leads: bool| (!leads).then(|| SiteName::numbered(0));
+    assert!(solicitations_beside(vast_in(0)?, &[0, 1, 2], site)? > 0);
     Ok(())
 }
 
