@@ -63,7 +63,7 @@ a transfer's. The files and types that they name may have moved.
 | 1251 | [Declared sites, and relays in each](1251-site-relays.md) | Revises 003 |
 | 1252 | [A steady beat, and a slow disk as distance](1252-a-beat-and-slow-rounds.md) | Revises 024 |
 | 1340 | [What a failed view costs](1340-what-a-failed-view-costs.md) | |
-| 1341 | [One mechanism for long timeouts](1341-one-rule-for-long-timeouts.md) | W21 is a known issue |
+| 1341 | [One mechanism for long timeouts](1341-one-rule-for-long-timeouts.md) | Revised by 1461. W21 is a known issue |
 | 1253 | [How lanes should be built on the relays](1253-how-to-build-lanes.md) | Revised by 1300 |
 | 1300 | [Lanes are only a way to carry a payload](1300-lanes-as-a-way-to-carry-a-payload.md) | |
 
@@ -246,7 +246,7 @@ a transfer's. The files and types that they name may have moved.
 | 1272 | [Collectors by site and stake, for one view](1272-collectors-by-site.md) | |
 | 1273 | [The local steps of a round, and what still fails at 1,000 seats](1273-local-steps-and-a-thousand-seats.md) | Continued in 1360 and 1361 |
 | 1360 | [A thousand real validators](1360-a-thousand-real-validators.md) | |
-| 1361 | [Sums of votes by site, and a way round them](1361-sums-of-votes.md) | |
+| 1361 | [Sums of votes by site, and a way round them](1361-sums-of-votes.md) | Revised by 1460 |
 | 1290 | [A liar with a slow disk, and the attacks that failed](1290-a-liar-with-a-slow-disk.md) | Revised by 1341 |
 | 1291 | [A second reading of the tests that were changed](1291-the-changed-tests.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
@@ -662,6 +662,9 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 1231 | [The API pays by the message, so messages gather](1231-what-a-message-costs.md) | |
 | 1232 | [Cached keys stay; verifying once and cheaper queues do not, yet](1232-signatures-and-the-mempool.md) | |
 | 1393 | [A gateway's reader saw an event before its index](bugs/1393-an-event-before-its-index.md) | |
+| 1460 | [One seat could stop a vast committee](bugs/1460-one-seat-stopped-a-vast-committee.md) | |
+| 1461 | [An outage bore out the claim that it had caused](bugs/1461-an-outage-bore-out-its-own-replay.md) | |
+| 1462 | [W146: attackers can make a surge by themselves](bugs/1462-attackers-make-a-surge.md) | W146 is a known issue |
 
 ## Where the replaced designs are
 

@@ -37,6 +37,8 @@ pub(crate) struct Patience {
     used: BTreeMap<MemberId, Duration>,
     used_by_a_blocking_set: Duration,
     drought: Duration,
+    /// The part of the present view that came before a validator's return, and so belongs to the drought which that ended.
+    before_return: Duration,
     /// The leaders that have ended a drought. None does so again until a blocking set has.
     have_handed_over: BTreeSet<MemberId>,
     /// The time of all views since that last happened, and what it must be before a member's connection counts again.
@@ -51,7 +53,8 @@ impl Patience {
     pub fn end_view(&mut self, committee: &Committee, leader: MemberId, used: Duration, lasted: Duration) {
         self.used.insert(leader, used);
         self.weigh(committee);
-        self.drought = self.drought.saturating_add(lasted);
+        let since_return = lasted.saturating_sub(std::mem::take(&mut self.before_return));
+        self.drought = self.drought.saturating_add(since_return);
         self.failing = self.failing.saturating_add(lasted);
         self.for_clocks = match self.drought.checked_sub(CLOCK_SUSPECTED) {
             Some(beyond) => {
@@ -82,11 +85,12 @@ impl Patience {
         counts
     }
 
-    /// This validator has connected. A link can break again and again, so that next counts when the failures have lasted twice as long.
-    pub fn on_returned(&mut self, member: MemberId) {
+    /// This validator has connected, so far `into_view`. A link can break again and again, so that next counts when the failures
+    /// have lasted twice as long.
+    pub fn on_returned(&mut self, member: MemberId, into_view: Duration) {
         if self.next_return.get(&member).is_none_or(|&next| self.failing >= next) {
             self.next_return.insert(member, self.failing.saturating_mul(2));
-            self.drought = Duration::ZERO;
+            (self.drought, self.before_return) = (Duration::ZERO, into_view);
         }
     }
 
@@ -173,15 +177,24 @@ mod tests {
 
     #[test]
     fn the_slowest_claim_is_granted_a_quarter_of_the_drought_which_a_return_or_a_handover_ends() {
-        for end in
-            [|scene: &mut Scene| scene.0.on_returned(MemberId(2)), |scene: &mut Scene| scene.hand_over(2)]
-        {
+        for end in [
+            |scene: &mut Scene| scene.0.on_returned(MemberId(2), Duration::ZERO),
+            |scene: &mut Scene| scene.hand_over(2),
+        ] {
             let mut scene = Scene::default();
             [0, 1].into_iter().for_each(|leader| scene.end(leader, 20 * SECOND, 20));
             assert_eq!(scene.0.grant(Duration::ZERO, Duration::MAX), 10 * SECOND);
             end(&mut scene);
             assert_eq!(scene.0.grant(Duration::ZERO, Duration::MAX), Duration::ZERO);
         }
+    }
+
+    #[test]
+    fn a_view_in_which_a_validator_returns_adds_only_its_remainder_to_the_drought() {
+        let mut scene = Scene::default();
+        scene.0.on_returned(MemberId(2), 100 * SECOND);
+        scene.wait(100 + WITHOUT_A_CLAIM);
+        assert_eq!(scene.0.without_a_claim(), SECOND);
     }
 
     #[test]
@@ -201,7 +214,7 @@ mod tests {
         let ends = |scene: &mut Scene| {
             Vec::from_iter((1..40).filter(|_| {
                 scene.wait(WITHOUT_A_CLAIM);
-                (0..4).for_each(|member| scene.0.on_returned(MemberId(member)));
+                (0..4).for_each(|member| scene.0.on_returned(MemberId(member), Duration::ZERO));
                 scene.0.without_a_claim().is_zero()
             }))
         };

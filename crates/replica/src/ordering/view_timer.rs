@@ -247,7 +247,7 @@ impl ViewTimer {
     /// sends another in every epoch.
     pub fn on_connected(&mut self, cx: &Context, peer: &PublicKey) {
         if let Some(seat) = cx.committee.seat_of(peer) {
-            self.patience.on_returned(cx.committee[seat].member);
+            self.patience.on_returned(cx.committee[seat].member, cx.now - self.entered());
         }
     }
 

@@ -202,3 +202,11 @@ fn turns_grow_without_limit_while_views_fail_and_fall_with_the_first_that_does_n
     scene.timer.on_handed_over(&scene.fixture.cx, scene.timer.view());
     assert!(fail(&mut scene) < Duration::from_secs(4));
 }
+
+#[test]
+fn a_view_that_we_slept_through_counts_for_no_more_than_a_turn() {
+    let mut scene = Scene::new();
+    scene.fixture.advance(Duration::from_secs(3600));
+    scene.next_view();
+    assert_eq!(scene.timer.clock_allowance(), Duration::ZERO);
+}
