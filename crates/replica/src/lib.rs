@@ -14,7 +14,7 @@
 //! | `queries` | serves balances, old receipts and the log |
 //!
 //! `epoch` ends an epoch, and `trust` decides which checkpoint begins the next. `sync` brings back a node that was away.
-//! `peers` knows who is there.
+//! `peers` knows who is there. `lanes` is a second way for requests to reach everyone, and is off by default.
 
 #![warn(missing_docs)]
 #![allow(

@@ -67,3 +67,27 @@ fn silent_relays_that_claim_to_lack_every_batch_hold_no_transfer_for_two_seconds
     let events = Vec::from_iter((10..17).flat_map(lies));
     no_transfer_waits(2000.0, &Vec::from_iter(events.iter().map(String::as_str)))
 }
+
+/// A leader would have to send each site 38 Mbit/s, and a hub sends a third of that.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn hubs_carry_a_load_that_is_too_much_for_one_leaders_links() -> Verdict {
+    let network = "--validators 24 --stakes 10 --round-trip-ms 80 --long-haul-mbit 30";
+    let load = "--clients 200 --accounts 10000 --rate 30000 --seconds 3";
+    let run = |lanes| Load::from_flags(&format!("{network} {load} --tune lanes={lanes}")).run();
+    let (with, without) = (run(true)?, run(false)?);
+    assert!(with.whole.p99_ms < 400.0 && without.whole.p99_ms > 1000.0, "{with}{without}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nodes_stay_with_their_hubs_when_twice_the_capacity_is_offered() -> Verdict {
+    let network = "--validators 9 --cores 4 --cpu-percent 400 --cache-mib 512 --round-trip-ms 80";
+    let load = "--clients 300 --accounts 20000 --rate 120000 --seconds 8 --warm-up 0 --drain 0";
+    let report = Load::from_flags(&format!("{network} {load} --tune lanes=true")).run()?;
+    let sent = |kind: &str| report.messages_per_s.get(kind).copied().unwrap_or(0.0);
+    assert!(report.unresolved() > 200_000, "that was no overload\n{report}");
+    assert!(sent("Forward") < sent("ForHub") / 20.0, "{report}");
+    Ok(())
+}
