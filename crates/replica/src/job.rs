@@ -15,7 +15,7 @@ use rand::SeedableRng;
 use crate::CallId;
 use crate::blocks::{self, BlockBody, PayloadPart, Relays, Verdict};
 use crate::execution::ReceiptBatch;
-use crate::lanes::{LaneCheck, LaneVerdicts, join};
+use crate::lanes::{Arrived, LaneCheck, LaneVerdicts, join, join_certified};
 use crate::mempool::{BatchCheck, CheckedBatch};
 use crate::sync::state::{StateSyncJob, StateSyncJobResult};
 
@@ -50,6 +50,7 @@ pub(crate) enum Work {
     Lanes(LaneCheck),
     /// A block's batches, and the hash and the length of its payload.
     Join(BlockRef, Vec<Payload>, (Hash, u32)),
+    JoinCertified(BlockRef, Vec<Arrived>, (Hash, u32)),
     Entries(Position, ProvedEntries, LedgerHead),
     StateSync(StateSyncJob),
 }
@@ -117,6 +118,7 @@ impl Job {
                 | Work::Build(..)
                 | Work::Cut(..)
                 | Work::Join(..)
+                | Work::JoinCertified(..)
                 | Work::Receipts(_)
                 | Work::Qc(..)
         )
@@ -130,12 +132,13 @@ impl Job {
             Work::Shards(_, header, _) => MAX_EXPANSION * header.payload_len as usize,
             Work::Requests(_, requests) => requests.iter().map(|request| request.bytes().len()).sum(),
             Work::Batch(check) | Work::ForHub(check) => check.bytes(),
-            Work::Lanes(check) => MAX_EXPANSION * check.bytes(),
+            Work::Lanes(check) => check.signed_bytes(),
             Work::PayloadPart(_, part) => part.bytes(),
             Work::CertifiedShards(..)
             | Work::Build(..)
             | Work::Cut(..)
             | Work::Join(..)
+            | Work::JoinCertified(..)
             | Work::Receipts(_)
             | Work::Qc(..)
             | Work::Entries(..)
@@ -198,6 +201,9 @@ impl Job {
             Work::ForHub(check) => Finding::ForHub(check.run(self.network, verifier, &mut self.rng)),
             Work::Cut(requests, relays) => Finding::Cut(BlockBody::new(&requests, relays)),
             Work::Lanes(check) => Finding::Lanes(check.run(self.network, verifier, &mut self.rng)),
+            Work::JoinCertified(at, batches, payload) => {
+                Finding::Joined(at, join_certified(batches, payload))
+            }
             Work::Join(at, batches, payload) => Finding::Joined(at, join(&batches, payload)),
             Work::Entries(from, proved, ledger_head) => {
                 let starts = proved.entries.first().is_some_and(|entry| entry.position == from);

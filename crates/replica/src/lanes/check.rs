@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochal_protocol::{BatchVerifier, NetworkId, Payload, Request, SeededRng};
+use epochal_protocol::limits::MAX_EXPANSION;
+use epochal_protocol::{BatchVerifier, Hash, NetworkId, Payload, Request, SeededRng};
 
-use super::batch::{BatchHeader, BatchName};
+use super::batch::{BatchHeader, BatchName, join};
 use crate::blocks;
 
 /// A batch as it has arrived.
 #[derive(Debug)]
-pub(super) enum Arrived {
+pub(crate) enum Arrived {
     Whole(Payload),
     Shards(Box<BatchHeader>, BTreeMap<u16, Bytes>),
 }
@@ -43,10 +44,24 @@ impl Arrived {
     }
 }
 
+/// Like [`join`], for a block that a quorum has vouched for. Its batches need not have been verified.
+pub(crate) fn join_certified(batches: Vec<Arrived>, payload: (Hash, u32)) -> Option<Payload> {
+    join(&batches.into_iter().map(Arrived::decode).collect::<Option<Vec<_>>>()?, payload)
+}
+
 impl LaneCheck {
     /// The length of its batches' encodings.
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|(name, _)| name.len as usize).sum()
+    }
+
+    /// The bytes of its requests, or the most that those in shards may have.
+    pub fn signed_bytes(&self) -> usize {
+        let bytes = |(name, arrived): &(BatchName, Arrived)| match arrived {
+            Arrived::Whole(batch) => batch.requests().iter().map(Request::weight).sum(),
+            Arrived::Shards(..) => MAX_EXPANSION * name.len as usize,
+        };
+        self.0.iter().map(bytes).sum()
     }
 
     /// If they fail together, each is verified alone, so that only the guilty hub is blamed.

@@ -15,6 +15,8 @@ const CANDIDATES: usize = 3;
 /// A hub has failed if it sends no batch for so many beats after a request, beside the round trip to it and this allowance.
 const SILENT_BEATS: u32 = 4;
 const ALLOWANCE: Duration = Duration::from_millis(80);
+/// How often a node asks its hub whether that knows itself to be slow.
+const PING_PERIOD: Duration = Duration::from_millis(250);
 /// How long a hub that has failed is passed over. It doubles with each failure, up to so many times.
 const SHUNNED: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 6;
@@ -35,6 +37,7 @@ pub(crate) fn may_be_hub(cx: &Context, peers: &Peers, node: &PublicKey) -> bool 
 #[derive(Debug, Default)]
 pub(crate) struct HubChoice {
     hub: Option<PublicKey>,
+    next_ping: Time,
     /// When the first request went out that no batch has followed.
     unanswered_since: Option<Time>,
     /// Until when each is passed over, and how often it has been.
@@ -44,12 +47,14 @@ pub(crate) struct HubChoice {
 impl HubChoice {
     /// The first of our site's candidates that has not failed us. Requests go to the leader if there is none, and while any `is_overdue`.
     ///
-    /// A hub that `has_unnamed` batches may be waiting for room in its lane, so its silence is no failure.
+    /// A hub that `has_unnamed` batches may be waiting for room in its lane, so its silence is no failure. One that says it cannot
+    /// lead is passed over, and so is this node unless it `can_lead`.
     pub fn poll(
         &mut self,
         cx: &Context,
         peers: &Peers,
         (pace, is_overdue): (Duration, bool),
+        can_lead: bool,
         has_unnamed: impl Fn(&PublicKey) -> bool,
         out: &mut Outbox,
     ) -> Option<PublicKey> {
@@ -65,7 +70,7 @@ impl HubChoice {
             }
         }
         let is_fit = |node: &PublicKey| {
-            (*node == cx.me || peers.is_answering(cx, node))
+            ((*node == cx.me && can_lead) || peers.is_fit(cx, node))
                 && self.shunned.get(node).is_none_or(|(until, _)| cx.now >= *until)
         };
         let hub = match cx.tuning.lanes && !is_overdue {
@@ -76,6 +81,11 @@ impl HubChoice {
             self.unanswered_since = None;
         }
         hub
+    }
+
+    /// Whether it is time to ping the hub.
+    pub fn poll_ping(&mut self, out: &mut Outbox) -> bool {
+        out.poll_every(PING_PERIOD, &mut self.next_ping)
     }
 
     /// Requests have gone to the hub.

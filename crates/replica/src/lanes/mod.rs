@@ -17,7 +17,7 @@ mod store;
 
 pub use batch::{BatchHeader, BatchName, BatchShard};
 pub(crate) use batch::{MAX_NAMES, join};
-pub(crate) use check::{LaneCheck, LaneVerdicts};
+pub(crate) use check::{Arrived, LaneCheck, LaneVerdicts, join_certified};
 pub(crate) use hub_choice::may_be_hub;
 pub(crate) use store::Taken;
 

@@ -9,6 +9,7 @@ use epochal_protocol::limits::{MAX_EXPANSION, MAX_PAYLOAD_BYTES};
 use epochal_protocol::{BlockRef, Hash, Header, Invalid, Payload, Request, Time, View};
 
 use super::batch::BatchName;
+use super::check::Arrived;
 use super::store::BatchStore;
 use crate::outbox::Outbox;
 
@@ -70,6 +71,28 @@ impl NamedBlocks {
         self.waiting.remove(&at);
         let batches = self.names(at).iter().filter_map(|name| store.valid(name).cloned());
         Some((at, batches.collect(), self.blocks[&at].payload))
+    }
+
+    /// The same for a block that `is_vouched_for` by a quorum, whose batches need only have arrived.
+    pub fn next_certified(
+        &mut self,
+        store: &mut BatchStore,
+        is_vouched_for: impl Fn(BlockRef) -> bool,
+    ) -> Option<(BlockRef, Vec<Arrived>, (Hash, u32))> {
+        let is_here = |name| !store.lacks(name) && !store.is_checking(name);
+        let at =
+            *self.waiting.iter().find(|at| is_vouched_for(**at) && self.names(**at).iter().all(is_here))?;
+        self.waiting.remove(&at);
+        Some((
+            at,
+            self.names(at).iter().filter_map(|name| store.give_up(name)).collect(),
+            self.blocks[&at].payload,
+        ))
+    }
+
+    /// Each block that has yet to be put together, and whether all its batches are here.
+    pub fn waiting(&self, store: &BatchStore) -> impl Iterator<Item = (BlockRef, bool)> {
+        self.waiting.iter().map(|&at| (at, !self.names(at).iter().any(|name| store.lacks(name))))
     }
 
     /// The blocks, with their views, that have now lacked a batch for longer than our `patience`.

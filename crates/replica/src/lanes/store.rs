@@ -35,7 +35,9 @@ const SKEW: Duration = Duration::from_secs(5);
 const DISGRACE: Duration = Duration::from_secs(60);
 /// A job of this many bytes is about as cheap for each signature as any.
 const JOB_BYTES: usize = 128 << 10;
+/// The jobs that may run at once, and how many may when a smaller one begins.
 const MAX_JOBS: usize = 8;
+const SMALL_JOBS: usize = 2;
 
 /// Owns the batches.
 #[derive(Debug, Default)]
@@ -93,7 +95,7 @@ enum Body {
     Checking,
     /// With the weight of its requests.
     Valid(Payload, usize),
-    Invalid,
+    Useless,
 }
 
 /// What a leader has taken for one block.
@@ -242,11 +244,16 @@ impl BatchStore {
         while let Some(&(since, _)) = self.unchecked.front().filter(|_| self.jobs < MAX_JOBS) {
             let names = || self.unchecked.iter().map(|(_, name)| name);
             let is_full = names().map(|name| name.len as usize).sum::<usize>() >= JOB_BYTES;
-            if !(is_full || names().any(|name| self.named.contains_key(name)) || out.poll(since + gather)) {
+            let is_due = names().any(|name| self.named.contains_key(name)) || out.poll(since + gather);
+            // Small jobs cost more for each signature, so a node that is slow at them must not queue up ever more.
+            if !(is_full || (is_due && self.jobs < SMALL_JOBS)) {
                 return;
             }
+            // A job takes about one beat's batches. Otherwise a slow node's would each be longer than the last.
             let mut job = LaneCheck::default();
-            while let Some((_, name)) = self.unchecked.pop_front_if(|_| job.bytes() < JOB_BYTES) {
+            while let Some((_, name)) =
+                self.unchecked.pop_front_if(|_| job.bytes() < JOB_BYTES && job.0.len() <= self.lanes.len())
+            {
                 if let Some(batch) = self.batches.get_mut(&name)
                     && let Body::Arriving(arrived) = std::mem::replace(&mut batch.body, Body::Checking)
                 {
@@ -266,7 +273,7 @@ impl BatchStore {
                 tracing::warn!(hub = ?batch.hub, "a hub sent an invalid batch");
                 self.lanes.entry(batch.hub).or_default().disgraced_until = now + DISGRACE;
             }
-            batch.body = verdict.map_or(Body::Invalid, Body::valid);
+            batch.body = verdict.map_or(Body::Useless, Body::valid);
         }
     }
 }
@@ -306,12 +313,29 @@ impl BatchStore {
         Some(batch)
     }
 
+    /// Whether a worker is verifying it.
+    pub(super) fn is_checking(&self, name: &BatchName) -> bool {
+        self.batches.get(name).is_some_and(|batch| matches!(batch.body, Body::Checking))
+    }
+
+    /// Gives a batch as it is. One that has not been verified never will be, and is of no further use.
+    pub(super) fn give_up(&mut self, name: &BatchName) -> Option<Arrived> {
+        if let Some(batch) = self.valid(name) {
+            return Some(Arrived::Whole(batch.clone()));
+        }
+        self.unchecked.retain(|(_, waiting)| waiting != name);
+        match std::mem::replace(&mut self.batches.get_mut(name)?.body, Body::Useless) {
+            Body::Arriving(arrived) => Some(arrived),
+            _ => None,
+        }
+    }
+
     /// Whether waiting for our own workers would not bring it.
     pub(super) fn lacks(&self, name: &BatchName) -> bool {
         self.batches.get(name).is_none_or(|batch| match &batch.body {
             Body::Arriving(arrived) => !arrived.is_complete(),
             Body::Checking | Body::Valid(..) => false,
-            Body::Invalid => true,
+            Body::Useless => true,
         })
     }
 

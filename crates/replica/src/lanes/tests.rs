@@ -289,7 +289,7 @@ fn a_node_passes_over_each_silent_hub_in_turn_but_not_one_whose_batches_await_a_
     let (mut rig, mut choice) = (Rig::new(), HubChoice::default());
     let hubs = [false, true, false, false, false].map(|has_unnamed| {
         let Fixture { cx, peers, out, .. } = &mut rig.fixture;
-        let hub = choice.poll(cx, peers, (millis(20), false), |_| has_unnamed, out);
+        let hub = choice.poll(cx, peers, (millis(20), false), true, |_| has_unnamed, out);
         choice.on_forwarded(cx.now);
         rig.wait(600);
         hub
@@ -302,6 +302,20 @@ fn an_overdue_request_goes_to_the_leader_and_later_ones_to_another_hub() {
     let (mut rig, mut choice) = (Rig::new(), HubChoice::default());
     let Fixture { cx, peers, out, .. } = &mut rig.fixture;
     let hubs = [false, true, true, false]
-        .map(|is_overdue| choice.poll(cx, peers, (millis(20), is_overdue), |_| true, out));
+        .map(|is_overdue| choice.poll(cx, peers, (millis(20), is_overdue), true, |_| true, out));
     assert_eq!(hubs, [Some(node(1)), None, None, Some(node(2))]);
+}
+
+#[test]
+fn a_block_that_a_quorum_vouches_for_is_made_of_unverified_batches_which_nobody_then_names() {
+    let mut rig = Rig::new();
+    let batch = rig.batch(0..2, 1);
+    let (name, block) = (rig.offer(1, &batch).unwrap(), rig.block(&batch));
+    rig.name(&block, &[name]).unwrap();
+    assert!(rig.named.waiting(&rig.store).eq([(block.header().reference(), true)]));
+    assert!(rig.named.next_to_join(&rig.store, |_| true).is_none());
+    assert!(rig.named.next_certified(&mut rig.store, |_| false).is_none());
+    let (_, batches, payload) = rig.named.next_certified(&mut rig.store, |_| true).unwrap();
+    assert_eq!(join_certified(batches, payload), Some(batch));
+    assert_eq!((rig.check(), rig.store.ready_bytes()), (0, 0));
 }

@@ -408,8 +408,14 @@ impl Orderer {
         self.epoch.pending.on_checked(at, verdict);
     }
 
-    /// A block's valid payload has been put together from batches. Any shards that it still lacks are not missed.
-    pub fn on_joined(&mut self, at: BlockRef, payload: Payload) {
+    pub fn set_in_batches(&mut self, at: BlockRef, is_in_batches: bool) {
+        self.epoch.pending.set_in_batches(at, is_in_batches);
+    }
+
+    /// A block's batches have given its valid payload, or have not. Any shards that it still lacks are then not missed.
+    pub fn on_joined(&mut self, at: BlockRef, payload: Option<Payload>) {
+        self.set_in_batches(at, false);
+        let Some(payload) = payload else { return };
         if let Some((held, needed)) = self.epoch.pending.gathered(at)
             && (1..needed).contains(&held)
         {

@@ -273,9 +273,7 @@ impl Replica {
                 self.pacemaker.on_block_checked(began, waited, now);
                 self.lanes.store.on_checked(now, verdicts);
             }
-            Finding::Joined(block, payload) => {
-                payload.into_iter().for_each(|it| self.ordering.on_joined(block, it))
-            }
+            Finding::Joined(block, payload) => self.ordering.on_joined(block, payload),
             Finding::Entries(from, page) => {
                 self.catch_up.on_entries_verified(&self.cx, from, page, &mut self.peers)
             }

@@ -21,9 +21,11 @@ impl Replica {
 
     /// Forwards what is due to our hub, and returns whether we have one.
     pub(super) fn forward_to_hub(&mut self, pace: Duration) -> bool {
+        let can_lead = self.cx.tuning.lanes && self.can_lead();
         let Self { cx, peers, out, requests, lanes: Lanes { choice, store, .. }, .. } = self;
         let has_unnamed = |hub: &PublicKey| store.has_unnamed(hub);
-        let Some(hub) = choice.poll(cx, peers, (pace, requests.has_overdue()), has_unnamed, out) else {
+        let Some(hub) = choice.poll(cx, peers, (pace, requests.has_overdue()), can_lead, has_unnamed, out)
+        else {
             return false;
         };
         for message in requests.take_for_hub(cx, hub, |full| self.ordering.scale(full)) {
@@ -36,6 +38,9 @@ impl Replica {
             }
             self.lanes.choice.on_forwarded(self.cx.now);
             self.send_or_deliver(hub, message);
+        }
+        if hub != self.cx.me && self.lanes.choice.poll_ping(&mut self.out) {
+            self.ping(vec![hub]);
         }
         true
     }
@@ -197,6 +202,7 @@ impl Replica {
         store.expire(cx.now);
         named.prune(cx.now, is_live, |at| ordering.blocks().is_uncommitted(at), store);
         repair.prune(|at| ordering.blocks().is_uncommitted(at));
+        named.waiting(store).for_each(|(at, is_here)| ordering.set_in_batches(at, is_here));
         if !is_live {
             return;
         }
@@ -208,9 +214,15 @@ impl Replica {
             out.reached(Milestone::JoinedFromBatches);
             if !blocks::is_built_inline(payload.1 as usize, pace) {
                 out.work(Work::Join(at, batches, payload));
-            } else if let Some(payload) = lanes::join(&batches, payload) {
-                ordering.on_joined(at, payload);
+            } else {
+                ordering.on_joined(at, lanes::join(&batches, payload));
             }
+        }
+        let replayed = blocks::replay_height(cx, &self.safety);
+        let is_vouched_for =
+            |at: BlockRef| at.height <= replayed && ordering.blocks().pending.is_certified(at);
+        while let Some((at, batches, payload)) = named.next_certified(store, is_vouched_for) {
+            out.work(Work::JoinCertified(at, batches, payload));
         }
         for (block, view) in named.poll_lacking(store, 2 * cx.least_pace(), out) {
             out.reached(Milestone::LackedBatch);
