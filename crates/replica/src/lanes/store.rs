@@ -33,6 +33,8 @@ const SHELF_LIFE: Duration = Duration::from_secs(4);
 const SKEW: Duration = Duration::from_secs(5);
 /// How long nothing is taken from a hub after an invalid batch, which spoils the check of all that are verified with it.
 const DISGRACE: Duration = Duration::from_secs(60);
+/// Relays and workers may put one hub's batches out of order by this much.
+const REORDERING: Duration = Duration::from_millis(100);
 /// A job of this many bytes is about as cheap for each signature as any.
 const JOB_BYTES: usize = 128 << 10;
 /// The jobs that may run at once, and how many may when a smaller one begins.
@@ -76,6 +78,8 @@ struct Lane {
     batches: VecDeque<(Time, BatchName)>,
     relay_duty: RelayDuty<Time>,
     disgraced_until: Time,
+    /// When the latest batch came that has been named.
+    named_until: Time,
     /// The weight that this node has taken from it in its present term.
     taken: usize,
 }
@@ -285,6 +289,21 @@ impl BatchStore {
         let came = names.iter().filter_map(|name| Some(self.batches.get(name)?.came)).min();
         self.last_named = came.map(|came| (now, now - came));
         names.iter().for_each(|name| *self.named.entry(*name).or_default() += 1);
+    }
+
+    /// The batches of a hub that are unnamed, though one of these names is of a batch that it sent well after them. Each is given once.
+    pub fn take_passed_over(&mut self, hub: &PublicKey, names: &[BatchName]) -> Vec<Payload> {
+        let named = names.iter().filter_map(|name| self.batches.get(name)).filter(|batch| batch.hub == *hub);
+        let (Some(latest), Some(lane)) = (named.map(|batch| batch.came).max(), self.lanes.get_mut(hub))
+        else {
+            return Vec::new();
+        };
+        let span = lane.named_until..latest;
+        lane.named_until = latest.max(lane.named_until);
+        let old = self.lanes[hub].batches.iter().filter(|(came, _)| span.contains(&(*came + REORDERING)));
+        old.filter(|(_, name)| !self.named.contains_key(name))
+            .filter_map(|(_, name)| self.valid(name).cloned())
+            .collect()
     }
 
     /// How long batches are waiting to be named, if any has been within the horizon.

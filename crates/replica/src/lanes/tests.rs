@@ -319,3 +319,19 @@ fn a_block_that_a_quorum_vouches_for_is_made_of_unverified_batches_which_nobody_
     assert_eq!(join_certified(batches, payload), Some(batch));
     assert_eq!((rig.check(), rig.store.ready_bytes()), (0, 0));
 }
+
+#[test]
+fn a_batch_counts_as_passed_over_once_and_only_when_a_much_later_one_is_named() {
+    let mut rig = Rig::new();
+    let batches = [0, 1, 2, 3].map(|nth| rig.batch(nth..nth + 1, 1));
+    let names = batches.each_ref().map(|batch| {
+        rig.wait(60);
+        rig.offer(1, batch).unwrap()
+    });
+    let passed = [1, 2, 3].map(|nth| {
+        let block = rig.block(&batches[nth]);
+        rig.name(&block, &[names[nth]]).unwrap();
+        rig.store.take_passed_over(&node(1), &[names[nth]])
+    });
+    assert_eq!(passed, [vec![], vec![batches[0].clone()], vec![]]);
+}

@@ -189,7 +189,11 @@ impl Replica {
         if from == self.cx.leader(header.view)
             && self.order(|ordering, env| ordering.on_header(env, header.reference(), proposal))?
         {
-            self.lanes.named.insert(self.cx.now, header, names, &mut self.lanes.store)?;
+            self.lanes.named.insert(self.cx.now, header, names.clone(), &mut self.lanes.store)?;
+            // The relays of the leader's site have probably lost these.
+            for requests in self.lanes.store.take_passed_over(&self.cx.me, &names) {
+                self.out.send(from, Message::Forward { requests, light: 0 });
+            }
         }
         Ok(())
     }
