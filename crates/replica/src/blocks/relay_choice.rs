@@ -68,12 +68,7 @@ impl Choice<'_> {
             };
             audiences.push((outside, relays));
         }
-        Relays {
-            audiences,
-            seats: self.cx.seats(),
-            widest: self.cx.seats().min(widest.max(rest.len())),
-            are_for_batch: false,
-        }
+        Relays { audiences, widest: self.cx.seats().min(widest.max(rest.len())) }
     }
 
     /// The fewest relays that may pass so many shards to so many listeners.

@@ -75,7 +75,7 @@ impl Rig {
                 jobs += 1;
             }
         }
-        jobs
+        if jobs == 0 { 0 } else { jobs + self.check() }
     }
 
     fn block(&mut self, payload: &Payload) -> Block {
@@ -328,6 +328,7 @@ fn a_batch_counts_as_passed_over_once_and_only_when_a_much_later_one_is_named() 
         rig.wait(60);
         rig.offer(1, batch).unwrap()
     });
+    rig.check();
     let passed = [1, 2, 3].map(|nth| {
         let block = rig.block(&batches[nth]);
         rig.name(&block, &[names[nth]]).unwrap();

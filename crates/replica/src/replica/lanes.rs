@@ -77,7 +77,7 @@ impl Replica {
             let bytes: usize = requests.iter().map(Request::weight).sum();
             // Whether relays are worth while depends on what all the lanes send together.
             let in_all = MAX_PAYLOAD_BYTES.min(bytes * self.peers.sites().all().count());
-            let relays = self.order(|_, env| Orderer::relays_for(env, in_all, false)).for_batch(bytes);
+            let relays = self.order(|_, env| Orderer::relays_for(env, in_all, false));
             match blocks::is_built_inline(bytes, pace) {
                 true => self.spread_batch(BlockBody::new(&requests, relays)),
                 false => self.out.work(Work::Cut(requests, relays)),

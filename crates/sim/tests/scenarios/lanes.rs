@@ -65,7 +65,11 @@ fn a_site_whose_hubs_all_censor_is_served_by_the_leaders() -> Verdict {
 fn silent_relays_that_claim_to_lack_every_batch_hold_no_transfer_for_two_seconds() -> Verdict {
     let lies = |liar| ["silent-relay", "lack-batches"].map(|lie| format!("1000,lie,{liar},{lie}"));
     let events = Vec::from_iter((10..17).flat_map(lies));
-    no_transfer_waits(2000.0, &Vec::from_iter(events.iter().map(String::as_str)))
+    for seed in 0..4 {
+        let report = run(seed, &Vec::from_iter(events.iter().map(String::as_str)))?;
+        assert!(report.whole.max_ms < 2000.0 && report.whole.p99_ms < 450.0, "seed {seed}: {report}");
+    }
+    Ok(())
 }
 
 /// A leader would have to send each site 38 Mbit/s, and a hub sends a third of that.
