@@ -1,6 +1,6 @@
 # 1253. How lanes should be built on the relays
 
-Nothing here is built.
+This was the plan. [1300](1300-lanes-as-a-way-to-carry-a-payload.md) has what was built.
 
 **What to expect.** One leader already carries 500,000 transfers a second in [the simulator](1250-which-cap-empties-the-pipeline.md). Lanes would divide its 1.5 payloads for each site among the hubs, and keep checking and spreading going
 while leaders change. They will not close that gap of one round, in which no block can be proposed. Only longer terms make it rarer.

@@ -1,7 +1,7 @@
 # 1300. Lanes are only a way to carry a payload
 
 **Problem.** One leader receives, checks and sends every byte, and its queue is thrown away at each change of leader. [1253](1253-how-to-build-lanes.md) planned lanes: a hub in each site batches and spreads that site's requests, and blocks name batches.
-This entry has the design and the argument for progress.
+This entry has the design and the argument for progress, and [1301](1301-lanes-against-one-leader.md) the measurements.
 
 ## What a name is
 

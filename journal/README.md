@@ -66,6 +66,7 @@ a transfer's. The files and types that they name may have moved.
 | 1341 | [One mechanism for long timeouts](1341-one-rule-for-long-timeouts.md) | Revised by 1461. W21 is a known issue |
 | 1253 | [How lanes should be built on the relays](1253-how-to-build-lanes.md) | Revised by 1300 |
 | 1300 | [Lanes are only a way to carry a payload](1300-lanes-as-a-way-to-carry-a-payload.md) | |
+| 1301 | [Lanes win only where long links are narrow](1301-lanes-against-one-leader.md) | Off by default |
 
 ## Handover, keys and membership
 
@@ -692,6 +693,7 @@ then dropped is named, with its commit, in its own entry.
 | 1220 | b1d705b7 | A radix sort of a block's writes |
 | 102 | e9d8345 | Hashing on the executor's thread alone |
 | 103 | 2fcea91 | Replaying for any missing block |
+| 1301 | 1fc2cf0e | Three relays for a batch |
 | 104 | f379427 | Five ninths of the relays near the leader |
 
 ## Older results

@@ -38,8 +38,8 @@ pub struct Tuning {
     /// millisecond. It is off because a QC then waits behind any job that has begun. Turn it on if the ordering thread is the
     /// busiest and workers are idle. See journal 1273.
     pub qcs_on_workers: bool,
-    /// Sends requests to a hub in this site, which spreads them in batches that blocks only name. With three sites, no node then sends
-    /// more than a third of what a leader would over the long links. It is off because it adds 4 to 17 ms to the median, and about 6% of
+    /// Sends requests to a hub in this site, which spreads them in batches that blocks only name. With three even sites, no node then sends
+    /// more than a third of what a leader would over the long links. It is off because it adds 4 to 22 ms to the median, and up to 16% of
     /// processor time. Turn it on, at every node, if the links between sites are what limits the rate. See journal 1301.
     pub lanes: bool,
     /// A committee of more seats than this is *vast*: each site's collectors add up its votes, and pass certificates on. That takes a
