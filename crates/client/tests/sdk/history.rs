@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof};
-use epochal_protocol::state_tree::{DEPTH, LEAF_BYTES, LeafProof, RECORDS_PER_LEAF, climb};
+use epochal_protocol::state_tree::{DEPTH, LEAF_BYTES, LeafProof, RECORDS_PER_LEAF, climb, supply_account};
 use epochal_protocol::*;
 
 pub const NETWORK: NetworkId = NetworkId([7; 32]);
@@ -36,8 +36,7 @@ pub fn now() -> Time {
 /// Account 0 holds as much as the log has entries. There are eight clients, whose windows are empty, in the second leaf.
 /// Its zeros serve as their member's slot too. Returns the proofs of the header, that leaf, the directory's and the account's, and the root.
 fn state(position: Position, listings: &[MemberListing]) -> ([LeafProof; 4], Hash) {
-    let [mut header, mut windows, mut directory, mut accounts] =
-        [(); 4].map(|()| LeafProof { leaf: Box::new([0; LEAF_BYTES]), path: vec![Hash::ZERO; DEPTH] });
+    let [mut header, mut windows, mut directory, mut accounts] = [(); 4].map(|()| empty_leaf());
     let account = Account::new(position.0, ClientId(0), "EUR".parse().unwrap());
     accounts.leaf[..32].copy_from_slice(&account.to_record());
     header.leaf[..40]
@@ -52,10 +51,15 @@ fn state(position: Position, listings: &[MemberListing]) -> ([LeafProof; 4], Has
         &directory.path[..2],
     );
     (windows.path[2], directory.path[2]) = (header.path[2], top(&header, 2));
+    [header.path[3], windows.path[3], directory.path[3]] = [top(&empty_leaf(), 3); 3];
     let (lower, upper) = (top(&header, DEPTH - 1), top(&accounts, DEPTH - 1));
     (header.path[DEPTH - 1], windows.path[DEPTH - 1], accounts.path[DEPTH - 1]) = (upper, upper, lower);
     directory.path[DEPTH - 1] = upper;
     ([header, windows, directory, accounts], Domain::STATE_NODE.join(&lower, &upper))
+}
+
+fn empty_leaf() -> LeafProof {
+    LeafProof { leaf: Box::new([0; LEAF_BYTES]), path: vec![Hash::ZERO; DEPTH] }
 }
 
 fn digests(listings: &[MemberListing]) -> Vec<Hash> {
@@ -165,8 +169,14 @@ impl History {
         }
     }
 
-    pub fn balance(&self) -> Balance {
-        let [.., proof] = state(self.position(), &self.listings).0;
+    /// The leaf of the first accounts, or else the empty one of the currencies, which is the ninth.
+    pub fn balance(&self, account: AccountId) -> Balance {
+        let [header, .., mut proof] = state(self.position(), &self.listings).0;
+        if account == supply_account(0) {
+            proof = empty_leaf();
+            proof.path[DEPTH - 1] = header.path[DEPTH - 1];
+            proof.path[3] = climb(Domain::STATE_LEAF.hash(&*header.leaf), 0, &header.path[..3]);
+        }
         Balance { proof, commit_proof: self.commit_proof.clone() }
     }
 
