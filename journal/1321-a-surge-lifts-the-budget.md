@@ -24,3 +24,5 @@ The budget rose after 3 to 4 s, and the target was 2. **Our guess that it bounde
 With six threads each, a checked run settled 107,000 while 200,000 were offered, and 130,000 to 260,000 as it drained. One failed view there put the budget back for three turns.
 
 The two runs with the surge are also our only evidence about collapse on real machines: at nearly four times its capacity, the network kept 95% of its rate.
+
+**It was taken out again,** once a scenario showed that [attackers could make a surge by themselves](bugs/1462-attackers-make-a-surge.md). The code is in eb90d167.

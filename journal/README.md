@@ -59,7 +59,7 @@ a transfer's. The files and types that they name may have moved.
 | 116 | [A rate limit that dropped its queue](116-a-rate-limit-that-dropped-its-queue.md) | |
 | 1250 | [Only the view's budget left the pipeline empty](1250-which-cap-empties-the-pipeline.md) | Revises the budget of 293 |
 | 1320 | [What holds real machines back](1320-what-holds-real-machines-back.md) | Revises 1250 |
-| 1321 | [A surge lifts the view's budget](1321-a-surge-lifts-the-budget.md) | Revises 1250 |
+| 1321 | [A surge lifts the view's budget](1321-a-surge-lifts-the-budget.md) | Undone, because of 1462 |
 | 1251 | [Declared sites, and relays in each](1251-site-relays.md) | Revises 003 |
 | 1252 | [A steady beat, and a slow disk as distance](1252-a-beat-and-slow-rounds.md) | Revises 024 |
 | 1340 | [What a failed view costs](1340-what-a-failed-view-costs.md) | |
@@ -665,7 +665,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 1393 | [A gateway's reader saw an event before its index](bugs/1393-an-event-before-its-index.md) | |
 | 1460 | [One seat could stop a vast committee](bugs/1460-one-seat-stopped-a-vast-committee.md) | |
 | 1461 | [An outage bore out the claim that it had caused](bugs/1461-an-outage-bore-out-its-own-replay.md) | |
-| 1462 | [W146: attackers can make a surge by themselves](bugs/1462-attackers-make-a-surge.md) | W146 is a known issue |
+| 1462 | [W146: attackers can make a surge by themselves](bugs/1462-attackers-make-a-surge.md) | |
 
 ## Where the replaced designs are
 

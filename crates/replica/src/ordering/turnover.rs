@@ -2,18 +2,10 @@
 //!
 //! The figure is the most that leaders with a blocking set of stake each committed in their latest turns. One of those is honest,
 //! so Byzantine leaders alone cannot raise it. It is read from the committed chain, so validators that have followed that agree.
-//!
-//! That takes a third of a rotation, which is 15 s among 150 seats. So a *surge*, of a few large turns in a row, lifts the figure
-//! for as long as it lasts. One turn that is small or fails ends it. Journal 1321 says what attackers gain by that.
 
 use std::collections::BTreeMap;
 
-use epochal_protocol::limits::MAX_VIEW_BYTES;
 use epochal_protocol::{Committee, Epoch, Header, MemberId, View};
-
-/// Half of the least budget, which any full term exceeds.
-const LARGE_TURN: usize = 3 << 20;
-const TURNS_IN_A_SURGE: u32 = 3;
 
 /// What each leader committed in its latest turn. It is kept by member, and outlasts a close.
 #[derive(Debug, Default)]
@@ -21,8 +13,6 @@ pub(super) struct Turnover {
     committed: BTreeMap<MemberId, usize>,
     /// The view of the last committed block, its leader, and its bytes so far.
     present: Option<((Epoch, View), MemberId, usize)>,
-    /// How many of the latest views, without a gap, have each had a large turn.
-    large_turns: u32,
     /// The figure after each of the latest turns, newest first.
     figures: [usize; 3],
 }
@@ -31,18 +21,12 @@ impl Turnover {
     /// Takes the next committed block. A turn that a close has cut short says nothing of the load, and is not counted.
     pub fn on_committed(&mut self, committee: &Committee, header: &Header) {
         let turn = (header.epoch, header.view);
-        if let Some(((epoch, view), leader, bytes)) = self.present.take_if(|(present, ..)| *present != turn)
+        if let Some(((epoch, _), leader, bytes)) = self.present.take_if(|(present, ..)| *present != turn)
             && epoch == header.epoch
         {
             self.committed.insert(leader, bytes);
             self.figures.rotate_right(1);
-            let is_large = bytes >= LARGE_TURN && view.next() == header.view;
-            self.large_turns = if is_large { self.large_turns.saturating_add(1) } else { 0 };
-            self.figures[0] = if self.large_turns >= TURNS_IN_A_SURGE {
-                MAX_VIEW_BYTES
-            } else {
-                self.of_a_blocking_set(committee)
-            };
+            self.figures[0] = self.of_a_blocking_set(committee);
         }
         let leader = committee[committee.leader(header.view)].member;
         self.present.get_or_insert((turn, leader, 0)).2 += header.payload_len as usize;
@@ -85,23 +69,6 @@ mod tests {
             turnover.on_committed(&fixture.cx.committee, &Header { view, payload_len, ..header.clone() });
         }
         turnover.highest_of_late()
-    }
-
-    #[test]
-    fn three_large_turns_in_a_row_lift_the_figure_until_a_turn_is_small_or_missing() {
-        let mut fixture = Fixture::with_stakes(&[1; 30]);
-        let header = fixture.block(1, fixture.tree.root(), &fixture.root_qc()).header().clone();
-        let is_lifted = |turns: &str| {
-            let mut turnover = Turnover::default();
-            for (view, turn) in
-                (1..).map(View).zip(turns.chars().chain(['s'])).filter(|(_, turn)| *turn != '-')
-            {
-                let payload_len = if turn == 'L' { LARGE_TURN as u32 } else { 10 };
-                turnover.on_committed(&fixture.cx.committee, &Header { view, payload_len, ..header.clone() });
-            }
-            turnover.latest() == MAX_VIEW_BYTES
-        };
-        assert_eq!(["LL", "LLL", "LLLs", "LLL-", "LL-LL"].map(is_lifted), [false, true, false, false, false]);
     }
 
     #[test]
