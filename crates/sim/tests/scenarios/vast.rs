@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use epochal_consensus::ViewCertificate;
 use epochal_replica::{Activity, Message, PeerStatus, SiteName, Tuning};
-use epochal_sim::{Attack, LinkFaults, MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_sim::{Attack, LinkFaults, Load, MachineId, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
@@ -248,6 +248,22 @@ fn no_payment_waits_two_seconds_while_a_site_with_three_tenths_of_the_stake_lies
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn no_payment_waits_two_seconds_while_heavy_seats_of_every_site_lie_or_are_cut_off() -> Verdict {
     withstands(&Vec::from_iter(0..8))
+}
+
+/// If no region freezes, the worst window's p99 is about 2.1 s here, and the longest wait 2.7 s.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("O136", fails_with = "transfers waited too long")]
+fn slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call() -> Verdict {
+    let regions = "--validators 60 --tune vast_seats=32 --round-trips ../../bench/five-regions.csv";
+    let machines = "--stakes 28,18,18,18,18 --cores 1 --threads 1 --cpu-percent 600 --message-us 60";
+    let load = "--clients 500 --accounts 5000 --rate 2000 --seconds 10 --event 1000,close-epoch";
+    let freezes = String::from_iter((0..60).step_by(5).map(|seat| format!(" --event 1500,pause,{seat}")));
+    let report = Load::from_flags(&format!("{regions} {machines} {load}{freezes}")).run()?;
+    assert_eq!(report.unresolved(), 0, "{report}");
+    let is_prompt = report.worst_window_p99_ms < 2500.0 && report.whole.max_ms < 5000.0;
+    assert!(is_prompt, "transfers waited too long\n{report}");
+    Ok(())
 }
 
 #[test]
