@@ -189,6 +189,8 @@ a transfer's. The files and types that they name may have moved.
 | 1392 | [The treasurer's page counts when it is asked](1392-the-treasurers-page.md) | |
 | 1430 | [A gateway learns from the ledger what its store forgot](1430-a-store-that-goes-back.md) | |
 | 1431 | [A day between banks, checked from outside](1431-a-day-between-banks.md) | |
+| 1470 | [A payment is judged by the BICs of its time](1470-a-payment-keeps-its-bics.md) | It revises 1391 |
+| 1471 | [A starting gateway does not fence off what it may have forgotten](1471-no-fence-at-a-start.md) | |
 
 ## Signatures, memory and operations
 

@@ -140,6 +140,15 @@ impl Gateway {
         self.ledger().bank_of_client(client).await
     }
 
+    /// The BIC that an account's bank had at the position of an event.
+    pub(crate) async fn bic_at(
+        &self,
+        account: AccountId,
+        position: Position,
+    ) -> Result<Option<String>, Error> {
+        self.0.stream.bic_at(self.ledger().bank_of(account).await?, position).await
+    }
+
     /// An interface's own records in the store.
     pub fn records(&self, space: &str) -> Records {
         self.0.records.space(space)

@@ -134,7 +134,7 @@ impl Ledger {
         self.directory_within(DIRECTORY_LIFE).await
     }
 
-    async fn directory_within(&self, age: Duration) -> Result<Arc<MemberDirectory>, Error> {
+    pub(crate) async fn directory_within(&self, age: Duration) -> Result<Arc<MemberDirectory>, Error> {
         let asked = Instant::now();
         let kept =
             || Some(self.directory.read().as_ref().filter(|(read, _)| *read + age >= asked)?.1.clone());

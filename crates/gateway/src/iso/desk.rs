@@ -64,6 +64,15 @@ impl Stop {
     }
 }
 
+/// The moment by whose BICs a message is judged.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum When {
+    /// It is in the log there.
+    At(Position),
+    /// It has yet to be sent.
+    Now,
+}
+
 /// The caller's part in a payment. A bank that passes one on has both parts under one UETR.
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -182,16 +191,32 @@ impl Desk {
         Ok(Unit { currency, decimals: self.gateway.ledger().currency(currency).await?.decimals })
     }
 
-    pub async fn bank(&self, account: Option<AccountId>) -> Result<Option<Bic>, Error> {
+    /// The BIC of an account's bank at the position of an event.
+    pub async fn bank(&self, account: Option<AccountId>, at: Position) -> Result<Option<Bic>, Error> {
         let Some(account) = account else { return Ok(None) };
-        Ok(self.gateway.ledger().recent_bic_of(account).await?.as_deref().map(Bic::new))
+        Ok(self.gateway.bic_at(account, at).await?.as_deref().map(Bic::new))
     }
 
-    pub async fn listed_bank(&self, account: AccountId) -> Result<Bic, Stop> {
+    /// The BIC of a bank that must have one.
+    pub async fn listed_bank(&self, account: AccountId, when: When) -> Result<Bic, Stop> {
         let none = || {
             Flaw::new("", format_args!("the bank of account {} has no BIC", account.printed())).coded("RC01")
         };
-        Ok(Bic::new(&self.gateway.ledger().bic_of(account).await?.ok_or_else(none)?))
+        let bic = match when {
+            When::At(position) => self.gateway.bic_at(account, position).await?,
+            When::Now => self.gateway.ledger().bic_of(account).await?,
+        };
+        Ok(Bic::new(&bic.ok_or_else(none)?))
+    }
+
+    /// Checks that a message names just the BICs that the banks of these accounts had then, and names them where it was silent.
+    async fn address(
+        &self,
+        message: &mut Transaction,
+        [from, to]: [AccountId; 2],
+        when: When,
+    ) -> Result<(), Stop> {
+        Ok(message.address(&self.listed_bank(from, when).await?, &self.listed_bank(to, when).await?)?)
     }
 
     /// The message that is sealed in an event, if that claims to have one. It is well formed, and may be false.
@@ -214,7 +239,7 @@ impl Desk {
         if message.minor_units(unit)? != transfer.amount {
             return Err(message.flaw_in_amount("AM09", "it is not the hold's amount").into());
         }
-        message.address(&self.listed_bank(transfer.from).await?, &self.listed_bank(transfer.to).await?)?;
+        self.address(message, [transfer.from, transfer.to], When::At(payment.placed.position)).await?;
         self.checked.remember(payment.placed.position, message.ids());
         Ok(())
     }
@@ -247,16 +272,36 @@ impl Desk {
     }
 
     /// Checks that an answer, a return or a recall is about this payment, and goes between its banks in the right direction.
-    pub async fn check_sequel(&self, message: &mut Transaction, payment: &Payment) -> Result<(), Stop> {
+    ///
+    /// It may name them as they are `when` it is sent, or as they were at any earlier event of the payment's.
+    pub async fn check_sequel(
+        &self,
+        message: &mut Transaction,
+        payment: &Payment,
+        when: When,
+    ) -> Result<(), Stop> {
         let (transfer, ids) = (payment.hold.transfer, self.any_ids(payment).await?);
         if message.uetr().reference() != transfer.reference {
             return Err(message.flaw("NOOR", "OrgnlUETR", "it is not the payment's").into());
         }
         message.check_original(&ids, self.unit(payment.placed.currency).await?, transfer.amount)?;
         message.refer_to(&ids);
-        let (payer, payee) = (self.listed_bank(transfer.from).await?, self.listed_bank(transfer.to).await?);
-        let (from, to) = if message.kind() == Kind::Recall { (payer, payee) } else { (payee, payer) };
-        Ok(message.address(&from, &to)?)
+        let accounts = match message.kind() {
+            Kind::Recall => [transfer.from, transfer.to],
+            _ => [transfer.to, transfer.from],
+        };
+        for event in [&payment.placed].into_iter().chain(&payment.later) {
+            let then = When::At(event.position);
+            if then >= when {
+                continue;
+            }
+            let mut addressed = message.clone();
+            if Stop::verdict(self.address(&mut addressed, accounts, then).await)?.is_ok() {
+                *message = addressed;
+                return Ok(());
+            }
+        }
+        self.address(message, accounts, when).await
     }
 
     /// The message of this kind that is sealed in a later event of a payment's, if there is a true one.
@@ -267,8 +312,9 @@ impl Desk {
         payment: &Payment,
     ) -> Result<Option<Transaction>, Error> {
         let Some(Ok(mut message)) = self.sealed_in(event) else { return Ok(None) };
-        let is_true =
-            message.kind() == kind && Stop::verdict(self.check_sequel(&mut message, payment).await)?.is_ok();
+        let when = When::At(event.position);
+        let is_true = message.kind() == kind
+            && Stop::verdict(self.check_sequel(&mut message, payment, when).await)?.is_ok();
         Ok(is_true.then_some(message))
     }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::error::Error;
 use crate::events::{Cursor, Event};
-use crate::iso::desk::{Desk, Payment, Side, Stop, stamp};
+use crate::iso::desk::{Desk, Payment, Side, Stop, When, stamp};
 use crate::json::views;
 use crate::order::{Action, Order};
 
@@ -132,7 +132,10 @@ async fn wrap(
 ) -> Result<Option<Delivery>, Error> {
     let transfer = payment.hold.transfer;
     let other = if payment.side == Side::Payer { transfer.to } else { transfer.from };
-    let banks = desk.bank(Some(other)).await?.zip(desk.bank(Some(event.account)).await?);
+    let banks = desk
+        .bank(Some(other), event.position)
+        .await?
+        .zip(desk.bank(Some(event.account), event.position).await?);
     let content = Content::Message {
         uetr: Uetr::of(transfer.reference).map(|uetr| uetr.to_string()),
         role: payment.side,
@@ -202,8 +205,8 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     let Some(mut message) = Transaction::plain_return(&stamp(event), &ids, unit, amount, &reason) else {
         return Ok(Delivery::withheld(event, "money was returned, and ISO 20022 cannot state the amount"));
     };
-    // This names the banks, if they still have BICs.
-    _ = Stop::verdict(desk.check_sequel(&mut message, &payment).await)?;
+    // This names the banks, if they had BICs.
+    _ = Stop::verdict(desk.check_sequel(&mut message, &payment, When::At(event.position)).await)?;
     forward(desk, event, &payment, message).await
 }
 
@@ -228,6 +231,6 @@ async fn said(
     let payment = payment.filter(|payment| is_its_own(payment) && payment.placed.position < event.position);
     let payment = payment
         .ok_or_else(|| message.flaw("NOOR", "OrgnlUETR", "its sender has no part in such a payment"))?;
-    desk.check_sequel(&mut message, &payment).await?;
+    desk.check_sequel(&mut message, &payment, When::At(event.position)).await?;
     Ok(forward(desk, event, &payment, message).await?)
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::error::Error;
 use crate::gateway::SHARED;
-use crate::iso::desk::{Desk, Payment, Side, Stop, stamp};
+use crate::iso::desk::{Desk, Payment, Side, Stop, When, stamp};
 use crate::iso::rejections::Attempt;
 use crate::ledger::TIMEOUT;
 use crate::order::{self, Action, Logged, Money, Order, Payee};
@@ -168,7 +168,7 @@ impl Sender {
             to = desk.gateway.ledger().account_at(payee.as_str(), currency).await;
         }
         let to = to.map_err(|error| Stop::blaming(error, |why| message.flaw("CNOR", element, why)))?;
-        let payer = desk.listed_bank(from).await?;
+        let payer = desk.listed_bank(from, When::Now).await?;
         if payer == payee {
             return Err(message.flaw("RC01", element, "it is the sending bank itself").into());
         }
@@ -237,7 +237,7 @@ impl Sender {
     /// pacs.002. The ledger lets a hold end only once, so of two answers that differ, the first stands.
     async fn answer(&self, mut message: Transaction) -> Result<Status, Stop> {
         let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee, |_| true).await?);
-        desk.check_sequel(&mut message, &payment).await?;
+        desk.check_sequel(&mut message, &payment, When::Now).await?;
         let hold = payment.hold.id;
         let (key, order, state) = match message.text("TxSts").unwrap_or_default() {
             _ if payment.end.is_some() => return Ok(desk.status(&payment).await?),
@@ -323,7 +323,7 @@ impl Sender {
                 _ => {}
             }
         }
-        desk.check_sequel(&mut message, &payment).await?;
+        desk.check_sequel(&mut message, &payment, When::Now).await?;
         let minor_units = message.minor_units(desk.unit(settled.currency).await?)?;
         if message.text("RtrId").is_none() && minor_units != payment.hold.transfer.amount {
             return Err(message
@@ -345,7 +345,7 @@ impl Sender {
     async fn pass_on(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
         let side = if message.kind() == Kind::Recall { Side::Payer } else { Side::Payee };
         let payment = self.subject(&message, side, |_| true).await?;
-        self.desk.check_sequel(&mut message, &payment).await?;
+        self.desk.check_sequel(&mut message, &payment, When::Now).await?;
         let transfer = payment.hold.transfer;
         let (from, to) =
             if side == Side::Payer { (transfer.from, transfer.to) } else { (transfer.to, transfer.from) };

@@ -108,7 +108,7 @@ async fn booking(
         id,
         time,
         movement,
-        banks: [desk.bank(movement.from).await?, desk.bank(movement.to).await?],
+        banks: [desk.bank(movement.from, position).await?, desk.bank(movement.to, position).await?],
         payment,
     })
 }

@@ -209,6 +209,77 @@ fn a_rejected_transaction_stays_so_when_a_duplicate_comes_after_the_cause_has_go
     assert_eq!(banks.balance(2), 999_600);
 }
 
+fn set_bic(banks: &Banks, bank: usize, bic: &str) {
+    succeeds(banks.path(), &format!("governor set-bic {bank} {bic} --as 0 --key localnet/governor.key"));
+}
+
+#[test]
+fn what_was_said_of_a_payment_stays_when_its_banks_get_other_bics() {
+    let (banks, mut gateways, [a, b]) = two_banks();
+    let sent = [
+        (&a, one(1, "5.00")),
+        (&a, one(2, "6.00")),
+        (&a, one(3, "7.00")),
+        (&b, pacs002(&[uetr(1)], None)),
+        (&b, pacs002(&[uetr(2)], Some("AC04"))),
+        (&a, camt056(&uetr(1), A, B)),
+        (&b, camt029(&uetr(1), B, A)),
+        (&b, pacs004("R-1", &uetr(1), "1.00")),
+    ];
+    let send_all = || sent.each_ref().map(|(api, message)| send(api, message));
+    assert_eq!(send_all(), ["ACSP", "ACSP", "ACSP", "ACSC", "RJCT AC04", "ACTC", "ACTC", "ACSC"]);
+    let said = || {
+        let body = |xml: String| xml[xml.rfind("</CreDtTm>").unwrap()..].to_owned();
+        [(&a, 2), (&b, 10)].map(|(api, account)| {
+            let asked = [1, 2, 3].map(|number| body(post(api, "", &pacs028(&uetr(number)))));
+            (inbox(api), asked, body(report(api, account, "camt.054")))
+        })
+    };
+    let before = (send_all(), said());
+
+    set_bic(&banks, 0, "OTHRFRPP");
+    set_bic(&banks, 1, "OTHRDEFF");
+    gateways.iter_mut().for_each(Gateway::kill);
+    gateways.iter_mut().for_each(Gateway::start);
+    assert_eq!(column(&inbox(&b), "type"), column(&before.1[1].0, "type"));
+    assert_eq!((send_all(), said()), before);
+
+    assert_eq!(send(&b, &pacs002(&[uetr(3)], None)), "ACSC");
+    assert_eq!(send(&a, &camt056(&uetr(3), "OTHRFRPP", "OTHRDEFF")), "ACTC");
+    assert_eq!(send(&a, &camt056(&uetr(3), "BANKITMM", "OTHRDEFF")), "RJCT RC01");
+    assert_eq!(send(&a, &one(4, "1.00")), "RJCT CNOR");
+    assert_eq!(send(&a, &one(5, "1.00").replace("BANK", "OTHR")), "ACSP");
+    let (now, earlier) = (inbox(&b), &before.1[1].0);
+    assert_eq!(now[..earlier.len()], earlier[..]);
+    assert_eq!(column(&now[earlier.len()..], "type"), ["pacs.002", "camt.056", "pacs.008"]);
+}
+
+#[test]
+fn a_withheld_payment_stays_so_when_its_false_bic_comes_true() {
+    let (banks, [_payer, mut payee], [a, b]) = two_banks();
+    let lie = one(1, "1.00").replace("<Dbtr>", &(agent("InstgAgt", "BANKITMM") + "<Dbtr>"));
+    let terms = json!({ "reference": uetr(1), "details": lie, "seconds": 600 });
+    a.post(200, "/v1/holds", "lie", &with(payment("2", "10", "1.00"), terms));
+    assert_eq!(column(&inbox(&b), "type"), ["withheld"]);
+    set_bic(&banks, 0, "BANKITMM");
+    payee.kill();
+    payee.start();
+    assert_eq!(column(&inbox(&b), "type"), ["withheld"]);
+}
+
+#[test]
+#[epochal_known_bug::known_bug("G33", fails_with = "the settled payment was withheld")]
+fn a_store_that_is_built_again_after_a_bic_changed_delivers_the_same_payments() {
+    let (banks, [_payer, mut payee], [a, b]) = two_banks();
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    set_bic(&banks, 0, "OTHRFRPP");
+    payee.kill();
+    std::fs::remove_dir_all(banks.path().join("store-1")).unwrap();
+    payee.start();
+    assert_eq!(column(&inbox(&b), "type"), ["pacs.008", "pacs.002"], "the settled payment was withheld");
+}
+
 #[test]
 #[epochal_known_bug::known_bug("G32", fails_with = "the true payment was withheld")]
 fn a_third_banks_hold_does_not_use_up_the_uetr_of_a_payment_that_follows() {
