@@ -24,4 +24,6 @@ The governors already judge who might fail together whenever they set a ceiling.
 **The models** (`seating` and `gains`, with spare stake) hold in 98,483 and 777,663 states. They fail if each absentee is set against the allowance alone, and if the allowance covers the unknown successor of a newcomer that is removed in its roll call.
 The ledger had stood in for that successor with a stake of 1, which any allowance would have covered. Both weakenings passed in `gains` at first: one honest join already covered all that its Byzantine members could ask for. They now ask for more when there is stake to spare.
 
+The models keep the spare stake constant, and so missed that [a rise during a roll call was unsafe](1440-a-thief-tries-the-banking-rules.md). The ledger's random games cover changes of it.
+
 **The miss.** A network that declares nothing still waits for every absentee, and one with more missing than it can spare waits for all, and not for a part.

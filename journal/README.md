@@ -122,6 +122,7 @@ a transfer's. The files and types that they name may have moved.
 | 1285 | [The committee stands in only for endpoints that a client saw depart](1285-the-committee-stands-in.md) | It adds to the rule of 360 |
 | 1420 | [One absent newcomer need not hold up fifty](1420-spare-stake.md) | |
 | 1421 | [Reading history faster, and why statements still miss their target](1421-reading-history.md) | |
+| 1422 | [The main job, and 150 validators with cores to spare](1422-the-main-job-again.md) | |
 | 1440 | [A thief tries the banking rules, the standby and the spare stake](1440-a-thief-tries-the-banking-rules.md) | It revises 1214, 1402 and 1420 |
 | 1286 | [A second look at credentials, the freeze's proof and the bundlers](1286-a-second-look-at-the-clients.md) | |
 | 1210 | [Protocol version 2 changes no byte of version 1](1210-protocol-version-2.md) | |
