@@ -204,6 +204,17 @@ fn polite_clients_pass_a_flood_of_twice_what_the_network_can_take() -> Verdict {
     Ok(())
 }
 
+/// The limit is that of `outsider flood`.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("O145", fails_with = "the polite clients' p99 was over a second")]
+fn polite_clients_pass_a_flood_within_a_second_on_slower_processors() -> Verdict {
+    let host = "--hosts 1 --cores 4 --cpu-percent 400";
+    let report = run(&format!("{host} --rate 100 --seconds 6 --rude many-keys --rude-rate 100000"))?;
+    assert!(report.whole.p99_ms < 1000.0, "the polite clients' p99 was over a second\n{report}");
+    Ok(())
+}
+
 /// The backlog clears, but at a third of what the links could carry: forwarding is not paced by the link, so votes queue
 /// behind it, and each new leader is sent a whole window again.
 #[test]
