@@ -75,3 +75,15 @@ These were written from the documents alone. Limits, netting and returns were al
 | `sealed` | It uses the command, since a second implementation of the encryption was too much for the time. So the model does not follow these payments |
 
 With seed 4305 and a debug build, all passed but the first run of `standbys`. It asked for `--wait-until ready`, which does not exist, and so promoted a standby that had just started. The command rightly sent nothing. The corrected script passed.
+
+## The scripts and the audit at c5331648
+
+Each of the 59 scripts ran once, with seed 4311. 34 ran on four shared cores, two at a time. 25 ran on the second machine, eight at a time, but for `many`. In all, 56 passed.
+`bare-restores` had the four cores with no other script, and receipts stopped for 0.5 s at most. `many` stalled for 0.8 s at most, and its longest handover took 4.3 s.
+
+- **`long-cut` failed.** 46 calls took up to 6.6 s, against a limit of 6, while there was no quorum. The machine's load was about 50, and the checker itself went without a processor for 8.6 s. That looks like O8, and was not traced.
+- **`long-pauses` failed, by the checker's fault.** 5,599 receipts took up to 37 s. The two that were looked up were in the log after 1.4 s. The record shows that the large client's stream to the paused node ended after 35.0 s,
+  though the client gives up after 4. It then sent the calls to another node, which answered at once. Probably Go's HTTP/2 client cannot close a stream while its write is blocked. The checker is not mended, and the script was not run again.
+- **`every-disk` gave no verdict.** Its record had no violation, but the checker took 29 GB to plant its faults, and was killed.
+
+The audit passed plain and with `--settlement` and `--rekeying`, with waits of up to 4.1 s. It passed with `--overload` too, where a transfer waited 29.5 s. At 79bdd6c8, with other seeds and four cores of its own, that was 7.2 and 8.4 s.
