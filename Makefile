@@ -11,7 +11,7 @@ LOCALNETS_AT_ONCE := $(shell echo $$(($(CORES) < 4 ? 1 : $(CORES) / 4)))
 PURE_CRATES := protocol ledger consensus flow replica checker tidy
 
 # Each of these folders has a script, `check`, that prepares what it needs and then checks the folder.
-COMPUTED_FOLDERS := spec crates/sim fuzz
+COMPUTED_FOLDERS := spec testing/sim fuzz
 LOCALNET_FOLDERS := sdk/python sdk/java sdk/gateway proto deploy crates/node/console crates/gateway/page
 
 # Cargo would otherwise look for make's job server, and warn that it is closed.
@@ -31,7 +31,7 @@ test: tools
 
 quick: format lint
 	$(RUN) cargo test --quiet --locked $(PURE_CRATES:%=--package epochal-%)
-	crates/sim/variants/plant --dry-run
+	testing/sim/variants/plant --dry-run
 
 # The folder gets its name only once all that is in it has been run.
 dist:

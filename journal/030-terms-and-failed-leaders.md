@@ -4,7 +4,7 @@ Figures are the p99 of the worst 10 s, in ms, at cf8180d unless they say otherwi
 
 - **Lab:** 20 validators, 2,000 transfers a second, 20 to 22 s, on eight cores of a quiet EPYC without IFMA, with the
   data in memory. Both of two runs.
-- **Simulator:** `crates/sim/variants/fast waits`: 30 validators and their clients, all 40 ms apart, with the real timers
+- **Simulator:** `testing/sim/variants/fast waits`: 30 validators and their clients, all 40 ms apart, with the real timers
   and no shortage of processors. The median and the worst of 20 seeds.
 
 ## The length of a term

@@ -19,7 +19,7 @@ mostly when a slow machine led. One term is a tenth of the window, so it sets th
   slowest. In a trace of twelve, one that was stopped 60% of the time was in 1 to 7 QCs of a hundred, and a sound one in 60 or more.
   One that is in fewer than a sixth, for four terms running, says that it cannot lead, and is skipped as a dead leader is.
 
-`crates/sim/variants/fast waits --hop-ms H --fault lag --percent P`: 30 validators, of which some get links that add two
+`testing/sim/variants/fast waits --hop-ms H --fault lag --percent P`: 30 validators, of which some get links that add two
 hops. Clients use the others. The p99 from 9 s after the fault, in the median and the worst of six seeds:
 
 | | Before | Yielding alone | Both |

@@ -42,7 +42,7 @@ validity rules of [journal 048](048-uncommitted-chains.md) already allowed 2 MiB
 In the simulator, with processors five times as fast as ours so that only the constants bind, and at the pace of 150 seats:
 
 ```
-crates/sim/variants/fast load --validators 4 --clients 200 --accounts 10000 --rate 320000 --seconds 2 --warm-up 1 \
+testing/sim/variants/fast load --validators 4 --clients 200 --accounts 10000 --rate 320000 --seconds 2 --warm-up 1 \
     --cpu-percent 20 --link-mbit 10000 --tune pace_us=14000
 ```
 

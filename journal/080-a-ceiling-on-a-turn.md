@@ -25,7 +25,7 @@ run into the ceiling it grows, until the back-off's own cap is the limit.
 It replaces the cap on what slow rounds add to a turn. The back-off of the tenure is removed: a slow network needs time for its rounds, and
 the grace period gives that.
 
-The longest wait for a transfer in each of 200 seeds of the strategy, which is `crates/sim/tests/strategies/backed-off-views.toml`. A trial
+The longest wait for a transfer in each of 200 seeds of the strategy, which is `testing/sim/tests/strategies/backed-off-views.toml`. A trial
 stops at the bound of 26.5 s.
 
 | | Median | 90th percentile | The worst four |

@@ -1,6 +1,6 @@
 # A second reading of the tests that were changed
 
-Someone who had changed none of them read each test that was changed or deleted from 823c4aff to c4c61ac0, in `crates/{sim,ledger,node}/tests` and `crates/sim/variants`.
+Someone who had changed none of them read each test that was changed or deleted from 823c4aff to c4c61ac0, in `crates/{sim,ledger,node}/tests` and `testing/sim/variants`.
 
 ## Weaker, and restored as far as the design allows
 

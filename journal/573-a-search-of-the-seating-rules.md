@@ -7,6 +7,6 @@ both between roll calls and in them.
 With [S22](533-a-minority-that-returns-first.md) and [S23](570-a-capped-member-is-not-awaited.md) fixed, [S24](571-a-removal-without-its-successor.md) broke the bound in 8 of 600 histories, and [S25](572-a-newcomer-that-makes-way.md) in 6.
 Without removals and withdrawals of honest stake, none did. With all four fixed, 5,000 histories keep it. The test plays 100.
 
-Those histories were also fed to both checkers, once. That showed one flaw in `crates/checker`, which did not know that a recovery ends the removal of a member that reported.
+Those histories were also fed to both checkers, once. That showed one flaw in `testing/checker`, which did not know that a recovery ends the removal of a member that reported.
 
 **What it leaves out,** as the governors' own decisions: cancelling an honest gain other than as the runbook says, removing an honest member whose rise they had counted on, and evicting an honest member. Its recoveries seat no newcomer.

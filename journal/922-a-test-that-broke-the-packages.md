@@ -6,6 +6,6 @@
 
 **Fix.** The SDK names it by its path alone. Cargo leaves such a dependency of tests out of a package.
 
-**Test.** `the_sdks_crates_take_no_unpackaged_sibling_from_the_workspace`, in `crates/tidy`, fails without the fix.
+**Test.** `the_sdks_crates_take_no_unpackaged_sibling_from_the_workspace`, in `testing/tidy`, fails without the fix.
 
 **Cost.** None.

@@ -140,8 +140,8 @@ with a flood, and **a quarter of the stake can then make a transfer wait over 5 
 validators, 10 ms apart, at b662b0e. **Terms and the back-off of timeouts have changed since, and the table has not been measured again.** `--term-ms 1400` stands in for the backlog.
 
 ```
-crates/sim/variants/fast waits --validators 20 --hop-ms 10 --fault censor --equals 5 --close --seeds 100
-crates/sim/variants/fast waits --validators 20 --hop-ms 10 --fault overstay --in-a-row 4 --seeds 3 --term-ms 1400
+testing/sim/variants/fast waits --validators 20 --hop-ms 10 --fault censor --equals 5 --close --seeds 100
+testing/sim/variants/fast waits --validators 20 --hop-ms 10 --fault overstay --in-a-row 4 --seeds 3 --term-ms 1400
 bench/liars/rows
 ```
 

@@ -174,7 +174,7 @@ keep what they can of that. In both, a quarter of the servers misbehave and the 
 | Servers that misbehave | | one corrupts and one crowds, of 8 | the same |
 | **Fetched** | | **1.06 times the state** | **1.055 and 1.060 times** |
 
-The simulator's is `a_join_under_uniform_writes_…` in `crates/sim/tests/scenarios/copying.rs`. The other is two runs of
+The simulator's is `a_join_under_uniform_writes_…` in `testing/sim/tests/scenarios/copying.rs`. The other is two runs of
 [`bench/large/join`](../bench/large/join), at 13cbb57 and at c85a19c before a rebase, with 2,000 transfers a second and the homes in `/dev/shm`.
 Their 32-core Xeon was overloaded by other work, so they say nothing of latency: the p99 of the worst 10 s was 22 and 53 s. Not kept are the
 absolute rates, the distance, and the disk: nothing here shows how fast a real one rewrites chunks.

@@ -30,7 +30,7 @@ TOY_BUILD = ["--profile", "simulation", "--features", "epochal-protocol/toy-sign
 def sources():
     """Every file that the build needs, by its path in the workspace."""
     paths = [ROOT / "Cargo.toml", ROOT / "Cargo.lock", *ROOT.glob("proto/**/*"), *ROOT.glob("crates/**/*")]
-    for pattern in ("bench/micro/**/*", "bench/round-trips.csv", "deploy/config.toml", "docs/*.md"):
+    for pattern in ("testing/**/*", "bench/micro/**/*", "bench/*.csv", "deploy/config.toml", "docs/*.md"):
         paths += ROOT.glob(pattern)
     files = {str(path.relative_to(ROOT)): path.read_bytes() for path in paths if path.is_file()}
     lints = b"[workspace.lints.rust]\n"
@@ -40,11 +40,11 @@ def sources():
 
 def write_copy(files):
     """Touches only the files that changed, so that cargo rebuilds only those."""
-    for stale in COPY.glob("crates/**/*"):
+    for stale in [*COPY.glob("crates/**/*"), *COPY.glob("testing/**/*")]:
         if stale.is_file() and str(stale.relative_to(COPY)) not in files:
             stale.unlink()
-    for crate in COPY.glob("crates/*/"):
-        if f"crates/{crate.name}/Cargo.toml" not in files:
+    for crate in [*COPY.glob("crates/*/"), *COPY.glob("testing/*/")]:
+        if f"{crate.relative_to(COPY)}/Cargo.toml" not in files:
             shutil.rmtree(crate)
     for path, content in files.items():
         copy = COPY / path

@@ -5,15 +5,15 @@ use std::fs;
 
 use cargo_metadata::DependencyKind;
 
-use crate::workspace::{crates, root, sources};
+use crate::workspace::{crates, home, is_in, root, sources};
 
 /// The drawing's crates from the top, and the other folders on its last line.
 fn drawn() -> (Vec<String>, Vec<String>) {
     let text = fs::read_to_string(root().join("docs/architecture.md")).unwrap();
-    let mut lines = text.split("```").nth(1).unwrap().trim().trim_start_matches("crates/").lines();
+    let mut lines = text.split("```").nth(1).unwrap().trim().lines();
     let name = |word: &str| word.trim_end_matches('/').to_owned();
     let folders = lines.next_back().unwrap().split_whitespace().map(name).collect();
-    (lines.filter_map(|line| line.split_whitespace().next()).map(name).collect(), folders)
+    (lines.filter_map(|line| line.strip_prefix("  ")?.split_whitespace().next()).map(name).collect(), folders)
 }
 
 #[test]
@@ -41,14 +41,22 @@ fn a_crate_depends_only_on_those_drawn_above_it() {
 }
 
 #[test]
+fn what_ships_is_drawn_above_all_that_only_tests() {
+    let (drawn, _) = drawn();
+    let shipped = crates().into_iter().filter(|(_, package)| is_in(package, "crates"));
+    let shipped: BTreeSet<_> = shipped.map(|(folder, _)| folder).collect();
+    assert_eq!(BTreeSet::from_iter(drawn.into_iter().take(shipped.len())), shipped);
+}
+
+#[test]
 fn every_dependency_is_used() {
     // The code of `api` is generated.
     for (folder, package) in crates().into_iter().filter(|(folder, _)| folder != "api") {
-        let path = root().join("crates").join(&folder);
+        let path = home(&package);
         for dependency in &package.dependencies {
             let users = match dependency.kind {
                 DependencyKind::Normal => sources(&path.join("src")),
-                _ => sources(&path),
+                _ => sources(path),
             };
             let name = dependency.rename.as_ref().unwrap_or(&dependency.name).replace('-', "_");
             let is_used = users.iter().any(|(_, text)| text.contains(&format!("{name}::")));

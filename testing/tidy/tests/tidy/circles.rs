@@ -6,7 +6,7 @@ use std::path::Path;
 use syn::visit::{self, Visit};
 use syn::{Item, UseTree, Visibility};
 
-use crate::workspace::{crates, root, sources};
+use crate::workspace::{crates, home, sources};
 
 /// Needs that are left out of account, as crate, module and what it needs. A simulated world is one
 /// struct, whose methods stand beside the fault or check that they concern.
@@ -94,8 +94,8 @@ fn resolve<'a>(modules: &'a BTreeMap<Words, Names>, from: &[String], path: &[Str
 }
 
 /// The needs that lie on a circle.
-fn circles(folder: &str) -> Vec<String> {
-    let modules = modules(&root().join("crates").join(folder).join("src"));
+fn circles(folder: &str, home: &Path) -> Vec<String> {
+    let modules = modules(&home.join("src"));
     let mut needs = BTreeSet::new();
     for (module, names) in &modules {
         let needed = names.paths.iter().filter_map(|path| resolve(&modules, module, path));
@@ -116,6 +116,7 @@ fn circles(folder: &str) -> Vec<String> {
 
 #[test]
 fn modules_form_no_circles() {
-    let found: Vec<_> = crates().iter().flat_map(|(folder, _)| circles(folder)).collect();
+    let found: Vec<_> =
+        crates().iter().flat_map(|(folder, package)| circles(folder, home(package))).collect();
     assert!(found.is_empty(), "move what two modules share into a third:\n{}", found.join("\n"));
 }

@@ -9,13 +9,22 @@ pub fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-/// The packages in `crates/`, each with the name of its folder.
+/// The packages in `crates/` and `testing/`, each with the name of its folder.
 pub fn crates() -> Vec<(String, Package)> {
     let packages = MetadataCommand::new().current_dir(root()).no_deps().exec().unwrap().packages;
     let folder = |package: &Package| package.manifest_path.parent().unwrap().file_name().unwrap().to_owned();
-    let is_in_crates =
-        |package: &Package| package.manifest_path.ancestors().nth(2).unwrap().ends_with("crates");
-    packages.into_iter().filter(is_in_crates).map(|package| (folder(&package), package)).collect()
+    let is_ours = |package: &Package| is_in(package, "crates") || is_in(package, "testing");
+    packages.into_iter().filter(is_ours).map(|package| (folder(&package), package)).collect()
+}
+
+/// The package's folder.
+pub fn home(package: &Package) -> &Path {
+    package.manifest_path.parent().unwrap().as_std_path()
+}
+
+/// Whether the package lies in this folder of the repository.
+pub fn is_in(package: &Package, folder: &str) -> bool {
+    home(package).parent().unwrap().ends_with(folder)
 }
 
 /// The path and the text of each Rust file at or under `path`.

@@ -31,7 +31,7 @@ mod tests {
 
     #[test]
     fn each_bound_is_the_nodes() {
-        let node = text_under(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../node/src"));
+        let node = text_under(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates/node/src"));
         let bounds = include_str!("limits.rs").lines().filter_map(|line| line.strip_prefix("pub "));
         for bound in bounds {
             assert!(node.contains(bound), "the node no longer has `{bound}`; change the simulator to match");
