@@ -12,14 +12,16 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Request, Response};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use tokio::sync::Semaphore;
-use tokio::time::{Sleep, sleep};
+use tokio::time::sleep;
 use tonic::Status;
 
 use super::budget::{Budget, Charge};
@@ -32,6 +34,8 @@ const GRPC_PREFIX_BYTES: usize = 5;
 const CHARGE_STEP: usize = 1024;
 /// The same for bytes that wait to be read.
 const UNREAD_STEP: usize = 8 << 10;
+/// The wait for a caller is counted in steps of this length.
+const TICK: Duration = Duration::from_secs(1);
 
 /// How a call's body is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -130,7 +134,7 @@ struct RequestBody {
     charged: usize,
     charges: Vec<Charge>,
     /// Runs from when the node first had to wait for the rest of the body, or of the message.
-    deadline: Option<Pin<Box<Sleep>>>,
+    deadline: Option<BoxFuture<'static, ()>>,
 }
 
 impl RequestBody {
@@ -159,10 +163,18 @@ impl RequestBody {
         if self.kind == Kind::GrpcStream && self.framing.is_between_messages() {
             return Poll::Pending;
         }
-        let deadline = self.deadline.get_or_insert_with(|| Box::pin(sleep(limits::UNFINISHED_CALL)));
+        let deadline = self.deadline.get_or_insert_with(|| Box::pin(run_for(limits::UNFINISHED_CALL)));
         ready!(deadline.as_mut().poll(context));
         let seconds = limits::UNFINISHED_CALL.as_secs();
         Poll::Ready(Status::deadline_exceeded(format!("the call was not sent whole within {seconds} s")))
+    }
+}
+
+/// Ends once this process has run for so long. A pause of the process costs one step, however long it is, since the
+/// node could not have read what the caller sent meanwhile.
+async fn run_for(time: Duration) {
+    for _ in 0..time.as_millis().div_ceil(TICK.as_millis()) {
+        sleep(TICK).await;
     }
 }
 
@@ -348,6 +360,20 @@ mod tests {
             }
             assert!(timeout(10 * limits::UNFINISHED_CALL, body.frame()).await.is_err());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_node_in_the_middle_of_a_message_is_not_held_against_the_caller() {
+        let (feed, mut body) = call(&meter(MIB), Kind::GrpcStream);
+        feed.send(vec![0, 0, 0, 0, 2, 7]).unwrap();
+        body.frame().await.unwrap().unwrap();
+        assert!(timeout(TICK / 2, body.frame()).await.is_err());
+
+        tokio::time::advance(2 * limits::UNFINISHED_CALL).await;
+
+        assert!(timeout(TICK, body.frame()).await.is_err(), "it still waits");
+        feed.send(vec![7]).unwrap();
+        body.frame().await.unwrap().unwrap();
     }
 
     #[tokio::test]
