@@ -23,7 +23,10 @@ impl Examples {
             let (example, _) = text.split_once("```json").unwrap().1.split_once("```").unwrap();
             (heading.replace('`', ""), serde_json::from_str(example).expect(heading))
         });
-        Self(examples.collect())
+        let mut examples: BTreeMap<String, Value> = examples.collect();
+        // The page shows one example for both commands.
+        examples.insert("account list".into(), examples["balance"].clone());
+        Self(examples)
     }
 
     /// Demands that the first line printed has the example's shape.
