@@ -22,7 +22,7 @@ These are from before the fixes of [journals 117 and later](README.md#bugs-and-t
 | `bench/liars/run` on 16 cores, at f9c6ab4 | All 27 lies passed, in one run each, with a maximum latency of 2.0 s against a limit of 5. So did `slow+censor` and `stuff+censor`, with 1.4 and 0.8 s. [The journal](assurance-history.md#each-lie-at-f9c6ab4) has each figure |
 | `bench/liars/run` on 8 cores, at 5024b9a | **Two of six runs failed** the limit of 5 s: `crowd` with 16.4 s, and `stuff+censor` with 6.4 s. The lab's checker found no violation. On the same cores b662b0e failed 3 runs of 3 and 1 of 3. [Both have since been fixed in part](../docs/assurance.md#known-limits). `long-chain`, `amplify`, `stuff` and `whisper` passed, and the rest were not run |
 | [The simulator](../docs/simulator.md), with toy signatures | The 1,000 fixed seeds and those of 40 validators passed at 75850ed, and those of 150 at 4b1a983. `make test` runs the regular ones again |
-| [The adversary's search](../docs/adversary.md), at 26a08bb | 10.2 core-hours and 93,000 trials found nothing. One of the five processes was stopped after its search, while it shrank its best strategies. The two searches before it each found something: [a bound on memory that was in the wrong unit](115-a-bound-in-the-wrong-unit.md), and [a halt at a handover](116-a-rate-limit-that-dropped-its-queue.md), which an earlier ten core-hours had missed. So a clean search of this length is weak evidence |
+| [The adversary's search](../docs/simulator.md#the-adversary), at 26a08bb | 10.2 core-hours and 93,000 trials found nothing. One of the five processes was stopped after its search, while it shrank its best strategies. The two searches before it each found something: [a bound on memory that was in the wrong unit](115-a-bound-in-the-wrong-unit.md), and [a halt at a handover](116-a-rate-limit-that-dropped-its-queue.md), which an earlier ten core-hours had missed. So a clean search of this length is weak evidence |
 | Planted bugs, at 26a08bb | **All 285 are caught.** Several that later defences mask are caught only by unit tests. They include the faults that attacks found ([journal 082](082-each-fault-and-its-test.md)) |
 | Real power losses, at f9c6ab4 | 30 validators on ten machines all lost their unsynced writes at once, five times: four in an open roll call, the last of them under a burst of 40,000 a second, and one just after a close. All 1.1 million transfers got their receipts, and the longest gap was 4.0 s |
 
@@ -178,7 +178,7 @@ and those can pass 5 s with short terms too.
 - It never stalls a disk.
 - A seed fixes the events and not the interleaving, so a failure may not come again. Keep its files, and script it in the
   simulator.
-- Its Byzantine validators do not collude, as [the adversary's](../docs/adversary.md) do, and never hold a third of the stake. Only the simulator skews clocks.
+- Its Byzantine validators do not collude, as [the adversary's](../docs/simulator.md#the-adversary) do, and never hold a third of the stake. Only the simulator skews clocks.
 - It does not judge who was evicted, so only the simulator shows that no honest validator is framed.
 - `bench/liars/run` has one seed and one set of seats, in one site. It does not test liars under a backlog that honest clients made.
 - That every queue is bounded rests on reading the code and on the `flood` lie. No run has lasted for over an hour.

@@ -5,6 +5,12 @@
 //! ```
 //!
 //! The checksum covers the frame's offset too, so a frame that lands in the wrong place is not believed.
+//!
+//! A start must tell a write that a power loss tore from data that has rotted. So every frame says how much of its file was
+//! `synced` when it was written, and the log follows each sync with a frame that says only that. A bad frame that a later one
+//! calls synced is corruption. Any other is a torn tail, of which nothing was promised.
+//!
+//! After damage a reader finds the next frame by its `marker`, which is secret so that a request cannot pose as a frame.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

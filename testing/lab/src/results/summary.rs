@@ -23,6 +23,7 @@ pub struct Summary {
     pub passed: bool,
     pub offered_per_s: f64,
     pub settled_per_s: f64,
+    /// It is 1 unless transfers share requests.
     pub transfers_per_signature: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
@@ -35,22 +36,33 @@ pub struct Summary {
     pub unmet_changes: Vec<Unmet>,
     pub handovers: Vec<Handover>,
     pub joins: Vec<Join>,
+    /// The operating system's figure for node and cosigner together, over the validators that were running.
     pub cpu_us_per_transfer_per_validator: f64,
+    /// The anonymous memory of the largest validator, node and cosigner together.
     pub max_rss_mib: f64,
+    /// Mean cores, and the traffic between validators.
     pub per_validator: PerValidator,
+    /// The part of the time for which each limit held requests back, at the mean validator or at whichever led.
     pub limited: BTreeMap<String, f64>,
+    /// The cosigners' share of the processors and the memory.
     pub cosigner: CosignerShare,
+    /// The most entries by which a node's index of statements was behind when the load ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statements_lag: Option<u64>,
     pub generator: Generator,
+    /// Their latency runs from when the hold was due until its acceptance was certified. The payee learns of the hold
+    /// from the payer's receipt, and not from a feed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub two_phase: Option<TwoPhase>,
     pub retries: u64,
     pub failed_reads: u64,
     pub failed_resends: u64,
     pub rude: Option<RudeRecord>,
+    /// How much the verdict rests on.
     pub checked: Checked,
+    /// The events, as they were carried out.
     pub events: Vec<Mark>,
+    /// The cores, the state's size, the commit and the command.
     pub conditions: Value,
 }
 
@@ -94,6 +106,7 @@ pub struct Handover {
     pub epoch: Epoch,
     pub joined: usize,
     pub left: usize,
+    /// The longest gap between receipts, from the roll call until a second after the first receipt of the new epoch.
     pub pause_ms: f64,
     pub roll_call_at_ms: i64,
     pub closed_at_ms: i64,
@@ -120,6 +133,7 @@ pub struct CosignerShare {
 
 #[derive(Serialize)]
 pub struct Generator {
+    /// Whether 1% of the sends were over 20 ms late.
     pub fell_behind: bool,
     pub lag_p99_ms: f64,
     pub lag_max_ms: f64,

@@ -1,4 +1,8 @@
-//! What the adversary tries to maximise, and the bounds that it must never get past. `docs/adversary.md` explains them.
+//! What the adversary tries to maximise, and the bounds that it must never get past.
+//!
+//! The bounds on time are the design's aims, and are not proved. A commit may wait while every Byzantine validator leads in
+//! a row, and then while two windows of full blocks are fetched. A close takes two commits, since the answers must commit
+//! before the `close`s. So does evidence, since a handover may come between.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

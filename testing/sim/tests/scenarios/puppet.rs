@@ -415,7 +415,7 @@ fn a_timeout_that_is_of_no_use_is_not_verified() -> Verdict {
 }
 
 /// One honest validator is down, and the attacker signs timeouts but no votes, so views go by and nothing commits. In each of
-/// its turns it sends a window of full blocks. The limit is that of `docs/adversary.md`, on blocks as they are encoded.
+/// its turns it sends a window of full blocks. The limit is that of `search/bounds.rs`, on blocks as they are encoded.
 fn outlasts_full_windows(turns: usize) -> Verdict {
     const VICTIM: MachineId = 1;
     const LIMIT_MIB: usize = 80 + (3 + 1) * 32;
