@@ -5,7 +5,7 @@ review found both kinds: B3's test stayed green under a trial patch that broke i
 
 **What the tests really did.** Each was run with the mark switched off, and its failure read.
 
-- T1's `nor_does_it_however_long_it_hears_only_from_the_forgers` stopped at "record first". The simulator took any block that it had not seen before for
+- T1's `a_validator_executes_no_false_blocks_however_long_it_hears_only_from_the_forgers` stopped at "record first". The simulator took any block that it had not seen before for
   the proposal of the node that stored it, and this one had been forged in a second world. It now counts a block as another's if its view has another leader
   *and* that leader's signature verifies. Every other block is judged as before. The test now ends with two entries at one position, which is T1.
 - The same false alarm was how the planted bug `an_epoch_that_a_stranger_has_closed_is_followed` was caught, and why one passing test had the checker

@@ -13,7 +13,7 @@ A fault test may be replaced only by one as strict. Someone who had not written 
 | The planted bug `a_long_absence_is_no_start` | **Deleted though its rule stayed,** which left that rule with no test. Both are back. The other deleted bugs of the start named deleted rules |
 | `a_minority_cannot_keep_a_hearing_from_ending` | Unchanged, but it still let the liar's report through, to spare a wait that is gone. It no longer does |
 | `new_node_keys.rs`, `slow_network.rs`, `search.rs` | The same faults. One limit went from 15 s to 10, and the marks of Y10 and Y12 went |
-| `own_close.rs`, and the power cuts of `disaster.rs` | The same, with the cosigner's halves and disk added |
+| `rival_checkpoints/`, and the power cuts of `disaster.rs` | The same, with the cosigner's halves and disk added |
 | The safety checker | Stricter: no restore takes its memory back, and two timeouts in a view must be the same |
 | The audit | It looks at both disks, at the moment of release. That is later than before, and is the moment that matters |
 | `startup.rs`'s unit tests, and `consensus/tests/rules` | Each that outlived the waits is there, with the same assertions or more |

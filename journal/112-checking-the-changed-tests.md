@@ -18,7 +18,7 @@ Four had become weaker. Each is restored, and the system passes it.
 |---|---|
 | `…in_the_lull…`, `four_floods_leave…`, `an_answer_that_only_a_validator_which_never_leads…`, `a_light_reader…`, `…miss_a_close…`, `a_machine_sits_out…`, `four_censors_in_a_row…`, `a_worthless_first_batch…` | As strict, or stricter. Each was seen to fail with its planted bug |
 | `lined_up` and the test of a full validator, in `refusals.rs` | The workloads and limits of ce2520c. The second endpoint comes later, or the backlog would not line up. Two of the four fail if a refusal does not shrink a lane, and one if a dead stream's calls are forgotten |
-| `…hands_over_on_time…`, once `…early…` | The same 500 ms, and no timeout. Yielding early was removed, with its unit test and its planted bug |
+| `…steps_down_on_time…`, once `…early…` | The same 500 ms, and no timeout. Yielding early was removed, with its unit test and its planted bug |
 | `a_leader_that_grows_ever_slower…` | Stricter: 850 ms, for 2,500 |
 | Java's `creditWithoutEndIsCapped` | As strict. One call more than the cap would now go to another validator, cap or no cap |
 | The set-ups of `usual_round.rs` and `view_timer.rs`, and `pacing.rs` | The same assertions. Their first block now follows a timeout, since only such a block is timed |

@@ -13,7 +13,7 @@ else keeps the evidence in its trust file, votes on, and refuses reads until it 
 A digest that agrees with the node touches neither keys nor data ([142](142-a-digest-was-ignored.md)).
 
 **Test.** `the_keys_of_validators_that_have_left_do_not_stop_those_that_replaced_them`, which now also restarts one and closes another epoch;
-`a_validator_in_doubt_votes_on_and_a_digest_costs_it_neither_its_key_nor_its_data`.
+`a_validator_in_conflict_votes_on_and_a_digest_costs_it_neither_its_key_nor_its_data`.
 
 **Cost.** Retired keys can still make a validator refuse reads, until it first signs a close, and it then needs its operator. Receipts and votes go on.
 A node writes and syncs its trust file once in each epoch, on the replica's thread.

@@ -30,7 +30,7 @@ trip that the connection took (`p2p/patience.rs`). The kernel's own limit of abo
 The count is kept for each seat, which answers both objections to this cure. A validator that returns from an outage has no failures against it, so attackers that claim to be slow are at once ignored again. And an accomplice
 that hangs up changes nothing, while one that keeps coming back soon has four rounds against it too. Late votes were not used as evidence: nobody may vote after timing out, and attackers could supply them in an outage.
 
-**Tests.** `slow_network::nor_does_a_byzantine_validator` and `nor_does_an_accomplice_that_comes_and_goes`. The four scenarios with an hour's outage keep their limits.
+**Tests.** `slow_network::a_byzantine_validator_does_not_hide_a_slow_one` and `an_accomplice_that_comes_and_goes_does_not_hide_a_slow_validator`. The four scenarios with an hour's outage keep their limits.
 
 **Cost.** An outage in which the missing validator seemed present, as in a loop of crashes or with votes lost and pings not, looks like this attack. Attackers that then claim to be slow have turns up to the ceiling that the
 failures have raised, until five leaders have handed over. No format changed.

@@ -40,6 +40,6 @@ A seat that the quorum comes to need waits for up to 2 s more. No format changed
 - **Stuffing.** A leader reads and decodes all that is forwarded to it, and only then drops what is beyond a member's share. Nothing but the link bounds that work. One honest node received 11 MB/s on average, all of it around its own terms, against 0.4 without the attack.
   In a simulation of twenty validators the peer threads took 206 µs for each transfer, against 26. The flood also counts as a backlog, so terms are long and each censor costs 1.4 s. Clients time out meanwhile: in a run that got three cores, the median
   wait was 0.9 s with no retry, and 4.8, 7.1 and 9.9 s with one, two and three. Clients of honest validators waited as long as the attackers' own. Why it is worse than at 2c17eeb was not found.
-  No fix was tried. It would take backpressure on a member's links while its part of the queue is full, without holding up its votes. `load::nor_do_censors_that_stuff_the_leaders` is expected to fail.
-- **A crowd on a slower machine.** Every fetch is still read, and seats have the whole rate whenever the log stands still. `load::nor_does_a_crowd` is expected to fail, with 16 s, where it had 43.
+  No fix was tried. It would take backpressure on a member's links while its part of the queue is full, without holding up its votes. `load::censors_that_stuff_the_leaders_hold_no_transfer_for_five_seconds_on_a_slower_host` is expected to fail.
+- **A crowd on a slower machine.** Every fetch is still read, and seats have the whole rate whenever the log stands still. `load::a_crowd_holds_no_transfer_for_five_seconds_on_a_slower_host` is expected to fail, with 16 s, where it had 43.
   The node of a member without a seat never waits, so it too can still take the whole rate. That was not run.

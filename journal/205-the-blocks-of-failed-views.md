@@ -20,7 +20,7 @@ of a view, which is what a commit needs. Proposals are kept as evidence for 64 v
 `puppet::a_failed_view_leaves_only_the_two_blocks_that_a_commit_would_take` shows 24 more blocks after twelve turns, where there were 192. It costs one round in the view that ends a stall.
 These limits mask the one of 96 MiB from its scenario, so a unit test now shows that.
 
-**Still open.** Two headers for each view are no bound, and `puppet::nor_are_their_headers` is still expected to fail. They come to a few megabytes in the first hour. After that views grow longer, by 1/1024 of the stall, so the number grows only with the logarithm of the time.
+**Still open.** Two headers for each view are no bound, and `puppet::the_headers_of_failed_views_do_not_pile_up` is still expected to fail. They come to a few megabytes in the first hour. After that views grow longer, by 1/1024 of the stall, so the number grows only with the logarithm of the time.
 
 Two cures were worked through and not built. Leaving blocks on the disk alone would remove one of the two headers. The other can be certified in every view, if attackers vote for first blocks alone, and every later view must then extend and execute that chain.
 A bound needs a view to be able to certify an earlier view's block again, as in PBFT, so that a failed view adds no block at all. That changes the safety rules, the votes, the evidence and the models.

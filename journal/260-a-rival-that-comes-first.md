@@ -19,14 +19,14 @@ it can tell. Hearing strangers out even then [was tried, and failed](703-two-mor
 
 No rule closes the second case. In one world A, B and C close the epoch without V, and later sign another close with V. In another they close it with V, and later sign one without.
 V sees the same in both. If it believes its signature, it is misled in the first. If it does not, retired keys shut the reads of every validator in the second, and if it keeps its key, so does a whole quorum.
-The model has the first two: `trust, a validator that signs a false close` and `trust/SignatureIsDoubted`. Preferring the checkpoint that seats it gains nothing, since a forger can seat any key.
+The model has the first two: `trust, a validator that signs a false close` and `trust/SignaturePinsNothing`. Preferring the checkpoint that seats it gains nothing, since a forger can seat any key.
 Waiting for a blocking stake without limit would keep it from a false sequel, but then one honest server is no longer enough to catch up. That is the planted bug
 `a_start_waits_for_a_blocking_stake_for_ever`, and `a_validator_that_can_reach_only_one_peer_catches_up_from_it` is its other world. The forgers would also just show a checkpoint instead, as strangers do when all of its committee has truly left.
 A key that has voted in the false history could be kept if all that it signs named its epoch's checkpoint. Since [820](820-votes-that-name-no-checkpoint.md) votes do, but timeouts and proposals do not.
 Those are valid in the true epoch of the same number, so the key must go. Not voting until the next close would save the key, and would cost just what its loss does, also when nothing was forged.
 
-**Tests.** In `sim/tests/scenarios/own_close.rs`: `a_validator_that_missed_a_close_…` (two), `nor_is_it_by_a_rival_that_seats_it_…` and `a_leaver_that_missed_its_close_…`.
-`nor_does_it_however_long_it_hears_only_from_the_forgers` is expected to fail. The simulator's audit lets a retired key wait while its checkpoint is not beyond doubt, and no longer until a vote.
+**Tests.** In `sim/tests/scenarios/rival_checkpoints/`: `a_validator_that_missed_a_close_…` (two), `nor_is_it_by_a_rival_that_seats_it_…` and `a_leaver_that_missed_its_close_…`.
+`a_validator_executes_no_false_blocks_however_long_it_hears_only_from_the_forgers` is expected to fail. The simulator's audit lets a retired key wait while its checkpoint is not beyond doubt, and no longer until a vote.
 
 **Cost.** A validator that can reach under a third of its old committee loses three seconds after a start, and for each page of checkpoints. One that did not sign a close keeps its old key until it
 signs a later one, or for a trusting period. Those that signed erase theirs at once, so no quorum's keys are left.

@@ -7,6 +7,6 @@ retired keys. It recorded a conflict, stopped hearing strangers, and stayed in t
 
 **Fix.** A stranger's page ends at a rival to the node's own checkpoint. A hearing that began before that checkpoint, or in an earlier epoch, is dropped.
 
-**Test.** `strangers_cannot_make_a_validator_doubt_the_checkpoint_that_it_signed`.
+**Test.** `strangers_cannot_make_a_validator_give_up_the_checkpoint_that_it_signed`.
 
 **Cost.** None.

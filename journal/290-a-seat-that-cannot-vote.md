@@ -9,6 +9,6 @@ and the first validator could have no new key until something did.
 
 **Fix.** A node that cannot vote says so in its status, and is then in no quorum. A Byzantine one that says so only leaves the honest quorum to be measured.
 
-**Tests.** `nor_does_a_validator_without_a_voting_key_hide_a_slow_one`, `a_slow_clock_does_not_stop_a_bare_quorum_beside_a_validator_with_a_true_clock_and_no_voting_key`, and a planted bug.
+**Tests.** `a_validator_without_a_voting_key_does_not_hide_a_slow_one`, `a_slow_clock_does_not_stop_a_bare_quorum_beside_a_validator_with_a_true_clock_and_no_voting_key`, and a planted bug.
 
 **Cost.** The highest value of a status's `delay_ms` is reserved. No layout changed.

@@ -8,7 +8,7 @@ in good order after two jobs, so the timeouts never backed off, and the victim's
 
 **Fix.** The rule is back. All sixteen seeds now take 19 or 20 s without the lists, and 4 s with them, as before.
 
-**Test.** That scenario is unchanged. `nor_does_it_with_any_other_order_of_leaders` adds six seeds, with half the limit.
+**Test.** That scenario is unchanged. `a_trickle_of_commits_does_not_keep_turns_too_short_in_other_orders_of_leaders` adds six seeds, with half the limit.
 The planted bug `nothing_overdue_is_listed` is now held to a siege with slower forgeries, which still needs the lists.
 
 **Cost.** A leader whose checks are over 0.75 s behind stays beyond a long term, and may be timed out.

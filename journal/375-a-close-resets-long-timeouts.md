@@ -8,7 +8,7 @@ It was listed under K30 as a mere delay.
 
 **Fix.** The ceiling, the time since a handover and the doubts of [journal 186](186-timeouts-without-limit.md) outlast a close that changes no seat or stake.
 
-**Test.** `slow_network::nor_if_epochs_are_shorter_than_timeouts_take_to_grow`, in which the transfer takes eight minutes.
+**Test.** `slow_network::a_transfer_is_saved_although_epochs_are_shorter_than_timeouts_take_to_grow`, in which the transfer takes eight minutes.
 
 **Cost.** A ceiling that has risen falls by quick turns alone, and no longer by a close. No format changed.
 

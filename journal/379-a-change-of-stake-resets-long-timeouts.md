@@ -9,6 +9,6 @@ It is what remained of [W3](375-a-close-resets-long-timeouts.md).
 **Fix.** They are kept by member, and weighed by the present committee's stakes. So they outlast every close, and that special case is gone. A member that gives up its seat and
 returns finds its record as it left it. The ceiling is weighed again as the epoch begins, so it still needs a blocking set of the committee that sits.
 
-**Test.** `slow_network::nor_if_each_of_those_closes_changes_a_stake`, in which the transfer takes six minutes.
+**Test.** `slow_network::a_transfer_is_saved_although_each_of_the_attackers_closes_changes_a_stake`, in which the transfer takes six minutes.
 
 **Cost.** A ceiling that slow validators have raised outlasts their leaving, until the others have led again. Each validator keeps a few bytes for every member that has had a seat since it started. No format changed.

@@ -8,6 +8,6 @@ It could catch up only in a long view, and views grew long only once it had caug
 **Fix.** While every seat that can vote is in doubt, timeouts follow the round trip of any seat that answers pings. Attackers gain nothing, since they can then claim any delay in any case.
 Such a seat still counts towards no quorum, and comes into no doubt.
 
-**Test.** `slow_network::nor_if_epochs_are_shorter_than_the_slow_round_trip`, in which the transfer takes 27 minutes. With epochs of 5 s and a round trip of 20 s it took 7, and with 1 s and 6 s it took 3.
+**Test.** `slow_network::a_transfer_is_saved_although_epochs_are_shorter_than_the_slow_round_trip`, in which the transfer takes 27 minutes. With epochs of 5 s and a round trip of 20 s it took 7, and with 1 s and 6 s it took 3.
 
 **Cost.** None in formats or in a network that commits. A seat that cannot vote says nothing of its own disk or processors, so only failures show those.

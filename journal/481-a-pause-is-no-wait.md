@@ -11,6 +11,6 @@ One that had missed a close followed a forged checkpoint after a hearing of 0.1 
 **Fix.** A replica is woken at least every 0.4 s. Whatever passes between two of its steps beyond half a second is added to the wait for reports, the wait for timeouts, and the hearings of the committee and of strangers.
 A recorded [silence](349-a-wait-that-began-anew.md) is a time on the clock, and stays.
 
-**Tests.** `a_clock_that_leaps_forward_does_not_shorten_the_wait` and `nor_does_a_pause` in `old_keys_disk.rs`, and `a_clock_that_leaps_forward_does_not_end_the_hearing` in `own_close.rs`. The model is `wait/PauseCounts`.
+**Tests.** `a_clock_that_leaps_forward_does_not_shorten_the_wait` and `nor_does_a_pause` in `old_keys_disk.rs`, and `a_clock_that_leaps_forward_does_not_end_the_hearing` in `rival_checkpoints/`. The model is `wait/PauseCounts`.
 
 **Cost.** A validator that is paused during one of these waits has the rest of it still to go.

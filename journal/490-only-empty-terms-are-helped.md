@@ -10,6 +10,6 @@ That handover by an honest leader undid a round of doubt and reset the time of f
 
 **Fix.** A leader that keeps overdue requests does not hand over until a block of its term has been offered the oldest. That one request needs no room in the cache. So whatever stops timeouts from growing also shortens the lists.
 
-**Test.** `slow_network::nor_if_the_attackers_help_only_the_terms_that_place_nothing`, in which the transfer now takes six minutes.
+**Test.** `slow_network::a_transfer_is_saved_although_attackers_help_only_the_terms_that_place_nothing`, in which the transfer now takes six minutes.
 
 **Cost.** The term that ends a stall takes one more round if requests are overdue, and places them. No format changed.

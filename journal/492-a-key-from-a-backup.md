@@ -7,6 +7,6 @@ beyond doubt, and this one had only been heard. The key signed nothing, but stay
 
 **Fix.** At the start each key is retired by the first checkpoint that leaves it out, of the pinned one and those heard since. A node that has met a conflict does as before.
 
-**Test.** `own_close::a_key_from_a_backup_is_erased_if_the_checkpoint_that_retired_it_is_beyond_doubt`, and that seed.
+**Test.** `rival_checkpoints::erasure::a_key_from_a_backup_is_erased_if_the_checkpoint_that_retired_it_is_pinned`, and that seed.
 
 **Cost.** None.

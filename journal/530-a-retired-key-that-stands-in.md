@@ -10,7 +10,7 @@ and reported no trouble. Before S7's fix the two checkpoints would have put it i
 **Fix.** A claim to stand in waits three seconds, as a stranger's checkpoint does, and for as long as such a checkpoint waits. Following one drops the claim. So forgers are let in only if they alone reach the node for that long,
 and then it would have followed their checkpoint anyway.
 
-**Test.** `a_retired_voting_key_does_not_make_a_forger_a_peer_ahead_of_honest_strangers`, in `sim/tests/scenarios/own_close.rs`. S7's tests are unchanged, except that the unit test now waits.
+**Test.** `a_retired_voting_key_does_not_make_a_forger_a_peer_ahead_of_honest_strangers`, in `sim/tests/scenarios/rival_checkpoints/`. S7's tests are unchanged, except that the unit test now waits.
 
 **Cost.** A validator that has missed its peers' new node keys finds them three seconds later.
 

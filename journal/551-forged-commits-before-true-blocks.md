@@ -9,6 +9,6 @@ With `--accept-loss` the plan kept the forged entries and gave up the true close
 
 **Fix.** Entries and blocks alike are tried for the close before each commit.
 
-**Test.** `forged_commits_do_not_keep_a_plan_from_such_a_close`.
+**Test.** `forged_commits_do_not_keep_a_plan_from_a_close_that_the_survivors_missed`.
 
 **Cost.** None. If no one report's entries, and no blocks, lead from the survivor's ledger to the close, nothing tells forged commits from true ones. Only `--accept-loss` then goes on, as [553](553-forged-commits-and-a-close-given-up.md) says.

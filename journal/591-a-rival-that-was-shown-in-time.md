@@ -15,8 +15,8 @@ It was found by attacking the hearing of [T1](260-a-rival-that-comes-first.md). 
 It executes nothing of an epoch that it knows to be over. That holds across a restart.
 Renewing the three seconds for each checkpoint of a page would have mended only the third case, and a validator with one peer would never catch up with short epochs.
 
-**Tests.** In `own_close.rs`, in the order above: `nor_does_one_old_node_key`, which was expected to fail, `a_validator_that_is_shown_two_checkpoints_follows_neither_without_a_blocking_stake`,
-`nor_does_a_page_whose_second_checkpoint_is_forged` and `nor_does_one_that_an_honest_stranger_reaches`. The model is `spec/handover/src/hearing.rs`.
+**Tests.** In `rival_checkpoints/`, in the order above: `a_forger_with_one_old_node_key_is_not_followed_ahead_of_honest_strangers`, which was expected to fail, `a_validator_that_is_shown_two_checkpoints_follows_neither_without_a_blocking_stake`,
+`a_page_whose_second_checkpoint_is_forged_is_not_followed_ahead_of_honest_strangers` and `a_validator_that_an_honest_stranger_reaches_executes_no_false_blocks`. The model is `spec/handover/src/hearing.rs`.
 `a_minority_cannot_keep_a_hearing_from_ending` passed before, and still does: only a quorum's signatures make a node wait.
 
 **Cost.** A retired quorum's keys can now keep a returning validator out until it is given a digest, if under a third of its old committee is left to speak. It keeps its key. They could already shut its reads.

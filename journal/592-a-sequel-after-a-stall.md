@@ -15,7 +15,7 @@ Here and after a start they must make a quorum with it, which has an honest memb
 
 **What remains.** Forgers who keep its commits coming from the moment of the cut meet no hearing. They are then alone with it for three seconds, or had the keys within three seconds of their retirement.
 
-**Tests.** In `own_close.rs`: `nor_does_one_that_was_cut_off_or_paused`, `nor_does_it_if_it_has_heard_nobody_since_it_started` and `nor_does_one_that_reaches_another_that_missed_it`.
+**Tests.** In `rival_checkpoints/`: `a_validator_that_was_cut_off_or_paused_at_a_close_executes_no_false_blocks`, `a_validator_that_has_heard_nobody_since_it_started_executes_no_false_blocks` and `a_validator_that_reaches_another_that_missed_the_close_executes_no_false_blocks`.
 The second is what T1's expected failure used to do. In that, the forgers are now alone with the validator for twenty seconds. The model is `hearing/SequelDoesNotWait`.
 
 **Cost.** After a stall of three seconds, each validator pings every seat, and commits and votes a round trip later. One that cannot reach a quorum loses three seconds, as it now does after a start too.

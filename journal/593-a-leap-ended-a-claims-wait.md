@@ -8,6 +8,6 @@ It was found by attacking the fixes of [S20](530-a-retired-key-that-stands-in.md
 
 **Fix.** They are now.
 
-**Test.** `nor_does_a_leap_of_the_clock_while_its_claim_waits`, in `own_close.rs`. No model had S20's wait, and `spec/handover/src/hearing.rs` now does.
+**Test.** `a_leap_of_the_clock_does_not_end_the_wait_of_a_forgers_claim_to_a_seat`, in `rival_checkpoints/`. No model had S20's wait, and `spec/handover/src/hearing.rs` now does.
 
 **Cost.** A validator that is paused while a claim waits has the rest of that wait still to go.

@@ -14,7 +14,7 @@ A reader's first page has no rate to go by. If it is [scant](515-a-scant-page-wi
 Later scant pages of the log are not refused, as those of a feed are, since an honest one is short where a file of the log ends.
 
 **Tests.** `test_pages_of_one_entry_do_not_keep_a_follower_behind` passed as it stood. It now runs on a network with no closes, since one could retire the proof of the slow endpoint's page. `a_follower_leaves_an_endpoint_that_begins_to_drip` is in each SDK, with
-`test_full_pages_that_come_just_in_time_do_not_slow_a_statement`, `following.rs` and `norDoesTheFirstOfTheLog`.
+`test_full_pages_that_come_just_in_time_do_not_slow_a_statement`, `following.rs` and `pagesOfOneItemDoNotOvertakeASlowKeepersFirstPageOfTheLog`.
 
 **Cost.** A reader with several endpoints reads and verifies one page more for every four, and for each second, at most. A liar can still hold it back for some seconds each time that it has caught up, or to half of
 an honest endpoint's rate. One that wins a trial at the head of the log can delay the next page by a second, though it is not the preferred endpoint.

@@ -43,7 +43,7 @@ Seeds differ from one another by more than the 3 s that were seen, and real runs
 
 ## Still open
 
-- `load::nor_do_censors_that_stuff_the_leaders` had 13.3 s, has 9, and is still expected to fail. Censors alone keep that host's cores 99.8% busy, and with no flood at all, censors that also drop their clients' requests hold a transfer for 3.9 to 5.6 s there.
+- `load::censors_that_stuff_the_leaders_hold_no_transfer_for_five_seconds_on_a_slower_host` had 13.3 s, has 9, and is still expected to fail. Censors alone keep that host's cores 99.8% busy, and with no flood at all, censors that also drop their clients' requests hold a transfer for 3.9 to 5.6 s there.
   With a bucket of 512 KiB, and the liars' own sending free of charge, six seeds still had 4.1 to 10.5 s.
 - Only forwarded requests are counted. A flood of other large messages, such as blocks that nobody asked for, is still read and decoded as fast as the threads for peers can. It makes no backlog. [Journal 733](733-useless-blocks-are-read-without-limit.md) has the figures.
 - Liars that keep within their buckets, or that forward valid requests, may still keep terms long. [Journal 865](865-what-the-allowance-left-untested.md) has a test of that, and of restarts.

@@ -11,7 +11,7 @@ One honest validator with short timeouts and the attackers are a blocking set, a
 **Fix.** A handover resets the time of failures, and undoes a round of doubt, only when its `last` block is committed. Whether we had timed out no longer matters. A validator forgets its own slow steps on the same terms, so Byzantine
 leaders cannot wipe that figure again and again.
 
-**Test.** `split_views::a_handover_that_is_then_abandoned_does_not_keep_timeouts_short`, in which the transfer now takes twelve minutes.
+**Test.** `split_views::a_step_down_that_is_then_abandoned_does_not_keep_timeouts_short`, in which the transfer now takes twelve minutes.
 
 **Cost.** Long timeouts fall one commit later, and not at a node that is replaying. No format changed.
 

@@ -9,6 +9,6 @@ With the attackers' own challenges that was a blocking set, again and again.
 
 **Fix.** A new connection is taken for a start instead. Attackers cannot make an honest validator open one.
 
-**Test.** `slow_network::nor_do_challenges_keep_timeouts_from_growing_by_failures_alone`, in which the transfer is now placed after an hour and a half. That test [came to pass without this fix](946-attacks-on-the-fixes-for-progress.md), so `a_challenge_does_not_undo_the_growth_of_timeouts` guards it.
+**Test.** `slow_network::challenges_do_not_keep_timeouts_from_growing_by_failures_alone`, in which the transfer is now placed after an hour and a half. That test [came to pass without this fix](946-attacks-on-the-fixes-for-progress.md), so `a_challenge_does_not_undo_the_growth_of_timeouts` guards it.
 
 **Cost.** A link that keeps breaking now resets that time as a loop of crashes does, if attackers make up the blocking set. That was [W31](711-links-that-keep-breaking.md). No format changed.

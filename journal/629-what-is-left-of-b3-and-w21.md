@@ -6,7 +6,7 @@ Both stay open. These verdicts are by reasoning, and nothing was built.
 
 Not simply. A stall leaves two kinds of block.
 
-- **Those with no known QC** could be left on the disk. That would pass `puppet::nor_are_their_headers`, once blocks could be read back by id, and would bound nothing.
+- **Those with no known QC** could be left on the disk. That would pass `puppet::the_headers_of_failed_views_do_not_pile_up`, once blocks could be read back by id, and would bound nothing.
 - **The certified chain** grows by one block in each view, if attackers vote for first blocks alone. Rule 2 makes the next view extend it, and rule 3 lets nobody confirm a block after timing out in its view. So every attempt to commit adds a
   block, and to refuse one more is to halt for good.
 

@@ -9,6 +9,6 @@ It then met all of its old committee, followed the true checkpoint, and executed
 
 **Fix.** An epoch is known to be over only if the two checkpoints both follow the one that began it. Any other conflict leaves the validator in doubt, and [701](701-doubt-shut-out-honest-strangers.md) keeps it from a false sequel then.
 
-**Test.** `a_stranger_whose_branch_contradicts_itself_does_not_keep_a_validator_from_voting`, in `own_close.rs`.
+**Test.** `a_stranger_whose_branch_contradicts_itself_does_not_keep_a_validator_from_voting`, in `rival_checkpoints/`.
 
 **Cost.** None. The stranger can still shut the validator's reads until it is given a digest, as it always could.

@@ -10,8 +10,8 @@ The validator followed that after three seconds, in which it had refused all str
 **Fix.** In doubt, about whatever epoch, time ends no hearing. It follows a checkpoint only once over a third of the closing committee has named it.
 After a start or a stall it executes nothing until a quorum, with itself, has named its own, and it pings the seats until then.
 
-**Tests.** In `own_close.rs`: `nor_does_that_doubt_leave_it_to_a_forger_with_one_old_node_key`, `nor_to_one_that_carries_the_old_epoch_on`,
-and `a_validator_in_doubt_goes_on_in_a_bare_quorum_across_stalls_restarts_and_closes`. The models are `hearing/CheckpointOutwaitsDoubt` and `hearing/SequelOutwaitsDoubt`.
+**Tests.** In `rival_checkpoints/`: `a_wary_validator_does_not_follow_a_forger_with_one_old_node_key`, `a_wary_validator_does_not_follow_a_forger_that_carries_the_old_epoch_on`,
+and `a_validator_in_conflict_goes_on_in_a_bare_quorum_across_stalls_restarts_and_closes`. The models are `hearing/CheckpointOutwaitsWariness` and `hearing/SequelOutwaitsWariness`.
 
 **Cost.** A validator in doubt can no longer catch up from a single peer. It needs links to a quorum after each start or stall, or the digest that it needs anyway to serve reads.
 That can halt a bare quorum, which is [T50](760-an-old-doubt-halts-a-bare-quorum.md). This cost now ends when it signs a close.

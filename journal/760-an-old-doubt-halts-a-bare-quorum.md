@@ -21,9 +21,9 @@ Hearing strangers in doubt is not enough, since a forger ends their hearing each
 **What remains.** A validator that goes down before it has signed a close can still halt a bare quorum in the same way. It loses nothing, and goes on once it is given [a digest](../docs/runbooks.md#a-conflict).
 The doubt could lapse sooner, once a quorum has named the validator's checkpoint afresh. [817](817-a-quorum-ends-a-doubt.md) has since built that. It still leaves one that meets the forger as it returns, like [T51](761-a-rival-halts-a-bare-quorum.md).
 
-**Tests.** In `own_close.rs`, `an_old_doubt_does_not_halt_a_bare_quorum_after_a_member_is_replaced`, `nor_after_a_node_key_is_replaced` and `a_doubt_that_has_lapsed_still_shuts_reads_and_is_shown_to_the_operator` fail without the fix.
-`after_a_lapse_an_honest_stranger_still_keeps_it_from_a_forged_checkpoint` and the two that follow it attack the fix. `nor_does_a_doubt_after_which_it_has_signed_no_close` was expected to fail until 817.
-The models are `hearing/DoubtOutlastsAClose`, `hearing/LapseKeepsTheWaits` and `hearing/SecondConflictIsIgnored`.
+**Tests.** In `rival_checkpoints/`, `an_old_conflict_does_not_halt_a_bare_quorum_after_a_member_is_replaced`, `an_old_conflict_does_not_halt_a_bare_quorum_after_a_node_key_is_replaced` and `a_conflict_shuts_reads_and_is_shown_to_the_operator_after_wariness_has_lapsed` fail without the fix.
+`after_wariness_lapses_an_honest_stranger_keeps_a_validator_from_a_forgery` and the two that follow it attack the fix. `a_conflict_since_the_last_signed_close_does_not_halt_a_bare_quorum` was expected to fail until 817.
+The models are `hearing/WarinessOutlastsAClose`, `hearing/LapseKeepsTheWaits` and `hearing/SecondConflictIsIgnored`.
 
 **Cost.** After a lapse the validator is as open to [T1](260-a-rival-that-comes-first.md) as one that never met a forger. A second conflict replaces the evidence of one that has lapsed.
 The saved trust has a new tag for a lapsed doubt. Older files are read as before, but an older build cannot read one with that tag.

@@ -13,5 +13,5 @@ It keeps its ledger and its key, and goes on once it is given [a digest](../docs
 **Why no rule can do both.** Swap the two sides: the peer that shows the truth is the forger, and the leaver is honest. The validator has the same disk and gets the same messages, since a forger with a quorum's retired keys
 can sign all that the true committee can. A rule that follows one side here follows a forgery there. Only word from outside tells them apart: more of the old seats, or a digest.
 
-**Tests.** In `own_close.rs`, `a_rival_to_a_missed_close_does_not_halt_a_bare_quorum` is expected to fail. It passes without the forgery, and fails without T41's fix too.
-`a_digest_ends_each_halt_that_a_doubt_has_caused` passes.
+**Tests.** In `rival_checkpoints/`, `a_rival_to_a_missed_close_does_not_halt_a_bare_quorum` is expected to fail. It passes without the forgery, and fails without T41's fix too.
+`a_digest_ends_each_halt_that_a_conflict_has_caused` passes.

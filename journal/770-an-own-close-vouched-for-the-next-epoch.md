@@ -9,7 +9,7 @@ showed it the checkpoint that it had signed, and carried on the epoch that this 
 
 **Fix.** If a checkpoint of its own is the first news since its start, or for three seconds, it hears the new committee out as after any stall. Commits that it takes while it has such a checkpoint end no stall.
 
-**Tests.** In `own_close.rs`: `a_close_that_it_signed_before_its_start_does_not_vouch_for_the_next_epoch`, `nor_does_one_that_it_signed_before_it_was_cut_off` and `nor_does_one_that_ends_a_doubt`.
+**Tests.** In `rival_checkpoints/`: `a_close_signed_before_a_start_does_not_vouch_for_the_next_epoch`, `a_close_signed_before_a_partition_does_not_vouch_for_the_next_epoch` and `a_signed_close_that_ends_wariness_does_not_vouch_for_the_next_epoch`.
 The model is `hearing/OwnCloseVouchesForTheSequel`.
 
 **Cost.** After a handover that took over three seconds, or a restart within one, a validator commits and votes a round trip later. One that cannot reach a quorum loses three seconds.

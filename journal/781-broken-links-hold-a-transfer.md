@@ -8,4 +8,4 @@
 
 **No fix was tried** beyond W31's.
 
-**Test.** `slow_network::nor_do_links_that_keep_breaking_in_that_attack`, which was expected to fail. It allows three hours, like W27's test, which breaks no link and passes.
+**Test.** `slow_network::links_that_keep_breaking_do_not_keep_timeouts_from_growing_by_failures_alone`, which was expected to fail. It allows three hours, like W27's test, which breaks no link and passes.

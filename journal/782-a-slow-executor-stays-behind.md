@@ -9,4 +9,4 @@ That breaks [promises P11 and P15](../docs/promises.md) as they are checked. [Th
 
 **No fix was tried.**
 
-**Test.** `slow_network::nor_if_it_takes_four_epochs_for_a_block`, which is expected to fail. With epochs of 100 s, `nor_if_those_closes_keep_a_slow_executor_from_voting` passes.
+**Test.** `slow_network::a_transfer_is_saved_although_a_slow_executor_takes_four_epochs_for_a_block`, which is expected to fail. With epochs of 100 s, `a_transfer_is_saved_although_closes_keep_a_slow_executor_from_voting` passes.

@@ -12,9 +12,9 @@ which is the case `hearing, a forger with a node key` of the model. A Byzantine 
 
 Running the waits together was not built. Time as a stranger cannot count towards the wait for reports, since the missing seat would not have answered a stranger either.
 
-**Tests.** In `new_node_keys.rs`, `a_node_key_that_no_peer_knows_yet_stalls_a_bare_quorum_for_under_ten_seconds` was expected to fail, and now has a stall of 7.3 s. `so_does_one_that_comes_after_an_outage` has 9.1 s.
+**Tests.** In `new_node_keys.rs`, `a_node_key_that_no_peer_knows_yet_stalls_a_bare_quorum_for_under_ten_seconds` was expected to fail, and now has a stall of 7.3 s. `an_unknown_node_key_after_an_outage_stalls_a_bare_quorum_for_under_ten_seconds` has 9.1 s.
 
 **What remains.** A peer that has restarted too executes nothing for the three seconds of [its hearing](592-a-sequel-after-a-stall.md), so it does not know the key. The certificate then begins a second hearing, and only after that does it have the reports with which its
-own wait begins. That is 12 s. Both hearings keep retired keys from carrying on a closed epoch. `so_does_one_whose_peers_have_restarted` is expected to fail.
+own wait begins. That is 12 s. Both hearings keep retired keys from carrying on a closed epoch. `an_unknown_node_key_among_restarted_peers_stalls_a_bare_quorum_for_under_ten_seconds` is expected to fail.
 
 **Cost.** A key whose block is abandoned may stay connected, as its member's observer, until the next commit that is not only clients' requests.

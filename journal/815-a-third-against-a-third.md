@@ -11,12 +11,12 @@ and nothing if each of two checkpoints has that much. So where an honest third r
 
 **What was built and dropped.** Both are planted bugs now.
 
-- A quorum in place of a third, in doubt too. One message with the retired keys then keeps out a validator that has a third of its old committee there, which widens [T51](761-a-rival-halts-a-bare-quorum.md): `only_a_quorum_is_followed_in_doubt`.
+- A quorum in place of a third, in doubt too. One message with the retired keys then keeps out a validator that has a third of its old committee there, which widens [T51](761-a-rival-halts-a-bare-quorum.md): `only_a_quorum_is_followed_in_conflict`.
 - A quorum at every close. Byzantine signers that keep quiet then hold up, for three seconds, those whom they have kept a moment behind: `every_close_waits_for_a_quorum`. So a third still does for a validator that has learned of a commit in the last three seconds, and has been shown no rival by a peer.
 
 **What remains.** Forgers with the node keys of a third still win if no honest third is there, or if they make a quorum with the validator, as two of four do. With the sides swapped, that is a true close which it must follow.
 
-**Tests.** In `own_close.rs`, `the_node_keys_of_a_third_do_not_lead_it_away_from_another_third` fails without the fix. The three that follow it hold the cost down. The model is `spec/handover/src/naming.rs`.
+**Tests.** In `rival_checkpoints/`, `the_node_keys_of_a_third_do_not_lead_a_validator_away_from_another_third` fails without the fix. The three that follow it hold the cost down. The model is `spec/handover/src/naming.rs`.
 
 **Cost.** A returning validator that can reach a third of its old committee, but no quorum, loses three seconds, and a stranger with retired keys can put it in doubt in that time. So may one that lags at a close which ends a stall.
 With a third on each side it stays out until it is given a digest, even if the quorum needs it and the forgers came second. It keeps its ledger and its key, where the same forgers could have cost it both by coming first.

@@ -11,9 +11,9 @@ It does not lapse while a certified checkpoint waits, or if the conflict is abou
 It still shows `TROUBLE`, refuses reads and keeps its retired keys, until it is given a digest.
 
 **What remains.** A validator that hears no quorum between the conflict and going down, or that meets the forger again as it returns. It then has too few seats to go by, as in [T51](761-a-rival-halts-a-bare-quorum.md).
-`nor_does_one_after_which_it_has_heard_no_quorum` is expected to fail.
+`a_conflict_after_which_no_quorum_was_heard_does_not_halt_a_bare_quorum` is expected to fail.
 
-**Tests.** In `own_close.rs`, `nor_does_a_doubt_after_which_it_has_signed_no_close` was expected to fail, and passes unchanged. `less_than_a_quorum_ends_no_doubt` attacks the fix, and the three attacks on the first lapse now run against this one too.
-`a_digest_ends_that_halt` has moved to the halt that remains. The models are `hearing/DoubtOutlastsAQuorum` and `hearing/OnePeerEndsADoubt`.
+**Tests.** In `rival_checkpoints/`, `a_conflict_since_the_last_signed_close_does_not_halt_a_bare_quorum` was expected to fail, and passes unchanged. `less_than_a_quorum_ends_no_wariness` attacks the fix, and the three attacks on the first lapse now run against this one too.
+`a_digest_ends_the_halt_of_a_bare_quorum_whose_validator_went_down_wary` has moved to the halt that remains. The models are `hearing/WarinessOutlastsAQuorum` and `hearing/OnePeerEndsWariness`.
 
 **Cost.** The validator is as open to [T1](260-a-rival-that-comes-first.md) as any other from then on, and not only from the next close. Each lapse saves its trust once.

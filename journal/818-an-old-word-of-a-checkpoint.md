@@ -9,6 +9,6 @@ carried on the epoch between. They were half a second ahead of the honest valida
 
 **Fix.** Any checkpoint that ends a stall begins a hearing, unless peers had shown it for a full one. The special case for its own is gone.
 
-**Test.** `nor_does_a_checkpoint_that_a_quorum_named_long_ago`, in `own_close.rs`. The model is `hearing/OldNamesVouchForTheSequel`.
+**Test.** `a_checkpoint_that_a_quorum_named_long_ago_does_not_vouch_for_the_next_epoch`, in `rival_checkpoints/`. The model is `hearing/OldNamesVouchForTheSequel`.
 
 **Cost.** A validator that was cut off at a close executes a round trip later, or three seconds if it cannot reach a quorum of the new committee.

@@ -12,6 +12,6 @@ It was found by attacking the fix of [T35](593-a-leap-ended-a-claims-wait.md), a
 
 **Fix.** After a pause or a leap of three seconds every hearing begins anew, and only answers to later pings count. A claim to stand in still goes on where it was: one that is older than the close was made with a key that sat.
 
-**Tests.** In `own_close.rs`, `nor_does_a_hearing_that_began_before_a_long_pause` has the first two, and `nor_does_the_rest_of_a_hearing_of_strangers_do_for_a_later_checkpoint` the third. The model is `hearing/WaitOutlastsAClose`.
+**Tests.** In `rival_checkpoints/`, `a_hearing_that_began_before_a_long_pause_does_not_vouch_for_the_epoch` has the first two, and `the_rest_of_a_hearing_of_strangers_does_not_do_for_a_later_checkpoint` the third. The model is `hearing/WaitOutlastsAClose`.
 
 **Cost.** Up to three seconds after such a pause, for a validator that cannot reach a quorum.

@@ -13,7 +13,7 @@ It took newcomers or rises of stake, and T1 against each of them at once. Those 
 
 **What remains.** A key that has voted in a false history is still erased, as [T1](260-a-rival-that-comes-first.md) says, since its timeouts and proposals name no checkpoint. Neither of those proves a commit.
 
-**Tests.** `votes_in_a_forged_epoch_prove_nothing_under_the_true_checkpoint`, in `own_close.rs`, fails without the fix. The vectors have a certificate "signed by the same keys under another checkpoint", which every SDK must reject.
+**Tests.** `votes_in_a_forged_epoch_prove_nothing_under_the_true_checkpoint`, in `rival_checkpoints/`, fails without the fix. The vectors have a certificate "signed by the same keys under another checkpoint", which every SDK must reject.
 `two_votes_convict_only_under_the_one_checkpoint_that_both_signed` tries to frame a validator.
 
 **Cost.** Every vote's signature has changed, so this is no rolling upgrade, and older receipts no longer verify. The format on disk is raised to 2, so that older files are refused, and not taken for damage. Evidence of two votes has 32 more bytes.

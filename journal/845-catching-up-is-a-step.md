@@ -8,8 +8,8 @@ The validator reported only the steps of its own disk and executor, which were q
 **Fix.** The time that a validator spends on replays and state syncs within one epoch is a step like any other, and is in its pings. Once every seat that can vote is in doubt, timeouts follow it.
 As with any step, the figure at most doubles each time, so one long catch-up after an outage changes nothing. But an outage can leave several, which was [W50](945-one-outage-leaves-several-catch-ups.md).
 
-**Tests.** `slow_network::the_time_of_catching_up_ends_that_attack_within_twenty_minutes`, in which the transfer is placed after four minutes, and one in `replica/src/ordering/timing/own_delay.rs`.
-The first test, `nor_do_links_that_keep_breaking_in_that_attack`, allows three hours and [no longer fails without the fix](996-two-planted-bugs-went-uncaught.md).
+**Tests.** `slow_network::a_transfer_is_placed_within_twenty_minutes_although_reads_are_slow_and_links_break`, in which the transfer is placed after four minutes, and one in `replica/src/ordering/timing/own_delay.rs`.
+The first test, `links_that_keep_breaking_do_not_keep_timeouts_from_growing_by_failures_alone`, allows three hours and [no longer fails without the fix](996-two-planted-bugs-went-uncaught.md).
 
 **Cost.** A validator that has had to catch up several times in a row seems slow until two leaders have handed over. If the quorum needs it meanwhile, a Byzantine leader can use the whole ceiling. No format changed.
 

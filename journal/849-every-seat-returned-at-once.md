@@ -9,6 +9,6 @@ so it began afresh each time. Its early timeouts and the attacker's were a block
 
 **Fix.** A record that a return has cleared stays, at zero. Only a handover removes it.
 
-**Tests.** `slow_network::nor_if_all_the_links_of_an_honest_validator_keep_breaking`, in which the transfer now takes eleven minutes, and one in `replica/src/ordering/doubts.rs`.
+**Tests.** `slow_network::a_hidden_slow_validator_is_awaited_although_an_honest_ones_links_keep_breaking`, in which the transfer now takes eleven minutes, and one in `replica/src/ordering/doubts.rs`.
 
 **Cost.** Such a validator can stay in doubt after an outage has ended, as its peers already could. No format changed.

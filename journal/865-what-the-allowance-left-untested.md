@@ -4,7 +4,7 @@ Journals [615](615-a-leader-reads-all-that-is-forwarded.md) and [617](617-answer
 
 - **Liars that keep within their buckets.** Ten validators share four cores that are five times slower than the table of costs. Three censor, and each forwards 2,000 forgeries a second to every honest one, which is half of its allowance.
   A transfer waited for 17 s. The bucket counts bytes, and a forgery costs two signature checks for 68 of them. Counting requests would limit honest transfers as much.
-  `load::nor_do_censors_that_forward_many_and_keep_within_their_allowance` is expected to fail, and passes with ten forgeries a second.
+  `load::censors_that_forward_many_forgeries_within_their_allowance_hold_no_transfer_up` is expected to fail, and passes with ten forgeries a second.
 - **A seat that no quorum needs.** Under 12,000 transfers a second on such a host, three times slower, a seat that restarted votes again in five seconds. Beside three crowding members it was further behind after twenty than at the start.
   That is the price of [serving such a seat slowly](616-a-crowd-comes-back-in-a-lull.md) while processors are short. `load::so_it_does_beside_a_crowd` is expected to fail.
 - **Restarts** were not seen to overdraw. A node that has restarted forwards nothing in an outage, and otherwise the leaders' payloads pay for what it sends.

@@ -8,6 +8,6 @@ What the fix for [V43](600-a-reader-tries-another-endpoint.md) left, and why its
 
 **Fix.** A trial, or a call to the endpoint that leads, is made once more if its answer is out of step with the client's checkpoints. That is so in all three SDKs.
 
-**Tests.** `a_close_that_retires_the_proof_of_a_slow_page_does_not_let_one_entry_overtake_it`, in Rust and Java. Python's `test_nor_do_they_if_a_close_retires_the_proof_of_the_slow_page` holds a page through a close of real validators.
+**Tests.** `a_close_that_retires_the_proof_of_a_slow_page_does_not_let_one_entry_overtake_it`, in Rust and Java. Python's `test_pages_of_one_entry_keep_no_follower_behind_if_a_close_retires_the_slow_pages_proof` holds a page through a close of real validators.
 
 **Cost.** A liar can make a trial last 30 s in place of 15. A reader still waits for half its deadline at most, which by default is 15 s.

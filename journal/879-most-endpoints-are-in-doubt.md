@@ -9,4 +9,4 @@ Open.
 **Why it stays.** Nothing was built, since each way out gives wrong answers. A node in doubt cannot tell which history is true. To the client, one endpoint that answers while three do not looks just like a forger.
 That the others hold the same log is enough for a receipt, but not for a sequence, which is proved against the state: retired keys can certify a false state beside the true log.
 
-**Tests.** `a_payment_finds_its_sequence_while_most_endpoints_are_in_doubt` is expected to fail. `it_does_once_half_of_them_are_out_of_doubt` shows that `trust renew` at enough nodes ends it.
+**Tests.** `a_payment_finds_its_sequence_while_most_endpoints_are_in_conflict` is expected to fail. `a_payment_finds_its_sequence_while_half_of_the_endpoints_are_in_conflict` shows that `trust renew` at enough nodes ends it.

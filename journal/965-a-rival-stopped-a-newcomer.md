@@ -11,4 +11,4 @@ It stopped, and would not start again without a digest. The quorum needed it, so
 
 **The fix that was undone.** A node that held a voting key which a close might have seated went on in doubt, as a seated validator does. It followed only what over a third had named, and served no reads.
 
-**Test.** `a_rival_does_not_stop_a_newcomer_that_missed_the_close_which_seats_it`, in `own_close.rs`, is an expected failure. It passed with that fix.
+**Test.** `a_rival_does_not_stop_a_newcomer_that_missed_the_close_which_seats_it`, in `rival_checkpoints/`, is an expected failure. It passed with that fix.

@@ -6,9 +6,9 @@ Every change to an existing test, checker, fault model and planted bug since 4e6
 
 | What had been lost | Restored by |
 |---|---|
-| The planted bug `a_pause_counts_as_hearing` now breaks [the new rule for long pauses](819-a-pause-within-a-hearing.md) too, and its test has only a long one. So nothing showed that the rule for shorter pauses is tested | `own_close::nor_does_one_that_leaps_a_little_at_a_time`, and the planted bug `a_short_pause_counts_as_hearing` |
+| The planted bug `a_pause_counts_as_hearing` now breaks [the new rule for long pauses](819-a-pause-within-a-hearing.md) too, and its test has only a long one. So nothing showed that the rule for shorter pauses is tested | `rival_checkpoints::missed::a_clock_that_leaps_a_little_at_a_time_does_not_end_the_hearing`, and the planted bug `a_short_pause_counts_as_hearing` |
 | Simulated machines now keep [a note](800-a-note-carries-the-wait.md), and the test of restarts without one had fewer stakes and limits than the old one | `old_keys_disk::nor_does_one_that_can_keep_no_note` has them all |
-| `own_close::a_digest_ends_that_halt` had given up its old case for a new one | It runs both |
+| `rival_checkpoints::conflicts::a_digest_ends_the_halt_of_a_bare_quorum_whose_validator_went_down_wary` had given up its old case for a new one | It runs both |
 
 ## Peers that answer a replay just late
 

@@ -19,6 +19,6 @@ It was not ready for reads. The run ends at that report, so no vote or false ent
 
 **Fix.** A node in doubt without a seat stops again. A halt that a digest ends is better than a fork. No other fix for T70 was tried. One could let such a newcomer go on, but follow only what a quorum has named, though that would not end the stall in T70's own test.
 
-**Test.** `a_newcomer_that_is_shown_two_checkpoints_stops_rather_than_follow_the_forgers`, in `own_close.rs`, fails with T70's fix in place.
+**Test.** `a_newcomer_that_is_shown_two_checkpoints_stops_rather_than_follow_the_forgers`, in `rival_checkpoints/`, fails with T70's fix in place.
 
 **Cost.** T70 is open again, and takes a weaker attacker than this did: a quorum's retired voting keys, and one old node key. No format changed.

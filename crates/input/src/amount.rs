@@ -160,14 +160,14 @@ impl AmountColumn {
     /// As [`Amount::minor_units`], with advice that suits a file.
     pub fn minor_units(&self, amount: &Amount, currency: Currency, decimals: u8) -> Result<u64, String> {
         if amount.lacks_unit(decimals) {
-            Err(self.doubt(amount))
+            Err(self.ambiguity(amount))
         } else {
             amount.minor_units(currency, decimals)
         }
     }
 
     /// Why an amount that lacks a unit is refused.
-    pub fn doubt(&self, amount: &Amount) -> String {
+    pub fn ambiguity(&self, amount: &Amount) -> String {
         let name = self.name;
         format!(
             "`{amount}` could be in major or in minor units, since a spreadsheet saves {amount}.00 as {amount}; head the \

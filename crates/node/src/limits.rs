@@ -157,7 +157,7 @@ pub const CORES_PER_CLIENT_THREAD: usize = 3;
 pub const CORES_PER_HASHING_THREAD: usize = 2;
 /// Threads that each runtime may start for blocking work, which is that of account statements.
 pub const BLOCKING_THREADS: usize = 16;
-/// Time for a leader to hand over after SIGTERM: a few round trips between continents.
+/// Time for a leader to step down after SIGTERM: a few round trips between continents.
 pub const RESIGNATION: Duration = Duration::from_millis(500);
 /// How long a stopping node waits for its async runtimes.
 pub const SHUTDOWN: Duration = Duration::from_secs(5);

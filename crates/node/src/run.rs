@@ -272,10 +272,10 @@ fn decode(wire: u16, bytes: &[u8], credit: &Credit) -> Result<Message, Malformed
     }
 }
 
-/// After the signal, gives a leader time to hand over, and then stops the driver.
+/// After the signal, gives a leader time to step down, and then stops the driver.
 async fn resign(signalled: impl Future<Output = ()>, inbox: Inbox, metrics: Arc<Metrics>) {
     signalled.await;
-    tracing::info!("stopping; a leader hands over first");
+    tracing::info!("stopping; a leader steps down first");
     metrics.stopping.store(true, Relaxed);
     inbox.push(Input::Event(Event::Resign));
     tokio::time::sleep(limits::RESIGNATION).await;

@@ -9,8 +9,8 @@
 //! trust expires after a *trusting period* that is shorter than the unbonding period, as in Braithwaite et
 //! al., *A Tendermint Light Client* (2020).
 //!
-//! A forger chooses all that a checkpoint states, its time and its period included. So a checkpoint is put beyond
-//! doubt, or *pinned*, only by what its holder knows at first hand: it was given the digest out of band, it signed the
+//! A forger chooses all that a checkpoint states, its time and its period included. So a checkpoint is *pinned*
+//! only by what its holder knows at first hand: it was given the digest out of band, it signed the
 //! checkpoint in the closing committee, or it has held it for a trusting period by its own clock. A rival to a pinned
 //! checkpoint is overruled. A rival to any other is a conflict.
 
@@ -89,7 +89,7 @@ pub struct Conflict {
 /// All that a [`LightClient`] knows, in the form in which it is saved.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SavedTrust {
-    /// The latest checkpoint that is beyond doubt.
+    /// The latest checkpoint that is pinned.
     pub pinned: Checkpoint,
     /// When that was [renewed](LightClient::renewed) though it had expired, or else zero.
     pub renewed_at: Time,
@@ -100,7 +100,7 @@ pub struct SavedTrust {
 /// Follows the chain of committees from a trusted checkpoint, and verifies commit proofs against the latest.
 #[derive(Clone, Debug)]
 pub struct LightClient {
-    /// The latest checkpoint that is beyond doubt.
+    /// The latest checkpoint that is pinned.
     pinned: Arc<Checkpoint>,
     renewed_at: Time,
     /// The checkpoints after that one, which rest on signatures alone.
@@ -118,7 +118,7 @@ fn seconds_after(time: Time, seconds: u64) -> Time {
 }
 
 impl LightClient {
-    /// Starts from a checkpoint that is beyond doubt.
+    /// Starts from a checkpoint that is pinned.
     pub fn new(pinned: Checkpoint) -> Result<Self, Invalid> {
         Self::renewed(pinned, Time(0))
     }
@@ -256,7 +256,7 @@ impl LightClient {
         self.pin(Epoch(self.pinned.epoch().0 + aged as u64));
     }
 
-    /// Puts the checkpoint that was heard for this epoch beyond doubt, if there is one. That also settles a conflict at
+    /// Pins the checkpoint that was heard for this epoch, if there is one. That also settles a conflict at
     /// or before it.
     pub fn pin(&mut self, epoch: Epoch) {
         let Some(certified) = self.heard_of(epoch) else { return };

@@ -57,7 +57,7 @@ pub enum Event {
     CosignerLink(bool),
     /// The cosigner has answered an [`Action::Cosign`]. Nothing of the answer has been verified.
     Cosigned(cosigning::Answer),
-    /// The process is about to stop, so a leader should hand over to the next.
+    /// The process is about to stop, so a leader should step down.
     Resign,
 }
 

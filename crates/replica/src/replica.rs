@@ -169,7 +169,7 @@ impl Replica {
         };
         replica.out.store(Task::Keep(latest));
         replica.find_stand_ins();
-        replica.trust.stop_if_in_doubt(&replica.cx, &mut replica.out);
+        replica.trust.stop_if_in_conflict(&replica.cx, &mut replica.out);
         replica.record_epoch();
         replica.on_governance();
         if replica.catch_up.executor().is_none() {
@@ -736,7 +736,7 @@ impl Replica {
     }
 
     /// Records the latest checkpoint. One that was only heard may be forged, and the true one may seat the very key that it
-    /// retires. So a key is erased only when the checkpoint that retired it is beyond doubt.
+    /// retires. So a key is erased only when the checkpoint that retired it is pinned.
     fn record_epoch(&mut self) {
         let trust = self.trust.trust();
         self.safety.erase_retired_keys(trust.may_erase(), trust.light_client().pinned());
@@ -843,7 +843,7 @@ impl Replica {
         {
             self.time_out();
         }
-        if self.startup.resolve_doubt(committed) {
+        if self.startup.on_committed(committed) {
             self.out.wake();
         }
     }

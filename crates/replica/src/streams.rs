@@ -17,7 +17,7 @@ pub const PIECE_BYTES: usize = 16 << 10;
 const REPORT_PERIOD: Duration = Duration::from_millis(50);
 /// Bytes that may wait to be sent on one stream. Messages beyond that are dropped.
 pub const QUEUE_BYTES: usize = 8 << 20;
-/// Requests that have waited this long to be sent are dropped. Their leader has most likely handed over, and their node still
+/// Requests that have waited this long to be sent are dropped. Their leader has most likely stepped down, and their node still
 /// holds them.
 const REQUESTS_SHELF_LIFE: Duration = Duration::from_millis(500);
 

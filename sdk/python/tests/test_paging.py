@@ -47,7 +47,7 @@ def test_a_page_that_the_reader_has_long_had_earns_no_time_to_stall_it() -> None
     asyncio.run(run())
 
 
-def test_nor_does_a_burst_that_comes_while_the_program_is_not_reading() -> None:
+def test_a_burst_that_comes_while_the_program_is_not_reading_earns_no_time_to_stall_it() -> None:
     async def run() -> None:
         log, start = Log(0.3, 4), 1
 

@@ -305,7 +305,7 @@ def test_pages_of_one_entry_do_not_keep_a_follower_behind(
         assert len(both.log(paid[0], deadline=60)) >= len(paid)
 
 
-def test_nor_do_they_if_a_close_retires_the_proof_of_the_slow_page(
+def test_pages_of_one_entry_keep_no_follower_behind_if_a_close_retires_the_slow_pages_proof(
     steady_localnet: Localnet, steady_client: Client, serve: Serve, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     net, payer, held = steady_localnet, steady_localnet.signer(steady_client), list[Json]()

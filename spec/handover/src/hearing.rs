@@ -4,7 +4,7 @@
 //! The forger has the retired voting keys, and perhaps one node key. It may come at any time, but it is not alone with the
 //! validator for a whole hearing. Times are kept as the ticks that are left.
 //!
-//! A doubt lapses when the validator takes a close that it has signed, or when a quorum names its checkpoint afresh. It may
+//! Wariness lapses when the validator takes a close that it has signed, or when a quorum names its checkpoint afresh. It may
 //! miss the next close too, so the forger and the honest strangers then begin again.
 
 use crate::explore::{Move, Rules};
@@ -30,19 +30,19 @@ pub enum Flaw {
     SequelIgnoresStrangers,
     /// They are followed at once if the validator has been running.
     SequelDoesNotWait,
-    /// A peer's checkpoint is followed after its wait, although the validator is in doubt and hears no strangers.
-    CheckpointOutwaitsDoubt,
+    /// A peer's checkpoint is followed after its wait, although the validator is in conflict and hears no strangers.
+    CheckpointOutwaitsWariness,
     /// So are the old epoch's commits.
-    SequelOutwaitsDoubt,
-    /// A doubt does not lapse at a close.
-    DoubtOutlastsAClose,
+    SequelOutwaitsWariness,
+    /// Wariness does not lapse at a close.
+    WarinessOutlastsAClose,
     /// Nor on a quorum's word.
-    DoubtOutlastsAQuorum,
+    WarinessOutlastsAQuorum,
     /// It lapses on the word of any peer.
-    OnePeerEndsADoubt,
+    OnePeerEndsWariness,
     /// Time in which it heard no strangers counts towards the waits that go on after a lapse.
     LapseKeepsTheWaits,
-    /// A conflict after a lapse ends the strangers' hearing, but begins no doubt.
+    /// A conflict after a lapse ends the strangers' hearing, but begins no wariness.
     SecondConflictIsIgnored,
     /// The next epoch's commits are followed at once after a close that it has signed, however long ago.
     OwnCloseVouchesForTheSequel,
@@ -56,7 +56,7 @@ pub enum Flaw {
 enum Outcome {
     True,
     Forged,
-    InDoubt,
+    InConflict,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -73,7 +73,7 @@ pub struct State {
     has_truth: bool,
     has_rival: bool,
     /// The forger has shown two checkpoints of some other epoch.
-    is_in_doubt: bool,
+    is_in_conflict: bool,
     /// It has signed a close since it last took note of a conflict.
     has_signed: bool,
     /// A quorum has named its checkpoint since then.
@@ -116,7 +116,7 @@ impl Rules for Hearing {
         let tick = |wait: &mut Option<u8>| *wait = wait.map(|left| left.saturating_sub(1));
         let is_peer = self.has_node_key || state.is_let_in;
 
-        add(!is_peer && !state.is_in_doubt, "the forger", "claims a seat", &|next| {
+        add(!is_peer && !state.is_in_conflict, "the forger", "claims a seat", &|next| {
             begin(&mut next.claim, !is(Flaw::ClaimDoesNotWait))
         });
         add(is_peer, "the forger", "shows its rival as a peer", &|next| begin(&mut next.page, true));
@@ -128,7 +128,7 @@ impl Rules for Hearing {
         add(true, "the forger", "contradicts itself in another epoch", &|next| {
             (next.strangers, next.claim) = (None, None);
             if !((next.has_signed || next.is_vouched_for) && is(Flaw::SecondConflictIsIgnored)) {
-                (next.is_in_doubt, next.has_signed, next.is_vouched_for) = (true, false, false);
+                (next.is_in_conflict, next.has_signed, next.is_vouched_for) = (true, false, false);
             }
         });
         let begin_again = |next: &mut State| {
@@ -137,12 +137,12 @@ impl Rules for Hearing {
                 (next.page, next.sequel) = (next.page.and(Some(HEARING)), next.sequel.and(Some(HEARING)));
             }
         };
-        add(state.is_in_doubt, "the validator", "takes a close that it has signed", &|next| {
-            (next.is_in_doubt, next.has_signed) = (is(Flaw::DoubtOutlastsAClose), true);
+        add(state.is_in_conflict, "the validator", "takes a close that it has signed", &|next| {
+            (next.is_in_conflict, next.has_signed) = (is(Flaw::WarinessOutlastsAClose), true);
             begin_again(next);
         });
-        add(state.is_in_doubt, "a quorum", "names its checkpoint", &|next| {
-            (next.is_in_doubt, next.is_vouched_for) = (is(Flaw::DoubtOutlastsAQuorum), true);
+        add(state.is_in_conflict, "a quorum", "names its checkpoint", &|next| {
+            (next.is_in_conflict, next.is_vouched_for) = (is(Flaw::WarinessOutlastsAQuorum), true);
             begin_again(next);
         });
         let is_first = state.alone.is_none() && !state.has_truth;
@@ -158,18 +158,18 @@ impl Rules for Hearing {
                 (next.page, next.sequel, next.strangers) = waits;
             }
         });
-        add(is_peer && is(Flaw::OnePeerEndsADoubt), "the forger", "names its checkpoint", &|next| {
-            next.is_in_doubt = false
+        add(is_peer && is(Flaw::OnePeerEndsWariness), "the forger", "names its checkpoint", &|next| {
+            next.is_in_conflict = false
         });
-        add(!state.is_in_doubt, "the forger", "shows its rival as a stranger", &|next| {
+        add(!state.is_in_conflict, "the forger", "shows its rival as a stranger", &|next| {
             begin(&mut next.strangers, true);
-            (next.has_rival, next.outcome) = (true, next.has_truth.then_some(Outcome::InDoubt));
+            (next.has_rival, next.outcome) = (true, next.has_truth.then_some(Outcome::InConflict));
         });
         add(true, "an honest stranger", "shows the true checkpoint", &|next| {
             next.has_truth = true;
-            if !next.is_in_doubt {
+            if !next.is_in_conflict {
                 begin(&mut next.strangers, true);
-                next.outcome = next.has_rival.then_some(Outcome::InDoubt);
+                next.outcome = next.has_rival.then_some(Outcome::InConflict);
             }
         });
 
@@ -183,20 +183,20 @@ impl Rules for Hearing {
         let is_unopposed = |flaw| state.strangers.is_none() || is(flaw);
         let may_let_in = state.claim == Some(0) && is_unopposed(Flaw::ClaimPassesACheckpoint);
         add(may_let_in, "the validator", "lets the claimant in", &|next| next.is_let_in = true);
-        let is_over = |wait, flaw| wait == Some(0) && (!state.is_in_doubt || is(flaw));
-        let may_execute = is_over(state.sequel, Flaw::SequelOutwaitsDoubt)
+        let is_over = |wait, flaw| wait == Some(0) && (!state.is_in_conflict || is(flaw));
+        let may_execute = is_over(state.sequel, Flaw::SequelOutwaitsWariness)
             && state.page.is_none()
             && is_unopposed(Flaw::SequelIgnoresStrangers);
         add(may_execute, "the validator", "executes the sequel", &|next| {
             next.outcome = Some(Outcome::Forged)
         });
         add(
-            is_over(state.page, Flaw::CheckpointOutwaitsDoubt),
+            is_over(state.page, Flaw::CheckpointOutwaitsWariness),
             "the validator",
             "has heard its peers out",
             &|next| {
-                let is_contested = next.has_truth && !next.is_in_doubt && !is(Flaw::PeersOutrankStrangers);
-                next.outcome = Some(if is_contested { Outcome::InDoubt } else { Outcome::Forged });
+                let is_contested = next.has_truth && !next.is_in_conflict && !is(Flaw::PeersOutrankStrangers);
+                next.outcome = Some(if is_contested { Outcome::InConflict } else { Outcome::Forged });
             },
         );
         add(
@@ -211,7 +211,8 @@ impl Rules for Hearing {
     }
 
     fn broken(&self, state: &State) -> Option<&'static str> {
-        let is_shut_out = (state.has_signed || state.is_vouched_for) && state.is_in_doubt && state.has_truth;
+        let is_shut_out =
+            (state.has_signed || state.is_vouched_for) && state.is_in_conflict && state.has_truth;
         (state.outcome == Some(Outcome::Forged))
             .then_some(LED_AWAY)
             .or(state.is_let_in.then_some(LET_IN))

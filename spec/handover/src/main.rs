@@ -340,8 +340,8 @@ fn check_trust(cases: &mut Cases) {
     // The limit. Whether or not a validator believes what it has signed, retired keys can make that the wrong choice.
     cases.check("trust, a validator that signs a false close", FALSE_CLOSE, Some(MISLED));
     cases.check(
-        "trust/SignatureIsDoubted",
-        Trust { flaw: Some(SignatureIsDoubted), ..FALSE_CLOSE },
+        "trust/SignaturePinsNothing",
+        Trust { flaw: Some(SignaturePinsNothing), ..FALSE_CLOSE },
         Some(STOPPED),
     );
     for (flaw, failure) in [
@@ -372,11 +372,11 @@ fn check_hearing(cases: &mut Cases) {
         (PeersOutrankStrangers, PEER, LED_AWAY),
         (SequelIgnoresStrangers, PEER, LED_AWAY),
         (SequelDoesNotWait, PEER, LED_AWAY),
-        (CheckpointOutwaitsDoubt, PEER, LED_AWAY),
-        (SequelOutwaitsDoubt, PEER, LED_AWAY),
-        (DoubtOutlastsAClose, STRANGER, SHUT_OUT),
-        (DoubtOutlastsAQuorum, STRANGER, SHUT_OUT),
-        (OnePeerEndsADoubt, PEER, LED_AWAY),
+        (CheckpointOutwaitsWariness, PEER, LED_AWAY),
+        (SequelOutwaitsWariness, PEER, LED_AWAY),
+        (WarinessOutlastsAClose, STRANGER, SHUT_OUT),
+        (WarinessOutlastsAQuorum, STRANGER, SHUT_OUT),
+        (OnePeerEndsWariness, PEER, LED_AWAY),
         (LapseKeepsTheWaits, PEER, LED_AWAY),
         (SecondConflictIsIgnored, PEER, LED_AWAY),
         (OwnCloseVouchesForTheSequel, PEER, LED_AWAY),

@@ -1,5 +1,5 @@
 //! One party and one close, for which the retired committee's keys have also signed a rival: what puts a checkpoint beyond
-//! doubt, who may be stopped, and when a key is erased.
+//! wariness, who may be stopped, and when a key is erased.
 //!
 //! The forger chooses all that its checkpoint states, and can have its close executed. It cannot keep the true checkpoint
 //! from the party for long, so time passes only once that has been heard. The true checkpoint seats a validator's key. The
@@ -7,7 +7,7 @@
 
 use crate::explore::{Move, Rules};
 
-pub const MISLED: &str = "the forgery is beyond doubt, or is followed by one who signed the truth";
+pub const MISLED: &str = "the forgery is pinned, or is followed by one who signed the truth";
 pub const STOPPED: &str = "retired keys stop a seated validator, or a party that has kept up";
 pub const LED_AWAY: &str = "a validator that can hear its committee follows the forgery";
 pub const KEY_LOST: &str = "a key that the true checkpoint seats is erased";
@@ -16,13 +16,13 @@ pub const KEY_LOST: &str = "a key that the true checkpoint seats is erased";
 pub enum Flaw {
     /// A checkpoint is as old as it says that it is.
     AgeAsStated,
-    /// A close that the party's ledger has executed is beyond doubt.
+    /// A close that the party's ledger has executed is pinned.
     ExecutedIsFinal,
     /// A validator that has signed a checkpoint takes any that is certified.
     SignatureIsForgotten,
     /// A conflict stops a seated validator too.
     ValidatorStops,
-    /// No age puts a checkpoint beyond doubt.
+    /// No age pins a checkpoint.
     NeverAges,
     /// A key is erased as soon as any certified checkpoint retires it.
     EraseOnHearsay,
@@ -30,8 +30,8 @@ pub enum Flaw {
     EraseOnExecution,
     /// A validator follows the first checkpoint that it is shown, whoever has named it.
     FirstIsFollowed,
-    /// A validator's own signature does not put a checkpoint beyond doubt.
-    SignatureIsDoubted,
+    /// A validator's own signature does not pin a checkpoint.
+    SignaturePinsNothing,
     /// A digest that settles a conflict erases every key.
     DigestErasesKeys,
     /// A digest does not move a party off the checkpoint that it holds.
@@ -69,7 +69,7 @@ pub struct State {
     has_signed: bool,
     has_heard_truth: bool,
     has_held_for_a_period: bool,
-    is_in_doubt: bool,
+    is_in_conflict: bool,
     is_stopped: bool,
     has_digest: bool,
     /// A client or an observer has none.
@@ -91,7 +91,7 @@ impl Trust {
                 && branch == Branch::Forged
                 && !is(Flaw::FirstIsFollowed) => {}
             None => {
-                let is_signed = state.has_signed && branch == Branch::True && !is(Flaw::SignatureIsDoubted);
+                let is_signed = state.has_signed && branch == Branch::True && !is(Flaw::SignaturePinsNothing);
                 (state.holds, state.is_pinned) = (Some(branch), is_signed);
                 if !seats_key {
                     state.key =
@@ -100,7 +100,7 @@ impl Trust {
             }
             Some(held) if held == branch || state.is_pinned => {}
             Some(_) => {
-                state.is_in_doubt = true;
+                state.is_in_conflict = true;
                 state.is_stopped = state.key != Some(Key::Seated) || is(Flaw::ValidatorStops);
             }
         }
@@ -127,7 +127,7 @@ impl Rules for Trust {
         }
         if self.exposure == Exposure::Close && state.holds.is_none() && !state.has_signed {
             add("the party", "signs the forger's close", false, &|next| {
-                (next.holds, next.is_pinned) = (Some(Branch::Forged), !is(Flaw::SignatureIsDoubted));
+                (next.holds, next.is_pinned) = (Some(Branch::Forged), !is(Flaw::SignaturePinsNothing));
             });
         }
         add("the forger", "shows a rival that seats the key", false, &|next| {
@@ -142,7 +142,7 @@ impl Rules for Trust {
                 self.hear(next, Branch::True, true);
             });
         }
-        if state.holds.is_some() && !state.is_in_doubt {
+        if state.holds.is_some() && !state.is_in_conflict {
             add("the party", "executes the close", false, &|next| {
                 next.is_pinned |= is(Flaw::ExecutedIsFinal);
                 if is(Flaw::EraseOnExecution) && next.key == Some(Key::Retired) {
@@ -160,9 +160,9 @@ impl Rules for Trust {
                 });
             }
         }
-        if state.is_in_doubt && !state.has_digest {
+        if state.is_in_conflict && !state.has_digest {
             add("the operator", "gives the true digest", true, &|next| {
-                (next.has_digest, next.is_in_doubt, next.is_stopped) = (true, false, false);
+                (next.has_digest, next.is_in_conflict, next.is_stopped) = (true, false, false);
                 if !is(Flaw::DigestIsIgnored) {
                     (next.holds, next.is_pinned) = (Some(Branch::True), true);
                 }
@@ -181,7 +181,7 @@ impl Rules for Trust {
             return Some(LED_AWAY);
         }
         if (state.is_stopped && state.key == Some(Key::Seated))
-            || (state.is_in_doubt && (state.has_held_for_a_period || state.has_signed))
+            || (state.is_in_conflict && (state.has_held_for_a_period || state.has_signed))
         {
             return Some(STOPPED);
         }
@@ -189,7 +189,7 @@ impl Rules for Trust {
     }
 
     fn settled(&self, state: &State) -> bool {
-        state.holds == Some(Branch::True) && !state.is_in_doubt
+        state.holds == Some(Branch::True) && !state.is_in_conflict
     }
 
     fn headway(&self, state: &State) -> Vec<usize> {

@@ -174,7 +174,7 @@ fn spring_late_qcs(liars: &[MachineId]) -> Verdict {
 
 #[test]
 fn a_late_qc_does_not_trip_the_next_leader() -> Verdict {
-    // The first liar mostly hands over to the second, so it must also be tried alone.
+    // The first liar is mostly followed by the second, so it must also be tried alone.
     spring_late_qcs(&LIARS[..1])?;
     spring_late_qcs(&LIARS)
 }

@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::{command, localnet};
 
 #[test]
-fn no_command_takes_a_whole_number_whose_unit_is_in_doubt() {
+fn no_command_takes_a_whole_number_whose_unit_is_ambiguous() {
     let folder = TempDir::new().unwrap();
     let ((_localnet, ..), here) = (localnet::start(folder.path()), folder.path());
     let paid = command::json(here, "transfer --from 0 --to 1 --amount 100EUR")["position"].take();

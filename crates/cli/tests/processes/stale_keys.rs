@@ -231,44 +231,44 @@ fn a_validator_that_has_voted_in_a_rival_history_obeys_a_digest() {
 
 /// It was down at the close, so it has only heard the checkpoint that seats it. The quorum needs its vote.
 #[test]
-fn a_validator_in_doubt_votes_on_and_a_digest_costs_it_neither_its_key_nor_its_data() {
-    const DOUBTER: usize = 3;
+fn a_validator_in_conflict_votes_on_and_a_digest_costs_it_neither_its_key_nor_its_data() {
+    const VICTIM: usize = 3;
     let mut truth = Cluster::found(&[1000; FOUNDERS], "");
     let mut rival = truth.copy(FOUNDERS);
     for cluster in [&mut rival, &mut truth] {
-        (0..DOUBTER).for_each(|n| cluster.start(n));
-        (0..DOUBTER).for_each(|n| cluster.await_role(n, Role::Voting));
+        (0..VICTIM).for_each(|n| cluster.start(n));
+        (0..VICTIM).for_each(|n| cluster.await_role(n, Role::Voting));
         cluster.close_epoch();
     }
-    (0..DOUBTER).for_each(|n| rival.kill(n));
-    truth.start(DOUBTER);
+    (0..VICTIM).for_each(|n| rival.kill(n));
+    truth.start(VICTIM);
     let recent = checkpoint(&truth, 1).checkpoint.digest();
-    until("it votes", || truth.status(DOUBTER).checkpoint == recent && truth.status(DOUBTER).ready);
+    until("it votes", || truth.status(VICTIM).checkpoint == recent && truth.status(VICTIM).ready);
 
     truth.kill(0);
-    truth.use_nodes(1..DOUBTER);
+    truth.use_nodes(1..VICTIM);
     let impostor = home(&rival, 0);
     impostor.set_config(&Config { routes: Default::default(), ..impostor.config().unwrap() }).unwrap();
     rival.start(0);
-    until("it is in doubt", || truth.status(DOUBTER).trouble.is_some());
+    until("it is in conflict", || truth.status(VICTIM).trouble.is_some());
     rival.kill(0);
     for _ in 0..2 {
         truth.succeeds("transfer --from 0 --to 1 --amount 1");
-        assert!(!truth.status(DOUBTER).ready && truth.status(DOUBTER).trouble.is_some());
-        truth.kill(DOUBTER);
-        truth.start(DOUBTER);
+        assert!(!truth.status(VICTIM).ready && truth.status(VICTIM).trouble.is_some());
+        truth.kill(VICTIM);
+        truth.start(VICTIM);
     }
 
-    truth.kill(DOUBTER);
-    assert!(!truth.succeeds(&format!("trust renew {recent} --home node-{DOUBTER}")).contains("data"));
-    assert!(home(&truth, DOUBTER).data().exists());
-    truth.start(DOUBTER);
+    truth.kill(VICTIM);
+    assert!(!truth.succeeds(&format!("trust renew {recent} --home node-{VICTIM}")).contains("data"));
+    assert!(home(&truth, VICTIM).data().exists());
+    truth.start(VICTIM);
     truth.succeeds("transfer --from 0 --to 1 --amount 1");
-    until("it is ready", || truth.status(DOUBTER).ready);
+    until("it is ready", || truth.status(VICTIM).ready);
 }
 
 /// Three validators of four were down at a close, and have since been shown its rival. All four vote.
-fn most_are_in_doubt() -> Cluster {
+fn most_are_in_conflict() -> Cluster {
     let mut truth = Cluster::found(&[10_000, 1000, 1000, 1000], "");
     let mut rival = truth.copy(FOUNDERS);
     for cluster in [&mut rival, &mut truth] {
@@ -287,7 +287,7 @@ fn most_are_in_doubt() -> Cluster {
     let impostor = home(&rival, 0);
     impostor.set_config(&Config { routes: Default::default(), ..impostor.config().unwrap() }).unwrap();
     rival.start(0);
-    (1..FOUNDERS).for_each(|node| until("it is in doubt", || truth.status(node).trouble.is_some()));
+    (1..FOUNDERS).for_each(|node| until("it is in conflict", || truth.status(node).trouble.is_some()));
     rival.kill(0);
     truth.start(0);
     truth.use_nodes(0..FOUNDERS);
@@ -297,13 +297,13 @@ fn most_are_in_doubt() -> Cluster {
 
 #[test]
 #[epochal_known_bug::known_bug("V74", fails_with = "the next sequence of client:0 is not known")]
-fn a_payment_finds_its_sequence_while_most_endpoints_are_in_doubt() {
-    most_are_in_doubt().succeeds("transfer --from 0 --to 1 --amount 1");
+fn a_payment_finds_its_sequence_while_most_endpoints_are_in_conflict() {
+    most_are_in_conflict().succeeds("transfer --from 0 --to 1 --amount 1");
 }
 
 #[test]
-fn it_does_once_half_of_them_are_out_of_doubt() {
-    let mut truth = most_are_in_doubt();
+fn a_payment_finds_its_sequence_while_half_of_the_endpoints_are_in_conflict() {
+    let mut truth = most_are_in_conflict();
     let recent = truth.status(0).checkpoint;
     truth.kill(1);
     truth.succeeds(&format!("trust renew {recent} --home node-1 --endpoint {}", truth.endpoint(0)));

@@ -15,7 +15,7 @@ pub(super) struct Clearance {
     pub ahead: Option<SigningRecord>,
 }
 
-/// The latest checkpoint that is beyond doubt, as far as erasing needs it.
+/// The latest checkpoint that is pinned, as far as erasing needs it.
 #[derive(Debug, Default)]
 pub(super) struct Settled {
     /// The epoch that it begins, and the keys that it seats.

@@ -174,7 +174,7 @@ impl Safety {
         self.is_covered(key) != Some(true) || ahead.as_ref().is_some_and(spoils)
     }
 
-    /// The cosigner's halves that a checkpoint beyond doubt has retired, and whose other halves are gone. They are named by
+    /// The cosigner's halves that a pinned checkpoint has retired, and whose other halves are gone. They are named by
     /// the cosigner's own list, so none is missed after a crash or a restore.
     fn spent_halves(&self) -> impl Iterator<Item = VotingKey> {
         let Settled { begins, seated } = &self.settled;

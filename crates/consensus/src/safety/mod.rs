@@ -151,7 +151,7 @@ impl Safety {
     }
 
     /// Erases the keys that the checkpoints of these epochs have retired. The next pledge persists it, and the cosigner then
-    /// erases its halves too. `settled` is the latest checkpoint that is beyond doubt.
+    /// erases its halves too. `settled` is the latest checkpoint that is pinned.
     pub fn erase_retired_keys(&mut self, by: impl RangeBounds<Epoch>, settled: &Checkpoint) {
         self.keyring_changed |= self.keyring.erase_retired(by);
         self.settled = Settled::by(settled);

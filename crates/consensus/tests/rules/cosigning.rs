@@ -183,7 +183,7 @@ fn a_restored_node_that_crashes_in_its_start_still_takes_up_the_cosigners_record
     assert_eq!(copy.safety.last_vote().map(|vote| vote.block), Some(block));
 }
 
-/// The validator has voted in epoch 2, and is then restored to epoch 1, where it never signed. That close is not beyond doubt.
+/// The validator has voted in epoch 2, and is then restored to epoch 1, where it never signed. That close is not pinned.
 fn restored_to_an_epoch_where_it_never_signed(stage: &mut Stage) -> (epochal_protocol::VotingKey, BlockRef) {
     let key = stage.answer(1, |_| ());
     let (backup, certified) = (stage.disk.clone(), checkpoint(1, key));
@@ -312,7 +312,7 @@ fn a_copy_without_the_key_neither_blanks_the_record_nor_erases_the_half() {
     assert_eq!(stage.vote(rival), Err(SafetyError::ForsakesLastVote));
 }
 
-/// The copy holds the old key alone, and the checkpoint that retires it is not beyond doubt.
+/// The copy holds the old key alone, and the checkpoint that retires it is not pinned.
 #[test]
 fn a_key_whose_record_was_replaced_counts_as_lost() {
     let mut stage = Stage::new();

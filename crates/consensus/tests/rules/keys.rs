@@ -125,7 +125,7 @@ fn whoever_knows_the_generators_state_does_not_know_the_voting_key() {
     assert!(one.bls != other.bls && one.ed25519 != other.ed25519);
 }
 
-/// The node signs none of the checkpoints, so none is beyond doubt.
+/// The node signs none of the checkpoints, so none is pinned.
 #[test]
 fn retired_keys_do_not_pile_up_without_limit_and_the_oldest_stays() {
     let (mut stage, mut sizes) = (Stage::new(), Vec::new());

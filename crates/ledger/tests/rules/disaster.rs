@@ -230,7 +230,7 @@ fn a_recovery_undoes_no_eviction_and_no_removal() {
 }
 
 #[test]
-fn its_block_ends_the_day_like_any_other_and_can_be_replayed_from_its_entries() {
+fn a_recoverys_block_ends_the_day_like_any_other_and_can_be_replayed_from_its_entries() {
     let [mut net, mut follower] = [(); 2].map(|()| Net::new(&[10, 20, 30]));
     net.wait(86_400);
     let execution = recover(&mut net, &[0, 2]);

@@ -36,7 +36,7 @@ pub struct Import<R = File> {
     demands_units: bool,
     has_major: bool,
     /// What is wrong with the first whole number that stated no unit, should the file have major units too.
-    doubt: Option<Flaw>,
+    ambiguity: Option<Flaw>,
     progress: Option<Progress>,
 }
 
@@ -87,13 +87,13 @@ impl<R: Read> Import<R> {
             next_number: 0,
             demands_units: false,
             has_major: false,
-            doubt: None,
+            ambiguity: None,
             progress: None,
         })
     }
 
     /// Also refuses a whole number with no unit in a currency that has decimals. That is for whoever
-    /// assembles a genesis: later readers have its digest, which leaves no doubt.
+    /// assembles a genesis: later readers have its digest, which leaves nothing to guess.
     pub fn demanding_units(self) -> Self {
         Self { demands_units: true, ..self }
     }
@@ -112,15 +112,15 @@ impl<R: Read> Import<R> {
         let (balance, decimals) =
             (self.balances.read(table)?, GenesisCurrency::decimals_of(currency, &self.currencies));
         if balance.lacks_unit(decimals) {
-            let doubt = || table.flaw(self.balances.doubt(&balance));
+            let ambiguity = || table.flaw(self.balances.ambiguity(&balance));
             if self.demands_units {
-                return Err(doubt());
+                return Err(ambiguity());
             }
-            self.doubt.get_or_insert_with(doubt);
+            self.ambiguity.get_or_insert_with(ambiguity);
         }
         self.has_major |= balance.is_major();
-        if let Some(doubt) = self.doubt.take_if(|_| self.has_major) {
-            return Err(doubt);
+        if let Some(ambiguity) = self.ambiguity.take_if(|_| self.has_major) {
+            return Err(ambiguity);
         }
         let balance = balance.or_minor().minor_units(currency, decimals).map_err(|why| table.flaw(why))?;
         let number = self.next_number;

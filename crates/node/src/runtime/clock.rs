@@ -62,7 +62,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     #[test]
-    fn it_slows_down_to_meet_a_wall_clock_that_was_set_back() {
+    fn the_clock_slows_down_to_meet_a_wall_clock_that_was_set_back() {
         let (mut reading, mut wall) = (100 * SECOND, 95 * SECOND);
         for _ in 0..5 * SLEW {
             wall += SECOND;
@@ -74,7 +74,7 @@ mod tests {
     }
 
     #[test]
-    fn it_hurries_after_a_small_step_forward_and_leaps_after_a_large_one() {
+    fn the_clock_hurries_after_a_small_step_forward_and_leaps_after_a_large_one() {
         assert_eq!(follow(100 * SECOND, SECOND, 102 * SECOND), 101 * SECOND + SECOND / SLEW);
         assert_eq!(follow(100 * SECOND, SECOND, 200 * SECOND), 200 * SECOND);
     }

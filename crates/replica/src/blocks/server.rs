@@ -321,14 +321,14 @@ mod tests {
     }
 
     #[test]
-    fn but_not_for_a_block_that_it_has_been_sent_or_has_voted_for() {
+    fn a_seat_is_not_served_out_of_turn_with_a_block_that_it_has_been_sent_or_has_voted_for() {
         assert_eq!(replies_to(3, 100 * 128, |_| 1), 2);
         assert_eq!(replies_to(1, 100 * 128, |n| n), 1);
         assert_eq!(replies_to(1, 100 * 128, |n| 101 + n), 21);
     }
 
     #[test]
-    fn nor_beyond_what_the_heaviest_seat_could_have_while_another_waits() {
+    fn a_seat_is_served_out_of_turn_with_no_more_than_the_heaviest_could_have_while_another_waits() {
         assert_eq!(replies_to(3, 128, |n| n), 1);
         let replies = replies_to(3, 4 * 128, |n| n);
         assert!((3..=10).contains(&replies), "{replies} MiB, of which nine may be out of turn");

@@ -47,7 +47,7 @@ pub(crate) enum Refusal {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Route {
     pub leader: Leader,
-    /// If the leader may have handed over by the time that they arrive, whoever will lead by then gets a copy.
+    /// If the leader may have stepped down by the time that they arrive, whoever will lead by then gets a copy.
     pub successor: Option<PublicKey>,
 }
 

@@ -662,7 +662,7 @@ impl Orderer {
         }
         match env.safety.view_certificate() {
             ViewCertificate::Tc(_) => self.budget.on_failed(),
-            ViewCertificate::Qc(qc) if qc.vote_data.last => self.budget.on_handed_over(),
+            ViewCertificate::Qc(qc) if qc.vote_data.last => self.budget.on_stepped_down(),
             ViewCertificate::Qc(_) => {}
         }
         let view = env.safety.view();
@@ -837,7 +837,7 @@ impl Orderer {
         for node in tree.path_to(commit.block).into_iter().filter_map(|at| tree.get(at)) {
             self.budget.on_committed(&env.cx.committee, node.header());
             if node.header().last {
-                env.pacemaker.on_handed_over(env.cx, node.header().view);
+                env.pacemaker.on_stepped_down(env.cx, node.header().view);
             }
         }
         tree.commit(commit.block, commit.ledger_head);
@@ -941,7 +941,7 @@ impl Orderer {
     ) -> Option<Suspicion> {
         let view = safety.view();
         if cx.leads(view) {
-            // With nobody to hand over to, it would only race through its own views.
+            // With nobody to follow it, it would only race through its own views.
             (cx.seats() > 1 && self.declines_to_lead(pacemaker)).then_some(Suspicion::Certain)
         } else if self.epoch.pending.discredits(view) {
             Some(Suspicion::Certain)

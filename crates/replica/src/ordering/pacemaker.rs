@@ -100,9 +100,9 @@ impl Pacemaker {
 
     /// The `last` block of this view is committed. A QC is not enough: the view may have a TC as well, on which the next
     /// leader can abandon that block.
-    pub(super) fn on_handed_over(&mut self, cx: &Context, view: View) {
-        if self.view_timer.on_handed_over(cx, view) {
-            self.timing.on_handed_over();
+    pub(super) fn on_stepped_down(&mut self, cx: &Context, view: View) {
+        if self.view_timer.on_stepped_down(cx, view) {
+            self.timing.on_stepped_down();
         }
     }
 
@@ -199,7 +199,7 @@ impl Pacemaker {
         self.view_timer.term_ends(cx, &self.timing)
     }
 
-    /// Whether the leader may have handed over by the time that a message reaches it.
+    /// Whether the leader may have stepped down by the time that a message reaches it.
     pub fn is_term_ending(&self, cx: &Context) -> bool {
         self.view_timer.is_ending(cx, &self.timing)
     }

@@ -9,7 +9,7 @@
 //!   to a leader that has proposed, and for no more than a part of the *drought*.
 //! - Some slowness shows in no claim, such as that of a crowded block server. So a tiny part of the drought is always granted.
 //!
-//! The drought is the time of the views since there was last a reason for hope: a handover, or a validator that connects
+//! The drought is the time of the views since there was last a reason for hope: a step-down, or a validator that connects
 //! and may be what the quorum lacked. Byzantine validators can give both, so each member's count only now and then.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,7 +40,7 @@ pub(crate) struct Patience {
     /// The part of the present view that came before a validator's return, and so belongs to the drought which that ended.
     before_return: Duration,
     /// The leaders that have ended a drought. None does so again until a blocking set has.
-    have_handed_over: BTreeSet<MemberId>,
+    have_stepped_down: BTreeSet<MemberId>,
     /// The time of all views since that last happened, and what it must be before a member's connection counts again.
     failing: Duration,
     next_return: BTreeMap<MemberId, Duration>,
@@ -72,10 +72,10 @@ impl Patience {
     }
 
     /// The `last` block of this leader has been committed. Returns whether that ends the drought.
-    pub fn on_handed_over(&mut self, committee: &Committee, leader: MemberId) -> bool {
-        let counts = self.have_handed_over.insert(leader);
-        if committee.weigh_members(self.have_handed_over.iter().copied()) >= committee.blocking() {
-            self.have_handed_over.clear();
+    pub fn on_stepped_down(&mut self, committee: &Committee, leader: MemberId) -> bool {
+        let counts = self.have_stepped_down.insert(leader);
+        if committee.weigh_members(self.have_stepped_down.iter().copied()) >= committee.blocking() {
+            self.have_stepped_down.clear();
             self.next_return.clear();
             self.failing = Duration::ZERO;
         }
@@ -129,8 +129,8 @@ mod tests {
             self.0.end_view(&Fixture::new().cx.committee, MemberId(leader), used, seconds * SECOND);
         }
 
-        fn hand_over(&mut self, leader: u32) {
-            self.0.on_handed_over(&Fixture::new().cx.committee, MemberId(leader));
+        fn step_down(&mut self, leader: u32) {
+            self.0.on_stepped_down(&Fixture::new().cx.committee, MemberId(leader));
         }
 
         /// The seconds that a quorum is granted which claims to need for ever.
@@ -176,10 +176,10 @@ mod tests {
     }
 
     #[test]
-    fn the_slowest_claim_is_granted_a_quarter_of_the_drought_which_a_return_or_a_handover_ends() {
+    fn the_slowest_claim_is_granted_a_quarter_of_the_drought_which_a_return_or_a_step_down_ends() {
         for end in [
             |scene: &mut Scene| scene.0.on_returned(MemberId(2), Duration::ZERO),
-            |scene: &mut Scene| scene.hand_over(2),
+            |scene: &mut Scene| scene.step_down(2),
         ] {
             let mut scene = Scene::default();
             [0, 1].into_iter().for_each(|leader| scene.end(leader, 20 * SECOND, 20));
@@ -202,7 +202,7 @@ mod tests {
         let mut scene = Scene::default();
         let after_each = [3, 3, 3, 0, 3].map(|leader| {
             scene.wait(WITHOUT_A_CLAIM);
-            scene.hand_over(leader);
+            scene.step_down(leader);
             scene.0.without_a_claim().as_secs()
         });
         assert_eq!(after_each, [0, 1, 2, 0, 0]);
@@ -219,9 +219,9 @@ mod tests {
             }))
         };
         assert_eq!(ends(&mut scene), [1, 2, 4, 8, 16, 32]);
-        scene.hand_over(3);
+        scene.step_down(3);
         assert_eq!(ends(&mut scene).len(), 1, "a Byzantine leader does not renew their turns");
-        scene.hand_over(0);
+        scene.step_down(0);
         assert_eq!(ends(&mut scene).len(), 6);
     }
 
@@ -233,7 +233,7 @@ mod tests {
             scene.0.clock_allowance().as_secs()
         });
         assert_eq!(after_each, [0, 30, 60, 240]);
-        scene.hand_over(0);
+        scene.step_down(0);
         (1..CLOCK_VIEWS).for_each(|_| scene.wait(1));
         assert_eq!(scene.0.clock_allowance().as_secs(), 240);
         scene.wait(1);

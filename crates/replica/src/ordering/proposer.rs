@@ -60,7 +60,7 @@ struct Term {
     left_empty: bool,
     /// Our blocks that a client may be waiting on, and that no proposal has yet set out to commit.
     awaited: VecDeque<Height>,
-    /// Whether the last leader handed over in good order, and neither it nor we have left any request uncommitted. Such a
+    /// Whether the last leader stepped down in good order, and neither it nor we have left any request uncommitted. Such a
     /// term needs only its first block and its `last`, whose votes commit the first.
     is_idle: bool,
     /// The requests in our blocks so far, and the bytes of their payloads.
@@ -127,7 +127,7 @@ pub(crate) struct Proposed {
 }
 
 impl Supply {
-    /// A leader that is short of processors may need longer than a term to check its first requests. If it handed over in
+    /// A leader that is short of processors may need longer than a term to check its first requests. If it stepped down in
     /// good order, so would every other, and nothing would ever commit. It stays until they are checked, or until it is
     /// timed out, which makes the timeouts back off.
     ///
@@ -138,10 +138,10 @@ impl Supply {
     /// A leader that overstays leaves the next no time, and a third of the stake could so keep two thirds of the terms from
     /// reporting a backlog. A term with unplaced requests therefore stays until it can be judged.
     ///
-    /// A handover stops timeouts from growing, so it must have placed an overdue request if there is one. Attackers could
+    /// A step-down stops timeouts from growing, so it must have placed an overdue request if there is one. Attackers could
     /// otherwise vote only in the terms that end a stall with empty blocks.
     ///
-    /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
+    /// Nor does a leader step down once it has closed the epoch. That would only interrupt the spreading of what missed it.
     fn lets_term_end(self, term: &Term) -> bool {
         let is_stuck =
             |since: Time| since < term.began + OPENING && since.max(term.began) + SLOW_CHECK < term.ends;

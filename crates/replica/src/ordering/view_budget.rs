@@ -2,13 +2,13 @@
 //!
 //! Byzantine leaders can keep their blocks from a validator, and crowd the servers from which it fetches them. If they
 //! also give honest leaders no votes, those fail until it has caught up, which is never while their own turns add more
-//! than it is served. So the budget halves with each failed view, and grows back with each handover.
+//! than it is served. So the budget halves with each failed view, and grows back with each step-down.
 //!
 //! Every Byzantine seat can ask for the same blocks as that validator, and a server cannot tell them from it. So the budget of
 //! a large committee is smaller to begin with, and follows the load only as far as twice the [`Turnover`].
 //!
 //! Byzantine leaders have under a third of the views. They can neither shrink the budget for long by failing their own,
-//! nor keep it large by handing over while honest leaders fail. It never falls to nothing: if honest leaders proposed only
+//! nor keep it large by stepping down while honest leaders fail. It never falls to nothing: if honest leaders proposed only
 //! empty blocks, attackers could help those through, and so have the budget restored without any request being placed.
 
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_VIEW_BYTES};
@@ -17,9 +17,9 @@ use epochal_protocol::{Committee, Header};
 use super::turnover::Turnover;
 use crate::limits::CARRIED_BYTES;
 
-/// What a failed view adds to the strain, and what a handover takes off. The strain rises while over 60% of views fail.
+/// What a failed view adds to the strain, and what a step-down takes off. The strain rises while over 60% of views fail.
 const FAILURE: u32 = 2;
-const HANDOVER: u32 = 3;
+const STEP_DOWN: u32 = 3;
 /// The strain of a few leaders that are down, which shrinks nothing.
 const TOLERATED: u32 = 4 * FAILURE;
 /// What it may take to send one view's payloads to every seat. One server does that in about a minute.
@@ -74,8 +74,8 @@ impl ViewBudget {
     }
 
     /// A `last` QC has ended a view.
-    pub fn on_handed_over(&mut self) {
-        self.strain = self.strain.saturating_sub(HANDOVER);
+    pub fn on_stepped_down(&mut self) {
+        self.strain = self.strain.saturating_sub(STEP_DOWN);
     }
 
     /// We vote for no block that takes its view beyond this.
@@ -99,10 +99,12 @@ impl ViewBudget {
 mod tests {
     use super::*;
 
-    /// The budget after these views, of which `f` failed and the others were handed over.
+    /// The budget after these views, of which `f` failed and the others ended in a step-down.
     fn after(views: &str) -> ViewBudget {
         let mut budget = ViewBudget::new(4);
-        views.chars().for_each(|view| if view == 'f' { budget.on_failed() } else { budget.on_handed_over() });
+        views
+            .chars()
+            .for_each(|view| if view == 'f' { budget.on_failed() } else { budget.on_stepped_down() });
         budget
     }
 
@@ -113,7 +115,7 @@ mod tests {
     }
 
     #[test]
-    fn six_handovers_restore_it_after_any_number_of_failures() {
+    fn six_step_downs_restore_it_after_any_number_of_failures() {
         assert_eq!(after(&("f".repeat(10_000) + "hhhhhh")).for_term(), after("").for_term());
     }
 

@@ -79,8 +79,8 @@ fn term_length(cx: &Context, timing: &Timing, is_long: bool) -> Duration {
 /// processors may have become scarce only lately. It never lengthens our own term, so nobody need agree with it.
 fn leeway(cx: &Context, timing: &Timing) -> Duration {
     let [short, long] = [false, true].map(|is_long| term_length(cx, timing, is_long));
-    let doubt = if timing.demand() == Demand::Borderline { long - short } else { Duration::ZERO };
-    doubt + 2 * (2 * timing.check_delay(cx.now)).min(MAX_ALLOWANCE)
+    let disputed = if timing.demand() == Demand::Borderline { long - short } else { Duration::ZERO };
+    disputed + 2 * (2 * timing.check_delay(cx.now)).min(MAX_ALLOWANCE)
 }
 
 fn leading_member(cx: &Context, view: View) -> MemberId {
@@ -239,8 +239,8 @@ impl ViewTimer {
     }
 
     /// The `last` block of this view has been committed. Returns whether that counts, as Byzantine leaders' do only once each.
-    pub fn on_handed_over(&mut self, cx: &Context, view: View) -> bool {
-        self.patience.on_handed_over(&cx.committee, leading_member(cx, view))
+    pub fn on_stepped_down(&mut self, cx: &Context, view: View) -> bool {
+        self.patience.on_stepped_down(&cx.committee, leading_member(cx, view))
     }
 
     /// A peer has connected, as it does when it starts. Its challenge would not show that, since one that attackers keep behind

@@ -122,7 +122,7 @@ impl Replica {
             self.cx.usual_pace = self.pacemaker.timing().pace(&self.cx);
         }
         self.hear_strangers();
-        self.trust.let_doubt_lapse(&self.cx, &self.peers, &mut self.out);
+        self.trust.let_wariness_lapse(&self.cx, &self.peers, &mut self.out);
     }
 
     pub(super) fn ping_every_seat(&mut self) {

@@ -38,7 +38,7 @@ impl Replica {
             return Readiness::CatchingUp;
         }
         let readiness = self.startup.readiness(self.catch_up.is_live() && !self.trust.is_pending());
-        if self.doubt().is_some() { readiness.min(Readiness::Writable) } else { readiness }
+        if self.on_conflict().is_some() { readiness.min(Readiness::Writable) } else { readiness }
     }
 
     pub(super) fn gate(&self) -> Gate {
@@ -66,8 +66,8 @@ impl Replica {
         self.readiness() >= Readiness::Writable
     }
 
-    fn doubt(&self) -> Option<TrustError> {
-        self.trust.why_in_doubt(self.cx.now, self.safety.seat().is_some())
+    fn on_conflict(&self) -> Option<TrustError> {
+        self.trust.why_in_conflict(self.cx.now, self.safety.seat().is_some())
     }
 
     pub(super) fn can_vote(&self) -> bool {
@@ -184,7 +184,7 @@ impl Replica {
             trouble: trust::check_version(cx)
                 .err()
                 .or(self.trust.trouble().map(String::from))
-                .or(self.doubt().as_ref().map(ToString::to_string)),
+                .or(self.on_conflict().as_ref().map(ToString::to_string)),
             cosigner: self.cosigner.state(cx.now, &self.safety),
             committee,
             quorum: cx.committee.quorum(),

@@ -47,7 +47,7 @@ pub(crate) struct Startup {
     stage: Stage,
     /// The height of the high QC that a quorum reported, until as much is committed. A leader may have given receipts
     /// that far and died with the only commit certificate, so an earlier read could lack them.
-    in_doubt: Option<Height>,
+    reads_wait_for: Option<Height>,
     /// Each peer's latest challenge that waits for a check of this node's record, and those that the check under way is for.
     owed: BTreeMap<PublicKey, u64>,
     checking: BTreeMap<PublicKey, u64>,
@@ -76,14 +76,14 @@ impl Stage {
 impl Startup {
     pub fn new(now: Time, rng: &mut SeededRng) -> Self {
         let (owed, checking) = Default::default();
-        Self { stage: Stage::asking(now, rng), in_doubt: None, owed, checking, next_check: Time(0) }
+        Self { stage: Stage::asking(now, rng), reads_wait_for: None, owed, checking, next_check: Time(0) }
     }
 
     /// A node whose ledger is not live is at best catching up.
     pub fn readiness(&self, is_live: bool) -> Readiness {
         match self.stage {
             Stage::Asking { .. } => Readiness::Asking,
-            Stage::Awake if is_live && self.in_doubt.is_none() => Readiness::Readable,
+            Stage::Awake if is_live && self.reads_wait_for.is_none() => Readiness::Readable,
             Stage::Awake if is_live => Readiness::Writable,
             Stage::Awake | Stage::CatchingUp(_) => Readiness::CatchingUp,
         }
@@ -96,7 +96,7 @@ impl Startup {
 
     /// What the last committee reported says nothing of how far the new one has got.
     pub fn begin_epoch(&mut self, now: Time, rng: &mut SeededRng) {
-        self.in_doubt = None;
+        self.reads_wait_for = None;
         if !self.is_awake() {
             self.ask_again(now, rng);
         }
@@ -156,7 +156,7 @@ impl Startup {
             return false;
         }
         self.stage = Stage::CatchingUp(safety.committed_height());
-        self.in_doubt = Some(safety.high_qc().vote_data.block.height);
+        self.reads_wait_for = Some(safety.high_qc().vote_data.block.height);
         out.reached(Milestone::Recovered);
         out.wake();
         true
@@ -170,8 +170,8 @@ impl Startup {
     }
 
     /// Returns true when enough has just been committed that no receipt can be missing from the ledger.
-    pub fn resolve_doubt(&mut self, committed: Height) -> bool {
-        self.in_doubt.take_if(|height| *height <= committed).is_some()
+    pub fn on_committed(&mut self, committed: Height) -> bool {
+        self.reads_wait_for.take_if(|height| *height <= committed).is_some()
     }
 }
 
@@ -288,7 +288,7 @@ mod tests {
 
         let readiness = [0, 1, 2].map(|committed| {
             scene.startup.on_caught_up_to(Height(committed));
-            scene.startup.resolve_doubt(Height(committed));
+            scene.startup.on_committed(Height(committed));
             scene.startup.readiness(true)
         });
         assert_eq!(readiness, [Readiness::CatchingUp, Readiness::Writable, Readiness::Readable]);

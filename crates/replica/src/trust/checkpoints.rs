@@ -54,7 +54,7 @@ impl CheckpointFetcher {
     }
 
     /// From which epoch on to ask for the checkpoints of a peer that does not name our latest. One that is simply behind,
-    /// or that contradicts a checkpoint which is beyond doubt, has nothing to tell us.
+    /// or that contradicts a checkpoint which is pinned, has nothing to tell us.
     pub fn wanted_from(cx: &Context, light_client: &LightClient, status: PeerStatus) -> Option<Epoch> {
         let named = named_epoch(status);
         match light_client.known(named) {
@@ -323,7 +323,7 @@ mod tests {
         };
         let after_signing = |parent| {
             let mut trust = following(&chain[..1], &fixture);
-            trust.doubt(conflict_after(parent));
+            trust.on_conflict(conflict_after(parent));
             trust.pin_signed(&chain[1], LightClient::new(chain[1].checkpoint.clone()).unwrap());
             let trust = Trust::decode(&trust.encode()).unwrap();
             assert_eq!(trust.conflict(), Some(&conflict_after(parent)));

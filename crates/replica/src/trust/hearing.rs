@@ -40,7 +40,7 @@ pub(crate) struct Hearing {
     /// When that last rose, or when the node last had a hearing, unless that was of nothing.
     current_at: Option<Time>,
     /// When it last met a conflict, or else started.
-    doubted_at: Time,
+    conflict_at: Time,
 }
 
 /// How long the node waits for enough of the seats to name a checkpoint.
@@ -82,7 +82,7 @@ impl Hearing {
             asked_at,
             commit,
             current_at,
-            doubted_at: now,
+            conflict_at: now,
         }
     }
 
@@ -146,12 +146,12 @@ impl Hearing {
     }
 
     pub fn on_conflict(&mut self, now: Time) {
-        self.doubted_at = now;
+        self.conflict_at = now;
     }
 
     /// Whether a quorum has named the node's checkpoint since the last conflict, so that it has missed no close.
     pub fn is_reassured(&self, cx: &Context, peers: &Peers) -> bool {
-        !self.is_pending() && vouches(cx, self.weigh_agreement(cx, peers, Some(self.doubted_at)))
+        !self.is_pending() && vouches(cx, self.weigh_agreement(cx, peers, Some(self.conflict_at)))
     }
 
     /// The node has not listened for this long.

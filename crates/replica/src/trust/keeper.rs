@@ -68,7 +68,7 @@ impl TrustKeeper {
     /// Returns the checkpoint if it begins the next epoch, which the node must then enter. One of an earlier epoch is held
     /// against the one that we know. `successor` makes the light client that starts from a checkpoint that we have signed.
     ///
-    /// A checkpoint that we have signed is beyond doubt. One that our ledger merely reached is not, since retired keys
+    /// A checkpoint that we have signed is pinned. One that our ledger merely reached is not, since retired keys
     /// could have led us there, but that ledger can follow no other.
     pub fn take_checkpoint(
         &mut self,
@@ -150,20 +150,20 @@ impl TrustKeeper {
 
     // ---- Conflicts ----
 
-    fn doubt(&mut self, cx: &Context, conflict: Arc<Conflict>, out: &mut Outbox) {
-        self.trust.doubt(conflict);
+    fn meet_conflict(&mut self, cx: &Context, conflict: Arc<Conflict>, out: &mut Outbox) {
+        self.trust.on_conflict(conflict);
         self.on_conflict(cx, out);
     }
 
     fn on_conflict(&mut self, cx: &Context, out: &mut Outbox) {
         self.hearing.on_conflict(cx.now);
         self.save(out);
-        self.stop_if_in_doubt(cx, out);
+        self.stop_if_in_conflict(cx, out);
     }
 
     /// An observer that cannot tell which history is true stops. A validator goes on and refuses reads, or else the keys
     /// of a retired committee could stop the sitting one. So does one that has lost its key, and waits for another.
-    pub fn stop_if_in_doubt(&mut self, cx: &Context, out: &mut Outbox) {
+    pub fn stop_if_in_conflict(&mut self, cx: &Context, out: &mut Outbox) {
         let Some(conflict) = self.trust.conflict().cloned() else { return };
         if cx.committee.seat_of(&cx.me).is_none() {
             self.has_halted = true;
@@ -174,7 +174,7 @@ impl TrustKeeper {
     }
 
     /// This follows [`Self::hear_strangers`], which has dropped the claims that waited at the conflict.
-    pub fn let_doubt_lapse(&mut self, cx: &Context, peers: &Peers, out: &mut Outbox) {
+    pub fn let_wariness_lapse(&mut self, cx: &Context, peers: &Peers, out: &mut Outbox) {
         if self.trust.is_wary() && !self.trust.is_contested() && self.hearing.is_reassured(cx, peers) {
             self.trust.lapse();
             self.hearing.begin_anew(cx.now);
@@ -263,7 +263,7 @@ impl TrustKeeper {
         match self.hearing.poll(cx, wait, share_of, out)? {
             Heard::Checkpoint(from, certified) => Some((from, certified)),
             Heard::Conflict(conflict) => {
-                self.doubt(cx, conflict, out);
+                self.meet_conflict(cx, conflict, out);
                 None
             }
         }
@@ -308,7 +308,7 @@ impl TrustKeeper {
             && let Err(conflict) =
                 self.strangers.on_message(cx, (&self.trust, own.digest), (from, message), out)
         {
-            self.doubt(cx, conflict, out);
+            self.meet_conflict(cx, conflict, out);
         }
     }
 
@@ -369,7 +369,7 @@ impl TrustKeeper {
 
     /// Why the node cannot vouch that it follows the true history, if it cannot. A validator's trust is not asked for its
     /// age, since it will be renewed by the close that the validator is about to sign.
-    pub fn why_in_doubt(&self, now: Time, has_seat: bool) -> Option<TrustError> {
+    pub fn why_in_conflict(&self, now: Time, has_seat: bool) -> Option<TrustError> {
         match self.trust.conflict() {
             Some(conflict) => Some(TrustError::Conflict(conflict.clone())),
             None if has_seat => None,
@@ -449,7 +449,7 @@ mod tests {
             assert!(
                 matches!(&fixture.out.take_actions()[0], Action::Trust(saved) if saved.conflict().is_some())
             );
-            assert!(keeper.why_in_doubt(fixture.cx.now, true).is_some());
+            assert!(keeper.why_in_conflict(fixture.cx.now, true).is_some());
             assert_eq!(keeper.has_halted(), halts);
         }
     }

@@ -3,7 +3,7 @@
 //! The shell keeps it outside `data/` and `keys/`, and saves it before anything that follows from it. So neither a restart
 //! nor the loss of those folders makes a node any more sure, or any less, than it was.
 //!
-//! [`LightClient`] has the rule of what is beyond doubt. This adds what only a node has: it may have signed a checkpoint or
+//! [`LightClient`] has the rule of what is pinned. This adds what only a node has: it may have signed a checkpoint or
 //! executed its close, and with a seat it must go on voting after a conflict.
 
 use std::ops::RangeInclusive;
@@ -29,12 +29,12 @@ pub struct Trust {
     retired: Vec<Seat>,
     /// The checkpoint that our own ledger made to end the present epoch, if it did so before trust expired.
     executed: Option<Hash>,
-    doubt: Doubt,
+    wariness: Wariness,
 }
 
 /// A conflict that the node has met. Only a digest settles it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-enum Doubt {
+enum Wariness {
     None,
     /// The node [is wary](Trust::is_wary).
     Fresh(Arc<Conflict>),
@@ -52,7 +52,14 @@ impl Trust {
     pub fn renewed(given: CertifiedCheckpoint, now: Time) -> Result<Self, Invalid> {
         let light_client = LightClient::renewed(given.checkpoint.clone(), now)?;
         let (latest, retired) = (Arc::new(given), Vec::new());
-        Ok(Self { given: latest.clone(), light_client, latest, retired, executed: None, doubt: Doubt::None })
+        Ok(Self {
+            given: latest.clone(),
+            light_client,
+            latest,
+            retired,
+            executed: None,
+            wariness: Wariness::None,
+        })
     }
 
     /// Takes a new digest, which `older` is known to agree with, and keeps what that knew beyond it. Any conflict is over.
@@ -60,7 +67,7 @@ impl Trust {
         let epoch = self.latest.checkpoint.epoch();
         if older.latest.checkpoint.epoch() > epoch {
             older.light_client.pin(epoch);
-            return Self { given: self.given, doubt: Doubt::None, ..older };
+            return Self { given: self.given, wariness: Wariness::None, ..older };
         }
         if older.latest.checkpoint.epoch() == epoch {
             (self.retired, self.executed) = (older.retired, older.executed);
@@ -73,7 +80,7 @@ impl Trust {
     }
 
     /// Advances to this checkpoint if it is the next one, and returns whether it did. After a conflict it goes on along
-    /// the branch that it heard first, [in doubt](Self::conflict).
+    /// the branch that it heard first, [in conflict](Self::conflict).
     pub fn hear(&mut self, certified: &CertifiedCheckpoint, now: Time) -> Result<bool, TrustError> {
         let is_own = self.executed == Some(certified.checkpoint.digest());
         self.take(certified, now, is_own)
@@ -92,7 +99,7 @@ impl Trust {
             heard => heard,
         };
         if let Some(conflict) = self.light_client.take_conflict() {
-            self.doubt(conflict);
+            self.on_conflict(conflict);
         }
         if heard == Ok(true) {
             self.move_to(certified);
@@ -100,7 +107,7 @@ impl Trust {
         heard
     }
 
-    /// Advances to a checkpoint that this validator has signed, which puts it beyond doubt. `pinned` starts from it.
+    /// Advances to a checkpoint that this validator has signed, which pins it. `pinned` starts from it.
     pub(crate) fn pin_signed(&mut self, certified: &CertifiedCheckpoint, pinned: LightClient) {
         assert_eq!(*pinned.pinned(), certified.checkpoint);
         self.light_client = pinned;
@@ -108,15 +115,15 @@ impl Trust {
         self.move_to(certified);
     }
 
-    /// Ends the node's wariness, and nothing else of its doubt.
+    /// Ends the node's wariness. It stays in conflict.
     pub(crate) fn lapse(&mut self) {
-        self.doubt = self.conflict().cloned().map_or(Doubt::None, Doubt::Lapsed);
+        self.wariness = self.conflict().cloned().map_or(Wariness::None, Wariness::Lapsed);
     }
 
     /// Takes a conflict among checkpoints that lie ahead, of which the node follows neither. It replaces one that has lapsed.
-    pub(crate) fn doubt(&mut self, conflict: Arc<Conflict>) {
+    pub(crate) fn on_conflict(&mut self, conflict: Arc<Conflict>) {
         if !self.is_wary() {
-            self.doubt = Doubt::Fresh(conflict);
+            self.wariness = Wariness::Fresh(conflict);
         }
     }
 
@@ -124,7 +131,7 @@ impl Trust {
     /// a close that it has signed, or a quorum names its checkpoint. If it lasted longer, the seats that it would wait for
     /// might all be gone.
     pub(crate) fn is_wary(&self) -> bool {
-        matches!(self.doubt, Doubt::Fresh(_))
+        matches!(self.wariness, Wariness::Fresh(_))
     }
 
     /// Whether the latest checkpoint is known to have two successors. A conflict further on says nothing of the node's
@@ -138,7 +145,7 @@ impl Trust {
         (self.retired, self.executed) = (parent.checkpoint.next.clone(), None);
         // A conflict that lay ahead has been reached.
         if let Some(conflict) = self.conflict().filter(|_| self.is_contested()) {
-            self.doubt(conflict.clone());
+            self.on_conflict(conflict.clone());
         }
     }
 
@@ -157,22 +164,22 @@ impl Trust {
         &self.latest
     }
 
-    /// The chain from the latest checkpoint that is beyond doubt.
+    /// The chain from the latest checkpoint that is pinned.
     pub fn light_client(&self) -> &LightClient {
         &self.light_client
     }
 
-    /// The epochs whose checkpoints may erase the keys that they retire: those that are beyond doubt. A ledger that has
+    /// The epochs whose checkpoints may erase the keys that they retire: those that are pinned. A ledger that has
     /// executed the close proves nothing, since retired keys could have led it there.
     ///
-    /// A node in doubt may be signing a false history, so its signature vouches for no earlier checkpoint.
+    /// A node in conflict may be signing a false history, so its signature vouches for no earlier checkpoint.
     pub(crate) fn may_erase(&self) -> RangeInclusive<Epoch> {
         let pinned = self.light_client.pinned().epoch();
         if self.conflict().is_some() { pinned..=pinned } else { Epoch(0)..=pinned }
     }
 
     /// The checkpoints that a keyring from a backup may have missed, oldest first. Each key is retired by the first that left
-    /// it out, and so is erased no later than if the keyring had followed them. A node in doubt vouches for none.
+    /// it out, and so is erased no later than if the keyring had followed them. A node in conflict vouches for none.
     pub(crate) fn vouched_for(&self) -> impl Iterator<Item = &Checkpoint> {
         let heard = self.light_client.heard().iter().map(|certified| &certified.checkpoint);
         std::iter::once(self.light_client.pinned()).chain(heard).filter(|_| self.conflict().is_none())
@@ -185,9 +192,9 @@ impl Trust {
 
     /// Two certified checkpoints between which the node cannot choose, until its operator gives it a digest.
     pub fn conflict(&self) -> Option<&Arc<Conflict>> {
-        match &self.doubt {
-            Doubt::None => None,
-            Doubt::Fresh(conflict) | Doubt::Lapsed(conflict) => Some(conflict),
+        match &self.wariness {
+            Wariness::None => None,
+            Wariness::Fresh(conflict) | Wariness::Lapsed(conflict) => Some(conflict),
         }
     }
 
@@ -214,15 +221,15 @@ impl Trust {
 
     /// Encodes it for the disk. The shell adds a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        let Self { given, light_client, latest, retired, executed, doubt } = self;
-        codec::encode(&(given, light_client.save(), latest, retired, executed, doubt))
+        let Self { given, light_client, latest, retired, executed, wariness } = self;
+        codec::encode(&(given, light_client.save(), latest, retired, executed, wariness))
     }
 
     /// Decodes the output of [`Self::encode`]. No signature is verified again.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (given, saved, latest, retired, executed, doubt) = codec::decode(bytes)?;
+        let (given, saved, latest, retired, executed, wariness) = codec::decode(bytes)?;
         let light_client = LightClient::resume(saved).map_err(|flaw| Malformed(flaw.to_string()))?;
-        Ok(Self { given, light_client, latest, retired, executed, doubt })
+        Ok(Self { given, light_client, latest, retired, executed, wariness })
     }
 }
 

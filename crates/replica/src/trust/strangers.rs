@@ -191,7 +191,7 @@ impl Strangers {
         // The node may have moved on since the hearing began, and a forger could then contradict itself on its own branch.
         let is_current = self.shown(cx).is_some_and(|shown| !is_rival(shown));
         let mut hearing = self.hearing.take().filter(|_| is_current).unwrap_or_else(fresh);
-        // Strangers may add to what we know. They may not call it into doubt.
+        // Strangers may add to what we know. They may not contradict it.
         let ahead =
             page.into_iter().take(limits::CHECKPOINT_PAGE).filter(|it| it.checkpoint.epoch() >= cx.epoch());
         for certified in ahead.take_while(|it| !is_rival(it)) {

@@ -53,7 +53,7 @@ fn a_start_writes_no_page_and_an_idle_node_has_written_them_all_some_heartbeats_
 }
 
 #[test]
-fn power_losses_in_a_row_at_any_write_of_such_a_start_or_of_what_follows_lose_nothing() {
+fn power_losses_in_a_row_at_any_write_during_or_after_a_redo_lose_nothing() {
     let start = unflushed(0, 9);
     for writes in 0.. {
         let (disk, mut promised, mut finished) = (start.copy(writes), 9, false);
@@ -79,7 +79,7 @@ fn power_losses_in_a_row_at_any_write_of_such_a_start_or_of_what_follows_lose_no
 }
 
 #[test]
-fn a_bad_saved_hash_or_a_bad_index_costs_such_a_start_only_time() {
+fn a_bad_saved_hash_or_a_bad_index_costs_a_redo_only_time() {
     let start = unflushed(0, 4);
     for hash in 0..8 {
         let disk = start.copy(hash);

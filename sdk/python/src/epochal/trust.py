@@ -153,7 +153,7 @@ class LightClient:
             return self._take(certified, now)
 
     def _pin(self, epoch: int) -> None:
-        """Puts a checkpoint that was heard beyond doubt, which also settles a conflict at or before it."""
+        """Pins a checkpoint that was heard, which also settles a conflict at or before it."""
         if (count := epoch - self.pinned.epoch) > 0:
             self.pinned, self._renewed_at = self._heard[count - 1].certified.checkpoint, 0
             del self._heard[:count]

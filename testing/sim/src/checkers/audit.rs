@@ -29,7 +29,7 @@ impl World {
         // The trust file is written first, so these disks may have yet to follow it.
         let pinned = (trust.latest().checkpoint == certified.checkpoint)
             .then(|| trust.light_client().pinned().epoch());
-        // One that it has signed is beyond doubt, whatever the node makes of it.
+        // One that it has signed is pinned, whatever the node makes of it.
         let closed = self.cosigner(id).signing_history.last_closed();
         let pinned =
             pinned.max(closed.filter(|&epoch| epoch <= certified.checkpoint.epoch())).unwrap_or(Epoch(0));

@@ -54,7 +54,7 @@ enum Fault {
     Lag,
     Censor,
     SlowCensor,
-    /// They censor, and never hand over.
+    /// They censor, and never step down.
     Overstay,
     /// They also grow slower by degrees, to stretch the voters' patience.
     Creep,

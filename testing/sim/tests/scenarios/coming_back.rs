@@ -237,7 +237,7 @@ fn a_validator_whose_retired_peers_hide_the_close_learns_of_it_from_strangers() 
 
 /// They also name its checkpoint, so its hearing ends before any stranger is heard.
 #[test]
-fn so_does_one_whose_retired_peers_vouch_for_the_old_epoch() -> Verdict {
+fn a_validator_whose_retired_peers_vouch_for_the_old_epoch_learns_of_the_close_from_strangers() -> Verdict {
     retired_peers_hide_the_close(true)
 }
 

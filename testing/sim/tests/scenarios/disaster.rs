@@ -709,7 +709,7 @@ fn a_close_whose_blocks_a_survivor_holds_without_their_qc_is_kept() -> Verdict {
 
 /// A Byzantine survivor has the leavers' retired keys, and reports the entries and commit certificates of a twin run.
 #[test]
-fn forged_commits_do_not_keep_a_plan_from_such_a_close() -> Verdict {
+fn forged_commits_do_not_keep_a_plan_from_a_close_that_the_survivors_missed() -> Verdict {
     let missed = Rc::default();
     let (mut twin, twins, _) = lose_the_leavers_after(2, Rc::clone(&missed))?;
     let forged = up_to_the_close(&missed, &twins);

@@ -464,7 +464,7 @@ fn a_forgery_is_compared_with_entries_that_follow_another_reports() -> Verdict {
 
 /// The second report's blocks begin at the first one's commit, so they link only if the ledger stops there.
 #[test]
-fn so_it_is_with_blocks_that_follow_a_commit_which_the_forgery_passes() -> Verdict {
+fn a_forgery_is_compared_with_blocks_that_follow_a_commit_which_it_passes() -> Verdict {
     let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(2))?);
     let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
     let first = truth.piece(&templates[0], 0, fork - 1);
@@ -730,6 +730,6 @@ fn an_invented_checkpoint_makes_no_plan_drop_what_honest_reports_prove() -> Verd
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_does_one_with_an_invented_head_or_among_the_earlier_ones() -> Verdict {
+fn an_invented_head_or_earlier_checkpoint_makes_no_plan_drop_what_honest_reports_prove() -> Verdict {
     invent_checkpoints(9000, true, 750)
 }

@@ -70,7 +70,7 @@ fn a_turn_that_is_sat_out_is_told_apart_from_that_of_a_dead_leader() -> Verdict 
 }
 
 #[test]
-fn a_leader_that_turns_slow_hands_over_on_time_and_in_good_order() -> Verdict {
+fn a_leader_that_turns_slow_steps_down_on_time_and_in_good_order() -> Verdict {
     let mut world = in_their_stride()?;
     wait(&mut world, "it is next", |world| world.next_leaders(0).next() == Some(SLOW))?;
     let timeouts = world.coverage.count("TimedOut");
@@ -130,7 +130,7 @@ fn timeouts_grow_until_a_network_with_very_slow_links_commits() -> Verdict {
 }
 
 #[test]
-fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_two_seconds() -> Verdict {
+fn four_censors_in_a_row_that_never_step_down_keep_nobody_waiting_two_seconds() -> Verdict {
     let mut world = running(Plan { tuning: Tuning::default(), ..Plan::calm(&[10; 13]) })?;
     world.run_for(seconds(2))?;
     let row: Vec<_> = world.next_leaders(0).skip(1).take(4).collect();

@@ -287,7 +287,7 @@ fn censors_hold_no_transfer_for_five_seconds_on_a_slower_host() -> Verdict {
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 #[epochal_known_bug::known_bug("K20", fails_with = "a transfer waited for over 5 s")]
-fn nor_do_censors_that_stuff_the_leaders() -> Verdict {
+fn censors_that_stuff_the_leaders_hold_no_transfer_for_five_seconds_on_a_slower_host() -> Verdict {
     is_prompt_on_a_slow_host(800, &["stuff", "censor"])
 }
 
@@ -320,21 +320,21 @@ fn is_prompt_beside_censors_that_forge(forgeries: usize) -> Verdict {
 /// So the next test fails by its forgeries, and not by the host alone.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_do_censors_that_forward_a_few_forgeries() -> Verdict {
+fn censors_that_forward_a_few_forgeries_hold_no_transfer_up() -> Verdict {
     is_prompt_beside_censors_that_forge(1)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 #[epochal_known_bug::known_bug("K20", fails_with = "a transfer waited for")]
-fn nor_do_censors_that_forward_many_and_keep_within_their_allowance() -> Verdict {
+fn censors_that_forward_many_forgeries_within_their_allowance_hold_no_transfer_up() -> Verdict {
     is_prompt_beside_censors_that_forge(200)
 }
 
 /// No block needs checking for seconds at a time here, and the crowd must go on giving way meanwhile.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_does_a_crowd() -> Verdict {
+fn a_crowd_holds_no_transfer_for_five_seconds_on_a_slower_host() -> Verdict {
     is_prompt_on_a_slow_host(800, &["crowd"])
 }
 

@@ -168,7 +168,7 @@ fn a_node_key_that_no_peer_knows_yet_stalls_a_bare_quorum_for_under_ten_seconds(
 
 /// After three seconds without a commit, the others hear the seats out before they take its certificate.
 #[test]
-fn so_does_one_that_comes_after_an_outage() -> Verdict {
+fn an_unknown_node_key_after_an_outage_stalls_a_bare_quorum_for_under_ten_seconds() -> Verdict {
     [2, 4, 20].into_iter().try_for_each(|outage| {
         comes_back_with_an_unknown_key_after(|world, _| world.run_for(seconds(outage)))
     })
@@ -176,7 +176,7 @@ fn so_does_one_that_comes_after_an_outage() -> Verdict {
 
 /// They execute nothing until they have heard the seats out, so they do not know the key.
 #[test]
-fn so_does_one_whose_peers_have_restarted() -> Verdict {
+fn an_unknown_node_key_among_restarted_peers_stalls_a_bare_quorum_for_under_ten_seconds() -> Verdict {
     comes_back_with_an_unknown_key_after(|world, mover| {
         [2, 3].map(|step| (mover + step) % 4).into_iter().try_for_each(|id| {
             world.crash(id, Crash::PowerLoss);

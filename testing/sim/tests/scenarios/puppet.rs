@@ -348,7 +348,7 @@ fn a_checkpoint_that_nobody_signed_ends_no_epoch() -> Verdict {
 }
 
 #[test]
-fn nor_does_one_with_a_quorums_signature_on_something_else() -> Verdict {
+fn a_checkpoint_with_a_quorums_signature_on_something_else_ends_no_epoch() -> Verdict {
     let mut puppet = Puppet::new()?;
     puppet.await_turn()?;
     let block = puppet.first_block(&[]);
@@ -541,7 +541,7 @@ fn a_failed_view_leaves_only_the_two_blocks_that_a_commit_would_take() -> Verdic
 /// Each may have a QC that the attacker has hidden, so none is ever dropped.
 #[test]
 #[epochal_known_bug::known_bug("B3", fails_with = "blocks held after")]
-fn nor_are_their_headers() -> Verdict {
+fn the_headers_of_failed_views_do_not_pile_up() -> Verdict {
     let (_, held) = headers_held()?;
     assert!(held[1] <= held[0], "blocks held after {TURNS} turns, and after as many again: {held:?}");
     Ok(())

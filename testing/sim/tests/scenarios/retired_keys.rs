@@ -45,7 +45,8 @@ fn the_keys_of_validators_that_have_left_do_not_stop_those_that_replaced_them() 
     wait_for_role(&mut world, joined[0], Role::Voting)?;
     hand_over(&mut world)?;
     settle(&mut world, Some(3))?;
-    let doubts = |id| world.status(id).is_some_and(|status| !status.ready && status.trouble.is_some());
-    assert!(joined.iter().all(|&id| doubts(id)) && !doubts(3));
+    let is_in_conflict =
+        |id| world.status(id).is_some_and(|status| !status.ready && status.trouble.is_some());
+    assert!(joined.iter().all(|&id| is_in_conflict(id)) && !is_in_conflict(3));
     Ok(())
 }

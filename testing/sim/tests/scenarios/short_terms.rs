@@ -161,7 +161,7 @@ fn a_distant_peer_cannot_seem_near_by_answering_pings_before_they_come() -> Verd
 }
 
 /// The committee is at one site. By the time that a request from the observer gets there, the leader that it was sent to has
-/// handed over, and perhaps the next has too.
+/// stepped down, and perhaps the next has too.
 #[test]
 fn a_node_whose_round_trip_outlasts_a_term_has_all_its_requests_placed() -> Verdict {
     with_and_without_lists(|loses_lists| {

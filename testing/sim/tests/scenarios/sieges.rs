@@ -157,7 +157,7 @@ impl Siege {
     }
 }
 
-/// A leader that never hands over leaves the next one no time. If neither reported a backlog, only a third of the terms would,
+/// A leader that never steps down leaves the next one no time. If neither reported a backlog, only a third of the terms would,
 /// and terms would stay too short for the victim's request to be checked.
 #[test]
 fn leaders_that_overstay_do_not_keep_terms_short_under_a_flood() -> Verdict {
@@ -189,7 +189,7 @@ fn nineteen_members_that_are_ahead_in_every_queue_do_not_keep_a_transfer_out() -
 /// Here a long term ends before a fifth job. So their turns must not fill the fourth, or must sometimes follow the victim's.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_do_they_where_no_leader_gets_through_a_round_of_its_queue() -> Verdict {
+fn nineteen_members_do_not_keep_a_transfer_out_where_no_leader_gets_through_its_queue() -> Verdict {
     with_and_without_lists(|loses_lists| {
         let took = Siege::new(40, 19, Tuning::default(), Duration::from_micros(300))?
             .losing_lists(loses_lists)
@@ -215,7 +215,7 @@ fn a_trickle_of_commits_does_not_keep_turns_too_short_for_an_honest_request() ->
 /// A term that ended on time would end before the fourth job, and only luck would then place the transfer.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_does_it_with_any_other_order_of_leaders() -> Verdict {
+fn a_trickle_of_commits_does_not_keep_turns_too_short_in_other_orders_of_leaders() -> Verdict {
     for seed in 1..=6 {
         let siege = Siege::seeded(seed, None, 3, 1, Tuning::default(), Duration::from_micros(500))?;
         let opening = &[(500, 1, JOB - 1), (0, 1, JOB - 1), (0, 1, 6000)];

@@ -67,7 +67,7 @@ fn need_the_slow_validator(seed: u64, lanes: bool) -> Verdict {
     Ok(())
 }
 
-/// A full batch takes longer than a term to check, so a leader that handed over on time would have placed none of it. The
+/// A full batch takes longer than a term to check, so a leader that stepped down on time would have placed none of it. The
 /// backlog is held by a node that seldom leads, and the network is disturbed every 20 ms.
 fn clear_a_backlog(disturb: impl Fn(&mut World)) -> Verdict {
     with_and_without_lists(|loses_lists| {

@@ -14,7 +14,7 @@ use epochal_sim::{Crash, LinkFaults, MachineId, Plan, Verdict, World, ms, second
 use crate::script::*;
 
 /// Four equal validators with the production timers turn slow, and have an hour to save one transfer. They then have
-/// an hour to hand over, and one more to save a transfer in the next epoch.
+/// an hour for a handover, and one more to save a transfer in the next epoch.
 fn commits_in_the_end(slow_down: impl FnOnce(&mut World)) -> Verdict {
     let mut world =
         running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[10; 4]) })?;
@@ -53,7 +53,7 @@ fn one_executor_that_takes_five_seconds_for_a_block_only_slows_the_log() -> Verd
 
 /// Nobody is Byzantine. The validator without a key answers pings at once, and cannot have a new one until something commits.
 #[test]
-fn nor_does_a_validator_without_a_voting_key_hide_a_slow_one() -> Verdict {
+fn a_validator_without_a_voting_key_does_not_hide_a_slow_one() -> Verdict {
     commits_in_the_end(|world| {
         world.lose_keys(3);
         world.start(3).expect("it starts");
@@ -63,7 +63,7 @@ fn nor_does_a_validator_without_a_voting_key_hide_a_slow_one() -> Verdict {
 
 /// The attacker answers pings at once and never votes, so the quickest quorum is one that will never form.
 #[test]
-fn nor_does_a_byzantine_validator() -> Verdict {
+fn a_byzantine_validator_does_not_hide_a_slow_one() -> Verdict {
     commits_in_the_end(|world| {
         world.judge_outcomes_only();
         withhold_votes_and_blocks(world, 3);
@@ -71,7 +71,7 @@ fn nor_does_a_byzantine_validator() -> Verdict {
     })
 }
 
-/// Each handover takes away the time that the slow validator was granted, which must soon be granted again.
+/// Each step-down takes away the time that the slow validator was granted, which must soon be granted again.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn five_transfers_in_a_row_take_under_twenty_minutes_although_attackers_hide_a_slow_validator() -> Verdict {
@@ -98,7 +98,7 @@ fn five_transfers_in_a_row_take_under_twenty_minutes_although_attackers_hide_a_s
 
 /// A validator that returns puts an end to long timeouts. The second attacker pretends to, every twenty seconds.
 #[test]
-fn nor_does_an_accomplice_that_comes_and_goes() -> Verdict {
+fn an_accomplice_that_comes_and_goes_does_not_hide_a_slow_validator() -> Verdict {
     let mut world =
         running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[10; 7]) })?;
     world.judge_outcomes_only();
@@ -123,7 +123,7 @@ fn nor_does_an_accomplice_that_comes_and_goes() -> Verdict {
 /// timeouts are enough to end a view.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_all_the_links_of_an_honest_validator_keep_breaking() -> Verdict {
+fn a_hidden_slow_validator_is_awaited_although_an_honest_ones_links_keep_breaking() -> Verdict {
     let mut world =
         running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[10; 4]) })?;
     world.judge_outcomes_only();
@@ -191,26 +191,26 @@ fn is_saved_while_epochs_close(
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_epochs_are_shorter_than_timeouts_take_to_grow() -> Verdict {
+fn a_transfer_is_saved_although_epochs_are_shorter_than_timeouts_take_to_grow() -> Verdict {
     is_saved_while_epochs_close(150, |world| world.delay_link(0, seconds(10)), false)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_each_of_those_closes_changes_a_stake() -> Verdict {
+fn a_transfer_is_saved_although_each_of_the_attackers_closes_changes_a_stake() -> Verdict {
     is_saved_while_epochs_close(150, |world| world.delay_link(0, seconds(10)), true)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_epochs_are_shorter_than_the_slow_round_trip() -> Verdict {
+fn a_transfer_is_saved_although_epochs_are_shorter_than_the_slow_round_trip() -> Verdict {
     is_saved_while_epochs_close(20, |world| world.delay_link(0, seconds(30)), false)
 }
 
 /// The slow validator is then not the slowest.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_an_attacker_seems_slower_still() -> Verdict {
+fn a_transfer_is_saved_although_an_attacker_seems_slower_than_the_slow_validator() -> Verdict {
     let slow_down = |world: &mut World| {
         world.delay_link(0, seconds(30));
         world.delay_execution(12, seconds(100));
@@ -229,25 +229,25 @@ fn leave_behind(world: &mut World, delay: Duration) {
 /// The slow validator is then nearly always catching up, and cannot vote.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_those_closes_keep_a_slow_executor_from_voting() -> Verdict {
+fn a_transfer_is_saved_although_closes_keep_a_slow_executor_from_voting() -> Verdict {
     is_saved_while_epochs_close(100, |world| leave_behind(world, seconds(20)), false)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_it_only_ever_replays() -> Verdict {
+fn a_transfer_is_saved_although_a_slow_executor_only_ever_replays() -> Verdict {
     is_saved_while_epochs_close(10, |world| leave_behind(world, seconds(6)), false)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_it_takes_four_epochs_for_a_block() -> Verdict {
+fn a_transfer_is_saved_although_a_slow_executor_takes_four_epochs_for_a_block() -> Verdict {
     is_saved_while_epochs_close(5, |world| leave_behind(world, seconds(20)), false)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_they_keep_a_slow_disk_from_voting() -> Verdict {
+fn a_transfer_is_saved_although_closes_keep_a_slow_disk_from_voting() -> Verdict {
     is_saved_while_epochs_close(20, |world| world.slow_down(0, 20_000), false)
 }
 
@@ -296,14 +296,14 @@ fn is_placed_although_reads_are_slow(mut meanwhile: impl FnMut(&mut World)) -> V
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_do_challenges_keep_timeouts_from_growing_by_failures_alone() -> Verdict {
+fn challenges_do_not_keep_timeouts_from_growing_by_failures_alone() -> Verdict {
     is_placed_although_reads_are_slow(|_| ())
 }
 
 /// The links of m2, which is honest, break every ten minutes, and so do the attacker's.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_do_links_that_keep_breaking_in_that_attack() -> Verdict {
+fn links_that_keep_breaking_do_not_keep_timeouts_from_growing_by_failures_alone() -> Verdict {
     let mut next_break = Duration::ZERO;
     is_placed_although_reads_are_slow(|world| {
         if world.elapsed() >= next_break {
@@ -316,7 +316,7 @@ fn nor_do_links_that_keep_breaking_in_that_attack() -> Verdict {
 /// Timeouts follow the time that m0 takes to catch up. Growth by failures alone would take hours.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn the_time_of_catching_up_ends_that_attack_within_twenty_minutes() -> Verdict {
+fn a_transfer_is_placed_within_twenty_minutes_although_reads_are_slow_and_links_break() -> Verdict {
     let mut next_break = Duration::ZERO;
     is_placed_although_reads_are_slow(|world| {
         assert!(world.elapsed() < seconds(20 * 60), "it is not placed in twenty minutes");
@@ -486,17 +486,17 @@ struct EmptyTerms {
     with_requests: View,
     /// The view that they last helped, and the height of its first block.
     helped: (View, Height),
-    /// Those that have handed over since, and the views in which they did.
+    /// Those that have stepped down since, and the views in which they did.
     have_led: BTreeSet<MachineId>,
     own_views: BTreeSet<View>,
     held: Vec<(MachineId, MachineId, Message)>,
 }
 
-/// After a long stall leaders propose empty blocks. The attackers help one to hand over like that, then hand over once each,
+/// After a long stall leaders propose empty blocks. The attackers help one to step down like that, then step down once each,
 /// and vote for nothing else. They hold back the votes for its first block until its term is over.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_the_attackers_help_only_the_terms_that_place_nothing() -> Verdict {
+fn a_transfer_is_saved_although_attackers_help_only_the_terms_that_place_nothing() -> Verdict {
     const ATTACKERS: Range<usize> = 9..13;
     let mut world =
         running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[10; 13]) })?;
@@ -587,19 +587,19 @@ fn an_hour_of_failed_views_does_not_slow_the_transfers_after_it() -> Verdict {
 }
 
 #[test]
-fn nor_if_the_attackers_seemed_slow_and_so_had_the_timeouts_grow() -> Verdict {
+fn an_hour_of_failed_views_in_which_attackers_seemed_slow_does_not_slow_later_transfers() -> Verdict {
     is_quick_after_an_hour_of_failed_views(4, true)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_with_thirty_one_seats() -> Verdict {
+fn an_hour_of_failed_views_among_thirty_one_seats_does_not_slow_later_transfers() -> Verdict {
     is_quick_after_an_hour_of_failed_views(31, false)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_with_ten_seats_of_which_three_seemed_slow() -> Verdict {
+fn an_hour_of_failed_views_in_which_three_of_ten_seemed_slow_does_not_slow_later_transfers() -> Verdict {
     is_quick_after_an_hour_of_failed_views(10, true)
 }
 
@@ -656,7 +656,7 @@ fn is_quick_after_both(
 /// The validator that the quorum lacks for an hour was there for the first two minutes, while another was away.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_if_the_validator_that_returns_saw_the_first_of_those_views_fail() -> Verdict {
+fn transfers_are_quick_after_an_outage_whose_start_the_returning_validator_saw() -> Verdict {
     is_quick_after(|world, _| {
         world.crash(2, Crash::Kill);
         world.run_for(seconds(120))?;
@@ -697,7 +697,7 @@ fn a_validator_that_returns_with_a_close_to_catch_up_with_holds_no_transfer_for_
 
 /// To the others, this is just like an attacker that hides two slow honest validators. So honest leaders have long turns.
 #[test]
-fn nor_if_it_answered_pings_all_along() -> Verdict {
+fn transfers_are_quick_after_an_outage_in_which_the_missing_voter_answered_pings() -> Verdict {
     // It matters whose turn it is when the outage ends.
     (1200..1260).step_by(10).try_for_each(|outage| {
         is_quick_after(|world, loses_votes_of_m0| {

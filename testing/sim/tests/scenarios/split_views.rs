@@ -174,7 +174,7 @@ impl Attack {
 /// requests. They show it to one validator that has yet to time out, and build on the TC instead.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn a_handover_that_is_then_abandoned_does_not_keep_timeouts_short() -> Verdict {
+fn a_step_down_that_is_then_abandoned_does_not_keep_timeouts_short() -> Verdict {
     let precedes_them = |committee: &Committee, view: View| {
         [view, view.next()].map(|view| ATTACKERS.contains(&leads(committee, view))) == [false, true]
     };

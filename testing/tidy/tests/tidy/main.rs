@@ -2,5 +2,6 @@
 
 mod circles;
 mod crates;
+mod files;
 mod sdk;
 mod workspace;

@@ -56,7 +56,7 @@ fn a_caller_reaches_only_its_own_accounts_keys_holds_and_events() {
 }
 
 #[test]
-fn it_serves_tls_health_and_metrics_and_keeps_its_store_to_itself() {
+fn a_gateway_serves_tls_health_and_metrics_and_keeps_its_store_to_itself() {
     let banks = Banks::start();
     let made = rcgen::generate_simple_self_signed(["gateway.test".into()]).unwrap();
     banks.write("tls.pem", &made.cert.pem());

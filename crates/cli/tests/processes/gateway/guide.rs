@@ -23,7 +23,7 @@ fn the_guide_works() {
 }
 
 #[test]
-fn it_signs_in_a_hardware_module_and_opens_details_with_an_encrypted_key() {
+fn a_gateway_signs_in_a_hardware_module_and_opens_details_with_an_encrypted_key() {
     let banks = Banks::start();
     let caller = banks.caller("bank", "clients = [0]");
     banks.write(

@@ -199,7 +199,7 @@ fn turns_grow_without_limit_while_views_fail_and_fall_with_the_first_that_does_n
         turn
     };
     assert!((0..10_000).any(|_| fail(&mut scene) > Duration::from_secs(3600)));
-    scene.timer.on_handed_over(&scene.fixture.cx, scene.timer.view());
+    scene.timer.on_stepped_down(&scene.fixture.cx, scene.timer.view());
     assert!(fail(&mut scene) < Duration::from_secs(4));
 }
 

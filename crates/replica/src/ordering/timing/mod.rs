@@ -104,9 +104,9 @@ impl Timing {
         self.own_delay.note_behind((!is_live).then(|| cx.epoch()), cx.now);
     }
 
-    /// A leader that may be honest has handed over.
-    pub fn on_handed_over(&mut self) {
-        self.own_delay.on_handed_over();
+    /// A leader that may be honest has stepped down.
+    pub fn on_stepped_down(&mut self) {
+        self.own_delay.on_stepped_down();
     }
 
     /// Takes the peers' latest figures. Any one slow clock counts as if the quorum needed it, up to the `clock_allowance`.

@@ -51,8 +51,8 @@ impl OwnDelay {
         self.behind = self.behind.or(epoch.map(|epoch| (epoch, now)));
     }
 
-    /// A leader that may be honest has handed over. While those fail, nothing is forgotten.
-    pub fn on_handed_over(&mut self) {
+    /// A leader that may be honest has stepped down. While those fail, nothing is forgotten.
+    pub fn on_stepped_down(&mut self) {
         self.earlier = std::mem::take(&mut self.present);
         self.excused = 0;
     }
@@ -101,7 +101,7 @@ mod tests {
         let mut delay = OwnDelay::default();
         (0..20).for_each(|step| delay.note(Time(0) + step * HOUR, Time(0) + (step + 1) * HOUR));
         let after_each_view = [(); 2].map(|()| {
-            delay.on_handed_over();
+            delay.on_stepped_down();
             delay.get()
         });
         assert_eq!(after_each_view, [HOUR, Duration::ZERO]);

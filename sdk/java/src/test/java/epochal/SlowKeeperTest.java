@@ -59,7 +59,7 @@ class SlowKeeperTest {
     }
 
     @Test
-    void pagesOfOneItemDoNotOvertakeIt() throws Exception {
+    void pagesOfOneItemDoNotOvertakeASlowKeeper() throws Exception {
         long from = pay(2);
         pay(2);
         try (var liar = new Proxy(net.endpoints[0], response -> response).withPagesOfOne();
@@ -70,7 +70,7 @@ class SlowKeeperTest {
     }
 
     @Test
-    void norDoThoseOfAStatement() throws Exception {
+    void pagesOfOneItemDoNotOvertakeASlowKeepersStatement() throws Exception {
         for (int paid = 0; paid < 5; paid++) {
             pay(3);
         }
@@ -87,7 +87,7 @@ class SlowKeeperTest {
     }
 
     @Test
-    void norDoesTheFirstOfTheLog() throws Exception {
+    void pagesOfOneItemDoNotOvertakeASlowKeepersFirstPageOfTheLog() throws Exception {
         long from = pay(6);
         long last = pay(6);
         try (var liar = new Proxy(net.endpoints[0], response -> response).withPagesOfOne();

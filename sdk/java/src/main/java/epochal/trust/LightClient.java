@@ -162,7 +162,7 @@ public final class LightClient {
         return held(epoch) != null && !held(epoch).digest().equals(digest);
     }
 
-    /** Returns the latest checkpoint that is beyond doubt: it was given, or has been held for a trusting period. */
+    /** Returns the latest checkpoint that is pinned: it was given, or has been held for a trusting period. */
     public synchronized Checkpoint pinned() {
         return pinned;
     }
@@ -221,7 +221,7 @@ public final class LightClient {
         return take(certified, now);
     }
 
-    /** Puts so many more checkpoints beyond doubt, which also settles a conflict among them. */
+    /** Pins so many more checkpoints, which also settles a conflict among them. */
     private void pin(long count) {
         if (count > 0) {
             pinned = heard.get((int) count - 1).checkpoint();

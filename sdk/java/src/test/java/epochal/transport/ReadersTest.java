@@ -76,7 +76,7 @@ class ReadersTest {
     }
 
     @Test
-    void norDoesABurstThatComesWhileTheProgramIsNotReading() throws Exception {
+    void aBurstThatComesWhileTheProgramIsNotReadingEarnsNoTimeToStallIt() throws Exception {
         serve(300, 5_000);
         for (long start : new long[] {1, 2, 3, 4, 5}) {
             log(start, endpoint -> {

@@ -1,0 +1,45 @@
+//! What lets a reader find their way in a source file.
+
+use std::fs;
+use std::path::PathBuf;
+
+use ignore::WalkBuilder;
+
+use crate::workspace::root;
+
+const LANGUAGES: [&str; 8] = ["rs", "py", "java", "go", "js", "ts", "css", "proto"];
+
+/// The path and the text of each source file and script that no `.gitignore` excludes.
+fn source_files() -> Vec<(PathBuf, String)> {
+    let walk = WalkBuilder::new(root()).require_git(false).parents(false).git_global(false).build();
+    let files = Vec::from_iter(walk.filter_map(|entry| {
+        let path = entry.ok()?.into_path();
+        let is_source = path.extension().map(|it| LANGUAGES.iter().any(|language| it == *language));
+        if is_source == Some(false) {
+            return None;
+        }
+        let text = fs::read_to_string(&path).ok()?;
+        (is_source.is_some() || text.starts_with("#!")).then_some((path, text))
+    }));
+    assert!(files.iter().any(|(path, _)| path.ends_with(file!())), "the walk missed this very file");
+    files
+}
+
+#[test]
+fn no_source_file_has_over_a_thousand_lines() {
+    let long = source_files().into_iter().filter(|(_, text)| text.lines().count() > 1000);
+    assert_eq!(Vec::from_iter(long.map(|(path, _)| path)), [""; 0].map(PathBuf::from), "split by subject");
+}
+
+/// A failure is reported under the test's name alone.
+#[test]
+fn no_tests_name_continues_the_sentence_of_another() {
+    for (path, text) in source_files() {
+        for start in ["fn ", "def test_"] {
+            for word in ["nor", "so", "but"] {
+                let name = format!("{start}{word}_");
+                assert!(!text.contains(&name), "{} has `{name}…`", path.display());
+            }
+        }
+    }
+}
