@@ -1,6 +1,6 @@
 # Sizing: earlier results
 
-Every run that the sizing guide once listed in these sections, as it listed them. [The guide](../docs/sizing.md) now gives only the latest. All but the last section are from up to commit 756ea0e.
+Every run that the sizing guide once listed in these sections, as it listed them. [The guide](../docs/sizing.md) now gives only the latest. All but the last two sections are from up to commit 756ea0e.
 Unless a figure says otherwise, it ran alone on a 32-core AMD EPYC with one virtual disk.
 
 ## Measured: one ledger in 1 GB
@@ -182,3 +182,13 @@ absolute rates, the distance, and the disk: nothing here shows how fast a real o
 A simulated year, in `archives.rs` beside it, replaces one of five seats on each of 365 days. A day is 2 s and a volume is 32 entries, and
 backfill is held to about ten times the log's growth. With three [public archives](../docs/history.md) every leaver was released within two epochs.
 With none, that fails within 80 days.
+
+## Measured: a start with a year of manifests
+
+| A year, with `segment_kib` of | Manifests | Start | Memory then | Most during the start |
+|---|---|---|---|---|
+| 262144 | 785,000 | 1.5 s | 123 MiB | 251 MiB |
+| 65536, the default | 3,140,000 | 4.4 s | 458 MiB | 803 MiB |
+
+Each row is one start at 7f811a7 with empty manifests in `/dev/shm`, so a cold disk would add its reads. Ten years of the larger segments project to 15 s, 1.2 GB of memory and 160 GB of manifests.
+Without `large_dir`, ext4 takes roughly ten million names in a folder: twelve years of them, but only three at the default size. The archive has two objects for each segment, besides its parity.

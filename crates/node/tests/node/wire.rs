@@ -1,5 +1,5 @@
 //! Pins what peers say to one another, in each wire version that this build speaks. If this fails, old and new nodes
-//! cannot talk during an upgrade: add a version, as `docs/compatibility.md` describes. `EPOCHAL_BLESS=1` writes a new
+//! cannot talk during an upgrade: add a version, as `src/p2p/wire/mod.rs` describes. `EPOCHAL_BLESS=1` writes a new
 //! version's fixture, and never rewrites an old one. Delete the fixture of a version that was never released.
 
 use std::collections::BTreeSet;

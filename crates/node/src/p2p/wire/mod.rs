@@ -1,8 +1,20 @@
 //! The wire versions that this build speaks, and how each of them encodes a [`Message`](epochal_replica::Message).
 //!
 //! The replica knows only today's messages. A link to a node of the release before speaks that release's version, and
-//! its messages are translated here, so a network can be upgraded one validator at a time. `docs/compatibility.md` says
-//! how to change a message.
+//! its messages are translated here, so a network can be upgraded one validator at a time. A translation changes
+//! only the envelope, since what is signed belongs to the protocol version.
+//!
+//! # Changing a message
+//!
+//! If the wire version has been raised since the last release, change the message, delete that version's fixture, and
+//! go to step 3. Otherwise:
+//!
+//! 1. Raise `CURRENT`'s number in `version.rs`, and change the message.
+//! 2. Give the last release's version a module beside it, with the old form of each message that changed, and an `encode`
+//!    and a `decode` that translate. List it first in `WIRE_VERSIONS`, in place of any older one. A message that has no old
+//!    form is not sent on an old link, so neither safety nor progress may depend on it until the release after.
+//! 3. Run the node's tests with `EPOCHAL_BLESS=1`, which writes the new fixture. They fail unless the old version is
+//!    still spoken, byte for byte.
 
 #[cfg(any(test, feature = "next-wire"))]
 mod next;
