@@ -18,7 +18,7 @@ impl Args {
         let read = async |session: &Session| Ok(session.client.directory(session.timeout).await?);
         let directory = self.network.session(read).await?;
         let mut lines = vec![describe_overseer(directory.overseer.as_ref())];
-        for (member, MemberListing { bic, encryption_keys, accounts, endpoints }) in
+        for (member, MemberListing { bic, encryption_keys, accounts, endpoints, .. }) in
             directory.members.iter().enumerate()
         {
             lines.push(format!("Member {member}"));

@@ -146,7 +146,13 @@ impl Gateway {
         account: AccountId,
         position: Position,
     ) -> Result<Option<String>, Error> {
-        self.0.stream.bic_at(self.ledger().bank_of(account).await?, position).await
+        // Another gateway may have stored the event, or this one before it was restarted.
+        if self.ledger().client().seen() < position {
+            self.catch_up().await?;
+        }
+        let bank = self.ledger().bank_of(account).await?;
+        let directory = self.ledger().directory_through(position).await?;
+        Ok(directory.member(bank).and_then(|listing| listing.bic_at(position)).map(String::from))
     }
 
     /// An interface's own records in the store.

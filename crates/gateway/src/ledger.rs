@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use epochal_client::Client;
 use epochal_protocol::{
-    AccountId, ClientId, Currency, CurrencyStatus, MemberDirectory, MemberId, PaymentId, Transfer, is_bic,
-    state_tree,
+    AccountId, ClientId, Currency, CurrencyStatus, MemberDirectory, MemberId, PaymentId, Position, Transfer,
+    is_bic, state_tree,
 };
 use parking_lot::RwLock;
 use tokio::sync::Mutex;
@@ -29,10 +29,18 @@ pub struct Ledger {
     accounts: Facts<AccountId, (ClientId, Currency)>,
     members: Facts<ClientId, MemberId>,
     currencies: Facts<Currency, CurrencyStatus>,
-    /// With the time at which its reading began.
-    directory: RwLock<Option<(Instant, Arc<MemberDirectory>)>>,
+    directory: RwLock<Option<Reading>>,
     /// Only those who find it too old take this. It is fair, so its queue would never drain if every payment joined it.
     reading_directory: Mutex<()>,
+}
+
+/// A copy of the directory.
+#[derive(Clone)]
+struct Reading {
+    began: Instant,
+    /// No part of it is older than this position.
+    through: Position,
+    directory: Arc<MemberDirectory>,
 }
 
 struct Facts<K, V>(RwLock<HashMap<K, V>>);
@@ -136,19 +144,32 @@ impl Ledger {
 
     pub(crate) async fn directory_within(&self, age: Duration) -> Result<Arc<MemberDirectory>, Error> {
         let asked = Instant::now();
-        let kept =
-            || Some(self.directory.read().as_ref().filter(|(read, _)| *read + age >= asked)?.1.clone());
-        if let Some(directory) = kept() {
-            return Ok(directory);
+        Ok(self.reading(|kept| kept.began + age >= asked).await?.directory)
+    }
+
+    /// The directory, as it was at some position that is no earlier than this one.
+    pub(crate) async fn directory_through(&self, position: Position) -> Result<Arc<MemberDirectory>, Error> {
+        let reading = self.reading(|kept| kept.through >= position).await?;
+        if reading.through < position {
+            return Err(Error::Unavailable(format!("the ledger has yet to reach position {position}")));
+        }
+        Ok(reading.directory)
+    }
+
+    /// The last copy if that will do, or else a new one.
+    async fn reading(&self, will_do: impl Fn(&Reading) -> bool) -> Result<Reading, Error> {
+        let kept = || self.directory.read().clone().filter(&will_do);
+        if let Some(reading) = kept() {
+            return Ok(reading);
         }
         let late = |_| Error::Unavailable("no validator has given the directory".into());
         let _turn = timeout(TIMEOUT, self.reading_directory.lock()).await.map_err(late)?;
-        if let Some(directory) = kept() {
-            return Ok(directory);
+        if let Some(reading) = kept() {
+            return Ok(reading);
         }
-        let began = Instant::now();
+        let (began, through) = (Instant::now(), self.client.seen());
         let directory = Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?);
-        Ok(self.directory.write().insert((began, directory)).1.clone())
+        Ok(self.directory.write().insert(Reading { began, through, directory }).clone())
     }
 
     /// Looks something up in the directory. Only a fresh copy can make that fail.

@@ -36,8 +36,6 @@ pub struct Oversight {
 /// Clients read it as a [`ProfilePrefix`](epochal_protocol::notes::ProfilePrefix), so new fields go last.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
-    /// How many motions have set its BIC.
-    pub bic_revision: u64,
     /// The client that may sweep its accounts.
     pub treasury: Option<ClientId>,
     /// That of `listing`. It is kept, so that one member's change hashes no other's listing.
@@ -52,7 +50,6 @@ impl Default for Profile {
     fn default() -> Self {
         let listing = MemberListing::default();
         Self {
-            bic_revision: 0,
             treasury: None,
             digest: Domain::LISTING.digest(&listing),
             listing,
@@ -162,6 +159,10 @@ mod tests {
             encryption_keys: vec![EncryptionKey::ZERO; 2],
             accounts: vec![account; MAX_SETTLEMENT_ACCOUNTS],
             endpoints: vec![ApiEndpoint { url: "u".repeat(MAX_ENDPOINTS_BYTES), certificates: Vec::new() }],
+            former_bics: vec![
+                FormerBic { bic: Some("BANKDEFFXXX".into()), until: Position(1) };
+                MAX_BIC_CHANGES + 1
+            ],
         };
         let credentials = vec![credential; MAX_CREDENTIALS];
         spread(

@@ -48,6 +48,8 @@ pub const MAX_URL_BYTES: usize = 128;
 pub const MAX_SETTLEMENT_ACCOUNTS: usize = 64;
 /// The most credentials that one member may list.
 pub const MAX_CREDENTIALS: usize = 256;
+/// After so many changes of its BIC, a member is given no other. Its last can still be taken away.
+pub const MAX_BIC_CHANGES: usize = 128;
 /// The most credentials that the overseer may have.
 pub const MAX_OVERSEER_CREDENTIALS: usize = 4;
 /// The most bytes of sealed details that one request may carry.

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Audience, ClientId, Currency, PublicKey, Time, codec, limits};
+use crate::{AccountId, Audience, ClientId, Currency, Position, PublicKey, Time, codec, limits};
 
 byte_string! {
     /// An X25519 public key, to which payments' details are sealed.
@@ -72,6 +72,15 @@ pub struct SettlementAccount {
     pub account: AccountId,
 }
 
+/// What a member had as its BIC before a change.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct FormerBic {
+    /// The BIC, if it had one.
+    pub bic: Option<String>,
+    /// The position of the entry that changed it.
+    pub until: Position,
+}
+
 /// A member's part of the directory. The default lists nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct MemberListing {
@@ -83,6 +92,16 @@ pub struct MemberListing {
     pub accounts: Vec<SettlementAccount>,
     /// Where clients reach its nodes.
     pub endpoints: Vec<ApiEndpoint>,
+    /// What each change of its BIC replaced, oldest first. None is ever dropped, since old payments are judged by them.
+    pub former_bics: Vec<FormerBic>,
+}
+
+impl MemberListing {
+    /// Its BIC at a position. The listing must be no older than that.
+    pub fn bic_at(&self, position: Position) -> Option<&str> {
+        let former = self.former_bics.iter().find(|former| position < former.until);
+        former.map_or(&self.bic, |former| &former.bic).as_deref()
+    }
 }
 
 /// Whether `text` is a BIC of ISO 9362 with its branch, which is `XXX` for the head office.

@@ -145,7 +145,6 @@ impl HeaderPrefix {
 /// What a reader of notes needs of a member's profile.
 #[derive(Debug, Default, BorshDeserialize)]
 pub struct ProfilePrefix {
-    _bic_revision: u64,
     /// The client that may sweep the member's accounts.
     pub treasury: Option<ClientId>,
     _digest: [u8; 32],

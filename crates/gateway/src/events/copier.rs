@@ -15,7 +15,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::Error;
-use crate::events::bics::BicHistory;
 use crate::events::event::{Cursor, Event};
 use crate::events::stream::{Progress, Stream};
 use crate::ledger::{Ledger, TIMEOUT};
@@ -182,12 +181,6 @@ impl Copier {
 
     /// Stores the events through a position that every feed has reached, but for those that another gateway has stored.
     async fn commit(&self, sources: &mut BTreeMap<ClientId, Source>, through: Position) -> Result<(), Error> {
-        // Sealed details are judged by the BICs, so they need a directory that is no older than they are.
-        let is_sealed = sources.values().any(|source| source.events.iter().any(|it| it.sealed.is_some()));
-        let directory = match is_sealed {
-            true => self.ledger.directory_within(Duration::ZERO).await?,
-            false => self.ledger.directory().await?,
-        };
         let cursor_key = Table::LastCursor.key(&[]);
         let feed_keys = Vec::from_iter(sources.keys().map(|owner| Table::Feeds.at(owner.0.into())));
         let transaction = self.stream.store.begin(Lock::Events).await?;
@@ -214,10 +207,6 @@ impl Copier {
             }
         }
         events.sort_by_key(|event| event.position);
-        if let Some(newest) = events.last() {
-            let bics = BicHistory::decode(transaction.get_many(BicHistory::keys()).await?)?;
-            bics.extend(newest.position, &directory, &mut writes);
-        }
         for event in events {
             last.0 += 1;
             write(&Event { cursor: last, ..event }, &mut writes);

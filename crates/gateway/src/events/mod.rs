@@ -1,6 +1,5 @@
 //! The durable stream: every movement of the callers' accounts, copied from proved feeds and numbered by the store.
 
-mod bics;
 pub mod copier;
 mod event;
 pub mod stream;

@@ -1,13 +1,11 @@
 //! Reads the stream, and its indexes by reference and by hold.
 
-use epochal_protocol::{Hold, HoldId, MemberId, Position, Reference, codec};
-use parking_lot::RwLock;
+use epochal_protocol::{Hold, HoldId, Reference, codec};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::bics::BicHistory;
 use crate::events::event::{Cursor, Event, Events};
 use crate::ledger::TIMEOUT;
 use crate::store::keys::{Table, Value, under};
@@ -23,8 +21,6 @@ pub struct Stream {
     pub progress: watch::Sender<Progress>,
     /// Cuts the copier's pause short.
     pub hurry: Notify,
-    /// As the store last gave it.
-    bics: RwLock<BicHistory>,
 }
 
 #[derive(Default)]
@@ -37,13 +33,7 @@ pub struct Progress {
 
 impl Stream {
     pub fn new(store: Store) -> Self {
-        Self {
-            store,
-            last: Default::default(),
-            progress: Default::default(),
-            hurry: Notify::new(),
-            bics: RwLock::default(),
-        }
+        Self { store, last: Default::default(), progress: Default::default(), hurry: Notify::new() }
     }
 
     /// Waits until the store has every event that is final now.
@@ -100,18 +90,6 @@ impl Stream {
         let keys = rows.iter().map(|(_, cursor)| Ok(Table::Events.at(codec::decode(cursor)?)));
         let keys = keys.collect::<Result<_, Error>>()?;
         Ok(self.store.get_many(keys).await?.into_iter().map(Option::unwrap_or_default).collect())
-    }
-
-    /// A bank's BIC at the position of a stored event.
-    pub async fn bic_at(&self, bank: MemberId, position: Position) -> Result<Option<String>, Error> {
-        let find = |bics: &BicHistory| (position <= bics.through).then(|| bics.at(bank, position).cloned());
-        if let Some(bic) = find(&self.bics.read()) {
-            return Ok(bic);
-        }
-        let stored = BicHistory::decode(self.store.get_many(BicHistory::keys()).await?)?;
-        let found = find(&stored);
-        *self.bics.write() = stored;
-        found.ok_or_else(|| Error::Unavailable(format!("the store has yet to reach position {position}")))
     }
 
     /// A hold that names a followed account, whether or not it is open.

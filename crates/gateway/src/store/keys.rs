@@ -28,10 +28,6 @@ pub enum Table {
     Strays = b't',
     /// The cursor of the last event.
     LastCursor = b'c',
-    /// The highest position of any event.
-    LastPosition = b'l',
-    /// Each change of a bank's BIC up to there.
-    Bics = b'b',
     /// A client, to the position from which its feed has yet to be copied.
     Feeds = b'f',
     /// A cursor, to its event.
@@ -67,16 +63,8 @@ impl Lock {
 impl Table {
     /// Whether a key is among those that [`Lock::Events`] guards. No transaction writes both those and others.
     pub fn is_of_events(key: &[u8]) -> bool {
-        let tables = [
-            Self::LastCursor,
-            Self::LastPosition,
-            Self::Bics,
-            Self::Feeds,
-            Self::Events,
-            Self::References,
-            Self::Holds,
-            Self::OpenHolds,
-        ];
+        let tables =
+            [Self::LastCursor, Self::Feeds, Self::Events, Self::References, Self::Holds, Self::OpenHolds];
         tables.iter().any(|&table| key[0] == table as u8)
     }
 

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use epochal_protocol::limits::{MAX_CREDENTIALS, MAX_OVERSEER_CREDENTIALS, MAX_SETTLEMENT_ACCOUNTS};
+use epochal_protocol::limits::{
+    MAX_BIC_CHANGES, MAX_CREDENTIALS, MAX_OVERSEER_CREDENTIALS, MAX_SETTLEMENT_ACCOUNTS,
+};
 use epochal_protocol::{
-    AccessRole, AccountId, ApiEndpoint, EncryptionKey, ListedCredential, MemberId, Outcome, Overseer,
-    PublicKey, Refusal, SettlementAccount, is_bic, is_name,
+    AccessRole, AccountId, ApiEndpoint, EncryptionKey, FormerBic, ListedCredential, MemberId, Outcome,
+    Overseer, Position, PublicKey, Refusal, SettlementAccount, is_bic, is_name,
 };
 
 use crate::context::{ExecutionContext, Verdict, require};
@@ -95,7 +97,17 @@ pub fn may_set_bic(registry: &Registry, member: MemberId, bic: Option<&str>) -> 
     let present = registry.profiles.get(member).and_then(|profile| profile.listing().bic.as_deref());
     require(present != bic, Refusal::AlreadyApproved)?;
     let is_taken = registry.profiles.iter().any(|(_, profile)| profile.listing().bic.as_deref() == bic);
-    require(bic.is_none() || !is_taken, Refusal::BicInUse)
+    require(bic.is_none() || !is_taken, Refusal::BicInUse)?;
+    let changes = registry.profiles.get(member).map_or(0, |profile| profile.listing().former_bics.len());
+    require(bic.is_none() || changes < MAX_BIC_CHANGES, Refusal::TooMany)
+}
+
+/// Changes a member's BIC from `position` on.
+pub fn set_bic(registry: &mut Registry, member: MemberId, bic: Option<String>, position: Position) {
+    registry.profile_mut(member).edit_listing(|listing| {
+        let bic = std::mem::replace(&mut listing.bic, bic);
+        listing.former_bics.push(FormerBic { bic, until: position });
+    });
 }
 
 fn place_of(registry: &Registry, member: MemberId, key: PublicKey) -> Option<usize> {

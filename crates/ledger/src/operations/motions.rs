@@ -33,7 +33,7 @@ pub fn approve(
 
     let approvals = 1 + registry.governors.iter().filter(|governor| approves(governor)).count() as u32;
     if approvals >= approvals_needed(registry, &motion) {
-        return Ok(enact(context, digest, motion));
+        return Ok(enact(context, digest, motion, position));
     }
     let open = registry.governors[by].approvals.iter().filter(|approval| is_live(approval)).count();
     require(open < MAX_OPEN_APPROVALS, Refusal::TooMany)?;
@@ -126,7 +126,9 @@ fn digest(registry: &Registry, motion: &Motion) -> Hash {
         }
         Motion::FreezeMember { member, .. } => registry.member(*member).map(|member| member.freeze_revision),
         Motion::SetRules(_) => Some(registry.header.rules_revision),
-        Motion::SetBic { member, .. } => Some(registry.profiles.get(*member).map_or(0, |it| it.bic_revision)),
+        Motion::SetBic { member, .. } => {
+            Some(registry.profiles.get(*member).map_or(0, |it| it.listing().former_bics.len() as u64))
+        }
         Motion::SetSpareStake { .. } => Some(registry.header.spare_revision),
         Motion::SetOverseer { .. } => Some(registry.profiles.oversight().revision),
         Motion::UpholdKeyChange { member, replaces, .. } => registry
@@ -243,7 +245,7 @@ fn drop_approvals(registry: &mut Registry, digest: Hash) {
     }
 }
 
-fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcome {
+fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion, position: Position) -> Outcome {
     let unbonded_at = context.unbonded_at();
     let registry = context.edit();
     registry.add_enacted(digest);
@@ -315,11 +317,7 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
         Motion::CancelJoin { member } => stake::cancel_join(&mut registry[member], unbonded_at),
         Motion::Evict { member } => evidence::convict(registry, member),
         Motion::Acquit { member } => evidence::acquit(registry, member),
-        Motion::SetBic { member, bic } => {
-            let profile = registry.profile_mut(member);
-            profile.edit_listing(|listing| listing.bic = bic);
-            profile.bic_revision += 1;
-        }
+        Motion::SetBic { member, bic } => listings::set_bic(registry, member, bic, position),
         Motion::SetOverseer { overseer } => {
             let oversight = registry.oversight_mut();
             oversight.overseer = overseer;

@@ -121,6 +121,31 @@ fn a_bic_belongs_to_one_member_at_a_time() {
 }
 
 #[test]
+fn a_listing_proves_the_bic_that_its_member_had_at_every_position() {
+    let mut net = Net::newest();
+    let changes = [Some(BIC), None, Some("OTHRDEFFXXX"), Some(BIC)].map(|bic| {
+        assert_eq!(net.enact(set_bic(1, bic)), Outcome::Done);
+        (net.position(), bic)
+    });
+    let (listing, mut before) = (proved(&mut net, 1), None);
+    for (position, bic) in changes {
+        assert_eq!([Position(position.0 - 1), position].map(|at| listing.bic_at(at)), [before, bic]);
+        before = bic;
+    }
+}
+
+#[test]
+fn a_member_whose_history_of_bics_is_full_gets_no_other_but_can_lose_its_last() {
+    let mut net = Net::newest();
+    for branch in 0..limits::MAX_BIC_CHANGES {
+        assert_eq!(net.enact(set_bic(1, Some(&format!("BANKDEFF{branch:03}")))), Outcome::Done);
+    }
+    net.refuses(governor(0), Approve(set_bic(1, Some(BIC))), TooMany);
+    assert_eq!(net.enact(set_bic(1, None)), Outcome::Done);
+    net.refuses(governor(0), Approve(set_bic(1, Some(BIC))), TooMany);
+}
+
+#[test]
 fn a_member_lists_credentials_only_for_itself_and_its_own_clients() {
     let mut net = Net::newest();
     let list = |role| SetCredential { credential: credential("service", role) };

@@ -20,11 +20,19 @@ class SettlementAccount:
 
 
 @dataclass(frozen=True)
+class FormerBic:
+    bic: str | None
+    until: U64
+    """The position of the entry that changed it."""
+
+
+@dataclass(frozen=True)
 class MemberListing:
     bic: str | None
     encryption_keys: tuple[Key, ...]
     accounts: tuple[SettlementAccount, ...]
     endpoints: tuple[ApiEndpoint, ...]
+    former_bics: tuple[FormerBic, ...]
 
 
 @dataclass(frozen=True)

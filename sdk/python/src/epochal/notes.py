@@ -100,7 +100,6 @@ class _Header:
 
 @dataclass(frozen=True)
 class _Profile:
-    bic_revision: U64
     treasury: U32 | None
     digest: Hash
     listing: MemberListing

@@ -268,7 +268,6 @@ fn a_withheld_payment_stays_so_when_its_false_bic_comes_true() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("G33", fails_with = "the settled payment was withheld")]
 fn a_store_that_is_built_again_after_a_bic_changed_delivers_the_same_payments() {
     let (banks, [_payer, mut payee], [a, b]) = two_banks();
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
@@ -278,6 +277,21 @@ fn a_store_that_is_built_again_after_a_bic_changed_delivers_the_same_payments() 
     std::fs::remove_dir_all(banks.path().join("store-1")).unwrap();
     payee.start();
     assert_eq!(column(&inbox(&b), "type"), ["pacs.008", "pacs.002"], "the settled payment was withheld");
+}
+
+#[test]
+fn a_gateway_that_was_down_while_a_bic_changed_judges_each_payment_by_the_bic_of_its_time() {
+    let (banks, [_payer, mut payee], [a, b]) = two_banks();
+    payee.kill();
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    let lie = one(2, "1.00").replace("<Dbtr>", &(agent("InstgAgt", "OTHRFRPP") + "<Dbtr>"));
+    let terms = json!({ "reference": uetr(2), "details": lie, "seconds": 600 });
+    a.post(200, "/v1/holds", "lie", &with(payment("2", "10", "1.00"), terms));
+    set_bic(&banks, 0, "OTHRFRPP");
+    payee.start();
+    until("both have come", || inbox(&b).len() == 2);
+    assert_eq!(column(&inbox(&b), "type"), ["pacs.008", "withheld"]);
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
 }
 
 #[test]

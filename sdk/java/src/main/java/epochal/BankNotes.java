@@ -86,7 +86,6 @@ final class BankNotes {
 
     /** It ends with the addresses of the segments of each table. */
     private record MemberProfile(
-            long bicRevision,
             Optional<Integer> treasury,
             @Fixed(32) Bytes digest,
             DirectoryPage.Listing listing,

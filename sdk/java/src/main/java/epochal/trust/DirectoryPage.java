@@ -25,7 +25,11 @@ public record DirectoryPage(
             Optional<String> bic,
             List<Bytes> encryptionKeys,
             List<SettlementAccount> accounts,
-            List<ApiEndpoint> endpoints) {}
+            List<ApiEndpoint> endpoints,
+            List<FormerBic> formerBics) {}
+
+    /** What a member had as its BIC before the entry at a position changed it. */
+    public record FormerBic(Optional<String> bic, long until) {}
 
     /** Where a member takes payments in one currency. */
     public record SettlementAccount(@Fixed(4) String currency, long account) {}
