@@ -3,13 +3,13 @@
 //! The sender's gateway and the receiver's make the same checks. So an honest sender learns of a flaw before anything is signed,
 //! and a receiver believes nothing only because it was sealed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use epochal_iso20022::{
     Bic, Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction, Uetr, Unit,
 };
-use epochal_protocol::{AccountId, Currency, Hold, MovementKind, PaymentId, Position, Reference};
+use epochal_protocol::{AccountId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Reference};
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::JoinError;
@@ -87,14 +87,16 @@ impl Side {
     }
 }
 
-/// The first hold with sealed details that has a UETR, as one side saw it. Any later one is a duplicate.
+/// A bank's first hold with sealed details that has a UETR, as one side saw it. Any later one from that bank is a duplicate.
+///
+/// Another bank's is another payment. Otherwise whoever learnt a UETR early could use it up.
 pub struct Payment {
     pub side: Side,
     pub hold: Hold,
     pub placed: Event,
     /// Its acceptance, rejection or expiry.
     pub end: Option<Event>,
-    /// The caller's later events with that UETR.
+    /// The later events with that UETR between its two accounts.
     pub later: Vec<Event>,
 }
 
@@ -143,25 +145,40 @@ impl Desk {
         tasks.buffered(TASKS_AT_ONCE).flat_map(move |done| stream::iter(done.unwrap_or_else(lost)))
     }
 
-    /// The payment, as far as the stream has come.
-    pub async fn payment_so_far(&self, reference: Reference, side: Side) -> Result<Option<Payment>, Error> {
+    /// The payments with a UETR, oldest first, as far as the stream has come.
+    pub async fn payments(&self, reference: Reference, side: Side) -> Result<Vec<Payment>, Error> {
         let mut events = self.gateway.search_so_far(&self.caller, reference).await?.into_iter();
-        let first = events.find(|it| it.placed.is_some() && it.sealed.is_some() && Side::of(it) == side);
-        let Some((hold, placed)) = first.and_then(|event| Some((event.placed?, event))) else {
-            return Ok(None);
-        };
-        let later = Vec::from_iter(events);
-        let end = later
-            .iter()
-            .find(|it| it.movement.hold == Some(hold.id) && it.account == placed.account)
-            .cloned();
-        Ok(Some(Payment { side, hold, placed, end, later }))
+        let (mut payments, mut payers) = (Vec::new(), BTreeSet::new());
+        while let Some(placed) = events.find(|it| it.sealed.is_some() && Side::of(it) == side) {
+            let Some(hold @ Hold { id, transfer, .. }) = placed.placed else { continue };
+            if !payers.insert(self.gateway.ledger().bank_of(transfer.from).await?) {
+                continue;
+            }
+            let rest = events.as_slice().iter();
+            let end = rest.clone().find(|it| it.movement.hold == Some(id) && it.account == placed.account);
+            let later = rest.filter(|it| {
+                it.movement.accounts().all(|named| [transfer.from, transfer.to].contains(&named))
+            });
+            payments.push(Payment { side, hold, end: end.cloned(), later: later.cloned().collect(), placed });
+        }
+        Ok(payments)
     }
 
-    /// The payment, as it stands now.
-    pub async fn payment(&self, reference: Reference, side: Side) -> Result<Option<Payment>, Error> {
+    /// The payment that the caller sent under a UETR, as far as the stream has come.
+    pub async fn sent_so_far(&self, uetr: Uetr) -> Result<Option<Payment>, Error> {
+        Ok(self.payments(uetr.reference(), Side::Payer).await?.into_iter().next())
+    }
+
+    /// The same, as it stands now.
+    pub async fn sent(&self, uetr: Uetr) -> Result<Option<Payment>, Error> {
         self.gateway.catch_up().await?;
-        self.payment_so_far(reference, side).await
+        self.sent_so_far(uetr).await
+    }
+
+    /// The payment of whose hold this movement is a step.
+    pub async fn payment_of(&self, step: &Movement, side: Side) -> Result<Option<Payment>, Error> {
+        let Some(reference) = step.reference else { return Ok(None) };
+        Ok(self.payments(reference, side).await?.into_iter().find(|it| Some(it.hold.id) == step.hold))
     }
 
     /// The payment whose acceptance has this id. A return's reference is only a hint, since its sender chose it.
@@ -183,8 +200,8 @@ impl Desk {
                 transfer.reference
             }
         };
-        let payment = self.payment_so_far(reference, side).await?;
-        Ok(payment.filter(|payment| payment.end.as_ref().is_some_and(|end| end.id() == id)))
+        let mut payments = self.payments(reference, side).await?.into_iter();
+        Ok(payments.find(|payment| payment.end.as_ref().is_some_and(|end| end.id() == id)))
     }
 
     pub async fn unit(&self, currency: Currency) -> Result<Unit, Error> {
@@ -271,9 +288,38 @@ impl Desk {
         Ok(self.ids(payment).await?.map_or_else(bare, |(ids, _)| ids))
     }
 
-    /// Checks that an answer, a return or a recall is about this payment, and goes between its banks in the right direction.
+    /// Which of the payments with its UETR a message of the caller's is about.
     ///
-    /// It may name them as they are `when` it is sent, or as they were at any earlier event of the payment's.
+    /// It goes by the banks that the message names, since a stranger can copy a payment's ids and amount. It does not go by
+    /// which payment is still open, since the message may be a repetition.
+    pub async fn meant_by(
+        &self,
+        message: &Transaction,
+        mut payments: Vec<Payment>,
+    ) -> Result<Option<Payment>, Stop> {
+        if payments.len() < 2 {
+            return Ok(payments.pop());
+        }
+        let (mut meant, mut undelivered) = (None, None);
+        for payment in payments {
+            let agents = Box::pin(self.check_agents(&mut message.clone(), &payment, When::Now)).await;
+            if Stop::verdict(agents)?.is_err() {
+                continue;
+            }
+            // Details that this gateway has no key for may have been delivered by one that had.
+            let is_unopened = matches!(self.gateway.details(&payment.placed), Some(Err(_)));
+            if !is_unopened && !matches!(self.ids(&payment).await?, Some((_, None))) {
+                undelivered.get_or_insert(payment);
+            } else if meant.replace(payment).is_some() {
+                let problem =
+                    "several banks have sent a payment with it, so name one by InstdAgt or OrgnlMsgId";
+                return Err(message.flaw("RC01", "OrgnlUETR", problem).into());
+            }
+        }
+        Ok(meant.or(undelivered))
+    }
+
+    /// Checks that an answer, a return or a recall is about this payment, and goes between its banks in the right direction.
     pub async fn check_sequel(
         &self,
         message: &mut Transaction,
@@ -286,6 +332,17 @@ impl Desk {
         }
         message.check_original(&ids, self.unit(payment.placed.currency).await?, transfer.amount)?;
         message.refer_to(&ids);
+        self.check_agents(message, payment, when).await
+    }
+
+    /// A message may name a payment's banks as they are `when` it is sent, or as they were at any earlier event of the payment's.
+    async fn check_agents(
+        &self,
+        message: &mut Transaction,
+        payment: &Payment,
+        when: When,
+    ) -> Result<(), Stop> {
+        let transfer = payment.hold.transfer;
         let accounts = match message.kind() {
             Kind::Recall => [transfer.from, transfer.to],
             _ => [transfer.to, transfer.from],

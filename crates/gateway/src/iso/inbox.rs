@@ -36,6 +36,8 @@ struct Delivery {
 enum Content {
     Message {
         uetr: Option<String>,
+        /// The id of the payment's own message, which tells it from another bank's with the same UETR.
+        payment: String,
         role: Side,
         #[serde(skip_serializing_if = "Option::is_none")]
         expires: Option<String>,
@@ -83,7 +85,7 @@ async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> 
     use MovementKind::{Accept, Expire, Hold, Reject};
     let Some(reference) = event.movement.reference else { return Ok(None) };
     match (event.movement.kind, event.movement.original) {
-        (Accept | Reject | Expire, _) => ending(desk, event, reference).await,
+        (Accept | Reject | Expire, _) => ending(desk, event).await,
         _ if !event.is_incoming() => Ok(None),
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
         (kind @ (Hold | MovementKind::Message), _) => {
@@ -138,6 +140,7 @@ async fn wrap(
         .zip(desk.bank(Some(event.account), event.position).await?);
     let content = Content::Message {
         uetr: Uetr::of(transfer.reference).map(|uetr| uetr.to_string()),
+        payment: stamp(&payment.placed).id,
         role: payment.side,
         expires: event.placed.map(|hold| views::time(hold.expires)),
         header: banks.map(|(from, to)| stamp(event).business_header(kind.name(), &from, &to)),
@@ -163,22 +166,21 @@ async fn offered(
     reference: Reference,
     mut message: Transaction,
 ) -> Result<Option<Delivery>, Stop> {
+    let payments = desk.payments(reference, Side::Payee).await?;
     // This hold is itself in the index, so finding none says nothing against it.
-    let unindexed = || Stop::NoAnswer("the store's index lacks an event".into());
-    let payment = desk.payment_so_far(reference, Side::Payee).await?.ok_or_else(unindexed)?;
-    if payment.placed.cursor != event.cursor {
-        return Err(message.flaw("AM05", "PmtId/UETR", "an earlier payment has it").into());
+    if payments.is_empty() {
+        return Err(Stop::NoAnswer("the store's index lacks an event".into()));
     }
+    let payment = payments.into_iter().find(|payment| payment.placed.cursor == event.cursor);
+    let payment = payment
+        .ok_or_else(|| message.flaw("AM05", "PmtId/UETR", "an earlier payment from that bank has it"))?;
     desk.check_payment(&mut message, &payment).await?;
     Ok(forward(desk, event, &payment, message).await?)
 }
 
 /// The pacs.002 that tells each bank how a payment ended.
-async fn ending(desk: &Desk, event: &Event, reference: Reference) -> Result<Option<Delivery>, Error> {
-    let ended = desk.payment_so_far(reference, Side::of(event)).await?;
-    let Some(payment) = ended.filter(|payment| event.movement.hold == Some(payment.hold.id)) else {
-        return Ok(None);
-    };
+async fn ending(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
+    let Some(payment) = desk.payment_of(&event.movement, Side::of(event)).await? else { return Ok(None) };
     match desk.ids(&payment).await? {
         None => Ok(None),
         Some((_, Some(_))) if payment.side == Side::Payee => Ok(None),
@@ -227,8 +229,8 @@ async fn said(
     let is_its_own = |Payment { hold, .. }: &Payment| {
         event.movement.from == Some(if side == Side::Payee { hold.transfer.from } else { hold.transfer.to })
     };
-    let payment = desk.payment_so_far(reference, side).await?;
-    let payment = payment.filter(|payment| is_its_own(payment) && payment.placed.position < event.position);
+    let mut payments = desk.payments(reference, side).await?.into_iter();
+    let payment = payments.find(|payment| is_its_own(payment) && payment.placed.position < event.position);
     let payment = payment
         .ok_or_else(|| message.flaw("NOOR", "OrgnlUETR", "its sender has no part in such a payment"))?;
     desk.check_sequel(&mut message, &payment, When::At(event.position)).await?;

@@ -8,6 +8,9 @@ use epochal_protocol::{AccountId, codec};
 use crate::iso::desk::{Desk, Stop};
 use crate::store::records::Records;
 
+/// Where a transaction names the message of the payment that it is about.
+pub const ORIGINAL_MESSAGE: &str = "OrgnlGrpInf/OrgnlMsgId";
+
 /// One caller's payment or return. A correction of its amount, its currency or the bank that it is for makes another.
 pub struct Attempt {
     rejections: Records,
@@ -16,7 +19,8 @@ pub struct Attempt {
 
 impl Attempt {
     pub fn new(desk: &Desk, message: &Transaction, account: Option<AccountId>) -> Self {
-        let texts = ["RtrId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt"].map(|path| message.text(path));
+        let texts = ["RtrId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", ORIGINAL_MESSAGE]
+            .map(|path| message.text(path));
         let payee = message.next_agent().ok().map(|(bic, _)| bic.to_string());
         let key = (desk.caller.name(), message.uetr().reference(), account, texts, message.currency(), payee);
         Self { rejections: desk.gateway.records("rejections"), key: codec::encode(&key) }

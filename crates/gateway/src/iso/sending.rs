@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::error::Error;
 use crate::gateway::SHARED;
 use crate::iso::desk::{Desk, Payment, Side, Stop, When, stamp};
-use crate::iso::rejections::Attempt;
+use crate::iso::rejections::{Attempt, ORIGINAL_MESSAGE};
 use crate::ledger::TIMEOUT;
 use crate::order::{self, Action, Logged, Money, Order, Payee};
 
@@ -82,7 +82,7 @@ impl Sender {
                 (Err(refused), _) => Err(refused.flaw.into()),
                 (Ok(it), Kind::CustomerTransfer | Kind::BankTransfer) => Box::pin(self.pay(it)).await,
                 (Ok(it), Kind::Status) => Box::pin(self.answer(it)).await,
-                (Ok(it), Kind::Enquiry) => Box::pin(self.enquire(it.uetr())).await,
+                (Ok(it), Kind::Enquiry) => Box::pin(self.enquire(it)).await,
                 (Ok(it), Kind::Return) => {
                     let attempt = Attempt::new(&self.desk, &it, None);
                     attempt.record(Box::pin(self.pay_back(it, ids.clone(), &attempt)).await).await
@@ -119,7 +119,7 @@ impl Sender {
         if !desk.gateway.is_following() {
             desk.gateway.catch_up().await?;
         }
-        if let Some(payment) = desk.payment_so_far(uetr.reference(), Side::Payer).await? {
+        if let Some(payment) = desk.sent_so_far(uetr).await? {
             return self.repeat(&message, &payment).await;
         }
         let attempt = Attempt::new(desk, &message, self.terms.account);
@@ -147,7 +147,7 @@ impl Sender {
                 Some(_) => return Err(reused(&message).into()),
             },
         };
-        match desk.payment(uetr.reference(), Side::Payer).await? {
+        match desk.sent(uetr).await? {
             Some(payment) => self.repeat(&message, &payment).await,
             None => Ok(refusal),
         }
@@ -210,33 +210,56 @@ impl Sender {
         if let Some(uetr) = ids.uetr
             && self.desk.gateway.is_following()
             && self.ordered(uetr, Duration::ZERO).await?.is_none()
-            && self.desk.payment_so_far(uetr.reference(), Side::Payer).await?.is_none()
+            && self.desk.sent_so_far(uetr).await?.is_none()
         {
             return Ok(Status { ids: ids.clone(), ..Status::refused(ids, &flaw) });
         }
         Err(flaw.into())
     }
 
-    /// The payment that a message is about. The stream is brought up to date unless what it has is `enough`.
-    async fn subject(
-        &self,
-        message: &Transaction,
-        side: Side,
-        enough: fn(&Payment) -> bool,
-    ) -> Result<Payment, Stop> {
-        let uetr = message.uetr();
-        if let Some(payment) = self.desk.payment_so_far(uetr.reference(), side).await?.filter(enough) {
-            return Ok(payment);
+    /// The payments so far that have a message's UETR, and its `OrgnlMsgId` if that is the id of a delivery.
+    async fn candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
+        let mut payments = self.desk.payments(message.uetr().reference(), side).await?;
+        if side == Side::Payee
+            && let Some(Ok(id)) = message.text(ORIGINAL_MESSAGE).map(str::parse::<PaymentId>)
+        {
+            payments.retain(|payment| payment.placed.id() == id);
         }
-        let verb = if side == Side::Payer { "sent" } else { "received" };
-        let unknown =
-            || message.flaw("NOOR", "OrgnlUETR", format_args!("this caller has {verb} no payment {uetr}"));
-        Ok(self.desk.payment(uetr.reference(), side).await?.ok_or_else(unknown)?)
+        Ok(payments)
+    }
+
+    /// The same, as they stand now.
+    async fn fresh_candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
+        self.desk.gateway.catch_up().await?;
+        self.candidates(message, side).await
+    }
+
+    async fn choose(&self, message: &Transaction, candidates: Vec<Payment>) -> Result<Payment, Stop> {
+        let verb = if message.kind() == Kind::Recall { "sent" } else { "received" };
+        let unknown = || {
+            message.flaw(
+                "NOOR",
+                "OrgnlUETR",
+                format_args!("this caller has {verb} no such payment under {}", message.uetr()),
+            )
+        };
+        Ok(self.desk.meant_by(message, candidates).await?.ok_or_else(unknown)?)
+    }
+
+    /// The payment that a message is about. Its state may be a moment old.
+    async fn subject(&self, message: &Transaction, side: Side) -> Result<Payment, Stop> {
+        // A store that is being built again may have only one of the payments that the caller was given.
+        let is_whole = self.desk.gateway.is_following();
+        let mut candidates = self.candidates(message, side).await?;
+        if candidates.is_empty() || !is_whole {
+            candidates = self.fresh_candidates(message, side).await?;
+        }
+        self.choose(message, candidates).await
     }
 
     /// pacs.002. The ledger lets a hold end only once, so of two answers that differ, the first stands.
     async fn answer(&self, mut message: Transaction) -> Result<Status, Stop> {
-        let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee, |_| true).await?);
+        let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee).await?);
         desk.check_sequel(&mut message, &payment, When::Now).await?;
         let hold = payment.hold.id;
         let (key, order, state) = match message.text("TxSts").unwrap_or_default() {
@@ -267,7 +290,9 @@ impl Sender {
                 Ok(status_of(desk.any_ids(&payment).await?, order::State::Pending, state))
             }
             failed => {
-                let mut status = desk.status(&self.subject(&message, Side::Payee, |_| false).await?).await?;
+                desk.gateway.catch_up().await?;
+                let now = desk.payment_of(&payment.placed.movement, Side::Payee).await?;
+                let mut status = desk.status(&now.unwrap_or(payment)).await?;
                 if status.state == State::Held {
                     status.reasons = status_of(Ids::default(), failed, state).reasons;
                 }
@@ -277,17 +302,20 @@ impl Sender {
     }
 
     /// pacs.028. The ledger knows all that the other bank could say, so that is not asked.
-    async fn enquire(&self, uetr: Uetr) -> Result<Status, Stop> {
+    async fn enquire(&self, message: Transaction) -> Result<Status, Stop> {
+        let uetr = message.uetr();
         let (desk, ids) = (&self.desk, Ids { uetr: Some(uetr), ..Ids::default() });
         let ordered = self.ordered(uetr, self.wait()).await?;
-        if let Some(payment) = desk.payment(uetr.reference(), Side::Payer).await? {
+        if let Some(payment) = desk.sent(uetr).await? {
             return Ok(desk.status(&payment).await?);
         }
-        Ok(match (ordered, desk.payment_so_far(uetr.reference(), Side::Payee).await?) {
-            (Some(order), _) => status_of(ids, order.state, State::Held),
-            (None, Some(payment)) => desk.status(&payment).await?,
+        if let Some(order) = ordered {
+            return Ok(status_of(ids, order.state, State::Held));
+        }
+        Ok(match desk.meant_by(&message, self.candidates(&message, Side::Payee).await?).await? {
+            Some(payment) => desk.status(&payment).await?,
             // It may be on its way here, so this is no rejection.
-            (None, None) => pending(ids, "NOOR", "no payment with this UETR has come, so send it again"),
+            None => pending(ids, "NOOR", "no payment with this UETR has come, so send it again"),
         })
     }
 
@@ -303,26 +331,30 @@ impl Sender {
         if let Some(outcome @ order::State::Pending) = earlier.map(|status| status.state) {
             return Ok(status_of(ids, outcome, State::Settled));
         }
-        let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee, |_| false).await?);
+        let (desk, candidates) = (&self.desk, self.fresh_candidates(&message, Side::Payee).await?);
+        let reused =
+            message.flaw("AM05", "RtrId", "another return under this UETR has it, and stands as it was");
+        // This comes before the choice, so that a later payment with the same UETR cannot make a settled return read as rejected.
+        for payment in &candidates {
+            let Some(end) = &payment.end else { continue };
+            for event in payment.later.iter().filter(|event| event.movement.original == Some(end.id())) {
+                if let Some(Ok(sent)) = desk.sealed_in(event)
+                    && sent.text("RtrId") == message.text("RtrId")
+                {
+                    message.refer_to(&desk.any_ids(payment).await?);
+                    let done =
+                        Status { ids, state: State::Settled, reasons: Vec::new(), line: Some(stamp(event)) };
+                    return if message.repeats(&sent) { Ok(done) } else { Err(reused.into()) };
+                }
+            }
+        }
+        let payment = self.choose(&message, candidates).await?;
         let Some(settled) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Accept)
         else {
             return Err(message
                 .flaw("NOOR", "OrgnlUETR", "that payment has not settled, so it cannot be returned")
                 .into());
         };
-        let reused =
-            message.flaw("AM05", "RtrId", "another return of this payment has it, and stands as it was");
-        for event in payment.later.iter().filter(|event| event.movement.original == Some(settled.id())) {
-            match desk.sealed_in(event) {
-                Some(Ok(sent)) if sent.text("RtrId") == message.text("RtrId") => {
-                    message.refer_to(&desk.any_ids(&payment).await?);
-                    let done =
-                        Status { ids, state: State::Settled, reasons: Vec::new(), line: Some(stamp(event)) };
-                    return if message.repeats(&sent) { Ok(done) } else { Err(reused.into()) };
-                }
-                _ => {}
-            }
-        }
         desk.check_sequel(&mut message, &payment, When::Now).await?;
         let minor_units = message.minor_units(desk.unit(settled.currency).await?)?;
         if message.text("RtrId").is_none() && minor_units != payment.hold.transfer.amount {
@@ -344,7 +376,7 @@ impl Sender {
     /// camt.056 and camt.029.
     async fn pass_on(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
         let side = if message.kind() == Kind::Recall { Side::Payer } else { Side::Payee };
-        let payment = self.subject(&message, side, |_| true).await?;
+        let payment = self.subject(&message, side).await?;
         self.desk.check_sequel(&mut message, &payment, When::Now).await?;
         let transfer = payment.hold.transfer;
         let (from, to) =

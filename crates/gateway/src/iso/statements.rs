@@ -90,10 +90,7 @@ async fn booking(
     let id = PaymentId { position, index: movement.index };
     let side = |payer| if payer == Some(account) { Side::Payer } else { Side::Payee };
     let found = match (movement.kind, movement.reference, movement.original) {
-        (MovementKind::Accept, Some(reference), _) => desk
-            .payment_so_far(reference, side(movement.from))
-            .await?
-            .filter(|it| Some(it.hold.id) == movement.hold),
+        (MovementKind::Accept, ..) => desk.payment_of(&movement, side(movement.from)).await?,
         (_, hint, Some(original)) => Box::pin(desk.settled_as(original, hint, side(movement.to))).await?,
         _ => None,
     };

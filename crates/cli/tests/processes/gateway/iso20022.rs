@@ -294,21 +294,102 @@ fn a_gateway_that_was_down_while_a_bic_changed_judges_each_payment_by_the_bic_of
     assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
 }
 
-#[test]
-#[epochal_known_bug::known_bug("G32", fails_with = "the true payment was withheld")]
-fn a_third_banks_hold_does_not_use_up_the_uetr_of_a_payment_that_follows() {
-    let (banks, _gateways, [a, b]) = two_banks();
+const STRANGER: &str = "BANKITMM";
+
+/// Bank 2 offers bank 1 a cent, under the first UETR.
+fn hold_as_stranger(banks: &Banks, details: &str) {
     let run = |line: &str| succeeds(banks.path(), line);
+    set_bic(banks, 2, STRANGER);
     run(&format!("member register-client {} --as 2 --key localnet/operator-2.key", run("keygen third.key")));
     run("account open EUR --as 2 --key third.key");
     run("issue --to 11 --amount 0.01");
-    banks.write("details", "anything");
+    banks.write("details", details);
     run(&format!(
         "hold --from 11 --to 10 --amount 0.01 --reference {} --details details --as 2 --key third.key",
         uetr(1)
     ));
+}
+
+fn pay_as_stranger(banks: &Banks) {
+    hold_as_stranger(banks, &pacs008("M-1", &[transfer(&uetr(1), "0.01", STRANGER, B)]));
+}
+
+/// The message, with the bank that it is for.
+fn to(bank: &str, message: &str) -> String {
+    message.replace("</GrpHdr>", &(agent("InstdAgt", bank) + "</GrpHdr>"))
+}
+
+/// The message, with the id of the delivery that it answers.
+fn about(delivery: &Value, message: &str) -> String {
+    let ids = format!(
+        "<OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>",
+        text(&delivery["id"])
+    );
+    message.replace("<OrgnlUETR>", &format!("<OrgnlGrpInf>{ids}</OrgnlGrpInf><OrgnlUETR>"))
+}
+
+#[test]
+fn a_third_banks_hold_does_not_use_up_the_uetr_of_a_payment_that_follows() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    hold_as_stranger(&banks, "anything");
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
     assert_eq!(column(&inbox(&b), "type"), ["pacs.008"], "the true payment was withheld");
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!(banks.balance(10), 1_000_500);
+}
+
+#[test]
+fn of_two_banks_payments_under_one_uetr_an_answer_reaches_only_the_one_that_it_names() {
+    let (banks, [_payer, mut payee], [a, b]) = two_banks();
+    pay_as_stranger(&banks);
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    let offers = inbox(&b);
+    assert_eq!(column(&offers, "type"), ["pacs.008"; 2]);
+
+    let (accept, ask, pay_back) =
+        (pacs002(&[uetr(1)], None), pacs028(&uetr(1)), pacs004("R-1", &uetr(1), "0.01"));
+    let is_ambiguous = |message: &String| {
+        let refusal = post(&b, "wait=60", message);
+        assert_eq!((&*statuses(&refusal), all(&refusal, "OrgnlUETR")), ("RJCT RC01", vec![]));
+    };
+    is_ambiguous(&accept);
+    assert_eq!(send(&b, &to("OTHRDEFF", &accept)), "RJCT NOOR");
+    assert_eq!(send(&b, &to(A, &about(&offers[0], &accept))), "RJCT RC01");
+    assert_eq!(send(&b, &to(A, &accept)), "ACSC");
+    assert_eq!(banks.balance(10), 1_000_500);
+    [&accept, &ask, &pay_back].into_iter().for_each(is_ambiguous);
+    assert_eq!([STRANGER, A].map(|bank| send(&b, &to(bank, &ask))), ["ACSP", "ACSC"]);
+    assert_eq!(send(&b, &about(&offers[0], &pacs002(&[uetr(1)], Some("AC04")))), "RJCT AC04");
+
+    assert_eq!(send(&a, &camt056(&uetr(1), A, B)), "ACTC");
+    assert_eq!(send(&b, &camt029(&uetr(1), B, A)), "ACTC");
+    assert_eq!(send(&b, &about(&offers[1], &pay_back)), "ACSC");
+    assert_eq!(column(&inbox(&a), "type"), ["pacs.002", "camt.029", "pacs.004"]);
+    assert_eq!([2, 10, 11].map(|account| banks.balance(account)), [999_501, 1_000_499, 1]);
+    assert_eq!(all(&report(&b, 10, "camt.054"), "EndToEndId"), ["E2E-9e3779b9"; 2]);
+
+    let received = inbox(&b);
+    assert_eq!(column(&received, "payment"), [0, 1, 1, 0, 1].map(|nth| text(&offers[nth]["id"])));
+    payee.kill();
+    std::fs::remove_dir_all(banks.path().join("store-1")).unwrap();
+    payee.start();
+    is_ambiguous(&accept);
+    assert_eq!(inbox(&b), received);
+}
+
+#[test]
+fn a_settled_return_keeps_its_answer_when_a_third_bank_takes_up_its_uetr() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    let pay_back = pacs004("R-1", &uetr(1), "0.01");
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!(send(&b, &pay_back), "ACSC");
+    pay_as_stranger(&banks);
+    assert_eq!(inbox(&b)[2]["type"], "pacs.008");
+    assert_eq!(send(&b, &to(STRANGER, &pacs002(&[uetr(1)], None))), "ACSC");
+    assert_eq!(send(&b, &pay_back), "ACSC");
+    assert_eq!(send(&b, &to(STRANGER, &pay_back)), "RJCT AM05");
+    assert_eq!([2, 11].map(|account| banks.balance(account)), [999_501, 0]);
 }
 
 #[test]
