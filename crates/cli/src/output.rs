@@ -118,6 +118,7 @@ fn operation(operation: &Operation) -> String {
     use Operation::*;
     match operation {
         Void => "voids the sequence".into(),
+        Fence => "voids every unused sequence below its own".into(),
         Transfers { transfers, all_or_nothing } => match &transfers[..] {
             [lone] => format!("pays {} from account {} to account {}", lone.amount, lone.from, lone.to),
             _ => format!(
@@ -219,6 +220,7 @@ fn against(counter: Option<CounterTransfer>) -> String {
 pub fn outcome(request: &Request, outcome: &Outcome) -> String {
     match outcome {
         Outcome::Done => "done".into(),
+        Outcome::Fenced(found) => format!("done; the lowest unused sequence was {}", found.floor),
         Outcome::Pinned => "not yet; the log had outgrown the proof, and a new one will hold".into(),
         Outcome::Moved(amount) => format!("done; the amount was {amount}"),
         Outcome::Held { hold, expires } => format!("done; it is hold {hold}, until {}", date(*expires)),

@@ -301,8 +301,8 @@ impl Client {
         }
     }
 
-    /// The entry of whatever request used that sequence. Nothing if several validators know of none, which
-    /// does not prove that there will be none.
+    /// The entry of whatever request used that sequence, which may be a fence above it. Nothing if several validators know of
+    /// none, which does not prove that there will be none.
     pub async fn receipt(&self, id: RequestId, deadline: Duration) -> Result<Option<VerifiedReceipt>, Error> {
         let seen = self.min_position()?;
         let attempt = |connection: Arc<Connection>| async move {

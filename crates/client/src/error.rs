@@ -44,9 +44,11 @@ pub enum Error {
         /// The same for people, with what to do.
         message: String,
     },
-    /// Final: these bytes will never get an entry. The receipt shows what got it instead.
+    /// Final: these bytes will never get an entry. The receipt shows what got the sequence instead, which may be a
+    /// [fence](epochal_protocol::Fenced) above it.
     #[error(
-        "the sequence went to another request, at position {}; if that is not the same payment, sign this one again under a new sequence",
+        "the sequence went to {}, at position {}; if that is not the same payment, sign this one again under a new sequence",
+        if matches!(.0.outcome(), epochal_protocol::Outcome::Fenced(_)) { "a fence" } else { "another request" },
         .0.entry.position
     )]
     SequenceTaken(Box<VerifiedReceipt>),

@@ -60,10 +60,10 @@ impl Run {
         self.proved.entries.len()
     }
 
-    /// The receipt of the entry at this index, which must be that of a request with this id.
+    /// The receipt of the entry at this index, which must be that of a request with this id, or of the fence that voided it.
     pub fn receipt(self: Arc<Self>, index: usize, id: RequestId) -> Result<VerifiedReceipt, Invalid> {
         let entry = self.proved.entries[index].clone();
-        if entry.request().is_none_or(|(request, _)| request.id() != id) {
+        if !entry.uses(id) {
             return Err(Invalid::Shape("the receipt is for another sequence"));
         }
         Ok(VerifiedReceipt { entry, retries: 0, run: self })

@@ -68,15 +68,15 @@ impl Drafter<'_> {
             }
         };
         let trace = match order.action {
-            _ if order.is_new => None,
             Action::Message { .. } => None,
             Action::Accept { hold } | Action::Reject { hold } => Some(Trace::Answer(kind, hold)),
-            Action::Pay { reference: None, .. } | Action::Hold { reference: None, .. } => {
+            Action::Pay { reference: None, .. } | Action::Hold { reference: None, .. } if !order.is_new => {
                 Some(Trace::Key(reference))
             }
             _ => Some(Trace::of_terms(kind, transfer)),
         };
-        let terms = Terms { fingerprint: fingerprint(order), kind, transfer, currency, trace };
+        let terms =
+            Terms { fingerprint: fingerprint(order), kind, transfer, currency, trace, is_new: order.is_new };
         if let Action::Return { payment, .. } = order.action
             && self.outbox.stored(self.place).await?.is_none()
         {

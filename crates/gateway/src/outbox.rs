@@ -4,7 +4,7 @@
 //! These rules prevent that:
 //!
 //! - An order is looked up, signed and stored under one lock, and a request is sent only once the store has it.
-//! - A stored request is replaced only when a receipt shows that another request got its sequence.
+//! - A stored request is replaced only when a receipt shows that another request got its sequence, or that a fence voided it.
 //! - Nothing is signed while the store may have forgotten an order, as [`Recovery`] tells.
 //!
 //! The sequences come from the store, in the same transaction, so a crash leaves no gap. Whichever gateway is up sends what is pending.
@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::{Client, SignError, Signer, SigningKey};
-use epochal_protocol::{Operation, PublicKey, Request, RequestId, Sender, Sequence, Signature, Time, codec};
+use epochal_protocol::{
+    Operation, Position, PublicKey, Request, RequestId, Sender, Sequence, Signature, Time, codec,
+};
 use futures_util::future::join_all;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -52,8 +54,8 @@ pub struct Draft {
 struct Placing {
     key: Key,
     draft: Draft,
-    /// The request that has lost its sequence.
-    lost: Option<Request>,
+    /// The request that has lost its sequence, and the position at which it did.
+    lost: Option<(Request, Position)>,
 }
 
 type Placed = Result<Signed, Error>;
@@ -124,7 +126,7 @@ impl Outbox {
                     Err(epochal_client::Error::CalledOff(void)) => State::CalledOff(logged(&void)),
                     Err(epochal_client::Error::SequenceTaken(taker)) => {
                         Box::pin(self.recovery.on_taken(&taker)).await?;
-                        signed = Box::pin(self.sign_again(key.clone(), signed)).await?;
+                        signed = Box::pin(self.sign_again(key.clone(), signed, taker.entry.position)).await?;
                         continue;
                     }
                     Err(error) => return Err(error.into()),
@@ -136,13 +138,13 @@ impl Outbox {
         Ok(signed)
     }
 
-    async fn sign_again(&self, key: Key, Signed { terms, request, .. }: Signed) -> Placed {
+    async fn sign_again(&self, key: Key, Signed { terms, request, .. }: Signed, at: Position) -> Placed {
         let operation = match request.details() {
             Some(details) => request.operation().with(*details),
             None => request.operation(),
         };
         let draft = Draft { terms, operation, deadline: request.deadline() };
-        self.enqueue(Placing { key, draft, lost: Some(request) }).await
+        self.enqueue(Placing { key, draft, lost: Some((request, at)) }).await
     }
 
     /// The orders that arrive during one commit share the next.
@@ -173,18 +175,19 @@ impl Outbox {
             let mut stored =
                 transaction.get_many(keys.iter().chain(&traces).chain([&counter]).cloned().collect()).await?;
             let first = count(stored.pop().flatten())?;
-            if self.recovery.is_complete(first) {
+            self.recovery.on_counter(first);
+            if self.recovery.allows(first..first + keys.len() as u64) {
                 break (transaction, stored, first);
             }
             // The other gateways must not wait while this one asks the ledger.
             drop(transaction);
-            self.recovery.catch_up().await?;
+            self.recovery.catch_up(keys.len() as u64).await?;
         };
         let mut strays = stored.split_off(keys.len()).into_iter();
 
         let (mut placed, mut unsigned, mut writes) = (HashMap::new(), Vec::new(), Writes::new());
         for (Placing { key, draft, lost }, stored) in placings.into_iter().zip(stored) {
-            let is_lost = |earlier: &Signed| lost.as_ref() == Some(&earlier.request);
+            let is_lost = |earlier: &Signed| lost.as_ref().is_some_and(|(lost, _)| *lost == earlier.request);
             let stray = draft.terms.trace.and_then(|_| strays.next().flatten());
             match stored.map(|bytes| codec::decode(&bytes).map_err(Error::from)) {
                 Some(earlier) if !earlier.as_ref().is_ok_and(is_lost) => {
@@ -193,8 +196,11 @@ impl Outbox {
                 // The same key may come several times in one group.
                 _ if writes.contains_key(&key) => {}
                 _ => {
-                    writes.extend(lost.map(|lost| (Table::Pending.at(lost.id().sequence.0), None)));
-                    let adopted = stray.map(|bytes| codec::decode::<Stray>(&bytes)?.adopt(draft.terms));
+                    writes
+                        .extend(lost.iter().map(|(lost, _)| (Table::Pending.at(lost.id().sequence.0), None)));
+                    let lost_at = lost.map(|(_, at)| at);
+                    let adopted =
+                        stray.and_then(|bytes| Stray::adopt(&bytes, draft.terms, lost_at).transpose());
                     writes.insert(key.clone(), adopted.iter().flatten().next().map(codec::encode));
                     match adopted {
                         Some(adopted) => _ = placed.insert(key, adopted),
@@ -211,7 +217,7 @@ impl Outbox {
         }
         writes.insert(counter, Some(codec::encode(&(first + count))));
         transaction.commit(writes).await?;
-        self.recovery.has_given_out(first + count);
+        self.recovery.on_counter(first + count);
         self.metrics.commits.inc();
         self.metrics.signed.inc_by(count);
         Ok(keys.iter().map(|key| placed[key].clone()).collect())
@@ -277,7 +283,9 @@ impl Outbox {
         let send = |(key, stored): (Key, Option<Value>)| async {
             self.settle(key, codec::decode(&stored.unwrap_or_default())?, SWEEP_TIMEOUT).await
         };
-        let sent = join_all(keys.into_iter().zip(stored).map(send)).await;
+        let sending = join_all(keys.into_iter().zip(stored).map(send));
+        // If the floor cannot be read, the order that finds no room says so.
+        let (sent, _) = tokio::join!(sending, self.recovery.follow_floor(next));
         sent.into_iter().try_fold(0, |count, sent| sent.map(|_| count + 1))
     }
 }

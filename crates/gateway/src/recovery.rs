@@ -1,21 +1,26 @@
 //! Learns from the ledger what a store has forgotten, so that one which is lost or goes back pays no key again.
 //!
-//! The store's counter passes a sequence in only two ways: a gateway signs under it, or this module has recorded the request that the
-//! ledger has there. Such a request is a *stray*. It may be a forgotten order or another signer's, and the ledger does not say which.
-//! So before an order is signed, the outbox looks for a stray with its [`Trace`].
+//! A forgotten request may still be on its way. So whenever the store may have gone back, a gateway commits a *fence* before it signs
+//! any order. No gateway signs a [`FENCE_STEP`] or more above a proved floor, and the fence is that far above the floor that it finds.
+//! Every earlier request then has its entry, or never will.
+//!
+//! The store's counter passes a sequence in only three ways: a gateway signs under it, a fence has voided it, or this module has recorded
+//! the request that the ledger has there. Such a request is a *stray*. It may be a forgotten order or another signer's, and the ledger
+//! does not say which. So before an order is signed, the outbox looks for a stray with its [`Trace`].
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::{Client, Signer, VerifiedReceipt};
+use epochal_protocol::limits::FENCE_STEP;
 use epochal_protocol::{
-    ClientId, Operation, PaymentId, Position, Refusal, Request, RequestId, Sender, Sequence, Transfer, codec,
+    Fenced, Operation, Outcome, PaymentId, Position, Refusal, Request, RequestId, Sender, Sequence, Transfer,
+    codec,
 };
 use futures_util::future::try_join_all;
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::error::Error;
 use crate::ledger::TIMEOUT;
@@ -26,9 +31,7 @@ use crate::store::keys::{Lock, Table, Writes, count};
 use crate::store::transactions::Store;
 
 /// The most receipts that are fetched at once, and recorded in one commit.
-const BATCH: u64 = 256;
-/// How long another signer gets to fill a gap before it is voided. This is a courtesy, on which no safety rests.
-const GRACE: Duration = Duration::from_secs(2);
+const BATCH: usize = 256;
 
 /// A request of the gateway's client that is in the log, and that this store did not sign.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -57,9 +60,17 @@ impl Stray {
     }
 
     /// Gives an order with its trace its outcome, if it is that order, or the same answer to a hold that has ended.
-    pub fn adopt(self, terms: Terms) -> Result<Signed, Error> {
-        let is_certain = match (terms.trace, self.state) {
-            (Some(Trace::Key(_)), _) => self.payment() == Some((terms.kind, terms.transfer)),
+    ///
+    /// The caller's word that an order is new holds only for strays before the order lost a sequence. A later one may be the
+    /// order itself, signed again and then forgotten.
+    pub fn adopt(stored: &[u8], terms: Terms, lost_at: Option<Position>) -> Result<Option<Signed>, Error> {
+        let stray: Self = codec::decode(stored)?;
+        let position = stray.state.logged().expect("a stray has an entry").position;
+        if terms.is_new && lost_at.is_none_or(|lost_at| position <= lost_at) {
+            return Ok(None);
+        }
+        let is_certain = match (terms.trace, stray.state) {
+            (Some(Trace::Key(_)), _) => stray.payment() == Some((terms.kind, terms.transfer)),
             (Some(Trace::Answer(..)), State::Done(_)) => true,
             (Some(Trace::Answer(..)), State::Refused(_, why)) => {
                 matches!(why, Refusal::HoldResolved | Refusal::HoldExpired)
@@ -67,11 +78,10 @@ impl Stray {
             _ => false,
         };
         if is_certain {
-            return Ok(Signed { terms, request: self.request, state: self.state });
+            return Ok(Some(Signed { terms, request: stray.request, state: stray.state }));
         }
-        let id =
-            PaymentId { position: self.state.logged().expect("a stray has an entry").position, index: 0 };
-        Err(Error::InDoubt(match self.state {
+        let id = PaymentId { position, index: 0 };
+        Err(Error::InDoubt(match stray.state {
             State::Refused(_, why) => format!("{id}, which the ledger refused ({why})"),
             _ => format!("{id}, which was carried out"),
         }))
@@ -84,10 +94,20 @@ pub struct Recovery {
     sender: Sender,
     signer: Arc<Signer>,
     metrics: Arc<Metrics>,
-    /// One above the highest sequence that this process knows to have been given out.
-    given_out: AtomicU64,
-    /// The store's incarnation when the ledger was last asked, or 0 if it must be asked.
-    checked: AtomicU64,
+    known: Mutex<Known>,
+}
+
+/// What this process knows. The store keeps none of it, since a backup would bring it back.
+#[derive(Default)]
+struct Known {
+    /// The store's incarnation when this process began its last fence, unless there has since been a sign that it went back.
+    fenced_in: Option<u64>,
+    /// One above the highest fence, which may be another gateway's. The counter must get there before anything is signed.
+    past_fence: u64,
+    /// The counter, as this process last read or wrote it under the lock.
+    counter: u64,
+    /// The highest floor that has been proved.
+    floor: u64,
 }
 
 impl Recovery {
@@ -98,51 +118,84 @@ impl Recovery {
         signer: Arc<Signer>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (given_out, checked) = Default::default();
-        Self { store, client, sender, signer, metrics, given_out, checked }
+        Self { store, client, sender, signer, metrics, known: Mutex::default() }
     }
 
-    fn is_checked(&self) -> bool {
-        self.checked.load(Relaxed) == self.store.incarnation()
+    /// Takes note of the counter, which never falls unless the store has gone back.
+    pub fn on_counter(&self, counter: u64) {
+        let mut known = self.known.lock();
+        if counter < std::mem::replace(&mut known.counter, counter) {
+            known.fenced_in = None;
+        }
     }
 
-    /// Whether a store with this counter knows of every request, as far as this process can tell.
-    pub fn is_complete(&self, counter: u64) -> bool {
-        self.is_checked() && counter >= self.given_out.load(Relaxed)
+    /// Whether orders may be signed under these sequences, which begin at the store's counter.
+    pub fn allows(&self, sequences: Range<u64>) -> bool {
+        let known = self.known.lock();
+        known.fenced_in == Some(self.store.incarnation())
+            && sequences.start >= known.past_fence
+            && sequences.end <= known.floor + FENCE_STEP
     }
 
-    pub fn has_given_out(&self, counter: u64) {
-        self.given_out.fetch_max(counter, Relaxed);
-    }
-
-    /// Records the request that got the sequence of a stored order. There may be more like it, so the ledger is asked again.
+    /// Takes note of what got the sequence of a stored order.
     pub async fn on_taken(&self, taker: &VerifiedReceipt) -> Result<(), Error> {
-        self.checked.store(0, Relaxed);
-        self.record(0..0, std::slice::from_ref(taker)).await
+        // If one fence called for another, two sites would never stop.
+        if let Outcome::Fenced(_) = taker.outcome() {
+            self.on_fence(taker);
+            return Ok(());
+        }
+        self.record(0..0, std::slice::from_ref(taker)).await?;
+        let mut known = self.known.lock();
+        if sequence_of(taker) >= known.past_fence {
+            known.fenced_in = None;
+        }
+        Ok(())
     }
 
-    /// Records every stray from the store's counter on. If time runs out, the next call goes on from there.
-    pub async fn catch_up(&self) -> Result<(), Error> {
+    fn on_fence(&self, fence: &VerifiedReceipt) {
+        let mut known = self.known.lock();
+        known.past_fence = known.past_fence.max(sequence_of(fence) + 1);
+        known.floor = known.floor.max(known.past_fence);
+    }
+
+    /// Reads the floor again once half of the room above it is used, so that no order need wait for that. Returns what room is left.
+    pub async fn follow_floor(&self, counter: u64) -> Result<u64, Error> {
+        if counter > self.known.lock().floor + FENCE_STEP / 2 {
+            self.read_floor().await?;
+        }
+        Ok((self.known.lock().floor + FENCE_STEP).saturating_sub(counter))
+    }
+
+    async fn read_floor(&self) -> Result<Sequence, Error> {
+        let floor = self.client.sequences(self.sender, TIMEOUT).await?.floor;
+        let mut known = self.known.lock();
+        known.floor = known.floor.max(floor.0);
+        Ok(floor)
+    }
+
+    /// Does what it takes for so many orders to be [allowed](Self::allows). If time runs out, the next call goes on from there.
+    pub async fn catch_up(&self, orders: u64) -> Result<(), Error> {
         let work = async {
-            if !self.is_checked() {
-                let incarnation = self.store.incarnation();
-                // An old proof would hide the latest strays.
-                self.client.feed(ClientId(0), Position(0)).ask_all().await;
-                self.has_given_out(self.client.sequences(self.sender, TIMEOUT).await?.next.0);
-                self.checked.store(incarnation, Relaxed);
+            let incarnation = Some(self.store.incarnation());
+            if self.known.lock().fenced_in != incarnation {
+                self.fence().await?;
+                self.known.lock().fenced_in = incarnation;
             }
             loop {
-                // In this order, since a store that has forgotten nothing has a sequence before anyone learns of it.
-                let goal = self.given_out.load(Relaxed);
+                // In this order, since a store that has forgotten nothing has each of its requests that ran before the fence.
+                let goal = self.known.lock().past_fence;
                 let counter = count(self.store.get(Table::NextSequence.key(&[])).await?)?;
-                if counter >= goal {
+                if counter < goal {
+                    self.read_strays(counter..goal).await?;
+                } else if self.follow_floor(counter).await? >= orders {
                     return Ok(());
+                } else {
+                    let floor = self.known.lock().floor;
+                    let why = format!(
+                        "{FENCE_STEP} orders have been signed since sequence {floor}, which has no entry"
+                    );
+                    return Err(Error::Unavailable(why));
                 }
-                tracing::warn!(left = goal - counter, "reading requests that this store did not sign");
-                let sequences = counter..goal.min(counter + BATCH);
-                let receipts =
-                    try_join_all(sequences.clone().map(|each| self.entry_of(Sequence(each)))).await?;
-                self.record(sequences, &receipts).await?;
             }
         };
         let late =
@@ -150,22 +203,66 @@ impl Recovery {
         timeout(2 * TIMEOUT, Box::pin(work)).await.unwrap_or_else(late)
     }
 
-    /// A gap is voided, since a forgotten request could otherwise fill it after its order was signed anew.
-    async fn entry_of(&self, sequence: Sequence) -> Result<VerifiedReceipt, Error> {
-        use epochal_client::Error::{CalledOff, SequenceTaken};
-        if let Some(receipt) =
-            self.client.receipt(RequestId { sender: self.sender, sequence }, TIMEOUT).await?
-        {
-            return Ok(receipt);
+    /// Commits a fence above all that any gateway has signed so far. Only a receipt for these very bytes shows that it is not an old one.
+    async fn fence(&self) -> Result<(), Error> {
+        let mut taken = Vec::new();
+        loop {
+            let floor = self.read_floor().await?;
+            let highest = Fenced::highest_over(floor).0;
+            // If another signer has used the highest, the one below brings the next within reach.
+            let free = [highest, highest - FENCE_STEP].into_iter().find(|each| !taken.contains(each));
+            let blocked =
+                || Error::Unavailable(format!("another signer has left a gap; void sequence {floor}"));
+            let sequence = free.ok_or_else(blocked)?;
+            // The floor that was read may be stale, so only the one that the fence found counts.
+            if let Some(receipt) = self.send_fence(Sequence(sequence)).await?
+                && matches!(receipt.outcome(), Outcome::Fenced(found) if found.floor.0 + FENCE_STEP <= sequence)
+            {
+                self.on_fence(&receipt);
+                return Ok(());
+            }
+            taken.push(sequence);
         }
-        sleep(GRACE).await;
+    }
+
+    /// Signs a new fence, and returns its receipt unless its sequence went to another request.
+    async fn send_fence(&self, sequence: Sequence) -> Result<Option<VerifiedReceipt>, Error> {
+        use epochal_client::Error::{CalledOff, SequenceTaken, Unknown};
+        let failed =
+            |why: String| Error::Unavailable(format!("the gateway must first commit a fence: {why}"));
         let signer = self.signer.clone();
-        let void =
-            tokio::task::spawn_blocking(move || signer.void(sequence)).await.expect("signing does not panic");
-        match self.client.submit(&void.map_err(|why| Error::Unavailable(why.to_string()))?, TIMEOUT).await {
-            Err(CalledOff(receipt) | SequenceTaken(receipt)) => Ok(*receipt),
-            sent => Ok(sent?),
+        let sign = move || signer.sign_under(sequence, &Operation::Fence, None);
+        let fence = tokio::task::spawn_blocking(sign).await.expect("signing does not panic");
+        match self.client.submit(&fence.map_err(|why| failed(why.to_string()))?, TIMEOUT).await {
+            Ok(receipt) => Ok(Some(receipt)),
+            Err(CalledOff(_) | SequenceTaken(_)) => Ok(None),
+            Err(Unknown { reason, .. }) => Err(failed(reason)),
+            Err(why) => Err(failed(why.to_string())),
         }
+    }
+
+    /// Records the first strays among these sequences, all of which are used or voided, and moves the counter past them.
+    async fn read_strays(&self, sequences: Range<u64>) -> Result<(), Error> {
+        let id = |sequence| RequestId { sender: self.sender, sequence: Sequence(sequence) };
+        let receipt = |sequence| async move {
+            let missing =
+                || Error::Unavailable(format!("no validator has given the entry of sequence {sequence}"));
+            self.client.receipt(id(sequence), TIMEOUT).await?.ok_or_else(missing)
+        };
+        let first = receipt(sequences.start).await?;
+        let mut rest = sequences.clone().skip(1).filter(|&each| !first.entry.fences(id(each)));
+        let (batch, end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(sequences.end));
+        let mut strays = try_join_all(batch.into_iter().map(receipt)).await?;
+        strays.insert(0, first);
+        strays.retain(|receipt| !matches!(receipt.outcome(), Outcome::Fenced(_)));
+        if !strays.is_empty() {
+            tracing::warn!(
+                from = sequences.start,
+                count = strays.len(),
+                "read requests that this store did not sign"
+            );
+        }
+        self.record(sequences.start..end, &strays).await
     }
 
     /// Stores these strays, and moves the counter to the end of `sequences` if it lies among them.
@@ -197,4 +294,8 @@ impl Recovery {
         self.metrics.strays.inc_by(receipts.len() as u64);
         Ok(())
     }
+}
+
+fn sequence_of(receipt: &VerifiedReceipt) -> u64 {
+    receipt.entry.request().expect("a sequence's entry is a request").0.id().sequence.0
 }

@@ -25,6 +25,8 @@ pub struct Terms {
     pub currency: Currency,
     /// How to recognise it in the log, unless it may be signed whatever is there.
     pub trace: Option<Trace>,
+    /// Whether its caller has said that it repeats nothing.
+    pub is_new: bool,
 }
 
 /// What an order leaves in the log, by which a repetition of it can be recognised.

@@ -5,7 +5,7 @@
 //! sequence.
 
 use epochal_protocol::state_tree::Record;
-use epochal_protocol::{MemberId, Operation, Request, Sender, Sequence, Time};
+use epochal_protocol::{Fenced, MemberId, Operation, Request, Sender, Sequence, Time};
 
 use crate::epoch::{evidence, history, roll_call};
 use crate::layout::Records;
@@ -18,8 +18,8 @@ use crate::state::Damage;
 /// Why a request got no entry. It took no position and used no sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Skip {
-    /// The sequence already has an entry. This is checked before the key, so that a client which resends a
-    /// request after its key was rotated is still directed to the original entry.
+    /// The sequence has an entry, or a fence voided it. This is checked before the key, so that a client which
+    /// resends a request after its key was rotated is still directed to the original entry.
     Used,
     /// The ledger has no such client, member or governor.
     UnknownSender,
@@ -43,6 +43,8 @@ pub enum Pass {
     /// A request with a sequence. It carries the address and content of the record that holds the sender's
     /// replay window.
     Sequenced(u64, Record),
+    /// The same for a fence, which borrows no ring.
+    Fence(u64, Record),
     /// A node's request that would change the state.
     Node,
     /// Evidence against a member.
@@ -84,6 +86,9 @@ pub fn judge(
         Err(Skip::WrongKey)
     } else if request.version() > registry.header.version {
         Err(Skip::LaterVersion)
+    } else if request.fences_at(now) {
+        let is_in_reach = id.sequence <= Fenced::highest_over(window.sequences().floor);
+        if is_in_reach { Ok(Pass::Fence(slot, record)) } else { Err(Skip::BeyondWindow) }
     } else if window.is_beyond(id.sequence) {
         Err(Skip::BeyondWindow)
     } else if window.needs_ring(id.sequence)

@@ -10,8 +10,8 @@ use epochal_protocol::log_tree::{Frontier, NewNodes};
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{Record, address_of};
 use epochal_protocol::{
-    ClientId, Content, Domain, Entry, Epoch, KeyRole, LedgerHead, Operation, Outcome, Position, Refusal,
-    Request, RequestId, Sender, Transfer,
+    ClientId, Content, Domain, Entry, Epoch, Fenced, KeyRole, LedgerHead, Operation, Outcome, Position,
+    Refusal, Request, RequestId, Sender, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict};
@@ -61,8 +61,13 @@ struct Admitted<'a> {
 
 /// What an admitted request does. An [`Operation`] is large, so the most common one does without.
 enum Action {
-    Transfers { client: ClientId, all_or_nothing: bool },
+    Transfers {
+        client: ClientId,
+        all_or_nothing: bool,
+    },
     Accusation(Box<evidence::Charge>),
+    /// A fence, which has done its work in using its sequence.
+    Fenced(Box<Fenced>),
     Other(Box<Operation>),
 }
 
@@ -192,6 +197,10 @@ impl<'a> Run<'a> {
             };
             if let Pass::Sequenced(slot, record) = pass {
                 spend(&mut self.context, request.id(), slot, record)?;
+            } else if let Pass::Fence(slot, record) = pass {
+                let action = Action::Fenced(fence(&mut self.context, request.id(), slot, record)?);
+                batch.admitted.push(Admitted { request, transfers: 0..0, action });
+                continue;
             }
             batch.push(request, pass);
             if batch.transfers.len() >= STRIDE || !matches!(request.id().sender, Sender::Client(_)) {
@@ -248,6 +257,7 @@ impl<'a> Run<'a> {
         let is_late = request.deadline().is_some_and(|deadline| self.context.time >= deadline);
         let verdict = match action {
             Action::Accusation(charge) => evidence::press(self.context.edit(), *charge),
+            Action::Fenced(found) => Ok(Outcome::Fenced(found)),
             _ if is_late => Err(Refusal::Late.into()),
             Action::Transfers { client, all_or_nothing } => {
                 accounts::transfer(&mut self.context, client, transfers, all_or_nothing)
@@ -352,6 +362,25 @@ fn spend(context: &mut ExecutionContext, id: RequestId, slot: u64, mut record: R
     }
     window.write(&mut record);
     context.state.put(slot, record)
+}
+
+/// As [`spend`], for a fence, which may return a ring and never borrows one.
+#[cold]
+fn fence(
+    context: &mut ExecutionContext,
+    id: RequestId,
+    slot: u64,
+    mut record: Record,
+) -> Result<Box<Fenced>, Damage> {
+    let mut window = ReplayWindow::read(&record);
+    let (had_ring, registry) = (window.has_ring(), Arc::make_mut(&mut context.registry));
+    let found = window.fence(id.sequence, context.state, &mut registry.header.spare_rings)?;
+    if had_ring && !window.has_ring() {
+        registry[clients::Client::read(&record).member].usage.windows -= 1;
+    }
+    window.write(&mut record);
+    context.state.put(slot, record)?;
+    Ok(Box::new(found))
 }
 
 /// Dispatches an eligible request to the rules of its operation. `position` is that of its entry.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, Epoch, Hash, Hold, HoldId, Position, Request, Seat, Time};
+use crate::{Domain, Epoch, Fenced, Hash, Hold, HoldId, Position, Request, RequestId, Seat, Time};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -55,6 +55,18 @@ impl Entry {
         Domain::ENTRY.digest(self)
     }
 
+    /// Whether it is a fence that voided this id, under which no request has or ever will have an entry.
+    pub fn fences(&self, id: RequestId) -> bool {
+        let Some((fence, Outcome::Fenced(found))) = self.request() else { return false };
+        fence.id().sender == id.sender && id.sequence < fence.id().sequence && found.was_unused(id.sequence)
+    }
+
+    /// Whether it used up this id, as the request with that id or as a fence.
+    #[inline]
+    pub fn uses(&self, id: RequestId) -> bool {
+        self.request().is_some_and(|(request, _)| request.id() == id) || self.fences(id)
+    }
+
     /// The request and its outcome, or `None` if the ledger made this entry itself.
     pub fn request(&self) -> Option<(&Request, &Outcome)> {
         match &self.content {
@@ -99,6 +111,8 @@ pub enum Outcome {
     /// The payment is not proved yet, because the log had outgrown the proof. The ledger now keeps a hash that any proof
     /// from this entry on reaches, so fetch a new one and send that.
     Pinned,
+    /// The fence voided every sequence below its own that was unused.
+    Fenced(Box<Fenced>),
 }
 
 impl Outcome {

@@ -32,6 +32,10 @@ pub const MAX_ADDRESS_BYTES: usize = 96;
 pub const MAX_NAME_BYTES: usize = 64;
 /// How far above its lowest unused sequence a sender may go: five seconds at 100,000 a second.
 pub const SEQUENCE_WINDOW: u64 = 1 << 19;
+/// A fence's sequence is a multiple of this, and less than twice this above the floor. That keeps its outcome to about 48 KiB.
+pub const FENCE_STEP: u64 = 1 << 17;
+/// Every fence's sequence is below this, so that no number of fences brings a floor near overflow.
+pub const FENCES_END: u64 = 1 << 52;
 /// The most currencies that a ledger can know.
 pub const MAX_CURRENCIES: usize = 256;
 /// The most decimals that a currency can have.

@@ -380,6 +380,8 @@ pub enum Operation {
         /// From 1 to [`limits::MAX_NETTED`] payments.
         payments: Vec<QueuedPayment>,
     },
+    /// Voids every unused sequence below its own, which must be a multiple of [`limits::FENCE_STEP`].
+    Fence,
 }
 
 /// The number of [`Operation::Detailed`].
@@ -438,6 +440,7 @@ impl Operation {
             | Queue { .. }
             | Unqueue { .. }
             | SettleNet { .. }
+            | Fence
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. } | Motion::SetSpareStake { .. }) => 2,
             _ => 1,
         }
@@ -463,6 +466,7 @@ impl Operation {
             | Queue { .. }
             | Unqueue { .. }
             | SettleNet { .. }
+            | Fence
             | CloseAccount { .. } => matches!(sender, Sender::Client(_)),
             Approve(_) => matches!(sender, Sender::Governor(_)),
             Answer { .. }

@@ -51,6 +51,10 @@ const SIGNATURE: usize = size_of::<Signature>();
 const DEADLINE: usize = size_of::<Time>();
 const NONCE: usize = 8;
 
+fn suits_a_fence(sequence: Sequence) -> bool {
+    sequence.0.is_multiple_of(limits::FENCE_STEP) && sequence.0 < limits::FENCES_END
+}
+
 impl Request {
     /// Signs a request. Fails if no ledger could ever accept the operation from this sender.
     pub fn sign(
@@ -128,6 +132,9 @@ impl Request {
         }
         if matches!(id.sender, Sender::Node(_)) && (id.sequence != Sequence(0) || has_deadline) {
             return Err(Malformed("a node's requests have sequence 0, and no deadline".into()));
+        }
+        if matches!(operation, Operation::Fence) && !suits_a_fence(id.sequence) {
+            return Err(Malformed("a fence's sequence is a multiple of 2^17, below 2^52".into()));
         }
         let costly = matches!(operation, Operation::Answer { .. } | Operation::Accuse(_));
         let transfer_count = match operation.bare() {
@@ -223,6 +230,14 @@ impl Request {
         body[body.len() - usize::from(self.trailer_len)..]
             .first_chunk()
             .map(|time| Time(u64::from_le_bytes(*time)))
+    }
+
+    /// Whether it is a fence that would be carried out at this time, and not refused as late.
+    #[inline]
+    pub fn fences_at(&self, time: Time) -> bool {
+        suits_a_fence(self.id.sequence)
+            && self.deadline().is_none_or(|deadline| time < deadline)
+            && self.operation() == Operation::Fence
     }
 
     /// The first protocol version under which it can get an entry.

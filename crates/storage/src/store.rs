@@ -16,7 +16,8 @@ use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
 use epochal_ledger::{Genesis, HistoryPolicy, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Account, Block, CertifiedCheckpoint, Checkpoint, CommitProof, Hash, Position, QuorumSignature,
+    Account, Block, CertifiedCheckpoint, Checkpoint, CommitProof, Fenced, Hash, Position, QuorumSignature,
+    Receipt, RequestId,
 };
 use parking_lot::Mutex;
 
@@ -441,7 +442,7 @@ impl Store {
         for task in tasks {
             report(match task {
                 Task::FindReceipt { requester, id, commit_proof } => {
-                    receipts.push(((requester, id, commit_proof.clone()), id, commit_proof));
+                    receipts.push((requester, id, commit_proof));
                     continue;
                 }
                 Task::ProveEach { requester, positions, commit_proof } => {
@@ -474,15 +475,36 @@ impl Store {
                 _ => return Err(WRONG_LANE),
             });
         }
-        let mut unfound = Vec::new();
-        reader.receipts(receipts, |(requester, id, commit_proof), receipt| match receipt {
-            Some(_) => report(TaskResult::Receipt { requester, receipt }),
-            None => unfound.push((requester, id, commit_proof)),
-        })?;
-        for (requester, id, commit_proof) in unfound {
+        self.find_receipts(&mut reader, receipts, |requester, receipt| {
+            report(TaskResult::Receipt { requester, receipt })
+        })
+    }
+
+    /// Seeks the entry that used each id: under the id itself, then under those of the fences that could have voided it. The
+    /// public archives are slow, so they come last.
+    fn find_receipts<R>(
+        &self,
+        reader: &mut Reader,
+        mut unfound: Vec<(R, RequestId, CommitProof)>,
+        mut answer: impl FnMut(R, Option<Receipt>),
+    ) -> Result<()> {
+        let places = |id| std::iter::once(id).chain(Fenced::candidates(id));
+        for nth in 0..3 {
+            let wanted = unfound.drain(..).map(|(requester, id, proof)| {
+                ((requester, id, proof.clone()), places(id).nth(nth).unwrap_or(id), proof)
+            });
+            reader.receipts(wanted.collect(), |(requester, id, proof), receipt| match receipt {
+                Some(receipt) if receipt.entry.uses(id) => answer(requester, Some(receipt)),
+                _ => unfound.push((requester, id, proof)),
+            })?;
+        }
+        for (requester, id, proof) in unfound {
             let archived = self.public.lock().policy.archived();
-            let receipt = public::find_receipt(&self.dir, &mut reader, archived, id, commit_proof)?;
-            report(TaskResult::Receipt { requester, receipt });
+            let find =
+                |place| public::find_receipt(&self.dir, reader, archived, place, proof.clone()).transpose();
+            let receipt =
+                places(id).filter_map(find).find(|found| found.as_ref().map_or(true, |it| it.entry.uses(id)));
+            answer(requester, receipt.transpose()?);
         }
         Ok(())
     }

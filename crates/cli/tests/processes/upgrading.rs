@@ -12,6 +12,7 @@ use epochal_storage::{FsDisk, Store};
 
 use crate::cluster::Cluster;
 use crate::command::until;
+use crate::gateway::harness::{Gateway, payment, token_of};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/first-release.tar.xz");
 const NODES: usize = 4;
@@ -127,9 +128,15 @@ fn a_network_of_the_first_release_gains_protocol_2_when_its_governors_allow_it()
     cluster.fails(message, 4, "a later protocol version");
     let pay = |cluster: &Cluster| cluster.json("transfer --from 0 --to 1 --amount 0.05")["position"].take();
     cluster.succeeds(&format!("return {}", pay(&cluster)));
+    fs::write(cluster.path().join("token"), token_of("bank")).unwrap();
+    let settings = "store = 'store'\n[[callers]]\nname = 'bank'\ntoken_file = 'token'\nclients = [0]";
+    let gateway = Gateway::new(cluster.path(), "epochal.toml", settings);
+    let order = |status| gateway.api().post(status, "/v1/payments", "key", &payment("0", "1", "0.01"));
+    assert!(order(503).to_string().contains("a later protocol version"));
 
     cluster.resolve("allow-version 2");
     cluster.close_epoch();
+    order(200);
     cluster.succeeds(message);
     cluster.succeeds(&format!("return {} --reason DUPL", pay(&cluster)));
     assert_eq!(cluster.json("receipt verify receipts/1.json")["epoch"], 1);

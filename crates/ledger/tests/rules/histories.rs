@@ -143,8 +143,11 @@ fn random_later_request(net: &mut Net, rng: &mut SeededRng) -> Option<Request> {
             )
         }
     };
-    let sequence = net.ledger.sequences(sender).unwrap()?.floor.0 + below(3);
-    Some(signed(&key(sender), sender, sequence, &operation))
+    let floor = net.ledger.sequences(sender).unwrap()?.floor;
+    Some(match (operation, below(3)) {
+        (Message { .. }, 0) => signed(&key(sender), sender, Fenced::highest_over(floor).0, &Fence),
+        (operation, above) => signed(&key(sender), sender, floor.0 + above, &operation),
+    })
 }
 
 /// Every other seed has the newest protocol version, and the rest have the first.

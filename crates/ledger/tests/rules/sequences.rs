@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use epochal_ledger::{Sequences, Skip};
-use epochal_protocol::limits::SEQUENCE_WINDOW;
+use epochal_protocol::limits::{FENCE_STEP, FENCES_END, SEQUENCE_WINDOW};
 use epochal_protocol::*;
 use proptest::prelude::*;
 
@@ -114,5 +114,81 @@ fn spare_rings_keep_nothing_of_the_list_that_linked_them() {
         let both = |sequence| [void(client(id), sequence), void(client(id + 1), sequence)];
         net.block(&both(300));
         assert!(net.block(&(0..300).rev().flat_map(both).collect::<Vec<_>>()).skipped.is_empty());
+    }
+}
+
+fn fence(sequence: u64) -> Request {
+    signed(&key(client(0)), client(0), sequence, &Operation::Fence)
+}
+
+#[test]
+fn a_fence_stops_what_follows_it_in_its_block_and_brings_the_next_window_within_reach() {
+    let mut net = Net::newest();
+    let pay = |sequence| signed(&key(client(0)), client(0), sequence, &pay(0, 1, 1));
+    let far = SEQUENCE_WINDOW + 9;
+    let execution =
+        net.block(&[pay(65), pay(far), fence(2 * FENCE_STEP), fence(FENCE_STEP), pay(2), pay(far)]);
+    assert_eq!(execution.skipped, [(1, Skip::BeyondWindow), (2, Skip::BeyondWindow), (4, Skip::Used)]);
+    let found = Fenced { floor: Sequence(0), used: vec![(1, 2)] };
+    assert_eq!(execution.entries[1].request().unwrap().1, &Outcome::Fenced(found.into()));
+    assert_eq!(net.balance(1), BALANCE + 2);
+}
+
+#[test]
+fn a_fence_that_is_late_or_out_of_step_or_under_version_1_voids_nothing() {
+    let (mut net, signer) = (Net::newest(), key(client(0)));
+    let sign = |sequence, deadline| {
+        let id = RequestId { sender: client(0), sequence: Sequence(sequence) };
+        Request::sign_until(NetworkId::ZERO, &signer, id, &Operation::Fence, deadline)
+    };
+    assert!(sign(FENCE_STEP + 1, None).is_err() && sign(FENCES_END, None).is_err());
+    assert_eq!(net.submit(sign(FENCE_STEP, Some(net.now)).unwrap()), Ok(Outcome::Refused(Refusal::Late)));
+    assert_eq!(net.submit(void(client(0), 0)), Ok(Outcome::Done));
+    assert_eq!(Net::new(&[10]).submit(fence(FENCE_STEP)), Err(Skip::LaterVersion));
+}
+
+#[test]
+fn the_largest_outcome_of_a_fence_is_as_large_as_a_request_and_its_ring_is_handed_on_clean() {
+    let mut net = Net::newest();
+    net.block(&Vec::from_iter((0..2 * FENCE_STEP).step_by(64).map(|sequence| void(client(0), sequence))));
+    let outcome = net.submit(fence(2 * FENCE_STEP)).unwrap();
+    assert_eq!(codec::encode(&outcome).len(), limits::MAX_REQUEST_BYTES + 1);
+    assert_eq!(net.member(0).usage.windows, 0);
+    let backwards = Vec::from_iter((0..700).rev().map(|sequence| void(client(1), sequence)));
+    assert!(net.block(&backwards).skipped.is_empty());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn a_fence_voids_just_the_unused_sequences_below_it_and_says_which(
+        rounds in prop::collection::vec((prop::collection::vec((0..3usize, distance(), any::<bool>()), 0..40), 0..2u64), 1..8)
+    ) {
+        let (mut net, mut used, mut floor) = (Net::newest(), BTreeSet::new(), 0u64);
+        let id = |sequence| RequestId { sender: client(0), sequence: Sequence(sequence) };
+        for (sends, steps) in rounds {
+            let (start, step) = (floor, floor.next_multiple_of(FENCE_STEP));
+            let at = step + steps * FENCE_STEP;
+            for (base, distance, is_below) in sends {
+                let base = [start, step, step + FENCE_STEP][base];
+                let sequence = if is_below { base.saturating_sub(distance) } else { base + distance };
+                if sequence != at && net.submit(void(client(0), sequence)).is_ok() {
+                    prop_assert!(sequence >= start && used.insert(sequence));
+                }
+            }
+            let entry = net.block(&[fence(at)]).entries.pop();
+            prop_assert_eq!(entry.is_some(), used.insert(at));
+            let Some(entry) = entry else { break };
+            floor = (at..).find(|sequence| !used.contains(sequence)).unwrap();
+            let next = Sequence(used.last().unwrap() + 1);
+            prop_assert_eq!(net.ledger.sequences(client(0)).unwrap(), Some(Sequences { floor: Sequence(floor), next }));
+            for sequence in used.iter().flat_map(|&used| used.saturating_sub(2)..used + 3) {
+                let is_voided = (start..at).contains(&sequence) && !used.contains(&sequence);
+                prop_assert_eq!(entry.fences(id(sequence)), is_voided);
+                prop_assert!(!is_voided || Fenced::candidates(id(sequence)).any(|each| each == id(at)));
+                prop_assert_eq!(net.ledger.is_used(id(sequence)).unwrap(), sequence < at || used.contains(&sequence));
+            }
+        }
     }
 }

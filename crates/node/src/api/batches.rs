@@ -185,6 +185,10 @@ pub struct Receipts {
 impl Receipts {
     fn add(&mut self, tag: u64, Receipt { entry, proof, commit_proof }: Receipt) {
         self.bytes += ITEM_BYTES + entry.request().map_or(0, |(request, _)| request.bytes().len());
+        // Only a fence's outcome can be much larger than its request.
+        if let Some((_, epochal_protocol::Outcome::Fenced(found))) = entry.request() {
+            self.bytes += size_of_val(&*found.used);
+        }
         if self.groups.last().is_none_or(|(last, ..)| *last != commit_proof) {
             self.groups.push((commit_proof, Vec::new(), Vec::new()));
         }

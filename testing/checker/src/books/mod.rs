@@ -5,6 +5,7 @@
 //! holds and stake that add up to the supply.
 
 mod epochs;
+mod fences;
 mod holds;
 mod keys;
 mod mandates;
@@ -26,6 +27,7 @@ use epochal_protocol::{
 use crate::members::Members;
 use crate::{Accounts, Terms};
 use epochs::Epochs;
+use fences::Fences;
 use holds::Holds;
 use keys::Keys;
 use mandates::Mandates;
@@ -40,6 +42,7 @@ use timetable::Timetable;
 pub struct Books {
     state: State,
     holds: Holds,
+    fences: Fences,
     timetable: Timetable,
     members: Members,
     keys: Keys,
@@ -79,6 +82,7 @@ impl Books {
                 now: genesis.ledger_head.time,
             },
             holds: Holds::default(),
+            fences: Fences::default(),
             readers: Readers::default(),
             queue: Queue::default(),
             returns: Returns::new(genesis.next_version),
@@ -137,6 +141,7 @@ impl Books {
                     .then_some(())
                     .ok_or_else(|| format!("{request:?}: log {logged:?}, replay {due:?}"))
                     .and(is_signed)
+                    .and(self.fences.follow(request.id(), &due))
             }
             Content::Expired(hold) => self.expire(hold),
             Content::RollCall
@@ -248,6 +253,7 @@ impl Books {
                     }
                     Err(refused) => refused,
                 },
+                Operation::Fence => self.fences.outcome(entry.request().expect("it is a request").0.id()),
                 Operation::Message { from, to, .. } => payments.message(client, from, to)?,
                 _ => Outcome::Done,
             },

@@ -100,3 +100,28 @@ fn a_payment_that_is_late_or_frozen_and_money_from_no_issuer_are_named() {
         assert_eq!(with_outcome(index, Outcome::Done), Some(index));
     }
 }
+
+#[test]
+fn a_fence_that_hides_a_used_sequence_and_an_entry_behind_a_fence_are_named() {
+    let history = history(Vec::new());
+    let verdicts = |used: Vec<(u32, u64)>, last| {
+        let mut books = Books::open(terms(), &history.opening, &history.genesis);
+        let found = Outcome::Fenced(Box::new(Fenced { floor: Sequence(0), used }));
+        let log = [
+            (65, Operation::Void, Outcome::Done),
+            (limits::FENCE_STEP, Operation::Fence, found),
+            (last, Operation::Void, Outcome::Done),
+        ];
+        log.map(|(sequence, operation, outcome)| {
+            let id = RequestId { sender: Sender::Client(ClientId(0)), sequence: Sequence(sequence) };
+            let request =
+                Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[0; 32]), id, &operation).unwrap();
+            let content = Content::Request { request, outcome };
+            books
+                .apply(&Entry { position: Position(1), epoch: Epoch(1), time: Time(SECOND), content })
+                .is_ok()
+        })
+    };
+    assert_eq!(verdicts(vec![(1, 2)], limits::FENCE_STEP + 1), [true; 3]);
+    assert_eq!(verdicts(vec![], 5), [true, false, false]);
+}

@@ -79,24 +79,13 @@ impl Banks {
 
     /// The same with these settings, which name the store and may add callers.
     pub fn gateway_with(&self, bank: usize, settings: &str) -> Gateway {
-        let (host, caller) = (own_address(), self.caller("bank", &format!("clients = [{bank}]")));
-        let config = format!(
-            "listen = '{host}:17600'\nadmin_listen = '{host}:17601'\n\
-             decryption_keys = ['localnet/encryption-{bank}.key']\n{settings}\n{caller}"
-        );
-        self.write(&format!("{host}.toml"), &config);
-        let mut gateway = Gateway {
-            folder: self.path().into(),
-            line: format!("gateway --config {host}.toml --profile bank-{bank}.toml --stop-with-stdin"),
-            host: host.to_string(),
-            process: None,
-        };
-        gateway.start();
-        gateway
+        let caller = self.caller("bank", &format!("clients = [{bank}]"));
+        let settings = format!("decryption_keys = ['localnet/encryption-{bank}.key']\n{settings}\n{caller}");
+        Gateway::new(self.path(), &format!("bank-{bank}.toml"), &settings)
     }
 }
 
-fn token_of(caller: &str) -> String {
+pub fn token_of(caller: &str) -> String {
     format!("the-secret-token-of-{caller}")
 }
 
@@ -109,6 +98,17 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Starts one on an address of its own.
+    pub fn new(folder: &Path, profile: &str, settings: &str) -> Self {
+        let host = own_address();
+        let config = format!("listen = '{host}:17600'\nadmin_listen = '{host}:17601'\n{settings}");
+        fs::write(folder.join(format!("{host}.toml")), config).unwrap();
+        let line = format!("gateway --config {host}.toml --profile {profile} --stop-with-stdin");
+        let mut gateway = Self { folder: folder.into(), line, host: host.to_string(), process: None };
+        gateway.start();
+        gateway
+    }
+
     /// Returns once it listens.
     pub fn start(&mut self) {
         let path = self.folder.join(format!("{}.log", self.host));

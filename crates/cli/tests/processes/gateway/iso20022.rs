@@ -82,8 +82,10 @@ fn sign_as_payee(banks: &Banks, operation: &Operation) {
     let key = SecretKey::from_seed(&hex::decode(read("client-1.key").trim()).unwrap().try_into().unwrap());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let network = Network::discover(digest, &endpoints).await.unwrap();
-        let signer = Signer::new(network.id(), key, Sender::Client(ClientId(1)), Sequence(1000));
-        let client = Client::new(network, endpoints, Options::default());
+        let (client, sender) =
+            (Client::new(network, endpoints, Options::default()), Sender::Client(ClientId(1)));
+        let next = client.sequences(sender, DEADLINE).await.unwrap().next;
+        let signer = Signer::new(client.network().id(), key, sender, Sequence(next.0 + 1000));
         assert!(client.submit(&signer.sign(operation).unwrap(), DEADLINE).await.unwrap().is_done());
     });
 }

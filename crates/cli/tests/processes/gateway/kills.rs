@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use epochal_protocol::limits::FENCE_STEP;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -69,7 +70,7 @@ impl Load {
         until("payments go on", || paid() >= goal);
     }
 
-    /// The ledger has each key once and nothing else, the sequences have no gap, and each gateway's stream is the statement.
+    /// The ledger has each key once and nothing else, only a fence skips sequences, and each gateway's stream is the statement.
     fn reconcile(self, banks: &Banks, apis: &[Api]) {
         let answers = self.answers.into_inner().unwrap();
         let statement = apis[0].get(200, "/v1/accounts/2/statement");
@@ -79,7 +80,9 @@ impl Load {
         assert_eq!(banks.balance(10), 1_000_000 + answers.keys().copied().map(cents).sum::<u64>());
         let sequences =
             BTreeSet::from_iter(answers.values().map(|answer| answer["sequence"].as_u64().unwrap()));
-        assert_eq!(sequences.last().unwrap() - sequences.first().unwrap() + 1, answers.len() as u64);
+        for (earlier, later) in sequences.iter().zip(sequences.iter().skip(1)) {
+            assert!(*later == earlier + 1 || later % FENCE_STEP == 1, "a gap follows {earlier}");
+        }
         for api in apis {
             let events = api.events();
             assert_eq!(

@@ -3,7 +3,7 @@
 mod callers;
 mod events;
 mod guide;
-mod harness;
+pub mod harness;
 mod iso20022;
 mod kills;
 mod orders;

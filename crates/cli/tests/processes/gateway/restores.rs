@@ -3,11 +3,12 @@
 use std::fs;
 
 use epochal_iso20022::samples::{pacs008, transfer, uetr};
+use epochal_protocol::limits::FENCE_STEP;
 use serde_json::{Value, json};
 
 use super::harness::{BICS, Banks, payment, text, with};
 use super::postgres::Postgres;
-use crate::command::{self, eventually, succeeds};
+use crate::command::{self, eventually, succeeds, until};
 use crate::shell;
 
 fn run(banks: &Banks, script: &str) {
@@ -103,7 +104,8 @@ fn paid_with_a_late_request(is_overtaken: bool) -> u64 {
     }
     let body = with(payment("2", "10", "1.00"), json!({ "reference": uetr(1) }));
     banks.gateway(0).api().post(200, "/v1/payments", "repeated", &body);
-    command::run(banks.path(), "submit late.json");
+    let late = command::run(banks.path(), "submit late.json");
+    assert!(late.2.contains("the sequence went to a fence"), "{late:?}");
     banks.balance(10) - 1_000_000
 }
 
@@ -113,9 +115,40 @@ fn a_forgotten_request_that_a_later_one_overtook_cannot_settle_beside_its_repeti
 }
 
 #[test]
-#[epochal_known_bug::known_bug("G30", fails_with = "it was paid twice")]
 fn a_forgotten_request_of_which_the_ledger_shows_no_sign_cannot_settle_beside_its_repetition() {
     assert_eq!(paid_with_a_late_request(false), 100, "it was paid twice");
+}
+
+#[test]
+fn a_repetition_waits_out_a_halt_and_the_farthest_request_that_a_lost_store_could_sign_never_settles() {
+    let banks = Banks::start();
+    let mut gateway = banks.gateway(0);
+    let (api, body) = (gateway.api(), with(payment("2", "10", "1.00"), json!({ "reference": uetr(1) })));
+    let first = api.post(200, "/v1/payments", "first", &payment("4", "5", "1.00"));
+    let late = first["sequence"].as_u64().unwrap() + FENCE_STEP;
+    let pay = format!("transfer --from 2 --to 10 --amount 1.00 --reference {}", uetr(1));
+    succeeds(banks.path(), &format!("{pay} --sequence {late} --sign-to late.json"));
+    gateway.kill();
+    run(&banks, "rm -r store-0");
+    gateway.start();
+    api.get(200, "/v1/accounts/2");
+    let banks = banks.while_down(|| _ = api.post(503, "/v1/payments", "repeated", &body));
+    let is_paid = || api.try_post("/v1/payments", "repeated", &body).is_ok_and(|(status, _)| status == 200);
+    until("it is paid", is_paid);
+    command::run(banks.path(), "submit late.json");
+    assert_eq!(banks.balance(10), 1_000_100);
+}
+
+#[test]
+fn a_gateway_fences_past_a_sequence_that_the_command_took_and_the_commands_waiting_key_pays_once() {
+    let banks = Banks::start();
+    let pay = "transfer --from 2 --to 10 --amount 1.00 --idempotency-key waiting";
+    succeeds(banks.path(), &format!("{pay} --sign-to waiting.json"));
+    succeeds(banks.path(), &format!("void client:0 {} --key localnet/client.key", 2 * FENCE_STEP));
+    let paid = banks.gateway(0).api().post(200, "/v1/payments", "key", &payment("4", "5", "1.00"));
+    assert_eq!(paid["sequence"], 3 * FENCE_STEP + 1);
+    (0..2).for_each(|_| _ = succeeds(banks.path(), pay));
+    assert_eq!(banks.balance(10), 1_000_100);
 }
 
 #[test]
