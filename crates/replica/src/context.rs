@@ -13,6 +13,8 @@ use crate::{SiteName, Tuning};
 
 /// A message to many peers is not repeated sooner than this for each of them.
 pub(crate) const REPEAT_PER_COPY: Duration = Duration::from_millis(8);
+/// How often a message of the handover is repeated while it has had no effect.
+pub(crate) const RESEND_PERIOD: Duration = Duration::from_millis(500);
 
 /// Who this node is, what time it is, and which committee sits.
 pub(crate) struct Context {

@@ -38,6 +38,7 @@ mod tuning;
 mod bottleneck;
 mod context;
 mod outbox;
+mod quantile;
 mod replica;
 #[cfg(test)]
 mod testing;

@@ -1,6 +1,7 @@
 //! The bounds on a replica's queues and messages. State sync has its own, in `sync/state/limits.rs`.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use epochal_protocol::Entry;
 pub(crate) use epochal_protocol::limits::WINDOW;
@@ -87,4 +88,9 @@ pub(crate) const REPLAY_WINDOW: u64 = 32 << 10;
 pub(crate) fn bytes_of(entries: &[Entry]) -> usize {
     let requests = entries.iter().filter_map(Entry::request).map(|(request, _)| request.bytes().len());
     size_of_val(entries) + requests.sum::<usize>()
+}
+
+/// A fraction of a duration, for a constant whose reason is another constant.
+pub(crate) const fn fraction(whole: Duration, parts: u32, of: u32) -> Duration {
+    whole.saturating_mul(parts).checked_div(of).expect("no fraction is of zero parts")
 }

@@ -30,10 +30,11 @@ use crate::cosigner_link::CosignerLink;
 use crate::epoch::{Laggards, Lagging, Reconfiguration, Standing};
 use crate::execution::{ExecutorHandle, Fatal};
 use crate::lanes::Lanes;
+use crate::limits::fraction;
 use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
-use crate::peers::{Budgets, Participation, Peers, Prober, StandIns};
+use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, StandIns};
 use crate::queries::{Balances, GateKeeper, Inquiry, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
@@ -44,7 +45,7 @@ use crate::{
 };
 
 /// A replica is woken more often than this, for its pings if for nothing else.
-const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+const LONGEST_SLEEP: Duration = fraction(PING_PERIOD, 5, 4);
 /// After a pause or a leap of its clock of this length, a node may be a resumed snapshot, and challenges the committee again.
 const LONG_ABSENCE: Duration = Duration::from_secs(30);
 

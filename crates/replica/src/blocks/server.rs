@@ -12,17 +12,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
 
 use epochal_consensus::{BlockTree, Safety};
-use epochal_flow::{FairQueue, RateLimiter};
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::{BlockRef, PublicKey, Qc, Time};
 
 use super::pending::PendingBlocks;
 use crate::context::Context;
-use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
+use crate::peers::serving_queue::{ServingQueue, Turn};
+use crate::peers::{Flow, FlowKey};
 use crate::{Message, limits};
 
-/// What a member of mean weight may be sent in each round of the queue.
-const QUANTUM_BYTES: u32 = 64 << 10;
 /// What each message of a reply is charged beside its length, since even a small one takes time.
 const OVERHEAD_BYTES: usize = 4 << 10;
 /// The payloads in the largest reply.
@@ -104,8 +102,7 @@ struct Served {
 /// The requests that wait, and the rate at which they are answered.
 #[derive(Debug)]
 pub(crate) struct BlockServer {
-    waiting: FairQueue<FlowKey, (PublicKey, BlockRequest)>,
-    limiter: RateLimiter,
+    queue: ServingQueue<(PublicKey, BlockRequest)>,
     seats: BTreeMap<PublicKey, Served>,
     /// The seats that wait for blocks, and those of them that have done so since before this period. It ends when each of those
     /// members has been answered. Any of its keys counts, or a seat could hide behind its observers and prolong the period for ever.
@@ -120,8 +117,7 @@ pub(crate) struct BlockServer {
 impl Default for BlockServer {
     fn default() -> Self {
         Self {
-            waiting: FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::WAITING_PEER_REQUESTS),
-            limiter: RateLimiter::new(limits::SERVED_BLOCKS_MIB_PER_SECOND),
+            queue: ServingQueue::new(limits::SERVED_BLOCKS_MIB_PER_SECOND, limits::WAITING_PEER_REQUESTS),
             seats: BTreeMap::new(),
             asking: BTreeMap::new(),
             asking_earlier: BTreeMap::new(),
@@ -176,10 +172,9 @@ impl BlockServer {
 
     /// Queues a request, in place of the peer's earlier one of the same kind.
     pub fn ask(&mut self, flow: Flow, peer: PublicKey, request: BlockRequest) {
-        let kind = discriminant(&request);
-        self.waiting
-            .remove(flow.key, |(requester, earlier)| *requester == peer && discriminant(earlier) == kind);
-        for (dropped, request) in self.waiting.push(flow, (peer, request), 1) {
+        let (kind, [waiting]) = (discriminant(&request), &mut self.queue.waiting);
+        waiting.remove(flow.key, |(requester, earlier)| *requester == peer && discriminant(earlier) == kind);
+        for (dropped, request) in waiting.push(flow, (peer, request), 1) {
             self.on_left_queue(None, dropped, request);
         }
     }
@@ -191,9 +186,7 @@ impl BlockServer {
         mut reply: impl FnMut(BlockRequest) -> Vec<Message>,
     ) -> Vec<(PublicKey, Message)> {
         let mut sends = Vec::new();
-        while now >= self.limiter.ready_at()
-            && let Some((turn, (peer, request))) = self.pop()
-        {
+        while let Some((turn, (peer, request))) = self.pop(now) {
             let messages = reply(request);
             let bytes = OVERHEAD_BYTES * messages.len().max(1) + borsh::object_length(&messages).unwrap_or(0);
             if let Some(served) = self.seats.get_mut(&peer) {
@@ -209,43 +202,50 @@ impl BlockServer {
                 }
             }
             match turn {
-                Some(flow) => {
-                    self.waiting.charge(flow, bytes);
+                Some(turn) => {
+                    self.queue.charge(now, turn, bytes);
                     self.owed_in_turn = self.owed_in_turn.saturating_sub(bytes);
                 }
-                None => self.owed_in_turn = bytes,
+                None => {
+                    self.queue.limiter.charge(now, bytes);
+                    self.owed_in_turn = bytes;
+                }
             }
             self.on_left_queue(turn, peer, request);
-            self.limiter.charge(now, bytes);
             sends.extend(messages.into_iter().map(|message| (peer, message)));
         }
         sends
     }
 
-    /// The next request to answer, with its flow if it is that flow's turn.
-    fn pop(&mut self) -> Option<(Option<Flow>, (PublicKey, BlockRequest))> {
+    /// The next request that the rate allows, with its turn unless it is served out of turn.
+    fn pop(&mut self, now: Time) -> Option<(Option<Turn>, (PublicKey, BlockRequest))> {
+        if now < self.deadline() {
+            return None;
+        }
+        let [waiting] = &mut self.queue.waiting;
         let has_room = |it: &Served| it.out_of_turn.iter().sum::<usize>() + REPLY_BYTES <= it.allowance;
         if self.owed_in_turn == 0
             && let Some(place) =
                 self.urgent.iter().position(|(_, seat)| self.seats.get(seat).is_some_and(has_room))
             && let Some((key, seat)) = self.urgent.remove(place)
-            && let Some(urgent) = self.waiting.remove(key, |(peer, request)| {
+            && let Some(urgent) = waiting.remove(key, |(peer, request)| {
                 *peer == seat && matches!(request, BlockRequest::Blocks { .. })
             })
         {
             return Some((None, urgent));
         }
-        self.waiting.pop().map(|(flow, next)| (Some(flow), next))
+        self.queue.pop(now, |_| true).map(|(turn, next)| (Some(turn), next))
     }
 
     /// A request has been answered, perhaps in a flow's `turn`, or has been dropped.
-    fn on_left_queue(&mut self, turn: Option<Flow>, peer: PublicKey, request: BlockRequest) {
+    fn on_left_queue(&mut self, turn: Option<Turn>, peer: PublicKey, request: BlockRequest) {
         if !matches!(request, BlockRequest::Blocks { .. }) {
             return;
         }
         self.asking.remove(&peer);
         self.urgent.retain(|(_, seat)| *seat != peer);
-        self.asking_earlier.retain(|seat, key| *seat != peer && turn.is_none_or(|flow| flow.key != *key));
+        self.asking_earlier
+            .retain(|seat, key| *seat != peer && turn.is_none_or(|turn| turn.flow.key != *key));
         if self.asking_earlier.is_empty() {
             self.asking_earlier = self.asking.clone();
             self.seats.values_mut().for_each(|it| it.out_of_turn = [0, it.out_of_turn[0]]);
@@ -254,7 +254,7 @@ impl BlockServer {
 
     /// When [`Self::serve`] next has something to do.
     pub fn deadline(&self) -> Time {
-        if self.waiting.is_empty() { Time::NEVER } else { self.limiter.ready_at() }
+        self.queue.deadline(|_| true)
     }
 }
 
@@ -286,7 +286,7 @@ mod tests {
         }
         assert!((31..=34).contains(&sent.len()), "{} MiB in two seconds", sent.len());
         assert!(sent.iter().filter(|peer| **peer == honest).count() >= sent.len() / 2);
-        assert!(server.waiting.waiting(member(0).key).count() <= 9);
+        assert!(server.queue.waiting[0].waiting(member(0).key).count() <= 9);
     }
 
     /// Seat 0 is heavy, and asks for nothing. Seats 1 and 2 have signed the high QC, and seats 3 and 4 have not. Forty members

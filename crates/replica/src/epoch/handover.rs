@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochal_protocol::{
     Certifiable, CertifiedCheckpoint, Checkpoint, Equivocation, Hash, Invalid, LightClient, PublicKey, Qc,
@@ -13,12 +12,11 @@ use epochal_protocol::{
 };
 
 use crate::Message;
-use crate::context::Context;
+use crate::context::{Context, RESEND_PERIOD};
 use crate::ordering::routes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 
-const RESEND_PERIOD: Duration = Duration::from_millis(500);
 /// Validators may see the close in different views, so the checkpoint's collectors are those of a view that never comes.
 const CLOSING_VIEW: View = View(0);
 

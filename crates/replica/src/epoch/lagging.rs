@@ -10,14 +10,13 @@ use std::time::Duration;
 use epochal_ledger::Snapshot;
 use epochal_protocol::{Epoch, PublicKey, Time};
 
-use crate::context::Context;
+use crate::context::{Context, RESEND_PERIOD};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::{Message, limits};
 
-/// How often the message is repeated, and how long it counts.
-const PERIOD: Duration = Duration::from_millis(500);
-const VALID: Duration = Duration::from_millis(1500);
+/// How long the message counts: until two repeats have been lost.
+const VALID: Duration = RESEND_PERIOD.saturating_mul(3);
 /// A roll call waits no longer than this, nor than one part in so many of an epoch.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const WAITS_IN_AN_EPOCH: u32 = 10;
@@ -90,7 +89,7 @@ impl Lagging {
             self.summoned_in = Some(cx.epoch());
         }
         self.is_lagging = self.is_entitled && (standing.is_far || (self.is_lagging && !standing.is_live));
-        if self.is_lagging && out.poll_every(PERIOD, &mut self.next) {
+        if self.is_lagging && out.poll_every(RESEND_PERIOD, &mut self.next) {
             out.send_all(peers.connected_seats(cx), Message::Lagging);
         }
     }
@@ -118,7 +117,7 @@ mod tests {
         let (mut fixture, mut lagging) = (Fixture::new(), Lagging::default());
         fixture.connect_all();
         let mut tells = |fixture: &mut Fixture, standing| {
-            fixture.advance(PERIOD);
+            fixture.advance(RESEND_PERIOD);
             lagging.poll(&fixture.cx, standing, &fixture.peers, &mut fixture.out);
             !fixture.sent().is_empty()
         };

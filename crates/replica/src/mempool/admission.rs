@@ -11,16 +11,17 @@ use std::time::Duration;
 use epochal_flow::Queue;
 use epochal_protocol::{Entry, Payload, Position, Request, RequestId, Time, Verified};
 
-use super::pool::{Pool, units};
+use super::pool::{OVERDUE, Pool, units};
 use super::window::Window;
 use crate::bottleneck::Limit;
 use crate::call::ByConnection;
 use crate::job::{Checker, Work};
+use crate::limits::fraction;
 use crate::outbox::Outbox;
 use crate::{Action, CallId, ConnectionId, Credit, Message, limits};
 
 /// The time between two searches for requests that are overdue.
-const REVIEW_PERIOD: Duration = Duration::from_millis(250);
+const REVIEW_PERIOD: Duration = fraction(OVERDUE, 1, 3);
 /// Jobs of signature checks at once. With a second, the workers do not idle while the first one's result is handled.
 const MAX_JOBS: usize = 2;
 

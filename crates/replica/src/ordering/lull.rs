@@ -16,11 +16,13 @@ use super::routes;
 use super::voter::committed_position;
 use crate::Message;
 use crate::context::Context;
+use crate::limits::fraction;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::trust::HEARING;
 
 /// The time between commits in a lull. After a gap of a [hearing](crate::trust), every node would ping every other.
-pub(crate) const REST: Duration = Duration::from_secs(2);
+pub(crate) const REST: Duration = fraction(HEARING, 2, 3);
 /// No rest follows a commit this late in a view. So leaders still take turns, and none holds the ledger's time back for long.
 const LONGEST_LULL: Duration = Duration::from_secs(7);
 /// An honest leader answers a request with a block within this long.

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use epochal_protocol::{Committee, MemberId};
 
-use crate::peers::reached_by_a_blocking_set;
+use crate::quantile::ByStake;
 
 /// The slowest claim is granted up to one part in so many of the drought. A validator that has just returned needs the rest
 /// for catching up, while views must fail and so should be short.
@@ -67,8 +67,8 @@ impl Patience {
 
     /// Weighs the leaders' times by the stakes of this committee.
     pub fn weigh(&mut self, committee: &Committee) {
-        self.used_by_a_blocking_set =
-            reached_by_a_blocking_set(committee, |seat| self.used.get(&seat.member).copied());
+        let used = ByStake::of(committee, |seat| self.used.get(&seat.member).copied());
+        self.used_by_a_blocking_set = used.reached_by(committee.blocking());
     }
 
     /// The `last` block of this leader has been committed. Returns whether that ends the drought.

@@ -18,7 +18,7 @@ use crate::peers::Peers;
 /// How long a vote waits for others to share its sum, once most of the site has voted. Each sum costs a pairing, so this doubles with each.
 const SHORTEST_WAIT: Duration = Duration::from_millis(6);
 /// It waits no longer than this, however few have voted.
-const LONGEST_WAIT: Duration = Duration::from_millis(48);
+const LONGEST_WAIT: Duration = SHORTEST_WAIT.saturating_mul(8);
 
 /// A block's rank, and whether the votes are confirmations.
 type Place = (Rank, bool);

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use epochal_protocol::{Committee, Epoch, Header, MemberId, View};
 
+use crate::quantile::ByStake;
+
 /// What each leader committed in its latest turn. It is kept by member, and outlasts a close.
 #[derive(Debug, Default)]
 pub(super) struct Turnover {
@@ -33,15 +35,8 @@ impl Turnover {
     }
 
     fn of_a_blocking_set(&self, committee: &Committee) -> usize {
-        let turn_of = |seat| Some((*self.committed.get(&committee[seat].member)?, seat));
-        let mut turns = Vec::from_iter(committee.indices().filter_map(turn_of));
-        turns.sort_unstable();
-        let mut stake = 0;
-        let completes_the_set = turns.into_iter().rev().find(|&(_, seat)| {
-            stake += committee.weigh([seat]);
-            stake >= committee.blocking()
-        });
-        completes_the_set.map_or(0, |(bytes, _)| bytes)
+        let turns = ByStake::of(committee, |seat| self.committed.get(&seat.member).copied());
+        turns.reached_by(committee.blocking())
     }
 
     /// The figure by which a leader sizes its term.

@@ -4,6 +4,7 @@ mod arrivals;
 mod budgets;
 mod participation;
 mod prober;
+pub(crate) mod serving_queue;
 pub(crate) mod sites;
 mod stand_ins;
 mod table;
@@ -15,7 +16,7 @@ pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
 pub(crate) use sites::Site;
 pub(crate) use stand_ins::{LinkChange, StandIns};
-pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion, reached_by_a_blocking_set};
+pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, PING_PERIOD, Peers, RELAY_MEMORY, Service, Suspicion};
 #[cfg(test)]
 pub(crate) use weights::member;
 pub(crate) use weights::{Flow, FlowKey, MEAN_WEIGHT};

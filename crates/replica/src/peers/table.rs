@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
 use epochal_protocol::{
-    Committee, Epoch, MemberId, Position, PublicKey, Seat, SeatIndex, SeededRng, Stake, Time, View,
+    Committee, Epoch, MemberId, Position, PublicKey, Seat, SeatIndex, SeededRng, Time, View,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -17,9 +17,10 @@ use super::sites::{Site, Sites};
 use super::weights::{Flow, Weights};
 use crate::context::Context;
 use crate::outbox::Outbox;
+use crate::quantile::ByStake;
 use crate::{Action, Audience, Message, Peer, PeerStatus, limits};
 
-pub(super) const PING_PERIOD: Duration = Duration::from_millis(400);
+pub(crate) const PING_PERIOD: Duration = Duration::from_millis(400);
 /// The latest unanswered pings that are remembered for each peer. Of those before them, every second is remembered for
 /// twice as long, every fourth for four times as long, and so on. So any round trip is measured in the end.
 const OPEN_PINGS: u64 = 16;
@@ -33,7 +34,7 @@ const BAN: Duration = Duration::from_secs(1);
 /// The least time between two hints to one peer that it is behind.
 const HINT_PERIOD: Duration = Duration::from_millis(250);
 /// How long a peer is counted on as a relay after it was last seen to be one.
-const RELAY_MEMORY: Duration = Duration::from_secs(10);
+pub(crate) const RELAY_MEMORY: Duration = Duration::from_secs(10);
 /// With a round trip shorter than this, all are taken to be at one site.
 pub(crate) const ONE_SITE: Duration = Duration::from_millis(10);
 /// A peer that measures farther than this is more likely slow than distant.
@@ -315,15 +316,7 @@ impl Peers {
             }
             _ => Time(0),
         };
-        let mut seats: Vec<_> =
-            cx.committee.indices().map(|seat| (level_at(&cx.committee[seat].node_key), seat)).collect();
-        seats.sort_unstable();
-        let mut stake = 0;
-        let last = seats.into_iter().rev().find(|&(_, seat)| {
-            stake += cx.committee.weigh([seat]);
-            stake >= cx.committee.quorum()
-        });
-        last.map_or(Time(0), |(time, _)| time)
+        ByStake::of(&cx.committee, |seat| Some(level_at(&seat.node_key))).reached_by(cx.committee.quorum())
     }
 
     /// Takes a measured round trip, and returns how much of it was queueing, if there is an earlier one to tell by.
@@ -546,14 +539,9 @@ impl Peers {
 
     /// The round trip within which a quorum of the measured stake lies.
     pub fn quorum_round_trip(&self, cx: &Context) -> Duration {
-        let measured = cx.committee.seats().iter().filter_map(|seat| {
-            let is_own = seat.node_key == cx.me;
-            Some((
-                if is_own { Duration::ZERO } else { self.known.get(&seat.node_key)?.round_trip? },
-                seat.stake,
-            ))
-        });
-        two_thirds_quantile(measured.collect())
+        let measured =
+            |key| if key == cx.me { Some(Duration::ZERO) } else { self.known.get(&key)?.round_trip };
+        ByStake::of(&cx.committee, |seat| measured(seat.node_key)).within_two_thirds()
     }
 
     /// The round trip within which the nearest quorum lies now, if that is over links which have turned slow, or else zero.
@@ -577,10 +565,11 @@ impl Peers {
 
     /// The time that a blocking set of the seats which are present each take for that, so that liars alone cannot raise it.
     pub fn honest_sync(&self, cx: &Context, own: Duration) -> Duration {
-        reached_by_a_blocking_set(&cx.committee, |seat| match seat.node_key == cx.me {
+        let syncs = ByStake::of(&cx.committee, |seat| match seat.node_key == cx.me {
             true => Some(own),
             false => self.present(cx, &seat.node_key).map(|known| known.sync),
-        })
+        });
+        syncs.reached_by(cx.committee.blocking())
     }
 
     /// The longest step of any peer that has a seat and is not away. One that cannot vote counts, since it may be unable
@@ -628,10 +617,7 @@ impl Peers {
     /// honest ones are a quorum, Byzantine ones cannot raise it.
     fn within_a_quorum(&self, cx: &Context, own: Duration, of: impl Fn(&PeerState) -> Duration) -> Duration {
         let figure = |key| if key == cx.me { Some(own) } else { self.present(cx, &key).map(&of) };
-        let seats = cx.committee.seats().iter();
-        let mut figures = Vec::from_iter(seats.filter_map(|seat| Some((figure(seat.node_key)?, seat.stake))));
-        figures.sort_unstable();
-        figure_at_stake(figures, cx.committee.quorum())
+        ByStake::of(&cx.committee, |seat| figure(seat.node_key)).within(cx.committee.quorum())
     }
 
     /// The failure detector: whether the peer will fail to lead in `epoch`, given how long a peer may be silent.
@@ -731,38 +717,9 @@ impl Peers {
     }
 }
 
-/// The greatest figure that seats with a blocking set of stake each reach, or zero. One of those seats is honest.
-pub(crate) fn reached_by_a_blocking_set(
-    committee: &Committee,
-    of: impl Fn(&Seat) -> Option<Duration>,
-) -> Duration {
-    let mut figures =
-        Vec::from_iter(committee.seats().iter().filter_map(|seat| Some((of(seat)?, seat.stake))));
-    figures.sort_unstable();
-    figure_at_stake(figures.into_iter().rev(), committee.blocking())
-}
-
-/// The figure with which these stakes, in this order, add up to the `threshold`, or zero.
-fn figure_at_stake(figures: impl IntoIterator<Item = (Duration, Stake)>, threshold: u128) -> Duration {
-    let mut stake = 0;
-    let completing = figures.into_iter().find(|(_, more)| {
-        stake += u128::from(more.0);
-        stake >= threshold
-    });
-    completing.map_or(Duration::ZERO, |(figure, _)| figure)
-}
-
-/// The round trip within which more than two thirds of this stake lies. Byzantine validators cannot inflate it,
-/// however many seats their stake is spread over.
-fn two_thirds_quantile(mut measured: Vec<(Duration, Stake)>) -> Duration {
-    measured.sort();
-    let total: u128 = measured.iter().map(|(_, stake)| u128::from(stake.0)).sum();
-    figure_at_stake(measured, 2 * total / 3 + 1)
-}
-
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::MemberId;
+    use epochal_protocol::{MemberId, Stake};
 
     use super::*;
     use crate::testing::{Fixture, millis, node};
@@ -944,12 +901,5 @@ mod tests {
         let picked: Vec<_> = (0..400).map(pick).collect();
         assert!(picked.iter().filter(|peer| **peer == responsive).count() > 280);
         assert!(picked.contains(&observer));
-    }
-
-    #[test]
-    fn many_small_seats_cannot_inflate_the_round_trip() {
-        let honest = [10, 20, 30].map(|ms| (Duration::from_millis(ms), Stake(70)));
-        let byzantine = [(MAX_ROUND_TRIP, Stake(1)); 100];
-        assert_eq!(two_thirds_quantile([&honest[..], &byzantine].concat()), Duration::from_millis(30));
     }
 }

@@ -9,12 +9,14 @@ use super::Replica;
 use crate::blocks::{self, BlockBody, Slot};
 use crate::job::Work;
 use crate::lanes::{self, BatchName, BatchShard, Lanes, Taken};
+use crate::limits::fraction;
 use crate::mempool::proposal_queue;
 use crate::ordering::{Orderer, Supply};
+use crate::peers::RELAY_MEMORY;
 use crate::{Message, Milestone};
 
-/// How often hubs are told who relays in our site.
-const VOUCHING_PERIOD: Duration = Duration::from_secs(3);
+/// How often hubs are told who relays in our site. Two such messages may be lost before a hub forgets.
+const VOUCHING_PERIOD: Duration = fraction(RELAY_MEMORY, 3, 10);
 
 impl Replica {
     // ---- From a node to its hub, and on to everyone ----

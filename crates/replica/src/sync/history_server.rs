@@ -1,25 +1,17 @@
 //! Decides whose read of old entries or checkpoints goes to the disk next.
 //!
-//! Only a few reads are on the disk's lane at once, so that the queue forms here, where it is fair, and clients' reads
-//! never wait behind more than those. What a read costs is known only afterwards. Its member is then charged the
-//! bytes or the time that it took, whichever is dearer, since a read from a remote archive can be small and slow.
+//! What a read costs is known only afterwards. Its member is then charged the bytes or the time that it took, whichever
+//! is dearer, since a read from a remote archive can be small and slow.
 
 use std::collections::VecDeque;
 
-use epochal_flow::{FairQueue, RateLimiter};
 use epochal_protocol::{Epoch, Position, PublicKey, Time};
 
 use super::serving_rate::{FLOOR_MIB_PER_SECOND, ServingRate};
 use crate::outbox::Outbox;
-use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
+use crate::peers::Flow;
+use crate::peers::serving_queue::{READ_OVERHEAD_BYTES, ServingQueue, Turn};
 use crate::{Message, Requester, Task, limits};
-
-/// What a member of mean weight may read in each round of the queue.
-const QUANTUM_BYTES: u32 = 64 << 10;
-/// What a read is charged as it begins, since even a small or empty one takes time.
-const OVERHEAD_BYTES: usize = 16 << 10;
-/// One read runs while the next waits on the lane, so that the disk does not idle between them.
-const MAX_READS: usize = 2;
 
 /// What a peer asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,11 +35,10 @@ impl HistoryRequest {
 /// The requests that wait, and the reads under way.
 #[derive(Debug)]
 pub(crate) struct HistoryServer {
-    waiting: FairQueue<FlowKey, (PublicKey, HistoryRequest)>,
-    limiter: RateLimiter,
+    queue: ServingQueue<(PublicKey, HistoryRequest)>,
     rate: ServingRate,
     most_mib_per_second: u32,
-    reading: VecDeque<(PublicKey, Flow)>,
+    reading: VecDeque<(PublicKey, Turn)>,
     /// When the disk turned to the oldest read under way.
     reading_since: Time,
 }
@@ -56,8 +47,7 @@ impl HistoryServer {
     /// A server that never goes faster than this.
     pub fn new(most_mib_per_second: u32) -> Self {
         Self {
-            waiting: FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::WAITING_PEER_REQUESTS),
-            limiter: RateLimiter::new(FLOOR_MIB_PER_SECOND),
+            queue: ServingQueue::new(FLOOR_MIB_PER_SECOND, limits::WAITING_PEER_REQUESTS),
             rate: ServingRate::default(),
             most_mib_per_second,
             reading: VecDeque::new(),
@@ -73,15 +63,15 @@ impl HistoryServer {
     /// Queues a request, unless it is waiting already. A peer that has too many waiting loses its oldest, which it
     /// has most likely given up on.
     pub fn ask(&mut self, flow: Flow, peer: PublicKey, request: HistoryRequest) {
-        if self.waiting.waiting(flow.key).any(|waiting| *waiting == (peer, request)) {
+        let [waiting] = &mut self.queue.waiting;
+        if waiting.waiting(flow.key).any(|waiting| *waiting == (peer, request)) {
             return;
         }
         let is_own = |(requester, _): &(PublicKey, HistoryRequest)| *requester == peer;
-        if self.waiting.waiting(flow.key).filter(|waiting| is_own(waiting)).count() >= limits::READS_PER_PEER
-        {
-            self.waiting.remove(flow.key, is_own);
+        if waiting.waiting(flow.key).filter(|waiting| is_own(waiting)).count() >= limits::READS_PER_PEER {
+            waiting.remove(flow.key, is_own);
         }
-        self.waiting.push(flow, (peer, request), 1);
+        waiting.push(flow, (peer, request), 1);
     }
 
     /// Begins the reads that may begin. Each must be reported to [`Self::finished`]. Only what is synced is served, so
@@ -101,42 +91,31 @@ impl HistoryServer {
                 }
             }
         }
-        out.wake_at(self.deadline());
+        out.wake_at(self.queue.deadline(|_| true));
     }
 
     fn begin_read(&mut self, now: Time) -> Option<(PublicKey, HistoryRequest)> {
-        if now < self.deadline() {
-            return None;
-        }
-        let (flow, (peer, request)) = self.waiting.pop()?;
+        let (turn, (peer, request)) = self.queue.pop(now, |_| true)?;
         if self.reading.is_empty() {
             self.reading_since = now;
         }
-        self.reading.push_back((peer, flow));
-        assert!(self.reading.len() <= MAX_READS, "the queue forms here, and not on the disk's lane");
-        self.waiting.charge(flow, OVERHEAD_BYTES);
-        self.limiter.set_rate(self.rate.mib_per_second(now, self.most_mib_per_second));
-        self.limiter.charge(now, OVERHEAD_BYTES);
+        self.reading.push_back((peer, turn));
+        self.queue.begin_read(turn.kind);
+        self.queue.limiter.set_rate(self.rate.mib_per_second(now, self.most_mib_per_second));
+        self.queue.charge(now, turn, READ_OVERHEAD_BYTES);
         Some((peer, request))
     }
 
     /// A read for this peer is done, and cost so many bytes.
     pub fn finished(&mut self, now: Time, peer: PublicKey, bytes: usize) {
         let oldest = self.reading.iter().position(|(reader, _)| *reader == peer);
-        let (_, flow) = oldest.and_then(|index| self.reading.remove(index)).expect("the read was begun");
+        let (_, Turn { kind, flow }) =
+            oldest.and_then(|index| self.reading.remove(index)).expect("the read was begun");
+        self.queue.end_read(kind);
         let took = now - std::mem::replace(&mut self.reading_since, now);
-        let bytes_per_second = self.limiter.bytes_per_second() as f64;
-        self.waiting.charge(flow, bytes.max((took.as_secs_f64() * bytes_per_second) as usize));
-        self.limiter.charge(now, bytes);
-    }
-
-    /// When [`Self::begin_read`] next has something to give, unless a read finishes first.
-    fn deadline(&self) -> Time {
-        if self.waiting.is_empty() || self.reading.len() >= MAX_READS {
-            Time::NEVER
-        } else {
-            self.limiter.ready_at()
-        }
+        let bytes_per_second = self.queue.limiter.bytes_per_second() as f64;
+        self.queue.waiting[kind].charge(flow, bytes.max((took.as_secs_f64() * bytes_per_second) as usize));
+        self.queue.limiter.charge(now, bytes);
     }
 }
 
@@ -146,6 +125,7 @@ mod tests {
 
     use super::*;
     use crate::peers::member;
+    use crate::peers::serving_queue::MAX_READS;
 
     const HONEST: PublicKey = PublicKey([99; 32]);
     const PAGE: (usize, Duration) = (100_000, Duration::from_millis(1));
@@ -167,7 +147,7 @@ mod tests {
             disk.extend(std::iter::from_fn(|| server.begin_read(now)));
             assert!(disk.len() <= MAX_READS);
             let Some((peer, _)) = disk.pop_front() else {
-                now = server.deadline();
+                now = server.queue.deadline(|_| true);
                 continue;
             };
             let ((bytes, takes), count) =

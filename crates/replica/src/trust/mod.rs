@@ -10,5 +10,6 @@ mod saved;
 mod strangers;
 
 pub(crate) use checkpoints::{check_version, starting_trust};
+pub(crate) use hearing::HEARING;
 pub(crate) use keeper::{OwnClose, TrustKeeper};
 pub use saved::{Trust, is_off_chain, is_past_close};

@@ -20,13 +20,14 @@ use epochal_protocol::{
 
 use super::hearing::HEARING;
 use crate::context::Context;
+use crate::limits::fraction;
 use crate::outbox::Outbox;
 use crate::{Action, Message, Trust, limits};
 
 /// How long a node goes without a quorum before it turns to strangers.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The same, while its peers have failed to end a hearing. The strangers must have most of that time.
-const PATIENCE_IN_A_HEARING: Duration = Duration::from_millis(300);
+const PATIENCE_IN_A_HEARING: Duration = fraction(HEARING, 1, 10);
 /// A stranger is asked once in this period, and at most [`MAX_ASKED`] are. That bounds the signatures to be verified.
 const ASK_PERIOD: Duration = Duration::from_secs(1);
 const MAX_ASKED: usize = 64;

@@ -21,9 +21,9 @@ use crate::call::ByConnection;
 use crate::{CallId, ConnectionId};
 
 /// A request that has been in no block for this long was lost on the way, or skipped.
-const OVERDUE: Duration = Duration::from_millis(750);
+pub(super) const OVERDUE: Duration = Duration::from_millis(750);
 /// After twice that, it may be listed with every validator.
-const LONG_OVERDUE: Duration = Duration::from_millis(1500);
+const LONG_OVERDUE: Duration = OVERDUE.saturating_mul(2);
 /// A table this small is not worth shrinking once a backlog has cleared.
 const MIN_CAPACITY: usize = 128;
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochal_protocol::Time;
 
-/// A longer delay is an outage, and says no more about the next than this one would.
-const LONGEST: Duration = Duration::from_millis(1200);
+use super::pacer::LONGEST_ROUND;
+
 /// A delay fades over this many times its length. Under a shortage they vary so much that a mean would mislead.
 const FADING: u32 = 10;
 
@@ -18,7 +18,7 @@ pub(crate) struct LocalDelay {
 impl LocalDelay {
     /// Something has just come, after this `delay`.
     pub fn note(&mut self, delay: Duration, now: Time) {
-        self.faded_by = self.faded_by.max(now + FADING * delay.min(LONGEST));
+        self.faded_by = self.faded_by.max(now + FADING * delay.min(LONGEST_ROUND));
     }
 
     pub fn at(&self, now: Time) -> Duration {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::fraction;
+
 /// A client takes up no more chunks while this many wait for its disk.
 pub const MAX_UNWRITTEN_CHUNKS: usize = 32;
 /// A client asks for no more effects while this many tasks about them wait for its disk.
@@ -17,11 +19,7 @@ pub const REQUESTS_PER_PEER: usize = 2;
 /// On a link that has been idle, TCP takes about this many round trips to deliver a chunk.
 pub const FAR_CHUNK_ROUND_TRIPS: u32 = 8;
 /// A request that has waited this long at a server is refused. It is less than the least [`TIMEOUT`].
-pub const LONGEST_QUEUEING: Duration = Duration::from_millis(600);
-/// Reads of each kind that a server has on its disk's lanes at once.
-pub const MAX_READS: usize = 2;
-/// What any request counts for against a server's rate, since even a small answer takes time.
-pub const LEAST_COST_BYTES: usize = 16 << 10;
+pub const LONGEST_QUEUEING: Duration = fraction(TIMEOUT.0, 3, 5);
 /// The most effects in one answer, whatever the setting, unless one block has more.
 pub const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// The most effects that fit in a message, beside a commit proof and a frontier.

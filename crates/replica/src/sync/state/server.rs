@@ -2,36 +2,29 @@
 //!
 //! The server keeps nothing for its clients. Chunks come from the committed state, and effects from the log.
 
-use epochal_flow::{FairQueue, RateLimiter};
 use epochal_ledger::{Chunk, Damage, DraftChunk, Tip};
 use epochal_protocol::{CommitProof, Position, PublicKey, Time};
 use epochal_storage::EffectsRun;
 
 use super::chunk_request::ChunkRequest;
 use super::limits::{
-    FULL_RATE_SEATS, LEAST_COST_BYTES, LONGEST_QUEUEING, MAX_ANSWER_BYTES, MAX_READS, MAX_RUN_BYTES,
-    REQUESTS_PER_PEER, StateSyncTuning,
+    FULL_RATE_SEATS, LONGEST_QUEUEING, MAX_ANSWER_BYTES, MAX_RUN_BYTES, REQUESTS_PER_PEER, StateSyncTuning,
 };
 use super::message::{StateSyncAnswer, StateSyncMessage, Want};
 use super::work::StateSyncAction;
-use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
+use crate::peers::Flow;
+use crate::peers::serving_queue::{READ_OVERHEAD_BYTES, ServingQueue, Turn};
 use crate::{Delivery, StateSyncTask};
 
-/// What a member of mean weight may be sent in each round of a queue.
-const QUANTUM_BYTES: u32 = 64 << 10;
 /// Requests of each kind that wait. One for a chunk holds up to 8 KiB of hashes.
 const MAX_WAITING: usize = 2048;
 
 /// The requests that wait, and the reads under way.
 pub struct StateSyncServer {
     max_answer_bytes: usize,
-    limiter: RateLimiter,
+    queue: ServingQueue<Request, 2>,
     /// How many times its size a chunk counts against the rate.
     weight: usize,
-    /// Requests for chunks and for effects take turns, so that neither kind can starve the other.
-    waiting: [FairQueue<FlowKey, Request>; 2],
-    turn: usize,
-    reads: [usize; 2],
     /// A chunk is charged for when its draft shows its size, so only one is drafted at a time.
     is_drafting: bool,
     next_expiry: Time,
@@ -58,11 +51,8 @@ impl StateSyncServer {
     pub fn new(tuning: &StateSyncTuning) -> Self {
         Self {
             max_answer_bytes: tuning.served_effects_bytes.min(MAX_ANSWER_BYTES),
-            limiter: RateLimiter::new(tuning.serve_mib_per_second),
+            queue: ServingQueue::new(tuning.serve_mib_per_second, MAX_WAITING),
             weight: 1,
-            waiting: [(); 2].map(|()| FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, MAX_WAITING)),
-            turn: CHUNKS,
-            reads: [0; 2],
             is_drafting: false,
             next_expiry: Time(0),
         }
@@ -83,7 +73,7 @@ impl StateSyncServer {
         at_least: Position,
         want: Want,
     ) -> Option<StateSyncAction> {
-        let waiting = &mut self.waiting[if matches!(want, Want::Chunk(..)) { CHUNKS } else { EFFECTS }];
+        let waiting = &mut self.queue.waiting[if matches!(want, Want::Chunk(..)) { CHUNKS } else { EFFECTS }];
         let request = Request { peer, id, at_least, want, asked: now };
         if waiting.waiting(flow.key).filter(|earlier| earlier.peer == peer).count() >= REQUESTS_PER_PEER {
             return Some(request.refuse());
@@ -99,15 +89,14 @@ impl StateSyncServer {
         }
         self.next_expiry = now + LONGEST_QUEUEING / 8;
         let is_stale = |request: &Request| now - request.asked >= LONGEST_QUEUEING;
-        self.waiting.iter_mut().flat_map(|queue| queue.expire(is_stale)).map(Request::refuse).collect()
+        self.queue.waiting.iter_mut().flat_map(|queue| queue.expire(is_stale)).map(Request::refuse).collect()
     }
 
     /// Takes the next request, if it is time to. Only a state whose committed head has a commit proof can be served.
     pub fn advance(&mut self, now: Time, proven: Option<(&Tip, &CommitProof)>) -> Option<StateSyncAction> {
-        let kind = self.next_kind().filter(|_| now >= self.limiter.ready_at())?;
-        self.turn = 1 - kind;
-        let (flow, Request { peer, id, at_least, want, .. }) = self.waiting[kind].pop()?;
-        self.charge(now, kind, flow, LEAST_COST_BYTES);
+        let (turn, Request { peer, id, at_least, want, .. }) = self.queue.pop(now, self.is_free())?;
+        let Turn { kind, flow } = turn;
+        self.queue.charge(now, turn, READ_OVERHEAD_BYTES);
         let Some((tip, commit_proof)) = proven.filter(|(tip, _)| tip.ledger_head.position >= at_least) else {
             return Some(answer(peer, id, StateSyncAnswer::NotNow));
         };
@@ -139,7 +128,7 @@ impl StateSyncServer {
                 ));
             }
         };
-        self.reads[kind] += 1;
+        self.queue.begin_read(kind);
         Some(action)
     }
 
@@ -152,10 +141,10 @@ impl StateSyncServer {
     ) -> StateSyncAction {
         self.is_drafting = false;
         let Some((draft, delivery)) = draft else {
-            self.reads[CHUNKS] -= 1;
+            self.queue.end_read(CHUNKS);
             return answer(peer, id, StateSyncAnswer::NotNow);
         };
-        self.charge(now, CHUNKS, flow, self.weight * draft.bytes());
+        self.queue.charge(now, Turn { kind: CHUNKS, flow }, self.weight * draft.bytes());
         StateSyncAction::Store(StateSyncTask::Serve(draft, delivery))
     }
 
@@ -165,7 +154,7 @@ impl StateSyncServer {
         chunk: Result<Chunk, Damage>,
         Delivery { peer, id, commit_proof, state_bytes, .. }: Delivery,
     ) -> Result<StateSyncAction, Damage> {
-        self.reads[CHUNKS] -= 1;
+        self.queue.end_read(CHUNKS);
         Ok(answer(peer, id, StateSyncAnswer::Chunk { chunk: chunk?, commit_proof, state_bytes }))
     }
 
@@ -177,8 +166,8 @@ impl StateSyncServer {
         bytes_read: u64,
         Delivery { peer, id, flow, commit_proof, frontier, .. }: Delivery,
     ) -> StateSyncAction {
-        self.reads[EFFECTS] -= 1;
-        self.charge(now, EFFECTS, flow, bytes_read as usize);
+        self.queue.end_read(EFFECTS);
+        self.queue.charge(now, Turn { kind: EFFECTS, flow }, bytes_read as usize);
         // One block can have more effects than a message holds. The client must then begin a pass that starts after it.
         let run = run.filter(|run| borsh::object_length(run).is_ok_and(|bytes| bytes <= MAX_RUN_BYTES));
         let reply = match (run, frontier) {
@@ -189,23 +178,14 @@ impl StateSyncServer {
         answer(peer, id, reply)
     }
 
-    fn charge(&mut self, now: Time, kind: usize, flow: Flow, bytes: usize) {
-        self.waiting[kind].charge(flow, bytes);
-        self.limiter.charge(now, bytes);
-    }
-
     /// When [`Self::advance`] next has something to do, unless a read finishes first.
     pub fn deadline(&self) -> Time {
-        self.next_kind().map_or(Time::NEVER, |_| self.limiter.ready_at())
+        self.queue.deadline(self.is_free())
     }
 
-    fn next_kind(&self) -> Option<usize> {
-        let can = |kind: &usize| {
-            !self.waiting[*kind].is_empty()
-                && self.reads[*kind] < MAX_READS
-                && (*kind == EFFECTS || !self.is_drafting)
-        };
-        [self.turn, 1 - self.turn].into_iter().find(can)
+    fn is_free(&self) -> impl Fn(usize) -> bool + use<> {
+        let is_drafting = self.is_drafting;
+        move |kind| kind == EFFECTS || !is_drafting
     }
 }
 
