@@ -79,8 +79,8 @@ type program struct {
 // endpoints come in a new order each time, so that nodes that are behind get asked first.
 func (p *program) endpoints() string {
 	var urls []string
-	for _, i := range rand.Perm(len(p.s.n.Nodes)) {
-		urls = append(urls, p.s.n.Nodes[i].Endpoint.URL)
+	for _, i := range rand.Perm(len(p.nodes)) {
+		urls = append(urls, p.nodes[i].Endpoint.URL)
 	}
 	return strings.Join(urls, ",")
 }

@@ -36,6 +36,7 @@ func referenceOf(name string) [16]byte {
 type users struct {
 	s         *script
 	folder    string
+	nodes     []*cluster.Node // their endpoints
 	programs  []*program
 	power     sync.RWMutex // held to start a call, and alone to cut the power
 	processes sync.WaitGroup
@@ -50,22 +51,22 @@ func sdkGenesis(rng *rand.Rand) cluster.Genesis {
 	return g
 }
 
-func (s *script) newUsers() *users {
-	u := &users{s: s, folder: s.n.Path("users")}
+func (s *script) newUsers(folder string, nodes []*cluster.Node) *users {
+	u := &users{s: s, folder: s.n.Path(folder), nodes: nodes}
 	cluster.Must(os.Mkdir(u.folder, 0o700))
-	cluster.Must(os.CopyFS(s.n.Dir, workers))
+	cluster.Must(os.CopyFS(u.folder+".code", workers))
 	cluster.Must(os.WriteFile(s.n.Path("payer.key"), fmt.Appendf(nil, "%x", s.n.Clients[user].Key.Seed()), 0o600))
 	cluster.Must(os.WriteFile(filepath.Join(u.folder, "epochal.toml"), fmt.Appendf(nil,
 		"endpoints = [%q]\ndigest = \"%x\"\ntoken_file = \"../api.token\"\nca_file = \"../api.pem\"\nclient = %d\nkey = \"../payer.key\"\n",
 		s.n.Nodes[0].Endpoint.URL, s.n.Digest, user), 0o600))
 	jars, _ := filepath.Abs(filepath.Join(s.jars, "*"))
-	if out, err := exec.Command("javac", "-cp", jars, s.n.Path("workers/Worker.java")).CombinedOutput(); err != nil {
+	if out, err := exec.Command("javac", "-cp", jars, u.folder+".code/workers/Worker.java").CombinedOutput(); err != nil {
 		cluster.Must(fmt.Errorf("javac, with -jars %q: %w: %s", s.jars, err, out))
 	}
 	for name, worker := range map[string][]string{
 		"the command": nil,
-		"Python":      {s.python, s.n.Path("workers/worker.py")},
-		"Java":        {"java", "-Xmx512m", "-XX:+UseSerialGC", "-cp", jars + ":" + s.n.Path("workers"), "Worker"},
+		"Python":      {s.python, u.folder + ".code/workers/worker.py"},
+		"Java":        {"java", "-Xmx512m", "-XX:+UseSerialGC", "-cp", jars + ":" + u.folder + ".code/workers", "Worker"},
 	} {
 		u.programs = append(u.programs, &program{users: u, name: name, worker: worker, running: map[*exec.Cmd]bool{}, calls: map[string]chan Result{}})
 	}
@@ -148,7 +149,7 @@ func (u *users) killAll() {
 
 // sdks has the three SDKs pay and read while nodes are killed, paused, cut off and set back. They are killed too, and their machine loses its power.
 func (s *script) sdks() {
-	u := s.newUsers()
+	u := s.newUsers("users", s.n.Nodes)
 	machine := cluster.PowerOn(u.folder)
 	var using sync.WaitGroup
 	for i, p := range u.programs {

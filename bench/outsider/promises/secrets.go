@@ -59,7 +59,7 @@ func (s *script) payRole() {
 	const member = 1
 	own, colleague := s.register(member), s.register(member)
 	s.n.Run("credential", "payroll", "--out", "payroll.token")
-	s.n.Run(s.as(s.n.Operators[member], "member", "add-credential", "payroll.token", "--client", own.Sender.Number, "--sequence", 100_000)...)
+	s.n.Run(s.as(s.n.Operators[member], "member", "add-credential", "payroll.token", "--client", own.Sender.Number, "--sequence", commandSequence)...)
 	endpoints := s.n.Endpoints()
 	for i, n := range s.n.Nodes {
 		endpoints[i].Token = n.Token("payroll.token")

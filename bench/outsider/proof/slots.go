@@ -3,6 +3,7 @@ package proof
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 )
 
 // leafProof is one leaf of the state, and its path to the root.
@@ -103,6 +104,40 @@ func ParseWindow(raw []byte, sender Sender) (Window, CommitProof, error) {
 		ahead = uint64(bits.Len64(ahead))
 	}
 	return Window{true, floor, floor + ahead}, p.commit, nil
+}
+
+// ParseFreeze checks a balance's freeze_proof under its commit proof, and gives what the governors have stopped for the owner's member.
+func ParseFreeze(raw [][]byte, owner uint32, commit CommitProof) (Freeze, error) {
+	if len(raw) != 3 {
+		return Freeze{}, ErrInvalid
+	}
+	r := &reader{data: slices.Concat(raw...)}
+	header, ofClient, ofMember := readLeafProof(r), readLeafProof(r), readLeafProof(r)
+	window, err := slotProof{header, &ofClient, commit}.open(windowSlots[Client], owner)
+	if err = cmp.Or(r.end(), err); err != nil {
+		return Freeze{}, err
+	}
+	records, err := slotProof{header, &ofMember, commit}.open(windowSlots[Operator], le.Uint32(window[24:]))
+	if err != nil {
+		return Freeze{}, err
+	}
+	r = &reader{data: records}
+	r.take(2 * 32)
+	r.bytes()
+	if r.take(16); r.flag() {
+		r.u64()
+	}
+	if r.choice(3) != 0 {
+		r.u64()
+	}
+	if r.flag() {
+		r.u8()
+	}
+	r.take(72)
+	if freeze := (Freeze{r.flag(), r.flag()}); !r.bad {
+		return freeze, nil
+	}
+	return Freeze{}, ErrInvalid
 }
 
 // Item is a position of a feed with its accounts, or a number in a list of accounts.
