@@ -79,6 +79,8 @@ impl Returns {
         let (paid, returned) =
             self.proved.get_mut(&(original.position, original.index)).ok_or(UnknownPayment)?;
         unless(back.from != paid.to || back.to != paid.from, UnknownPayment)?;
+        // A client finds only what its own bank has proved.
+        unless(state.bank_of(paid.to) != state.member_of(client), UnknownPayment)?;
         unless(state.account(paid.to).is_none_or(|payee| payee.owner != client), NotPayee)?;
         unless(back.amount > paid.amount - *returned, ReturnTooLarge)?;
         pay().inspect(|_| *returned += back.amount)

@@ -87,6 +87,35 @@ fn a_hold_that_resolves_twice_or_for_a_stranger_is_named() {
 }
 
 #[test]
+fn a_return_by_another_banks_client_finds_no_payment() {
+    let history = history(Vec::new());
+    let mut books =
+        Books::open(terms(), &history.opening, &Checkpoint { next_version: 2, ..history.genesis });
+    let entry = |position, client, operation, outcome| Entry {
+        position: Position(position),
+        epoch: Epoch(1),
+        time: Time(SECOND),
+        content: request(Sender::Client(ClientId(client)), operation, None, outcome),
+    };
+    let paid = hold(0).transfer;
+    let payment =
+        entry(1, 0, Operation::Transfers { all_or_nothing: false, transfers: vec![paid] }, Outcome::Done);
+    let prove = Operation::ProvePayment {
+        index: 0,
+        entry: codec::encode(&payment),
+        proof: codec::decode(&[0; 8]).unwrap(),
+    };
+    let back = Operation::Return {
+        transfer: Transfer { from: paid.to, to: paid.from, ..paid },
+        original: PaymentId { position: Position(1), index: 0 },
+    };
+    let unknown = Outcome::Refused(Refusal::UnknownPayment);
+    for entry in [payment, entry(2, 1, prove, Outcome::Done), entry(3, 0, back, unknown)] {
+        books.apply(&entry).unwrap();
+    }
+}
+
+#[test]
 fn an_expiry_or_a_days_end_that_is_early_or_missing_is_named() {
     for index in [5, 9] {
         assert_eq!(first_flaw(|log| log[index].0 -= 1), Some(index));
