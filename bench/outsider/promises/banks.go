@@ -15,7 +15,9 @@ func (p *payer) post(b proof.Body) {
 	}
 }
 
-func (s *script) ownerOf(account uint64) *payer { return s.payers[account/accountsEach%payers] }
+func (s *script) ownerOf(account uint64) *payer {
+	return s.payers[s.swapped(account)/accountsEach%payers]
+}
 
 // followPayment has some payments proved, truly or not, and each proof followed by returns, which may add up to too much.
 func (p *payer) followPayment(e proof.Entry, receipt []byte, dice uint64) {

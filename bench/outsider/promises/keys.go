@@ -48,7 +48,7 @@ func (s *script) signingKeys() {
 	s.n.Nodes[0].Disk = "empty data"
 	cluster.Start(s.n.Nodes...)
 	for _, n := range s.n.Nodes {
-		for _, retired := range []proof.Signer{old, s.n.Governor} {
+		for _, retired := range []proof.Signer{old, s.n.Governors[0]} {
 			var call *api.Call
 			request := retired.Sign(s.sequences[retired.Sender], proof.Body{Op: proof.OpVoid})
 			cluster.Await(recovery, func() bool {

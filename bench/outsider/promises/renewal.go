@@ -57,6 +57,9 @@ func (u *users) renewAmidCalls(to *proof.Checkpoint) {
 		cluster.Must(fmt.Errorf("trust renew: %w: %s", err, out))
 	}
 	s.say("the trust of programs that believe the rival is renewed")
+	// A program may find the true validator in the directory. With that paused, any answer is the rival's.
+	cluster.Pause(s.n.Nodes[0])
+	defer cluster.Resume(s.n.Nodes[0])
 	printed := followed()
 	cluster.Resume(u.nodes...)
 	for _, answered := range [][]*report{<-inFlight, u.answers("before"), u.answers("after")} {

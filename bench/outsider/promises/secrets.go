@@ -105,7 +105,7 @@ func (s *script) sealed() {
 		return string(bytes.TrimSpace(public))
 	}
 	opens := map[string]bool{"overseer.key": true}
-	s.n.Run(s.as(s.n.Governor, "governor", "set-overseer", "--overseer", "Central bank", "--overseer-key", newKey("overseer.key"))...)
+	s.n.Run(s.as(s.n.Governors[0], "governor", "set-overseer", "--overseer", "Central bank", "--overseer-key", newKey("overseer.key"))...)
 	for member := range 3 {
 		file := fmt.Sprintf("details%d.key", member)
 		s.n.Run(s.as(s.n.Operators[member], "member", "set-encryption-key", newKey(file))...)

@@ -71,7 +71,7 @@ func (s *script) certifiesNothing(with string) {
 	cluster.Start(s.founders()...)
 	forgeries := [][]byte{
 		s.n.Clients[treasurers].Sign(100, proof.Pay(proof.Transfer{From: treasuries, Amount: 1})),
-		s.n.Governor.Sign(s.sequences[s.n.Governor.Sender]+20, proof.Body{Op: proof.OpApprove, Motion: &proof.Motion{Kind: proof.EarlyClose, Number: unused}}),
+		s.n.Governors[0].Sign(s.sequences[s.n.Governors[0].Sender]+20, proof.Body{Op: proof.OpApprove, Motion: &proof.Motion{Kind: proof.EarlyClose, Number: unused}}),
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stallBound)
 	defer cancel()

@@ -23,6 +23,7 @@ const (
 	OpQueue
 	OpUnqueue // Number is the position
 	OpSettleNet
+	OpFence
 )
 
 // Caps are those of an allowance.

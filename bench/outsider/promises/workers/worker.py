@@ -1,6 +1,7 @@
 """Makes the calls that it reads, all at once, with the Python SDK, and prints what came of each. See ../sdks.go."""
 
 import asyncio
+import contextlib
 import json
 import sys
 from pathlib import Path
@@ -47,10 +48,8 @@ async def main():
     profile = epochal.Profile(endpoints.split(","), digest, Path("epochal.trust"), credential, Path("../api.pem"))
     client = None
     while not client:
-        try:
+        with contextlib.suppress(epochal.OutcomeUnknown):
             client = await epochal.AsyncClient.connect(profile, DEADLINE)
-        except epochal.OutcomeUnknown:
-            pass
     client.seen = max(client.seen, int(seen))
     outbox = epochal.Outbox("outbox", client.light_client.network, epochal.SecretKey.read("../payer.key"), epochal.Sender.client(int(number)))
     async with asyncio.TaskGroup() as calls:

@@ -537,7 +537,7 @@ fn slow_rounds_save_a_whole_burst_in_the_end_and_with_a_large_cache_in_time() ->
     Ok(())
 }
 
-/// The limit is that of `bench/audit`. The cache keeps each block to 825 transfers.
+/// The limit is that of `bench/outsider`. The cache keeps each block to 825 transfers.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn slow_rounds_with_a_small_cache_save_a_burst_in_thirty_seconds() -> Verdict {
