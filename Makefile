@@ -11,7 +11,7 @@ LOCALNETS_AT_ONCE := $(shell echo $$(($(CORES) < 4 ? 1 : $(CORES) / 4)))
 PURE_CRATES := protocol ledger consensus flow replica checker tidy
 
 # Each of these folders has a script, `check`, that prepares what it needs and then checks the folder.
-COMPUTED_FOLDERS := spec testing/sim fuzz
+COMPUTED_FOLDERS := spec testing/sim fuzz bench
 LOCALNET_FOLDERS := sdk/python sdk/java sdk/gateway proto deploy crates/node/console crates/gateway/page
 
 # Cargo would otherwise look for make's job server, and warn that it is closed.

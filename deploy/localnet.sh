@@ -1,5 +1,6 @@
 # For the checks that need a running network. `start_localnet [EPOCHAL_BINARY [FLAG...]]` moves to a scratch folder
 # and sets $epochal, $apis, $consoles, $pids and $cosigner_pids. Whatever is in $started is stopped on exit.
+# shellcheck shell=bash disable=SC2034
 
 started=()
 
@@ -25,7 +26,7 @@ start_localnet() {
   epochal=$(realpath "${1:-${CARGO_TARGET_DIR:-$root/target}/debug/epochal}")
   scratch=$(mktemp -d)
   trap 'kill "${started[@]}" 2> /dev/null || true; wait; rm -rf "$scratch"' EXIT
-  cd "$scratch"
+  cd "$scratch" || exit
   touch localnet.json
   # Each check has a loopback address of its own, so that several can run at once.
   "$epochal" --json localnet --epoch-length 1h "${@:2}" --listen "127.63.$(($$ >> 8 & 255)).$(($$ & 255)):7200" > localnet.json 2> localnet.log &
