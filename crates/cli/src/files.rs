@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use epochal_durable::{folder_of, sync_folder_of};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tempfile::NamedTempFile;
@@ -143,7 +144,7 @@ impl<'a> Draft<'a> {
             let file = file.into_inner()?;
             file.as_file().sync_all()?;
             file.persist(path)?;
-            File::open(folder_of(path))?.sync_all()
+            sync_folder_of(path)
         };
         owner::on_file(path, finish).with_context(|| format!("cannot write {}", path.display()))
     }
@@ -171,30 +172,21 @@ pub fn check_format(path: &Path, found: &[u8], magic: &[u8]) -> Result<()> {
     Ok(())
 }
 
-pub fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
 /// Never overwrites a file, which might be the only copy of another secret.
 pub fn write_secret(path: &Path, secret: &[u8]) -> Result<()> {
-    let file = owner::on_file(path, || File::options().write(true).create_new(true).mode(0o600).open(path));
-    write(file, secret).with_context(|| format!("cannot write {}", path.display()))
+    owner::on_file(path, || epochal_durable::create_secret(path, secret))
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Overwrites a secret before removing it, which helps on file systems that write in place.
 pub fn erase(path: &Path) -> Result<()> {
     let erase = || {
-        let zeros = vec![0; fs::metadata(path)?.len() as usize];
-        write(File::options().write(true).open(path), &zeros)?;
+        let mut file = File::options().write(true).open(path)?;
+        file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+        file.sync_all()?;
         fs::remove_file(path)
     };
     erase().with_context(|| format!("cannot erase {}", path.display()))
-}
-
-fn write(file: io::Result<File>, content: &[u8]) -> io::Result<()> {
-    let mut file = file?;
-    file.write_all(content)?;
-    file.sync_all()
 }
 
 /// Bytes are written in base64, as the JSON API writes them, so that what `curl` saves can be read too.
@@ -205,7 +197,5 @@ pub fn to_field(bytes: &[u8]) -> String {
 /// Makes a file that did not exist, and returns once it would outlive a power loss.
 pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let text = serde_json::to_string_pretty(value)? + "\n";
-    write(File::create_new(path), text.as_bytes())
-        .and_then(|()| File::open(folder_of(path))?.sync_all())
-        .with_context(|| format!("cannot write {}", path.display()))
+    epochal_durable::create(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use epochal_client::DecryptionKey;
 use epochal_gateway::{Config, Identity, Server};
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::{self, Output};
 use crate::profile::{NetworkArgs, Profile};
@@ -66,8 +65,7 @@ impl Args {
     ) -> Result<()> {
         let session = Session::open(profile, self.network.timeout).await?;
         let server = Server::open(config, session.client.clone(), identity).await?;
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut signalled = std::pin::pin!(epochal_node::stop_signal()?);
         let url = server.url()?;
         output.show(
             json!({ "url": url, "admin_url": server.admin_url() }),
@@ -79,8 +77,7 @@ impl Args {
                     tracing::warn!("cannot save the trust: {error:#}");
                 }
                 tokio::select! {
-                    _ = interrupt.recv() => break,
-                    _ = terminate.recv() => break,
+                    () = &mut signalled => break,
                     () = tokio::time::sleep(SAVE_GAP) => {}
                 }
             }

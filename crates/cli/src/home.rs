@@ -3,7 +3,6 @@
 use std::fs;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -151,7 +150,7 @@ fn begin(home: &Home) -> io::Result<()> {
     if path("node.key").exists() {
         return Ok(());
     }
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(home.path())?;
+    epochal_durable::create_private_folder(home.path())?;
     let mut marker = fs::File::create(path(UNFINISHED))?;
     let absent = Vec::from_iter(OWN_FILES.into_iter().filter(|name| !path(name).exists()));
     io::Write::write_all(&mut marker, absent.join("\n").as_bytes())?;

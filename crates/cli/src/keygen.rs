@@ -7,12 +7,8 @@ use anyhow::{Result, bail, ensure};
 use epochal_client::{DecryptionKey, SigningKey};
 use epochal_keys::{Location, Secret};
 use epochal_node::write_key;
-use epochal_protocol::{
-    KeyUse, NetworkId, OfferedKey, PublicKey, Refusal, SecretKey, SeededRng, SigningDomain,
-};
-use rand::SeedableRng;
+use epochal_protocol::{KeyUse, NetworkId, OfferedKey, PublicKey, Refusal, SecretKey, SigningDomain};
 use serde_json::json;
-use zeroize::Zeroizing;
 
 use crate::directory::ENCRYPTION_KEY_PREFIX;
 use crate::output::Output;
@@ -133,11 +129,5 @@ fn ask(prompt: &str) -> io::Result<Secret> {
 }
 
 pub fn generate() -> SecretKey {
-    SecretKey::generate(&mut rng())
-}
-
-pub fn rng() -> SeededRng {
-    let mut seed = Zeroizing::new([0; 32]);
-    getrandom::fill(&mut *seed).expect("the operating system has randomness");
-    SeededRng::from_seed(*seed)
+    SecretKey::generate(&mut epochal_node::rng())
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use epochal_client::{Options, trust_file};
+use epochal_durable::folder_of;
 use epochal_keys::Location;
 use epochal_protocol::{ClientId, Hash};
 use serde::{Deserialize, Serialize};
@@ -132,7 +133,7 @@ pub fn outbox_beside(profile: &Path) -> Result<PathBuf> {
     let (outbox, target) = (beside(profile), profile.canonicalize()?);
     let is_same = |a: &Path, b: &Path| a.canonicalize().is_ok_and(|a| b.canonicalize().is_ok_and(|b| a == b));
     ensure!(
-        is_same(files::folder_of(profile), files::folder_of(&target)) || is_same(&outbox, &beside(&target)),
+        is_same(folder_of(profile), folder_of(&target)) || is_same(&outbox, &beside(&target)),
         "{} is a link to {}, and each would have an outbox of its own; give the latter as --profile, or make {} a link to its outbox",
         profile.display(),
         target.display(),

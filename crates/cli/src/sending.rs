@@ -210,7 +210,7 @@ pub fn nth_reference(key: &str, nth: usize) -> Reference {
 /// Without one, two like payments that raced for a sequence would be taken for the same.
 pub fn random_reference() -> Reference {
     let mut reference = Reference::ZERO;
-    keygen::rng().fill_bytes(&mut reference.0);
+    epochal_node::rng().fill_bytes(&mut reference.0);
     reference
 }
 
@@ -418,7 +418,7 @@ impl Settled {
 async fn keep_and_submit(session: &Session, request: &Request, is_keyed: bool) -> Result<Settled> {
     // Neither a sequence nor a process id tells two commands apart.
     let RequestId { sender, sequence } = request.id();
-    let name = format!("unsettled-{sender}-{sequence}-{:016x}.json", keygen::rng().next_u64());
+    let name = format!("unsettled-{sender}-{sequence}-{:016x}.json", epochal_node::rng().next_u64());
     let kept_at = session.folder().join(name.replace(':', ""));
     files::create_json(&kept_at, &request_file(request, is_keyed)).context("nothing was sent")?;
     let result = submit(session, request, &kept_at).await;

@@ -45,6 +45,8 @@ mod client;
 #[cfg(feature = "transport")]
 mod directory;
 #[cfg(feature = "transport")]
+mod durable;
+#[cfg(feature = "transport")]
 mod error;
 #[cfg(feature = "transport")]
 mod feed;

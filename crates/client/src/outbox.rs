@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use epochal_protocol::codec::Malformed;
 use epochal_protocol::{NetworkId, Operation, Reference, Request, Sender, Sequence, Time};
 use parking_lot::Mutex;
 
+use crate::durable::replace_privately;
 use crate::record_lock::lock_exclusively;
 use crate::{Client, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
 
@@ -153,7 +154,9 @@ impl Outbox {
         let (path, until) = (self.path_of(idempotency_key)?, lost.map_or(until, Request::deadline));
         self.locked(|| match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
             Some(request) => Ok(request),
-            None => self.sign_and_reserve(operation, until, used, pick, |it| self.write(&path, it.bytes())),
+            None => {
+                self.sign_and_reserve(operation, until, used, pick, |it| replace_privately(&path, it.bytes()))
+            }
         })
     }
 
@@ -224,7 +227,7 @@ impl Outbox {
         keep(&request)?;
         reserved.insert(sequence);
         let lines: String = reserved.iter().map(|sequence| format!("{sequence}\n")).collect();
-        self.write(&self.folder.join("reserved"), lines.as_bytes())?;
+        replace_privately(&self.folder.join("reserved"), lines.as_bytes())?;
         Ok(request)
     }
 
@@ -253,15 +256,6 @@ impl Outbox {
         let lock = File::create(lock)?;
         lock_exclusively(&lock)?;
         work()
-    }
-
-    /// Replaces a file in one step, and returns once that is durable.
-    fn write(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(&self.folder)?.sync_all()
     }
 }
 

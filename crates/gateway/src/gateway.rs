@@ -119,11 +119,6 @@ impl Gateway {
         &self.0.callers.all
     }
 
-    /// The caller with this name.
-    pub fn caller_named(&self, name: &str) -> Option<Caller> {
-        self.callers().iter().find(|caller| caller.name() == name).cloned()
-    }
-
     /// The caller with this token.
     pub fn authenticate(&self, token: &str) -> Result<Caller, Error> {
         self.0.callers.with_token(token).ok_or(Error::Unauthorized)

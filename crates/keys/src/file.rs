@@ -1,8 +1,8 @@
 //! Key files. An encrypted one is PKCS#8 with scrypt and AES-256-CBC, which OpenSSL reads and writes too.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use ed25519::KeypairBytes;
@@ -57,13 +57,7 @@ pub fn write_encrypted(path: &Path, key: &SecretKey, passphrase: &str) -> Result
     }
     let pair = KeypairBytes { secret_key: *key.seed(), public_key: None };
     let pem = pair.to_pkcs8_encrypted_pem(passphrase, LineEnding::LF).map_err(|error| flawed(path, error))?;
-    let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(pem.as_bytes())?;
-        file.sync_all()?;
-        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
-    };
-    write().map_err(|error| flawed(path, error))
+    epochal_durable::create_secret(path, pem.as_bytes()).map_err(|error| flawed(path, error))
 }
 
 #[cfg(test)]

@@ -49,11 +49,15 @@ pub use home::{Home, HomeLock};
 pub use p2p::{Build, Frame, Hello, SOFTWARE, WIRE_VERSION, WIRE_VERSIONS, WireVersion, key_in};
 pub use run::{run, run_with};
 pub use runtime::driver::Machine;
+pub use runtime::signals::stop_signal;
+pub use telemetry::admin::account_json;
+pub use telemetry::logging::start as start_logging;
+pub use telemetry::succession::Lookout;
 
 const _: () = assert!(!epochal_protocol::TOY_SIGNATURES, "the node must never be built with toy signatures");
 
 /// Randomness from the operating system.
-fn rng() -> epochal_protocol::SeededRng {
+pub fn rng() -> epochal_protocol::SeededRng {
     let mut seed = zeroize::Zeroizing::new([0; 32]);
     entropy(&mut *seed);
     rand::SeedableRng::from_seed(*seed)
@@ -62,6 +66,3 @@ fn rng() -> epochal_protocol::SeededRng {
 fn entropy(bytes: &mut [u8]) {
     getrandom::fill(bytes).expect("the operating system has randomness");
 }
-pub use telemetry::admin::account_json;
-pub use telemetry::logging::start as start_logging;
-pub use telemetry::succession::Lookout;

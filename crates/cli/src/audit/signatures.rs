@@ -3,10 +3,10 @@
 use std::sync::mpsc::{self, Receiver, SyncSender};
 
 use anyhow::{Result, anyhow};
+use epochal_node::rng;
 use epochal_protocol::{NetworkId, Request};
 
 use super::transcript::Item;
-use crate::keygen::rng;
 
 /// A larger batch is hardly cheaper for each signature.
 const BATCH_BYTES: usize = 512 << 10;

@@ -160,7 +160,7 @@ fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Re
         (&home.node_key()?, link),
         options,
         now(),
-        &mut keygen::rng(),
+        &mut epochal_node::rng(),
     )?;
     write(out, REPORT_MAGIC, &signed)?;
     let report = &signed.report;

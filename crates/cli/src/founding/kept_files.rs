@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use epochal_durable::folder_of;
 use epochal_ledger::Genesis;
 use epochal_node::{Home, Import, Statements};
 use epochal_protocol::NetworkId;
@@ -21,7 +22,7 @@ pub struct KeepArgs {
 pub fn keep(home: &Home, genesis: &Genesis, accounts_csv: Option<&Path>) -> Result<()> {
     let [genesis_copy, csv_copy] =
         [Statements::GENESIS, Statements::ACCOUNTS_CSV].map(|name| home.path().join(name));
-    let folder = files::folder_of(&genesis_copy);
+    let folder = folder_of(&genesis_copy);
     fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     if let Some(path) = accounts_csv {
         let mut draft = files::Draft::new(&csv_copy, b"")?;

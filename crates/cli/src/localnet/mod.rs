@@ -13,7 +13,6 @@ use epochal_client::VerifiedReceipt;
 use epochal_ledger::Genesis;
 use epochal_protocol::{AccountId, ClientId, LightClient, Operation, Sender, Transfer};
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::Output;
 use crate::profile::Profile;
@@ -60,13 +59,11 @@ fn parse_length(text: &str) -> Result<Duration, humantime::DurationError> {
 
 impl Args {
     pub async fn run(self, output: Output) -> Result<()> {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let signalled = epochal_node::stop_signal()?;
         let (folder, mut validators) = (Folder(self.dir.clone()), Validators::default());
         let result = tokio::select! {
             result = self.serve(&folder, &mut validators, output) => result,
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = signalled => Ok(()),
         };
         validators.stop().await;
         result.inspect(|()| {

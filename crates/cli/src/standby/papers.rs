@@ -9,9 +9,9 @@ use epochal_protocol::{MemberId, NetworkId, Operation, PublicKey, Request, Sende
 use epochal_replica::Status;
 use serde::{Deserialize, Serialize};
 
+use crate::files;
 use crate::output::{self, Output};
 use crate::session::Session;
-use crate::{files, keygen};
 
 const START_AGAIN: &str = "prepare a new standby";
 
@@ -88,7 +88,7 @@ impl Papers {
 
     fn are_for(&self, network: NetworkId) -> bool {
         let all = [&self.admission[..], &self.promotion].concat();
-        Request::verify_each(all.clone(), network, &mut keygen::rng()).into_iter().flatten().count()
+        Request::verify_each(all.clone(), network, &mut epochal_node::rng()).into_iter().flatten().count()
             == all.len()
     }
 }

@@ -123,3 +123,14 @@ fn a_position_that_is_already_in_the_file_is_synced_before_it_is_shown() {
     let (before, _) = calls.split_once("write(1,").unwrap();
     assert!(before.contains("fsync("), "{calls}");
 }
+
+/// The first sync is the file's, and the second its folder's. Without that, a power loss could take a token that is already listed.
+#[test]
+fn a_new_credential_is_reported_only_once_its_file_and_its_folder_are_synced() {
+    let cluster = Cluster::empty();
+    for (nth, succeeds) in [(1, false), (2, false), (3, true)] {
+        let fault = format!("inject=fsync:error=EIO:when={nth}");
+        let output = trace(&cluster, &fault, &format!("credential payroll --out {nth}.token"));
+        assert_eq!(output.status.success(), succeeds, "with {fault}");
+    }
+}

@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::durable::folder_of;
 use crate::policy::Validator;
 use crate::transport::access::Options;
 use crate::transport::endpoint::{Endpoint, Listed};
-use crate::trust::disk::folder_of;
 
 const MAGIC: &[u8] = b"epochal endpoints 1\n";
 

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use epochal_protocol::{Hash, SavedTrust, codec};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 
+use crate::durable::{folder_of, sync_folder_of};
 use crate::record_lock::lock_exclusively;
 
 pub const MAGIC: &[u8] = b"epochal trust 1\n";
@@ -66,10 +67,6 @@ pub fn lock(path: &Path) -> io::Result<(File, ReentrantMutexGuard<'static, ()>)>
     Ok((file, turn))
 }
 
-pub fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
 /// Replaces a small file in one step, and returns once that is durable. The caller holds a lock that covers it.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("new");
@@ -79,5 +76,5 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.sync_all()?;
     std::fs::rename(&draft, path)?;
-    File::open(folder_of(path))?.sync_all()
+    sync_folder_of(path)
 }

@@ -6,14 +6,14 @@
 //! [`load_with`] tells a digest that is given at every start from a new one.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use epochal_protocol::{Hash, LightClient, TrustError, codec};
 
+use crate::durable::replace_privately;
 pub use crate::trust::disk::resolve;
-use crate::trust::disk::{MAGIC, decode, folder_of, lock};
+use crate::trust::disk::{MAGIC, decode, lock};
 use crate::trust::fence::{Fence, Fenced, Renewal};
 use crate::trust::network::now;
 
@@ -114,12 +114,7 @@ fn read(path: &Path) -> io::Result<(LightClient, BTreeSet<Hash>)> {
 }
 
 fn write(light_client: &LightClient, digests: &BTreeSet<Hash>, path: &Path) -> io::Result<()> {
-    let folder = folder_of(path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(&[MAGIC, &codec::encode(&(light_client.save(), digests))].concat())?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
+    replace_privately(path, &[MAGIC, &codec::encode(&(light_client.save(), digests))].concat())
 }
 
 #[test]

@@ -17,7 +17,8 @@ use serde::de::IgnoredAny;
 use tokio::task::spawn_blocking;
 
 use crate::Network;
-use crate::trust::disk::{self, folder_of, lock};
+use crate::durable::{folder_of, sync_folder_of};
+use crate::trust::disk::{self, lock};
 use crate::trust::fence::{Fence, Fenced, Renewal};
 use crate::trust::file;
 
@@ -140,7 +141,7 @@ impl SeenFile {
     }
 
     fn sync_folder(&self) -> Result<()> {
-        File::open(folder_of(&self.path))?.sync_all()
+        sync_folder_of(&self.path)
     }
 
     /// Returns once the disk has at least this position, which was verified under that trust. It fails if the trust file has

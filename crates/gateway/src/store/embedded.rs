@@ -1,7 +1,6 @@
 //! The store in a folder, which one process holds.
 
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -33,7 +32,7 @@ pub struct Transaction {
 
 impl Embedded {
     pub fn open(folder: &Path) -> Result<Self> {
-        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        epochal_durable::create_private_folder(folder)?;
         let open = |name| {
             let database = match Database::builder(folder.join(name)).worker_threads(2).open() {
                 Err(fjall::Error::Locked) => {
@@ -47,9 +46,7 @@ impl Embedded {
             Ok((database, keyspace))
         };
         let halves = Arc::new([open("orders")?, open("events")?]);
-        for new in [folder, &folder.join("..")] {
-            std::fs::File::open(new)?.sync_all()?;
-        }
+        std::fs::File::open(folder)?.sync_all()?;
         let committed_events = Arc::new(RwLock::new(Arc::new(halves[1].0.snapshot())));
         Ok(Self { halves, committed_events, locks: Default::default() })
     }

@@ -1,8 +1,8 @@
 //! A secret key in a file: 64 hexadecimal digits that only their owner can read.
 
 use std::fs::File;
-use std::io::{Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use epochal_protocol::SecretKey;
@@ -29,13 +29,7 @@ pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> Result<()> {
 
 /// Durably writes a new file that only its owner may read.
 pub(crate) fn write_secret(path: &Path, secret: &[u8]) -> Result<()> {
-    let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(secret)?;
-        file.sync_all()?;
-        sync_folder_of(path)
-    };
-    write().map_err(Error::file("write", path))
+    epochal_durable::create_secret(path, secret).map_err(Error::file("write", path))
 }
 
 /// Reads a file that only its owner may read, into memory that is zeroed when dropped.
@@ -58,11 +52,6 @@ pub(crate) fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
 fn is_private(mode: u32, group: u32, (user, own_group): (u32, u32)) -> bool {
     let is_own_group = group == own_group && group == user && user != 0;
     mode & if is_own_group { 0o007 } else { 0o077 } == 0
-}
-
-/// Syncs a file's directory, so that its name survives a power loss.
-pub(crate) fn sync_folder_of(path: &Path) -> std::io::Result<()> {
-    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
 #[cfg(test)]

@@ -13,21 +13,21 @@ pub mod pairing;
 pub mod renewal;
 mod trust;
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochal_consensus::Keyring;
+use epochal_durable::sync_folder_of;
 use epochal_ledger::Genesis;
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, QuorumSignature, SecretKey, VotingSecret};
 use epochal_storage::{Disk, FsDisk, Store, StoreError};
 use sha2::{Digest, Sha256};
 
 use crate::home::import::Import;
-use crate::home::key_file::sync_folder_of;
 use crate::{Config, Error, Grant, Result, read_key, write_key};
 
 /// A folder in `data/`, for as long as the files there are being set aside.
@@ -317,8 +317,7 @@ fn found_state(data: Arc<dyn Disk>, genesis: &Genesis, mut import: Option<Import
 }
 
 pub(crate) fn create_private(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    created.and_then(|()| sync_folder_of(path)).map_err(Error::file("create", path))
+    epochal_durable::create_private_folder(path).map_err(Error::file("create", path))
 }
 
 /// Replaces a file atomically: a power loss leaves the old content or the new.

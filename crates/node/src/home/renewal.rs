@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use epochal_consensus::Safety;
+use epochal_durable::sync_folder_of;
 use epochal_protocol::{Checkpoint, Epoch, LightClient, Time};
 use epochal_replica::{Trust, is_off_chain, is_past_close};
 use epochal_storage::{Lane, Store, Task};
 
-use crate::home::key_file::sync_folder_of;
 use crate::home::{MOVING, chain};
 use crate::{Error, Home, Result};
 
