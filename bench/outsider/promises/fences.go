@@ -21,10 +21,10 @@ func (l *ledger) fence(s slot) proof.Outcome {
 			continue
 		}
 		above := sequence - before.floor
-		if index := uint16(above / 32); o.Used == nil || o.Used[len(o.Used)-1].Index != index {
+		if index := uint32(above / 64); o.Used == nil || o.Used[len(o.Used)-1].Index != index {
 			o.Used = append(o.Used, proof.Word{Index: index})
 		}
-		o.Used[len(o.Used)-1].Bits |= 1 << (above % 32)
+		o.Used[len(o.Used)-1].Bits |= 1 << (above % 64)
 	}
 	l.fences[s.sender] = append(l.fences[s.sender], s.sequence)
 	l.raiseFloor(s, s.sequence)
