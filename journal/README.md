@@ -135,7 +135,8 @@ a transfer's. The files and types that they name may have moved.
 | 1410 | [Python and Java put a batch through the retry loop of a lone call](1410-batches-in-python-and-java.md) | |
 | 1411 | [Python and Java open every key, and seal with libraries](1411-keys-and-bank-features-in-python-and-java.md) | |
 | 1400 | [Reading limits and the queue back](1400-reading-limits-back.md) | |
-| 1401 | [A service sees only its own](1401-a-service-sees-only-its-own.md) | |
+| 1401 | [A service sees only its own](1401-a-service-sees-only-its-own.md) | H140 is fixed by [1520](1520-a-salt-in-the-state.md) |
+| 1520 | [A salt in the state](1520-a-salt-in-the-state.md) | |
 | 1402 | [A second site](1402-a-second-site.md) | |
 
 ## The log, the archive and catching up

@@ -86,7 +86,7 @@ pub fn entry_line(entry: &Entry) -> String {
         Content::Close { next, .. } => {
             format!("the epoch closes; the next committee has {} seats", next.len())
         }
-        Content::Expired(hold) => {
+        Content::Expired(hold) | Content::SaltedExpired(hold, _) => {
             let Transfer { from, amount, .. } = hold.transfer;
             format!("hold {} expires, and {amount} goes back to account {from}", hold.id)
         }

@@ -7,6 +7,7 @@ use epochal_protocol::{Outcome, Refusal, Time};
 
 use crate::postings::Postings;
 use crate::registry::Registry;
+use crate::salt::Salt;
 use crate::state::{Damage, State};
 
 /// What an operation reads and writes: the ledger in the middle of a block.
@@ -18,17 +19,24 @@ pub struct ExecutionContext<'a> {
     pub postings: Postings,
     /// The records that this block's notes have replaced, oldest first.
     pub replaced_notes: Vec<(u64, Record)>,
+    /// The salt, which the end of the block writes back. Protocol version 1 has none.
+    pub salt: Option<Salt>,
 }
 
 impl<'a> ExecutionContext<'a> {
     /// The ledger at the start of a block with this timestamp.
     pub fn new(state: &'a mut State, registry: Arc<Registry>, time: Time) -> Self {
-        Self { state, registry, time, postings: Postings::default(), replaced_notes: Vec::new() }
+        Self { state, registry, time, postings: Postings::default(), replaced_notes: Vec::new(), salt: None }
     }
 
     /// The registry, for writing. The first call in a block copies it, so that a roll-back can drop the copy.
     pub fn edit(&mut self) -> &mut Registry {
         Arc::make_mut(&mut self.registry)
+    }
+
+    /// A salt for what is at this address. It is zeros under protocol version 1.
+    pub fn salt_for(&self, address: u64) -> [u8; 16] {
+        self.salt.map(|salt| salt.derive(address)).unwrap_or_default()
     }
 
     /// When stake that starts unbonding now can be withdrawn.

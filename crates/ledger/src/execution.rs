@@ -155,11 +155,22 @@ impl<'a> Run<'a> {
     /// Appends the entries that are due at the block's time, with which every block begins.
     fn pass_time(&mut self) -> Result<(), Damage> {
         self.end_day();
-        for hold in holds::take_due(&mut self.context)? {
-            holds::expire(&mut self.context, &hold)?;
-            self.append(Content::Expired(Box::new(hold)));
+        let due = holds::take_due(&mut self.context)?;
+        if due.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        if let Some(salt) = &mut self.context.salt {
+            salt.advance();
+        }
+        for hold in due {
+            holds::expire(&mut self.context, &hold)?;
+            self.append(match self.context.salt {
+                Some(salt) => Content::SaltedExpired(Box::new(hold), salt.derive(self.next_position().0)),
+                None => Content::Expired(Box::new(hold)),
+            });
+        }
+        // A feed may take its salt here, and must take the same one if a replay ends the block before its first request.
+        lists::extend_feeds(&mut self.context)
     }
 
     /// Executes a run of requests, of which the first has index `first` in the block.
@@ -242,6 +253,9 @@ impl<'a> Run<'a> {
 
     /// Performs the requests in order, after prefetching their accounts together so that the reads overlap.
     fn enter_all(&mut self, batch: &mut Batch) -> Result<(), Damage> {
+        if let (Some(salt), Some(first)) = (&mut self.context.salt, batch.admitted.first()) {
+            salt.take_in(self.context.time, first.request);
+        }
         let opened = self.context.registry.accounts;
         let accounts = batch.transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
         self.context.state.prefetch(accounts.filter(|account| account.0 < opened).filter_map(address_of))?;

@@ -18,6 +18,7 @@ use crate::limits::MAX_GOVERNORS;
 use crate::member::{Member, Tenure};
 use crate::operations::clients;
 use crate::registry::Registry;
+use crate::salt::{SALTED_FROM_VERSION, Salt};
 use crate::state::{MemoryPages, PAGE_BYTES, Page, PageIndex, RECORDS_PER_PAGE, page_hash, state_root};
 use crate::{GenesisDirectory, Ledger, Rules, Tip};
 
@@ -180,7 +181,8 @@ impl Genesis {
         let mut accounts =
             self.accounts.iter().flat_map(AccountRun::accounts).map(Ok).chain(imported).peekable();
         let mut address = FIRST_ACCOUNT;
-        while accounts.peek().is_some() {
+        let mut salt = self.salt_record();
+        while accounts.peek().is_some() || salt.is_some() {
             let (index, mut bytes) = (PageIndex::of(address), [0; PAGE_BYTES]);
             demand!(index < PageIndex::END, "there are too many accounts");
             for (record, account) in bytes.as_chunks_mut().0.iter_mut().zip(&mut accounts) {
@@ -194,6 +196,9 @@ impl Genesis {
                 owned[owner.0 as usize].push(&Item::account(AccountId(id)), |_, _, _| ());
                 *record = account.to_record();
                 address += 1;
+            }
+            if let Some(salt) = salt.take_if(|_| PageIndex::of(address) == index) {
+                bytes.as_chunks_mut().0[(address % RECORDS_PER_PAGE) as usize] = salt;
             }
             emit(index, &bytes)?;
         }
@@ -289,6 +294,13 @@ impl Genesis {
         let accounts: u128 = self.accounts.iter().map(|run| u128::from(run.count)).sum();
         demand!(accounts <= u128::from(FIRST_ACCOUNT), "there are too many accounts");
         Ok(())
+    }
+
+    /// The record after the last account, if the protocol version has a salt. It comes from the founders' proofs of
+    /// possession, which are in no checkpoint and cannot be guessed.
+    pub fn salt_record(&self) -> Option<Record> {
+        let proofs = Vec::from_iter(self.founders.iter().flat_map(|founder| founder.possession.0));
+        (self.version >= SALTED_FROM_VERSION).then(|| Salt::first(&proofs).to_record())
     }
 
     /// The listed currencies, with the founders' stakes as their only supply so far.

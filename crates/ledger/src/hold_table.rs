@@ -12,6 +12,7 @@ use epochal_protocol::{ClientId, Hold, HoldId, MemberId, Refusal, Time};
 
 use crate::layout::{Heap, Records, Table, spread};
 use crate::limits::MAX_OPEN_HOLDS;
+use crate::salt::Salt;
 use crate::state::{Damage, State};
 
 const SLOT_BITS: u32 = MAX_OPEN_HOLDS.ilog2();
@@ -37,18 +38,36 @@ struct SlotState {
     /// Bit `i` is set if the hold `i + 1` generations back expired.
     expiries: u64,
     /// While its hold is open, the index of its ticket in the queue.
-    place: u64,
+    place: u32,
+    /// The [day](Charge::day) on which its latest hold drew on an allowance, or 0.
+    charged_day: u32,
     /// The member whose quota its latest hold counts against.
     member: MemberId,
     is_open: bool,
 }
 
-/// The allowance on which a hold drew. It follows the hold in its slot.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+/// What follows a [`SlotState`]. The largest fills its records, which is why the salt is no longer.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Kept {
+    hold: Hold,
+    /// The client on whose allowance it drew.
+    charged: Option<ClientId>,
+    salt: [u8; 10],
+}
+
+/// The allowance on which a hold drew.
+#[derive(Clone, Copy)]
 pub struct Charge {
     pub client: ClientId,
-    /// The cut-off of the business day on which the hold was placed.
-    pub day: Time,
+    /// The business day on which the hold was placed, as [`Self::day_of`] numbers it.
+    pub day: u32,
+}
+
+impl Charge {
+    /// The low 32 bits of a cut-off in seconds. No hold lasts long enough to meet another day with the same.
+    pub fn day_of(cutoff: Time) -> u32 {
+        (cutoff.0 / 1_000_000) as u32
+    }
 }
 
 /// An element of the queue. That of a free slot has the id of the slot's next hold, and a deadline of 0.
@@ -78,7 +97,10 @@ impl HoldTable {
 
     /// The allowance on which a hold drew, if it did. The hold must be the latest of its slot.
     pub fn charge(&self, records: &mut impl Records, id: HoldId) -> Result<Option<Charge>, Damage> {
-        Ok(records.gather::<(Hold, _)>(self.slot_in_use(id) + 1, HOLD_RECORDS)?.1)
+        let address = self.slot_in_use(id);
+        let SlotState { charged_day: day, .. } = records.gather(address, 1)?;
+        let Kept { charged, .. } = records.gather(address + 1, HOLD_RECORDS)?;
+        Ok(charged.map(|client| Charge { client, day }))
     }
 
     /// Every open hold, in no useful order.
@@ -106,6 +128,7 @@ impl HoldTable {
         heap: &mut Heap,
         member: MemberId,
         charge: Option<Charge>,
+        salt: Option<Salt>,
         with_id: impl FnOnce(HoldId) -> Hold,
     ) -> Result<HoldId, Damage> {
         let place = self.open;
@@ -118,9 +141,12 @@ impl HoldTable {
         };
         self.open += 1;
         let (hold, address) = (with_id(id), self.slot_in_use(id));
-        let slot = SlotState { member, is_open: true, ..state.gather(address, 1)? };
+        let charged_day = charge.map_or(0, |charge| charge.day);
+        let slot = SlotState { member, is_open: true, charged_day, ..state.gather(address, 1)? };
         write(state, address, &slot, 1)?;
-        write(state, address + 1, &(hold, charge), HOLD_RECORDS)?;
+        let salt = salt.map(|salt| salt.derive(address).as_chunks().0[0]).unwrap_or_default();
+        let kept = Kept { hold, charged: charge.map(|charge| charge.client), salt };
+        write(state, address + 1, &kept, HOLD_RECORDS)?;
         self.sift(state, place, Ticket { expires: hold.expires, id })?;
         Ok(id)
     }
@@ -142,9 +168,9 @@ impl HoldTable {
         )?;
 
         self.open -= 1;
-        if slot.place < self.open {
+        if u64::from(slot.place) < self.open {
             let last = self.ticket(state, self.open)?;
-            self.sift(state, slot.place, last)?;
+            self.sift(state, slot.place.into(), last)?;
         }
         self.write_ticket(state, self.open, Ticket { expires: Time(0), id: next })?;
         Ok(slot.member)
@@ -169,7 +195,7 @@ impl HoldTable {
     /// Puts an open hold's ticket at a place, and tells its slot.
     fn seat(&self, state: &mut State, place: u64, ticket: Ticket) -> Result<(), Damage> {
         let address = self.slot_in_use(ticket.id);
-        let slot = SlotState { place, ..state.gather(address, 1)? };
+        let slot = SlotState { place: place as u32, ..state.gather(address, 1)? };
         write(state, address, &slot, 1)?;
         self.write_ticket(state, place, ticket)
     }

@@ -112,6 +112,11 @@ impl Heap {
         self.0 += records;
         self.0 - records
     }
+
+    /// Leaves records unused, up to the next multiple of this many.
+    pub fn align(&mut self, records: u64) {
+        self.take(self.0.next_multiple_of(records) - self.0);
+    }
 }
 
 /// A list of slots of `WIDTH` records that never move. Each segment has twice the slots of the one before,

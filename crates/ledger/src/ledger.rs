@@ -24,6 +24,7 @@ use crate::operations::accounts::transfers_in;
 use crate::operations::clients::Client;
 use crate::registry::Registry;
 use crate::replay_window::ReplayWindow;
+use crate::salt::Salt;
 use crate::state::{Damage, PageFetch, PageIndex, PageSource, RECORDS_PER_PAGE, State};
 use crate::{Directory, DirectoryUpdate, Rules, Sequences, Snapshot, Tip, lists};
 
@@ -103,7 +104,9 @@ impl Ledger {
         let Snapshot { tip, registry: before } = self.speculative.back().unwrap_or(&self.committed);
         assert!(epoch <= before.header.epoch, "a block of epoch {epoch} came before the close of the last");
 
-        let context = ExecutionContext::new(&mut self.state, before.clone(), time);
+        let old_salt = Salt::read(&mut self.state, before.header.version, before.accounts)?;
+        let mut context = ExecutionContext::new(&mut self.state, before.clone(), time);
+        context.salt = old_salt;
         let mut run = Run::new(context, epoch, tip.frontier.clone());
         let start =
             if run.is_open() { LedgerHead { epoch, time, ..tip.ledger_head } } else { tip.ledger_head };
@@ -114,6 +117,11 @@ impl Ledger {
             for (address, record) in registry.changes(Some(before)) {
                 run.context.state.put(address, record)?;
             }
+        }
+        if let Some(salt) = run.context.salt
+            && (Some(salt) != old_salt || registry.accounts != before.accounts)
+        {
+            run.context.state.put(Salt::address(registry.accounts), salt.to_record())?;
         }
         let execution = run.finish(start);
         let tip = Tip { ledger_head: execution.ledger_head, frontier: execution.new_nodes.after().clone() };

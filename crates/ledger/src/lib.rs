@@ -36,6 +36,7 @@ mod profiles;
 mod registry;
 mod replay_window;
 mod rules;
+mod salt;
 mod simd_hash;
 mod snapshot;
 mod state;

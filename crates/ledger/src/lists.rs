@@ -18,6 +18,9 @@ use crate::state::Damage;
 
 type ListRecords = [Record; LIST_RECORDS as usize];
 
+/// Where a feed's first record has its salt, after its length.
+const SALT: Range<usize> = 8..24;
+
 /// Adds an account that has just been opened to its owner's list.
 pub fn add_account(context: &mut ExecutionContext, owner: ClientId, id: AccountId) -> Result<(), Damage> {
     let address = address_of(&context.registry, ListId::Accounts(owner))?;
@@ -38,7 +41,13 @@ pub fn extend_feeds(context: &mut ExecutionContext) -> Result<(), Damage> {
     let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
     context.state.prefetch(addresses.iter().copied())?;
     let mut before = vec![ListRecords::default(); addresses.len()];
-    addresses.iter().zip(&mut before).try_for_each(|(&at, records)| context.state.get_run(at, records))?;
+    for (&address, records) in addresses.iter().zip(&mut before) {
+        context.state.get_run(address, records)?;
+        if context.salt.is_some() && records[0][SALT] == [0; 16] {
+            records[0][SALT].copy_from_slice(&context.salt_for(address));
+            context.state.put(address, records[0])?;
+        }
+    }
 
     let feeds = addresses.into_iter().zip(&before).zip(by_owner);
     let feeds = feeds.map(|((address, before), postings)| Feed { address, before, postings });
@@ -77,7 +86,9 @@ fn extend(feeds: &[Feed]) -> Vec<(u64, Record)> {
     }
     let mut writes = Vec::with_capacity(3 * feeds.len());
     for (feed, list) in feeds.iter().zip(&lists) {
-        changes(feed.address, feed.before, &list.to_records()).for_each(|write| writes.push(write));
+        let mut after = list.to_records();
+        after[0][SALT].copy_from_slice(&feed.before[0][SALT]);
+        changes(feed.address, feed.before, &after).for_each(|write| writes.push(write));
     }
     writes
 }

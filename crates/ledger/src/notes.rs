@@ -123,10 +123,19 @@ pub fn add(
             count < most_segments && context.registry.header.heap.is_open_to_members(),
             Refusal::TooMany,
         )?;
-        let registry = context.edit();
-        let base = registry.header.heap.take(buckets_in(count) * BUCKET_SLOTS * SLOT_RECORDS);
-        registry.profile_mut(member).notes[table].push(base);
+        let base = take_salted(context, buckets_in(count) * BUCKET_SLOTS * SLOT_RECORDS)?;
+        context.edit().profile_mut(member).notes[table].push(base);
     }
+}
+
+/// Takes a power of two of records from the heap, as one half of a subtree whose other half holds a salt. In a proof of
+/// anything else, a hash that covers any of them then covers the salt too.
+fn take_salted(context: &mut ExecutionContext, records: u64) -> Result<u64, Damage> {
+    let heap = &mut context.edit().header.heap;
+    heap.align(2 * records);
+    let base = heap.take(2 * records);
+    context.state.put(base + records, spread(&context.salt_for(base), 1)[0])?;
+    Ok(base)
 }
 
 /// Replaces the note under this key, or else adds one. With `None`, it removes the note if there is one.

@@ -10,9 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
 use epochal_protocol::{
-    CLIENT_RECORDS, Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, GOVERNOR_SLOT_RECORDS, Hash,
-    LIST_RECORDS, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey, Seat,
-    Sender, Slot, Stake, Time,
+    Account, CLIENT_RECORDS, Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, GOVERNOR_SLOT_RECORDS,
+    Hash, LIST_RECORDS, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey,
+    Seat, Sender, Slot, Stake, Time,
 };
 
 use crate::hold_table::HoldTable;
@@ -439,10 +439,11 @@ fn any_frozen(members: &[Arc<Member>]) -> bool {
     members.iter().any(|member| member.freeze != Freeze::default())
 }
 
-/// Accounts are dense and never all zeros, so their end can be found by doubling and then halving.
+/// Accounts are dense, so their end can be found by doubling and then halving.
 fn count_accounts(records: &mut impl Records) -> Result<u64, Damage> {
     let mut at_least = |count: u64| {
-        Ok(count <= FIRST_ACCOUNT && records.record(FIRST_ACCOUNT + count - 1)? != Record::default())
+        Ok(count <= FIRST_ACCOUNT
+            && Account::from_record(&records.record(FIRST_ACCOUNT + count - 1)?).is_some())
     };
     let mut bits = 0;
     while at_least(1 << bits)? {

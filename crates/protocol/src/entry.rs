@@ -38,7 +38,7 @@ pub enum Content {
         /// The protocol version that the next epoch runs.
         next_version: u32,
     },
-    /// A hold's time ran out, and its money went back to the payer.
+    /// A hold's time ran out, and its money went back to the payer. [`Self::expired`] finds both forms of this entry.
     Expired(Box<Hold>),
     /// A business day ends. Every earlier entry has a time before the cut-off, and no later one has.
     DayEnd {
@@ -47,6 +47,24 @@ pub enum Content {
     },
     /// The members have recovered from the loss of a quorum. The next entry closes the epoch, with no roll call.
     DisasterRecovery,
+    /// The form of [`Self::Expired`] from protocol version 2 on. The entry has no signature, so without these bytes its
+    /// hash would confirm a guess of the hold. They mean nothing, and JSON leaves them out.
+    #[serde(rename = "expired", serialize_with = "without_salt")]
+    SaltedExpired(Box<Hold>, [u8; 16]),
+}
+
+fn without_salt<S: serde::Serializer>(hold: &Hold, _: &[u8; 16], to: S) -> Result<S::Ok, S::Error> {
+    Serialize::serialize(hold, to)
+}
+
+impl Content {
+    /// The hold whose time ran out, if that is what it records.
+    pub fn expired(&self) -> Option<&Hold> {
+        match self {
+            Self::Expired(hold) | Self::SaltedExpired(hold, _) => Some(hold),
+            _ => None,
+        }
+    }
 }
 
 impl Entry {

@@ -43,6 +43,8 @@ impl Domain {
     pub const LIST_NODE: Self = Self::named("epochal list node");
     /// One link of the running hash of changes to the state.
     pub const EFFECTS: Self = Self::named("epochal effects");
+    /// The next value of the ledger's salt, or one that is derived from it.
+    pub const SALT: Self = Self::named("epochal salt");
     /// A governors' motion.
     pub const MOTION: Self = Self::named("epochal motion");
     /// A member's listing in the directory.

@@ -113,7 +113,9 @@ impl Entry {
     pub fn movements(&self) -> Vec<Movement> {
         match &self.content {
             Content::Request { request, outcome } => movements_of(request.operation(), outcome),
-            Content::Expired(hold) => vec![step(MovementKind::Expire, hold.id, hold.transfer)],
+            Content::Expired(hold) | Content::SaltedExpired(hold, _) => {
+                vec![step(MovementKind::Expire, hold.id, hold.transfer)]
+            }
             Content::RollCall
             | Content::Close { .. }
             | Content::DayEnd { .. }

@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any
 
+import pytest
 from vectors import VECTORS
 
 from epochal.domains import hash_as
@@ -98,7 +99,8 @@ class State:
         return nodes[0]
 
 
-def test_the_documented_layout_gives_the_root_of_genesis() -> None:
+@pytest.mark.parametrize(("version", "root"), [(1, "state_root"), (2, "state_root_at_version_2")])
+def test_the_documented_layout_gives_the_root_of_genesis(version: int, root: str) -> None:
     genesis, state = VECTORS["genesis"]["file"], State()
     rules, founders, time = genesis["rules"], genesis["founders"], genesis["time"]
     window_record = WINDOW.ljust(RECORD_BYTES, b"\0")
@@ -128,7 +130,7 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
         quota(rules["quota"]) + u64(rules["day_seconds"], rules["cutoff_seconds"]),
         u64(rules["recovery_seconds"], rules["rekey_seconds"]),
         u32(genesis["governor_threshold"]) + u64(min(founder["stake"] for founder in founders)),
-        u32(1, 1) + u64(0),  # the version, the allowed version and its revision
+        u32(version, version) + u64(0),  # the version, the allowed version and its revision
         u64(1, time) + b"\0" + FALSE,  # epoch 1, whose roll call is pending
         bytes(16) + u64(state.heap, 0),  # nothing is forfeited, and no ring is spare
         enacted + committees + seats,
@@ -146,6 +148,9 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
     ]
     for number, account in enumerate(accounts):
         state.write(FIRST_ACCOUNT + number, account)
+    if version > 1:
+        proofs = b"".join(bytes.fromhex(founder["possession"]) for founder in founders)
+        state.write(FIRST_ACCOUNT + len(accounts), u64(0, 0) + hash_as("salt", bytes(16) + proofs)[:16])
 
     supplies = {listed["currency"]: 0 for listed in genesis["currencies"]}
     stakes = [(rules["stake_currency"], founder["stake"]) for founder in founders]
@@ -159,4 +164,4 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
         record = u64(low) + u32(issuer or 0) + currency(code) + u64(high) + u32(0)
         state.write(128 + index, record + bytes([decimals, issuer is not None]))
 
-    assert state.root().hex() == VECTORS["genesis"]["state_root"]
+    assert state.root().hex() == VECTORS["genesis"][root]

@@ -81,6 +81,8 @@ def reads(value: Any) -> Any:
             return [reads(item) for item in value]
         case epochal.Sender(role, number):
             return {role: number}
+        case entry.SaltedHoldExpired(hold):
+            return reads(entry.HoldExpired(hold))
         case Request():
             names = ["sender", "sequence", "key", "operation"] + ["deadline"] * (value.deadline is not None)
             names += ["details"] * (value.details is not None)

@@ -93,7 +93,7 @@ impl Members {
                     self.asked.entry(seat.member).or_insert(seat.stake);
                 }
             }
-            Content::Expired(_) | Content::DayEnd { .. } => {}
+            Content::Expired(_) | Content::SaltedExpired(..) | Content::DayEnd { .. } => {}
             Content::Request { request, outcome } => match request.id().sender {
                 Sender::Client(_) => {}
                 sender if matches!(outcome, Outcome::Done | Outcome::Moved(_)) => {

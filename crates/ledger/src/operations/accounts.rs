@@ -29,7 +29,8 @@ pub fn transfers_in(operation: &Operation) -> &[Transfer] {
 pub fn open(context: &mut ExecutionContext, owner: ClientId, currency: Currency) -> Verdict {
     let id = AccountId(context.registry.accounts);
     require(context.registry.currency(currency).is_some(), Refusal::UnknownCurrency)?;
-    require(id.0 < FIRST_ACCOUNT, Refusal::TooMany)?;
+    // The salt needs the record after the last account.
+    require(id.0 + 1 < FIRST_ACCOUNT, Refusal::TooMany)?;
     let member = clients::member(context, owner)?;
     quota::check_account(&context.registry, member)?;
     let registry = context.edit();

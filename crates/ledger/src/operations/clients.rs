@@ -2,12 +2,13 @@
 //!
 //! Each client has two records. The first holds its replay window and its [`Client`], and the second its key.
 
-use epochal_protocol::state_tree::Record;
+use epochal_protocol::state_tree::{RECORDS_PER_LEAF, Record};
 use epochal_protocol::{ClientId, Freeze, MemberId, Outcome, PublicKey, Refusal, Sender};
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::operations::quota;
 use crate::registry::Header;
+use crate::salt::SALTED_FROM_VERSION;
 
 /// A client's member and status, kept in the last word of its first record.
 #[derive(Clone, Copy)]
@@ -58,6 +59,10 @@ pub fn member_freeze(context: &mut ExecutionContext, client: ClientId) -> Result
 
 /// Gives the next client its slot, and returns the records to write there.
 pub fn enrol(header: &mut Header, member: MemberId, key: PublicKey) -> [(u64, Record); 2] {
+    if header.version >= SALTED_FROM_VERSION {
+        // A credential that may only pay is shown the whole leaf of its window, so that must hold no feed and no note.
+        header.heap.align(RECORDS_PER_LEAF);
+    }
     let slot = header.clients.push(&mut header.heap);
     [(slot, Client { member, revoked: false }.write(Record::default())), (slot + 1, key.0)]
 }

@@ -37,14 +37,18 @@ pub fn place(
     quota::check_hold(&context.registry, member)?;
 
     post_step(context, &transfer, Account { held: payer.held + transfer.amount, ..debited }, payee)?;
-    let charge = Charge { client, day: context.registry.header.cutoff };
+    let charge = Charge { client, day: Charge::day_of(context.registry.header.cutoff) };
     let charge = spending::count(context, client, &payer, &transfer)?.then_some(charge);
     let expires = context.time + Duration::from_secs(seconds.into());
     let registry = Arc::make_mut(&mut context.registry);
     registry[member].usage.holds += 1;
     let Header { holds, heap, .. } = &mut registry.header;
-    let hold =
-        holds.insert(context.state, heap, member, charge, |id| Hold { id, transfer, counter, expires })?;
+    let hold = holds.insert(context.state, heap, member, charge, context.salt, |id| Hold {
+        id,
+        transfer,
+        counter,
+        expires,
+    })?;
     Ok(Outcome::Held { hold, expires })
 }
 

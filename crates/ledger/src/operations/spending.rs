@@ -123,7 +123,7 @@ fn is_sweep(
 pub fn refund(context: &mut ExecutionContext, charge: Charge, transfer: &Transfer) -> Result<(), Failure> {
     let member = clients::member(context, charge.client)?;
     let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, charge.client))?;
-    if let Some(mut note) = note.filter(|note| note.value.day == charge.day) {
+    if let Some(mut note) = note.filter(|note| Charge::day_of(note.value.day) == charge.day) {
         note.value.spent -= transfer.amount;
         note.save(context)?;
     }

@@ -29,7 +29,7 @@ pub fn place(net: &mut Net, payer: u32, operation: Operation) -> HoldId {
 }
 
 fn expired(entries: &[Entry]) -> Vec<Hold> {
-    let hold = |entry: &Entry| if let Content::Expired(hold) = &entry.content { Some(**hold) } else { None };
+    let hold = |entry: &Entry| entry.content.expired().copied();
     entries.iter().filter_map(hold).collect()
 }
 

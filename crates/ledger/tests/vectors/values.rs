@@ -279,6 +279,7 @@ pub fn entries() -> Vec<Value> {
     .map(|(sender, operation, outcome)| Content::Request { request: sign(sender, &operation), outcome });
     let own = [
         Content::Expired(held()),
+        Content::SaltedExpired(held(), [9; 16]),
         Content::DayEnd { cutoff: Time(1_799_971_200_000_000) },
         Content::DisasterRecovery,
     ];
@@ -305,7 +306,9 @@ pub fn first_state() -> Value {
     file.founders[1].ceiling = None;
     file.rules.cutoff_seconds = 17 * 3_600;
     let state_root = file.in_memory().unwrap().0.ledger_head.state_root;
-    json!({ "file": file, "state_root": state_root })
+    let newer =
+        epochal_ledger::Genesis { version: 2, ..file.clone() }.in_memory().unwrap().0.ledger_head.state_root;
+    json!({ "file": file, "state_root": state_root, "state_root_at_version_2": newer })
 }
 
 /// Records of accounts and of currencies, and the printed forms of account numbers.
@@ -325,8 +328,12 @@ pub fn records() -> Value {
         CurrencyStatus { currency: currency("JPY"), decimals: 0, issuer: None, supply: 5, revision: 0 };
     let currencies =
         [fixed, CurrencyStatus { decimals: 18, issuer: Some(ClientId(0)), revision: 3, ..fixed }];
+    let mut net = Net::newest();
+    net.does(client(0), pay(0, 1, 1));
+    let salt = net.ledger.state().committed(state_tree::FIRST_ACCOUNT + FULL + 1).unwrap();
+    let accounts = accounts.into_iter().map(|it| (it.to_record(), Some(it))).chain([(salt, None)]);
     json!({
-        "accounts": accounts.map(|reads| json!({ "bytes": hex::encode(reads.to_record()), "reads": reads })),
+        "accounts": Vec::from_iter(accounts.map(|(bytes, reads)| json!({ "bytes": hex::encode(bytes), "reads": reads }))),
         "currencies": currencies.map(|reads| json!({ "bytes": hex::encode(reads.to_record()), "reads": reads })),
         "printed": ([0, 42, 96, 1_234_567].map(AccountId).map(|id| json!({ "number": id, "text": id.printed() }))),
     })

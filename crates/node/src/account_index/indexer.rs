@@ -175,7 +175,13 @@ impl Indexer {
 /// The length of the last block, if it may be the start of a recovery's, which cannot be executed without its close.
 fn possible_recovery(entries: &[Entry]) -> usize {
     let precedes_close = |entry: &Entry| {
-        matches!(entry.content, Content::DayEnd { .. } | Content::Expired(_) | Content::DisasterRecovery)
+        matches!(
+            entry.content,
+            Content::DayEnd { .. }
+                | Content::Expired(_)
+                | Content::SaltedExpired(..)
+                | Content::DisasterRecovery
+        )
     };
     let last = entries.chunk_by(|a, b| a.time == b.time).next_back();
     last.filter(|block| block.iter().all(precedes_close)).map_or(0, <[Entry]>::len)

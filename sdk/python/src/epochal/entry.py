@@ -2,9 +2,10 @@
 
 import enum
 from dataclasses import dataclass
+from typing import Annotated
 
 from .certificates import Seat
-from .codec import U32, U64, KeepsEncoding
+from .codec import U32, U64, KeepsEncoding, fixed
 from .domains import hash_as
 from .operations import CounterTransfer, Hold, Transfer, Transfers
 from .request import EncodedRequest, Request
@@ -213,6 +214,13 @@ class HoldExpired:
 
 
 @dataclass(frozen=True)
+class SaltedHoldExpired(HoldExpired):
+    """Its form from protocol version 2 on. The salt only keeps the entry's hash from confirming a guess."""
+
+    salt: Annotated[bytes, fixed(16)]
+
+
+@dataclass(frozen=True)
 class DayEnd:
     """A business day ends. Every earlier entry has a time before the cut-off, and no later one has."""
 
@@ -230,7 +238,7 @@ class Entry(KeepsEncoding):
     epoch: U64
     time: U64
     """In microseconds since 1970."""
-    content: Executed | RollCall | EpochClosed | HoldExpired | DayEnd | DisasterRecovery
+    content: Executed | RollCall | EpochClosed | HoldExpired | DayEnd | DisasterRecovery | SaltedHoldExpired
 
     @property
     def hash(self) -> bytes:

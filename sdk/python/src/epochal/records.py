@@ -33,8 +33,8 @@ class Account:
 
     @classmethod
     def from_record(cls, record: bytes) -> Self | None:
-        """None if the record is unused."""
-        if not any(record):
+        """None if the record has no currency, and so is unused or holds the ledger's salt."""
+        if not any(record[12:16]):
             return None
         balance, owner, currency = _number(record[:8]), _number(record[8:12]), decode(Currency, record[12:16])
         held, postings, flags = _number(record[16:24]), _number(record[24:31]), record[31]

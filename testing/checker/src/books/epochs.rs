@@ -66,7 +66,7 @@ impl Epochs {
             }
             // Any open roll call is called off, so the close that follows is no rekeying close.
             Content::DisasterRecovery => self.phase = Phase::Ordering,
-            Content::Expired(_) | Content::DayEnd { .. } => {}
+            Content::Expired(_) | Content::SaltedExpired(..) | Content::DayEnd { .. } => {}
             Content::Request { request, outcome } => {
                 let is_overdue = match self.phase {
                     Phase::Ordering => entry.time >= self.reseated_at + Duration::from_secs(self.rules.epoch),

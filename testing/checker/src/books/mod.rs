@@ -143,7 +143,7 @@ impl Books {
                     .and(is_signed)
                     .and(self.fences.follow(request.id(), &due))
             }
-            Content::Expired(hold) => self.expire(hold),
+            Content::Expired(hold) | Content::SaltedExpired(hold, _) => self.expire(hold),
             Content::RollCall
             | Content::Close { .. }
             | Content::DayEnd { .. }

@@ -34,11 +34,13 @@ impl Timetable {
             first_due.filter(|(expires, _)| *expires <= entry.time && self.block.1 < EXPIRIES_PER_BLOCK);
         match (&entry.content, overdue) {
             (Content::DayEnd { .. }, _) => Err(format!("a day ends before its cut-off, {cutoff}")),
-            (Content::Expired(hold), Some((_, id))) if hold.id == id => {
+            (Content::Expired(hold) | Content::SaltedExpired(hold, _), Some((_, id))) if hold.id == id => {
                 self.block.1 += 1;
                 Ok(())
             }
-            (Content::Expired(hold), _) => Err(format!("hold {} expires out of turn", hold.id)),
+            (Content::Expired(hold) | Content::SaltedExpired(hold, _), _) => {
+                Err(format!("hold {} expires out of turn", hold.id))
+            }
             (_, Some((_, id))) => Err(format!("hold {id} should have expired first")),
             (_, None) => Ok(()),
         }

@@ -186,7 +186,8 @@ impl History {
                     ensure!(*outcome == due, Ledger, "{request:?} at {at} was {outcome:?}, not {due:?}");
                 }
             }
-            Content::RollCall | Content::Expired(_) | Content::DayEnd { .. } => {}
+            Content::RollCall | Content::Expired(_) | Content::SaltedExpired(..) | Content::DayEnd { .. } => {
+            }
             Content::DisasterRecovery => {
                 let is_approved = self.recoveries.iter().any(|known| known.ledger_head.position == at.next());
                 ensure!(is_approved, Committees, "nobody approved the recovery at {at}");

@@ -44,7 +44,9 @@ impl Money {
             },
         };
         let open = || Books::open(terms.clone(), &opening, checkpoint);
-        Self { books: open(), at_genesis: open(), written: BTreeMap::new(), uncompared: BTreeSet::new() }
+        let after_last = AccountId(genesis.accounts.iter().map(|run| run.count).sum());
+        let written = BTreeMap::from_iter(genesis.salt_record().map(|salt| (after_last, salt)));
+        Self { books: open(), at_genesis: open(), written, uncompared: BTreeSet::new() }
     }
 
     /// Checks the next entry of the log.
@@ -69,6 +71,12 @@ impl Money {
         for id in std::mem::take(&mut self.uncompared) {
             let written = self.written.get(&id).copied().unwrap_or_else(|| self.at_genesis.record(id));
             let due = self.books.record(id);
+            // The record after the last account holds the salt, and must not read as an account.
+            let exists = |id| self.books.record(AccountId(id)) != Record::default();
+            if id.0 < FIRST_ACCOUNT && !exists(id.0) && id.0.checked_sub(1).is_none_or(exists) {
+                ensure!(written[8..16] == [0; 8], Ledger, "the record after the last account is {written:?}");
+                continue;
+            }
             ensure!(written == due, Ledger, "the record of account {id} is {written:?}, not {due:?}");
         }
         Ok(())

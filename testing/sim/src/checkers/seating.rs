@@ -67,7 +67,10 @@ impl Seating {
             {
                 self.allowed_at.insert(MemberId(*member as u32), self.roll_calls + 1);
             }
-            Content::Request { .. } | Content::Expired(_) | Content::DayEnd { .. } => {}
+            Content::Request { .. }
+            | Content::Expired(_)
+            | Content::SaltedExpired(..)
+            | Content::DayEnd { .. } => {}
             Content::RollCall => {
                 ensure!(self.open.is_none(), Committees, "epoch {epoch} has two roll calls");
                 let frozen = if self.rekeys_only { BTreeMap::new() } else { self.asked.clone() };

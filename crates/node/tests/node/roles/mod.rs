@@ -259,7 +259,6 @@ fn a_token_that_is_listed_twice_keeps_no_role_that_has_expired() {
 }
 
 /// It knows the opening balances, and tries each amount against the last sibling of the directory's proof.
-#[epochal_known_bug::known_bug("H140", fails_with = "the service has worked out")]
 #[test]
 fn a_service_cannot_find_a_rivals_payment_by_testing_guesses_against_a_hash() {
     let mut solo = Solo::founded(|config| {

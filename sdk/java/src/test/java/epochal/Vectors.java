@@ -39,8 +39,7 @@ final class Vectors {
             Outcome.Refused.class,
             Outcome.PartlyRefused.class,
             Outcome.Moved.class,
-            Outcome.Resolved.class,
-            Entry.Expired.class);
+            Outcome.Resolved.class);
 
     private Vectors() {}
 
@@ -72,6 +71,8 @@ final class Vectors {
             return time.getEpochSecond() * 1_000_000 + time.getNano() / 1_000;
         } else if (value instanceof Sender sender) {
             return Map.of(plain(sender.role()), sender.number());
+        } else if (value instanceof Entry.Expired expired) {
+            return Map.of("expired", plain(expired.hold()));
         } else if (value instanceof Request request) {
             var fields = new HashMap<>(Map.of(
                     "key",

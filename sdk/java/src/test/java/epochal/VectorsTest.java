@@ -102,7 +102,8 @@ class VectorsTest {
     void recordsAndAccountNumbersReadAsPublished() throws Exception {
         JsonNode records = Vectors.ALL.get("records");
         for (JsonNode vector : records.get("accounts")) {
-            assertEquals(vector.get("reads"), reads(Account.fromRecord(bytes(vector.get("bytes")))));
+            byte[] record = bytes(vector.get("bytes"));
+            assertEquals(vector.get("reads"), reads(Account.isIn(record) ? Account.fromRecord(record) : null));
         }
         for (JsonNode vector : records.get("currencies")) {
             assertEquals(vector.get("reads"), reads(CurrencyStatus.fromRecord(bytes(vector.get("bytes")))));

@@ -178,8 +178,12 @@ public final class Borsh {
                         text -> Arrays.copyOf(utf8(text), size.value()));
     }
 
+    private static Stream<Class<?>> variantsOf(Class<?> type) {
+        return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(Borsh::variantsOf) : Stream.of(type);
+    }
+
     private static Codec choice(Class<?> type) {
-        List<Class<?>> variants = Stream.of(type.getPermittedSubclasses())
+        List<Class<?>> variants = variantsOf(type)
                 .sorted(Comparator.comparingInt(
                         variant -> variant.getAnnotation(Variant.class).value()))
                 .toList();

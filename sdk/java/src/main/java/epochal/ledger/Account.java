@@ -5,6 +5,7 @@ import static epochal.MalformedException.require;
 import epochal.codec.Borsh;
 import epochal.codec.Fixed;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,10 +21,16 @@ import java.util.regex.Pattern;
  */
 public record Account(
         BigInteger balance, int owner, String currency, BigInteger held, long postings, Freeze frozen, boolean closed) {
+    private static final int CURRENCY_OFFSET = 12;
     private static final Pattern PRINTED = Pattern.compile("(EP[0-9]{2}-)?([0-9]{1,13})");
 
     private record Layout(
             BigInteger balance, int owner, @Fixed(4) String currency, BigInteger held, long rest) {}
+
+    /** Returns whether a record holds an account. One with no currency is unused, or holds the ledger's salt. */
+    public static boolean isIn(byte[] record) {
+        return ByteBuffer.wrap(record).getInt(CURRENCY_OFFSET) != 0;
+    }
 
     /** Decodes a record of 32 bytes that is in use. */
     public static Account fromRecord(byte[] record) {

@@ -3,6 +3,7 @@ package epochal.ledger;
 import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.codec.Domains;
+import epochal.codec.Fixed;
 import epochal.codec.Variant;
 import java.time.Instant;
 import java.util.List;
@@ -26,8 +27,18 @@ public record Entry(long position, long epoch, Instant time, Content content) {
     public record Close(List<Seat> next, int nextVersion) implements Content {}
 
     /** A hold's time ran out, and its money went back to the payer. */
+    public sealed interface Expired extends Content {
+        /** Returns the hold. */
+        PlacedHold hold();
+    }
+
+    /** An expiry under protocol version 1. */
     @Variant(3)
-    public record Expired(PlacedHold hold) implements Content {}
+    public record UnsaltedExpired(PlacedHold hold) implements Expired {}
+
+    /** An expiry from protocol version 2 on. The salt only keeps the entry's hash from confirming a guess. */
+    @Variant(6)
+    public record SaltedExpired(PlacedHold hold, @Fixed(16) Bytes salt) implements Expired {}
 
     /** A business day ends. Every earlier entry has a time before the cut-off, and no later one has. */
     @Variant(4)

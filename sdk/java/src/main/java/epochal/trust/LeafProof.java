@@ -37,7 +37,7 @@ public record LeafProof(@Fixed(512) Bytes leaf, List<Bytes> path) {
     /** Verifies an account under a trusted head. It is empty if there is proved to be none. */
     public Optional<Account> account(long number, LedgerHead head) {
         verifyThat(number >= 0 && number < MAX_ACCOUNTS, "the proof is not of an account");
-        return recordAt(MAX_ACCOUNTS + number, head).map(Account::fromRecord);
+        return recordAt(MAX_ACCOUNTS + number, head).filter(Account::isIn).map(Account::fromRecord);
     }
 
     /** Verifies the currency with that supply account. It is empty if there is proved to be none. */
