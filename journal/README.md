@@ -78,6 +78,7 @@ a transfer's. The files and types that they name may have moved.
 | 009 | [Checking handover and restart, for progress as well as safety](009-handover-model.md) | |
 | 1070 | [Modelling the cosigner before building it](1070-modelling-the-cosigner.md) | |
 | 1071 | [A cosigner for every validator, in place of the start's waits](1071-a-cosigner-for-every-validator.md) | It supersedes 139 and every entry on those waits |
+| 1521 | [What retired keys can always do](1521-what-retired-keys-can-always-do.md) | |
 | 1075 | [Running a cosigner, and migrating to one](1075-running-a-cosigner.md) | |
 | 1085 | [Attacking the cosigner](1085-attacking-the-cosigner.md) | |
 | 1086 | [The tests that the cosigner replaced, checked by a second reader](1086-the-tests-that-the-cosigner-replaced.md) | |
@@ -392,7 +393,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 252 | [S3: a validator that lacked some history could not replace its node key](252-a-node-key-is-replaced-in-place.md) | |
 | 253 | [S4: commits stopped if a third of the stake replaced its node keys in place at once](253-a-third-replaces-node-keys-at-once.md) | |
 | 254 | [S5: the checker called three right closes wrong](254-the-checker-named-right-closes.md) | |
-| 260 | [T1: a validator that missed a close followed a rival that came first (narrowed, and open)](260-a-rival-that-comes-first.md) | A known issue |
+| 260 | [T1: a validator that missed a close followed a rival that came first (narrowed, and open)](260-a-rival-that-comes-first.md) | A proved limit, since [1521](1521-what-retired-keys-can-always-do.md) |
 | 261 | [O1: `trust renew --home` aborted on a node that has an archive](261-a-renewal-with-an-archive.md) | |
 | 262 | [T3: strangers made a validator doubt the checkpoint that it had signed](262-strangers-and-a-signed-checkpoint.md) | |
 | 263 | [T4: one forged checkpoint erased a voting key](263-one-message-erased-a-key.md) | |
@@ -595,7 +596,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 752 | [R22: the reading before a claim did not reach the disk](752-rot-beneath-the-page-cache.md) | |
 | 753 | [O10: the waits of two validators of a bare quorum add up](753-two-waits-in-a-row.md) | A known issue |
 | 760 | [T50: an old doubt halts a bare quorum (fixed in part)](760-an-old-doubt-halts-a-bare-quorum.md) | |
-| 761 | [T51: a rival to a missed close halts a bare quorum (open)](761-a-rival-halts-a-bare-quorum.md) | A known issue |
+| 761 | [T51: a rival to a missed close halts a bare quorum (open)](761-a-rival-halts-a-bare-quorum.md) | A proved limit, since [1521](1521-what-retired-keys-can-always-do.md) |
 | 770 | [T52: a close that a validator had signed let a false next epoch in without a hearing](770-an-own-close-vouched-for-the-next-epoch.md) | |
 | 780 | [BUG: W33, an honest newcomer that was still syncing throttled the log](780-a-newcomer-that-is-still-syncing.md) | |
 | 781 | [BUG: W34, with links that keep breaking, one attacker keeps a transfer out of the log](781-broken-links-hold-a-transfer.md) | |
@@ -656,7 +657,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 956 | [BUG: R40, a rebuild of the index deleted all that shared its disk](956-a-rebuild-deleted-too-much.md) | |
 | 957 | [BUG: R41, a reading that began in one archive vouched for another](957-a-reading-of-another-archive.md) | |
 | 958 | [BUG: R42, a bad length in the index's journal made a debug build panic](958-a-bad-length-in-a-journal.md) | |
-| 965 | [T70: a rival checkpoint stopped a newcomer that had missed the close which seats it](965-a-rival-stopped-a-newcomer.md) | A known issue |
+| 965 | [T70: a rival checkpoint stopped a newcomer that had missed the close which seats it](965-a-rival-stopped-a-newcomer.md) | A proved limit, since [1521](1521-what-retired-keys-can-always-do.md) |
 | 966 | [T71: nodes from before and after T62's fix linked, and took each other for forgers](966-old-and-new-nodes-linked.md) | |
 | 975 | [A second reading of the changed tests, and an attack on the allowance and the replay](975-a-second-reading.md) | |
 | 985 | [An overload with cores to spare](985-an-overload-with-cores-to-spare.md) | |

@@ -296,3 +296,22 @@ fn a_digest_ends_each_halt_that_a_conflict_has_caused() -> Verdict {
     }
     Ok(())
 }
+
+/// The observer has executed the true close, and all four seats have named its checkpoint. Then m0 shows it a rival.
+#[test]
+#[epochal_known_bug::known_bug("T73", fails_with = "m4 met two certified checkpoints")]
+fn a_rival_within_the_trusting_period_does_not_stop_an_observer() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    let retired = world.history.latest_checkpoint().checkpoint.next_committee().expect("it sits");
+    let observer = world.add_observer(0);
+    settle(&mut world, None)?;
+    world.start(observer)?;
+    wait_for_role(&mut world, observer, Role::Observing)?;
+    hand_over(&mut world)?;
+    let serves = |world: &World| world.status(observer).is_some_and(|it| it.ready && it.epoch == Epoch(2));
+    wait(&mut world, "the observer has followed the close", serves)?;
+    world.slip(0, observer, Message::Checkpoints(vec![rival_without_the_stayer(&world, &retired)]));
+    world.run_for(seconds(10))?;
+    assert!(serves(&world));
+    Ok(())
+}
