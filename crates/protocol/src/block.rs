@@ -8,7 +8,10 @@ use bytes::Bytes;
 
 use crate::codec::Malformed;
 use crate::meter::{self, Usage};
-use crate::{BatchVerifier, Domain, Hash, Header, NetworkId, Proposal, Request, SeededRng, compact, limits};
+use crate::{
+    BatchVerifier, Domain, Hash, Header, NetworkId, Proposal, Request, RequestVerifier, SeededRng, compact,
+    limits,
+};
 
 /// A block's requests, or a batch that is forwarded to a leader, with their [compact] encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,11 +81,11 @@ impl Payload {
 
     /// Like [`Self::is_valid`], but verifies only the requests in this range. The payload is valid if it is
     /// valid in each of some ranges that cover it, so several threads can share the work.
-    pub fn is_valid_in(
+    pub fn is_valid_in<'v>(
         &self,
         range: Range<usize>,
         network: NetworkId,
-        verifier: BatchVerifier,
+        verifier: impl Into<RequestVerifier<'v>>,
         rng: &mut SeededRng,
     ) -> bool {
         let requests = &self.requests[range];

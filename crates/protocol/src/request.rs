@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
 use crate::{
-    BatchVerifier, Details, KeyOffer, NetworkId, Operation, PublicKey, SecretKey, SeededRng, Sender,
-    Sequence, Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, VotingKey, compact, limits,
+    BatchVerifier, Details, KeyOffer, NetworkId, Operation, PublicKey, RequestVerifier, SecretKey, SeededRng,
+    Sender, Sequence, Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, VotingKey, compact,
+    limits,
 };
 
 /// Names a request. The log holds at most one entry for each, except where the sender is a node.
@@ -256,14 +257,14 @@ impl Request {
     }
 
     /// Whether every signature is valid. If `verifier` rejects them, the portable one has the last word.
-    pub fn all_signed<'a>(
+    pub fn all_signed<'a, 'v>(
         requests: impl IntoIterator<Item = &'a Self>,
         network: NetworkId,
-        verifier: BatchVerifier,
+        verifier: impl Into<RequestVerifier<'v>>,
         rng: &mut SeededRng,
     ) -> bool {
         let signed_messages: Vec<_> = requests.into_iter().map(Self::signed_message).collect();
-        verifier.all_hold(&signed_messages, network, rng)
+        verifier.into().all_hold(&signed_messages, network, rng)
     }
 
     /// Checks the proof of possession in an answer, and the evidence in an accusation.
@@ -302,25 +303,23 @@ impl Request {
         Self::verify_each_with(requests, network, BatchVerifier::Portable, rng)
     }
 
-    /// Like [`Self::verify_each`], with a choice of batch verifier. If the batch is rejected, each request is
-    /// checked singly by the portable verifier, since bisection would make a flood of forgeries far more
-    /// costly.
-    pub fn verify_each_with(
+    /// Like [`Self::verify_each`], with a choice of verifier.
+    pub fn verify_each_with<'v>(
         requests: Vec<Self>,
         network: NetworkId,
-        verifier: BatchVerifier,
+        verifier: impl Into<RequestVerifier<'v>>,
         rng: &mut SeededRng,
     ) -> Vec<Result<Verified<Self>, Self>> {
         let signed_messages: Vec<_> = requests.iter().map(Self::signed_message).collect();
-        let all_signed = verifier.accepts(&signed_messages, network, rng);
-        let all_proved =
-            all_signed && requests.len() > 1 && Self::all_prove_their_claims(&requests, network, rng);
-        let verify = |request: Self| {
-            let valid = (all_signed || request.is_signed(network))
-                && (all_proved || request.proves_its_claim(network));
+        let are_signed = verifier.into().each_holds(&signed_messages, network, rng);
+        let all_proved = !are_signed.contains(&false)
+            && requests.len() > 1
+            && Self::all_prove_their_claims(&requests, network, rng);
+        let verify = |(request, is_signed): (Self, bool)| {
+            let valid = is_signed && (all_proved || request.proves_its_claim(network));
             if valid { Ok(Verified(request)) } else { Err(request) }
         };
-        requests.into_iter().map(verify).collect()
+        requests.into_iter().zip(are_signed).map(verify).collect()
     }
 
     #[inline]

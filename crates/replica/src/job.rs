@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
     BatchVerifier, BlockRef, Committee, Hash, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
-    ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, Time, Verified,
+    ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, SignatureCache, Time, Verified,
 };
 use rand::SeedableRng;
 
@@ -24,6 +24,7 @@ use crate::sync::state::{StateSyncJob, StateSyncJobResult};
 #[derive(Debug)]
 pub struct Job {
     network: NetworkId,
+    signatures: SignatureCache,
     began: Time,
     rng: Box<SeededRng>,
     work: Work,
@@ -102,8 +103,14 @@ pub(crate) enum Finding {
 }
 
 impl Job {
-    pub(crate) fn new(network: NetworkId, began: Time, rng: &mut SeededRng, work: Work) -> Self {
-        Self { network, began, rng: Box::new(SeededRng::from_rng(rng)), work }
+    pub(crate) fn new(
+        network: NetworkId,
+        signatures: &SignatureCache,
+        began: Time,
+        rng: &mut SeededRng,
+        work: Work,
+    ) -> Self {
+        Self { network, signatures: signatures.clone(), began, rng: Box::new(SeededRng::from_rng(rng)), work }
     }
 
     /// Whether a vote or a receipt waits for this job. Other jobs only add to the load, so it should run before them.
@@ -159,11 +166,12 @@ impl Job {
 
     /// Does the work, or splits it if it is a large block's and other workers are idle. The verifier and the number of
     /// workers change how long that takes, and not the result.
-    pub fn step(mut self, verifier: BatchVerifier, idle_workers: usize) -> JobStep {
+    pub fn step(mut self, batches: BatchVerifier, idle_workers: usize) -> JobStep {
+        let verifier = self.signatures.verifier(batches, self.began);
         let finding = match self.work {
             Work::Shards(at, header, held) => match blocks::decode(&header, &held) {
                 Some(payload) => {
-                    return Self { work: Work::Payload(at, payload), ..self }.step(verifier, idle_workers);
+                    return Self { work: Work::Payload(at, payload), ..self }.step(batches, idle_workers);
                 }
                 None => Finding::Payload(at, Verdict::Undecodable),
             },
@@ -172,12 +180,19 @@ impl Job {
                 blocks::decode(&header, &held).map_or(Verdict::Undecodable, Verdict::Valid),
             ),
             Work::Payload(at, payload) => {
-                let part =
-                    |part| Self::new(self.network, self.began, &mut self.rng, Work::PayloadPart(at, part));
+                let part = |part| {
+                    Self::new(
+                        self.network,
+                        &self.signatures,
+                        self.began,
+                        &mut self.rng,
+                        Work::PayloadPart(at, part),
+                    )
+                };
                 let mut parts: Vec<_> =
                     PayloadPart::split(payload, 1 + idle_workers).into_iter().map(part).collect();
                 return if parts.len() == 1 {
-                    parts.remove(0).step(verifier, 0)
+                    parts.remove(0).step(batches, 0)
                 } else {
                     JobStep::Split(parts)
                 };

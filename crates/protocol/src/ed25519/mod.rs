@@ -1,6 +1,7 @@
 //! Ed25519 under the ZIP-215 rules, by which single and batch verification always agree.
 
 mod batch;
+mod cache;
 #[cfg(feature = "simd-ed25519")]
 mod cached_keys;
 #[cfg(feature = "simd-ed25519")]
@@ -13,6 +14,7 @@ use zeroize::Zeroizing;
 
 pub use self::batch::BatchVerifier;
 pub(crate) use self::batch::reference_accepts;
+pub use self::cache::{RequestVerifier, SignatureCache};
 use crate::curves::zebra;
 use crate::meter::{self, Usage};
 use crate::{NetworkId, SeededRng, SigningDomain};

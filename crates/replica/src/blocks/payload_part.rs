@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Payload, Request, SeededRng};
+use epochal_protocol::{NetworkId, Payload, Request, RequestVerifier, SeededRng};
 
 /// The fewest signatures in a part. In a batch of this size each costs about 1.4 times what it does in a full block, and
 /// in a batch of half the size 1.7 times.
@@ -56,7 +56,12 @@ impl PayloadPart {
     }
 
     /// Verifies this part. If it is the last to finish, returns the verdict on the whole payload.
-    pub fn verify(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> Option<Verdict> {
+    pub fn verify(
+        self,
+        network: NetworkId,
+        verifier: RequestVerifier,
+        rng: &mut SeededRng,
+    ) -> Option<Verdict> {
         if !self.payload.is_valid_in(self.range, network, verifier, rng) {
             self.tally.has_failed.store(true, Ordering::SeqCst);
         }
@@ -73,7 +78,7 @@ impl PayloadPart {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{ClientId, Operation, RequestId, Sender, Sequence};
+    use epochal_protocol::{BatchVerifier, ClientId, Operation, RequestId, Sender, Sequence};
     use rand::SeedableRng;
 
     use super::*;
@@ -90,7 +95,7 @@ mod tests {
     fn verdicts(requests: &[Request], workers: usize) -> Vec<Option<bool>> {
         let rng = &mut SeededRng::seed_from_u64(0);
         let parts = PayloadPart::split(Payload::new(requests), workers).into_iter();
-        let verdicts = parts.map(|part| part.verify(NetworkId::ZERO, BatchVerifier::Portable, rng));
+        let verdicts = parts.map(|part| part.verify(NetworkId::ZERO, BatchVerifier::Portable.into(), rng));
         verdicts.map(|verdict| verdict.map(|verdict| matches!(verdict, Verdict::Valid(_)))).collect()
     }
 

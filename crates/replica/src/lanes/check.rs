@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
-use epochal_protocol::{BatchVerifier, Hash, NetworkId, Payload, Request, SeededRng};
+use epochal_protocol::{Hash, NetworkId, Payload, Request, RequestVerifier, SeededRng};
 
 use super::batch::{BatchHeader, BatchName, join};
 use crate::blocks;
@@ -65,7 +65,7 @@ impl LaneCheck {
     }
 
     /// If they fail together, each is verified alone, so that only the guilty hub is blamed.
-    pub fn run(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> LaneVerdicts {
+    pub fn run(self, network: NetworkId, verifier: RequestVerifier, rng: &mut SeededRng) -> LaneVerdicts {
         let mut batches = Vec::from_iter(self.0.into_iter().map(|(name, arrived)| (name, arrived.decode())));
         let requests = batches.iter().flat_map(|(_, batch)| batch).flat_map(Payload::requests);
         if !Request::all_signed(requests, network, verifier, rng) {

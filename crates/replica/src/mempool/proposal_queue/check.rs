@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, Time};
+use epochal_protocol::{NetworkId, Request, RequestVerifier, SeededRng, Time};
 use foldhash::fast::FixedState;
 
 use super::grouping::grouped;
@@ -83,7 +83,7 @@ impl BatchCheck {
         self.requests().map(|request| request.bytes().len()).sum()
     }
 
-    pub fn run(self, network: NetworkId, verifier: BatchVerifier, rng: &mut SeededRng) -> CheckedBatch {
+    pub fn run(self, network: NetworkId, verifier: RequestVerifier, rng: &mut SeededRng) -> CheckedBatch {
         // The costly ones were set apart when they came.
         let wanted = grouped(&Vec::from_iter(self.requests().filter(|request| !request.is_costly())));
         let mut named =
