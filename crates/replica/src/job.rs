@@ -13,7 +13,7 @@ use epochal_protocol::{
 use rand::SeedableRng;
 
 use crate::CallId;
-use crate::blocks::{self, BlockBody, PayloadPart, Relays, Verdict};
+use crate::blocks::{self, BlockBody, IdleWorkers, PayloadPart, Relays, Verdict};
 use crate::execution::ReceiptBatch;
 use crate::lanes::{Arrived, LaneCheck, LaneVerdicts, join, join_certified};
 use crate::mempool::{BatchCheck, CheckedBatch};
@@ -158,7 +158,7 @@ impl Job {
     /// # Panics
     /// If the job came from a [`JobStep::Split`].
     pub fn run(self) -> JobResult {
-        match self.step(BatchVerifier::Portable, 0) {
+        match self.step(BatchVerifier::Portable, IdleWorkers::default()) {
             JobStep::Done(result) => result,
             JobStep::Split(_) | JobStep::PartDone => panic!("a part of a job has no result of its own"),
         }
@@ -166,7 +166,7 @@ impl Job {
 
     /// Does the work, or splits it if it is a large block's and other workers are idle. The verifier and the number of
     /// workers change how long that takes, and not the result.
-    pub fn step(mut self, batches: BatchVerifier, idle_workers: usize) -> JobStep {
+    pub fn step(mut self, batches: BatchVerifier, idle_workers: IdleWorkers) -> JobStep {
         let verifier = self.signatures.verifier(batches, self.began);
         let finding = match self.work {
             Work::Shards(at, header, held) => match blocks::decode(&header, &held) {
@@ -190,9 +190,9 @@ impl Job {
                     )
                 };
                 let mut parts: Vec<_> =
-                    PayloadPart::split(payload, 1 + idle_workers).into_iter().map(part).collect();
+                    PayloadPart::split(payload, idle_workers).into_iter().map(part).collect();
                 return if parts.len() == 1 {
-                    parts.remove(0).step(batches, 0)
+                    parts.remove(0).step(batches, idle_workers)
                 } else {
                     JobStep::Split(parts)
                 };

@@ -57,7 +57,7 @@ mod queries;
 mod sync;
 mod trust;
 
-pub use blocks::Shard;
+pub use blocks::{IdleWorkers, Shard};
 pub use call::*;
 pub use event::*;
 pub use execution::{

@@ -41,7 +41,7 @@ impl Contention {
     }
 
     /// An idle worker is not an idle core, if other threads or processes keep the machine busy. Signatures cost more in
-    /// smaller batches, so sharing a block among workers would then only add to the overload.
+    /// smaller batches, so sharing a small block among workers would then only add to the overload.
     pub fn is_high(&self, now: Instant) -> bool {
         self.wait(now) > HIGH
     }

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use epochal_ledger::share_hashing_within_pool;
 use epochal_protocol::BatchVerifier;
 use epochal_replica::{
-    Command, Event, Executor, ExecutorInput, ExecutorOutput, Fetch, Job, JobStep, Lane, Requester, Task,
+    Command, Event, Executor, ExecutorInput, ExecutorOutput, Fetch, IdleWorkers, Job, JobStep, Lane,
+    Requester, Task,
 };
 use epochal_storage::{Store, StoreError};
 use rustix::time::{ClockId, clock_gettime};
@@ -203,7 +204,8 @@ fn run_job(
 ) {
     let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let before = spent();
-    let step = job.step(verifier, if contention.is_high(Instant::now()) { 0 } else { jobs.idle_takers() });
+    let idle = IdleWorkers { count: jobs.idle_takers(), are_contended: contention.is_high(Instant::now()) };
+    let step = job.step(verifier, idle);
     let waiting_since = given + spent().saturating_sub(before);
     contention.record(waiting_since.elapsed(), Instant::now());
     match step {

@@ -25,6 +25,7 @@ pub(crate) use erasure::{Shards, decode, rebuild, verify_shard};
 pub(crate) use fetch::BlockFetcher;
 pub(crate) use held::HeldBlocks;
 pub(crate) use parcel::Parcel;
+pub use payload_part::IdleWorkers;
 pub(crate) use payload_part::{PayloadPart, Verdict};
 pub(crate) use pending::{PendingBlocks, is_long_stall, replay_height, voters_may_be_full};
 pub(crate) use relay_choice::Choice;

@@ -12,6 +12,18 @@ use epochal_protocol::{NetworkId, Payload, Request, RequestVerifier, SeededRng};
 /// The fewest signatures in a part. In a batch of this size each costs about 1.4 times what it does in a full block, and
 /// in a batch of half the size 1.7 times.
 const MIN_PART: usize = 512;
+/// The same while processors are scarce. A part of this size costs under a tenth more, and a block that has several would
+/// otherwise keep its vote waiting for one worker while others idle.
+const MIN_THRIFTY_PART: usize = 2048;
+
+/// The workers with which a job may be shared.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IdleWorkers {
+    /// How many have nothing to do.
+    pub count: usize,
+    /// Whether they would have to compete for processors.
+    pub are_contended: bool,
+}
 
 /// What the workers found a block's payload to be.
 #[derive(Debug)]
@@ -37,10 +49,11 @@ struct Tally {
 }
 
 impl PayloadPart {
-    /// Divides a payload into equal parts that cover it: at least one, and at most one for each worker.
-    pub fn split(payload: Payload, workers: usize) -> Vec<Self> {
+    /// Divides a payload into equal parts that cover it: at least one, and at most one more for each idle worker.
+    pub fn split(payload: Payload, idle: IdleWorkers) -> Vec<Self> {
         let requests = payload.requests().len();
-        let parts = (requests / MIN_PART).min(workers).max(1);
+        let least = if idle.are_contended { MIN_THRIFTY_PART } else { MIN_PART };
+        let parts = (requests / least).clamp(1, 1 + idle.count);
         let tally =
             Arc::new(Tally { unfinished: AtomicUsize::new(parts), has_failed: AtomicBool::new(false) });
         let part = |nth: usize| {
@@ -94,9 +107,22 @@ mod tests {
     /// Whether each part in turn says that the payload is valid, if it says anything.
     fn verdicts(requests: &[Request], workers: usize) -> Vec<Option<bool>> {
         let rng = &mut SeededRng::seed_from_u64(0);
-        let parts = PayloadPart::split(Payload::new(requests), workers).into_iter();
+        let parts = PayloadPart::split(
+            Payload::new(requests),
+            IdleWorkers { count: workers - 1, are_contended: false },
+        )
+        .into_iter();
         let verdicts = parts.map(|part| part.verify(NetworkId::ZERO, BatchVerifier::Portable.into(), rng));
         verdicts.map(|verdict| verdict.map(|verdict| matches!(verdict, Verdict::Valid(_)))).collect()
+    }
+
+    #[test]
+    fn contended_workers_share_only_a_block_whose_parts_would_be_large() {
+        let parts = |requests| {
+            let payload = Payload::new(&vec![request(NetworkId::ZERO, 0); requests]);
+            PayloadPart::split(payload, IdleWorkers { count: 7, are_contended: true }).len()
+        };
+        assert_eq!([REQUESTS, 3 * MIN_THRIFTY_PART].map(parts), [1, 3]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::{BatchVerifier, Time};
-use epochal_replica::{Action, Event, Job, JobStep, Lane, TaskResult};
+use epochal_replica::{Action, Event, IdleWorkers, Job, JobStep, Lane, TaskResult};
 use epochal_storage::FaultyDisk;
 
 use super::runtime::{Batch, Held, Stage, Step, Thread};
@@ -78,7 +78,8 @@ impl World {
         let Some(&worker) = runtime.idle_workers.last() else { return };
         let Some((job, given)) = runtime.jobs.pop_front() else { return };
         runtime.idle_workers.pop();
-        let idle = runtime.idle_workers.len().saturating_sub(runtime.jobs.len());
+        let count = runtime.idle_workers.len().saturating_sub(runtime.jobs.len());
+        let idle = IdleWorkers { count, are_contended: false };
         let (step, noted) = meter::measure(|| job.step(BatchVerifier::Portable, idle));
         let thread = Thread::Worker(worker);
         let work = self.charge(id, thread, self.costs().event + self.costs().of_usage(&noted));
