@@ -12,7 +12,7 @@ pub const MAX_BATCH_CALLS: usize = 1024;
 pub const GATHERED_CALLS: usize = 32;
 
 /// The most that a node asks for in [`Credit::gather_ms`], and that a client heeds.
-pub const MAX_GATHER_MS: u32 = 32;
+pub const MAX_GATHER_MS: u32 = 96;
 
 /// The header with which a node refuses a call that came without TLS.
 pub const NEEDS_TLS_HEADER: &str = "epochal-needs-tls";

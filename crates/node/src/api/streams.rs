@@ -36,6 +36,8 @@ pub struct Answers<M: Message> {
     pending: Pending,
     /// How many those are.
     unanswered: usize,
+    /// How long the call that was answered last had waited.
+    latency: Duration,
     /// `None` before the first response, which goes at once.
     last_response: Option<Instant>,
     timer: Pin<Box<Sleep>>,
@@ -83,15 +85,16 @@ impl<M: Message> Answers<M> {
             replies: Mailbox::default(),
             pending: Pending::default(),
             unanswered: 0,
+            latency: Duration::ZERO,
             last_response: None,
             timer: Box::pin(sleep_until(Instant::now())),
         }
     }
 
     /// The time that is wanted between this stream's messages, each way. Reads have too little credit to wait.
-    fn gathering(now: Instant) -> Duration {
+    fn gathering(&self, now: Instant) -> Duration {
         if M::HAS_HEARTBEAT && M::Call::CLASS == Class::Writes {
-            gathering::period(now.into())
+            gathering::period(now.into(), self.latency)
         } else {
             Duration::ZERO
         }
@@ -99,18 +102,19 @@ impl<M: Message> Answers<M> {
 
     /// Until when the replies that are ready should wait for others, if they should.
     fn held_until(&self, now: Instant) -> Option<Instant> {
-        let until = self.last_response? + Self::gathering(now);
+        let until = self.last_response? + self.gathering(now);
         (now < until && (1..self.unanswered.min(GATHERED_CALLS)).contains(&self.replies.len()))
             .then_some(until)
     }
 
     /// Moves the replies that are ready into the response.
-    fn take_replies(&mut self, context: &mut Context, response: &mut M::Builder) {
+    fn take_replies(&mut self, context: &mut Context, now: Instant, response: &mut M::Builder) {
         while !M::is_full(response)
             && let Poll::Ready(Labelled { label, read_at, reply, .. }) = self.replies.poll_take(context)
         {
             self.pending.remove(read_at);
             self.unanswered -= 1;
+            self.latency = now - read_at;
             M::add(response, label, Ok(reply));
         }
     }
@@ -191,7 +195,7 @@ impl<M: Message> Answers<M> {
             (2 * account.used() >= units).then(|| metrics.why_not_admitted())
         };
         Credit {
-            gather_ms: Self::gathering(now).as_millis() as u32,
+            gather_ms: self.gathering(now).as_millis() as u32,
             units: units as u32,
             delay: delay.map(responses::problem),
         }
@@ -207,7 +211,7 @@ impl<M: Message> Stream for Answers<M> {
         let budget = ready!(coop::poll_proceed(context));
         let held_until = this.held_until(now);
         if held_until.is_none() {
-            this.take_replies(context, &mut response);
+            this.take_replies(context, now, &mut response);
         }
         // Replies cannot keep calls from being read for long, since they run out unless more calls are.
         let is_blocked = !M::is_full(&response) && this.read_calls(context, now, &mut response)?;

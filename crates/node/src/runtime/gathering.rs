@@ -2,7 +2,8 @@
 //!
 //! A message costs both ends several times what one more call in it does, and each of thousands of clients has few calls
 //! to put in one. So a thread that is getting full trades a little latency for room. It is a proportional controller: the
-//! period grows with the part of the time that the thread is awake, and longer periods make that part smaller.
+//! period grows with the part of the time that the thread is awake, and longer periods make that part smaller. A stream
+//! whose calls wait long in any case, as under overload, can afford a longer period than one whose calls are quick.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -14,11 +15,15 @@ use epochal_api::MAX_GATHER_MS;
 const BUSY: Range<f64> = 0.25..0.65;
 /// With fewer calls a second, the period is as much shorter. The thread is then busy with something else.
 const MANY_CALLS: f64 = 10_000.0;
-/// After each of these, the period goes a quarter of the way to what the measurements call for.
+/// On a full thread, the period is one part in so many of the time that the stream's calls take.
+const LATENCY_DIVISOR: u32 = 2;
+/// The least period on a full thread.
+const FULL_PERIOD: Duration = Duration::from_millis(32);
+/// After each of these, the pressure goes a quarter of the way to what the measurements call for.
 const SAMPLE: Duration = Duration::from_millis(100);
 
 thread_local! {
-    static LOAD: RefCell<Load> = RefCell::new(Load::new(Instant::now(), Duration::ZERO));
+    static LOAD: RefCell<Load> = RefCell::new(Load::new(Instant::now(), 0.0));
 }
 
 /// One thread's present sample.
@@ -27,7 +32,8 @@ struct Load {
     awake_since: Instant,
     awake_before: Duration,
     calls: u64,
-    period: Duration,
+    /// From 0 to 1, how full of calls the thread has lately been.
+    pressure: f64,
 }
 
 /// This thread has work again.
@@ -45,27 +51,27 @@ pub fn count_call() {
     LOAD.with_borrow_mut(|load| load.calls += 1);
 }
 
-/// The period for this thread's streams.
-pub fn period(now: Instant) -> Duration {
-    LOAD.with_borrow_mut(|load| load.period(now))
+/// The period for a stream of this thread, whose latest call was answered after this `latency`.
+pub fn period(now: Instant, latency: Duration) -> Duration {
+    LOAD.with_borrow_mut(|load| load.period(now, latency))
 }
 
 impl Load {
-    fn new(now: Instant, period: Duration) -> Self {
-        Self { since: now, awake_since: now, awake_before: Duration::ZERO, calls: 0, period }
+    fn new(now: Instant, pressure: f64) -> Self {
+        Self { since: now, awake_since: now, awake_before: Duration::ZERO, calls: 0, pressure }
     }
 
-    fn period(&mut self, now: Instant) -> Duration {
+    fn period(&mut self, now: Instant, latency: Duration) -> Duration {
         let span = now - self.since;
         if span >= SAMPLE {
             let awake = (self.awake_before + (now - self.awake_since)).div_duration_f64(span);
             let fullness = ((awake - BUSY.start) / (BUSY.end - BUSY.start)).clamp(0.0, 1.0);
             let calls = (self.calls as f64 / span.as_secs_f64() / MANY_CALLS).min(1.0);
-            let wanted = Duration::from_millis(MAX_GATHER_MS.into()).mul_f64(fullness * calls);
             let kept = 0.75f64.powf(span.div_duration_f64(SAMPLE));
-            *self = Self::new(now, self.period.mul_f64(kept) + wanted.mul_f64(1.0 - kept));
+            *self = Self::new(now, self.pressure * kept + fullness * calls * (1.0 - kept));
         }
-        Duration::from_millis(self.period.as_millis() as u64)
+        let period = FULL_PERIOD.max(latency / LATENCY_DIVISOR).mul_f64(self.pressure);
+        Duration::from_millis((period.as_millis() as u64).min(MAX_GATHER_MS.into()))
     }
 }
 
@@ -75,15 +81,23 @@ mod tests {
 
     #[test]
     fn messages_gather_only_while_many_calls_keep_the_thread_busy() {
-        let mut load = Load::new(Instant::now(), Duration::ZERO);
+        let mut load = Load::new(Instant::now(), 0.0);
         let mut settle = |(percent_awake, calls_a_second): (u32, u64)| {
             let sample = |_, _| {
                 let end = load.since + SAMPLE;
                 (load.awake_since, load.calls) = (end - SAMPLE * percent_awake / 100, calls_a_second / 10);
-                load.period(end).as_millis()
+                load.period(end, Duration::ZERO).as_millis()
             };
             (0..20).fold(0, sample)
         };
         assert_eq!([(20, 50_000), (45, 50_000), (100, 50_000), (100, 200)].map(&mut settle), [0, 15, 31, 0]);
+    }
+
+    #[test]
+    fn a_stream_with_slow_calls_gathers_for_longer_but_only_on_a_busy_thread() {
+        let now = Instant::now();
+        let period =
+            |(pressure, ms)| Load::new(now, pressure).period(now, Duration::from_millis(ms)).as_millis();
+        assert_eq!([(0.5, 20), (0.5, 250), (0.5, 9000), (0.0, 9000)].map(period), [16, 62, 96, 0]);
     }
 }
