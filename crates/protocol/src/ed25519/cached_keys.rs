@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{PoisonError, RwLock};
 
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::ed25519::{PublicKey, Signature};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography::ed25519::PublicKey;
 
 use super::SignedMessage;
 use crate::SeededRng;
@@ -19,17 +18,7 @@ static KEYS: RwLock<BTreeMap<[u128; 2], PublicKey>> = RwLock::new(BTreeMap::new(
 
 /// Whether each key signed the namespace's length, the namespace and its message. The batch must not be empty.
 pub(super) fn accepts(signed_messages: &[SignedMessage], namespace: &[u8], rng: &mut SeededRng) -> bool {
-    let mut items = Vec::with_capacity(signed_messages.len());
-    for SignedMessage { key, message, signature } in signed_messages {
-        let Some(key) = decompress(key) else { return false };
-        items.push((key, Signature::decode(Copying(&signature.0)).expect("any 64 bytes decode"), *message));
-    }
-    PublicKey::verify_batch(
-        rng,
-        &items,
-        |_, (public_key, signature, message)| BatchEntry { namespace, message, public_key, signature },
-        &commonware_parallel::Sequential,
-    )
+    super::commonware::accepts(signed_messages, namespace, decompress, rng)
 }
 
 fn decompress(key: &crate::PublicKey) -> Option<PublicKey> {

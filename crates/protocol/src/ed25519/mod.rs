@@ -5,6 +5,8 @@ mod cache;
 #[cfg(feature = "simd-ed25519")]
 mod cached_keys;
 #[cfg(feature = "simd-ed25519")]
+mod commonware;
+#[cfg(feature = "simd-ed25519")]
 mod simd;
 #[cfg(test)]
 mod tests;
