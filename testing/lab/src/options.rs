@@ -82,7 +82,7 @@ pub struct Scenario {
     /// Sets a key of every node's `[tuning]` table; may be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
-    /// Switches off every node's SIMD verifier, as on a processor without AVX-512 IFMA
+    /// Leaves every node only the reference verifier, which is a little slower than the one for processors without AVX-512 IFMA
     #[arg(long)]
     pub portable_verifier: bool,
     /// Every node keeps the index behind account statements, as one that `epochal` has founded does
