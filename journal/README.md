@@ -133,6 +133,7 @@ a transfer's. The files and types that they name may have moved.
 | 1212 | [A payee proves a payment before it returns it](1212-checked-returns.md) | |
 | 1213 | [Limits apply to ordinary payments](1213-limits-on-spending.md) | |
 | 1214 | [Payers queue, anyone searches, and the ledger checks](1214-netting.md) | |
+| 1512 | [Each leg of a deal names the others](1512-a-leg-names-the-others.md) | It revises 1214 and 1440 |
 | 1410 | [Python and Java put a batch through the retry loop of a lone call](1410-batches-in-python-and-java.md) | |
 | 1411 | [Python and Java open every key, and seal with libraries](1411-keys-and-bank-features-in-python-and-java.md) | |
 | 1400 | [Reading limits and the queue back](1400-reading-limits-back.md) | |
@@ -194,7 +195,9 @@ a transfer's. The files and types that they name may have moved.
 | 1392 | [The treasurer's page counts when it is asked](1392-the-treasurers-page.md) | |
 | 1430 | [A gateway learns from the ledger what its store forgot](1430-a-store-that-goes-back.md) | |
 | 1431 | [A day between banks, checked from outside](1431-a-day-between-banks.md) | |
-| 1470 | [A payment is judged by the BICs of its time](1470-a-payment-keeps-its-bics.md) | It revises 1391 |
+| 1470 | [A payment is judged by the BICs of its time](1470-a-payment-keeps-its-bics.md) | It revises 1391. The ledger keeps the history since 1510 |
+| 1510 | [A listing proves its former BICs](1510-a-listing-proves-its-former-bics.md) | It revises 1470 |
+| 1511 | [A UETR is unique only within its payer's bank](1511-a-uetr-is-its-banks.md) | It revises 1391 and 1431 |
 | 1471 | [A starting gateway does not fence off what it may have forgotten](1471-no-fence-at-a-start.md) | |
 
 ## Signatures, memory and operations

@@ -134,8 +134,8 @@ fn of_version_2() -> Vec<Request> {
     let (client, operator, governor) =
         (Sender::Client(owner), Sender::Operator(member), Sender::Governor(GovernorId(0)));
     let operations = [
-        (client, Queue { transfer, seconds: 1, set: None }),
-        (client, Queue { transfer, seconds: 1, set: Some(set_digest([transfer])) }),
+        (client, Queue { transfer, seconds: 1, others: Vec::new() }),
+        (client, Queue { transfer, seconds: 1, others: vec![transfer] }),
         (client, SettleNet { payments: vec![QueuedPayment { position: Position(2), transfer }] }),
         (client, Unqueue { position: Position(1) }),
         (client, ProvePayment { index: 0, entry, proof: Default::default() }),

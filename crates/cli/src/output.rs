@@ -8,7 +8,7 @@ use anyhow::Result;
 use epochal_ledger::Rules;
 use epochal_protocol::{
     AccountId, Content, CounterTransfer, CurrencyStatus, Details, Entry, Exchange, Operation, Outcome,
-    Reference, Request, Time, Transfer,
+    Reference, Request, Time, Transfer, deal_of,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -199,8 +199,8 @@ fn operation(operation: &Operation) -> String {
                 "approves, for {seconds} s, that client {spender} pays {amount} from account {from} to {payee}"
             )
         }
-        Queue { transfer: Transfer { from, to, amount, .. }, seconds, set } => {
-            let deal = set.map(|set| format!(", in the deal {set:.8}")).unwrap_or_default();
+        Queue { transfer: leg @ Transfer { from, to, amount, .. }, seconds, others } => {
+            let deal = deal_of(*leg, others).map(|set| format!(", in the deal {set:.8}")).unwrap_or_default();
             format!("queues {amount} from account {from} to account {to}, for {seconds} s{deal}")
         }
         Unqueue { position } => format!("cancels the payment that was queued at position {position}"),

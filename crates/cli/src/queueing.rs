@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use epochal_client::resolver::{Resolver, Waiting};
 use epochal_input::Amount;
 use epochal_protocol::{
-    AccountId, Operation, Outcome, Position, QueuedPayment, Reference, Refusal, Sender, Transfer, set_digest,
+    AccountId, Operation, Outcome, Position, QueuedPayment, Reference, Refusal, Sender, Transfer,
 };
 use serde_json::json;
 
@@ -163,8 +163,7 @@ impl AddArgs {
             });
         }
         let seconds = self.expires_in.as_secs().try_into().unwrap_or(u32::MAX);
-        let queue =
-            Operation::Queue { transfer: legs[0], seconds, set: (legs.len() > 1).then(|| set_digest(legs)) };
+        let queue = Operation::Queue { transfer: legs.remove(0), seconds, others: legs };
         self.details.send(queue, [from, to], signing, output).await
     }
 }
@@ -175,7 +174,7 @@ async fn list(account: Option<AccountId>, start: &Start, session: &Session, outp
         None => start.read_queue(session).await?.waiting().copied().collect(),
     };
     session.save_progress()?;
-    for Waiting { payment: QueuedPayment { position, transfer }, expires, set } in waiting {
+    for Waiting { payment: QueuedPayment { position, transfer }, expires, set, .. } in waiting {
         let Transfer { from, to, amount, .. } = transfer;
         let amount = money(amount.into(), &session.currency_of(from).await?);
         let deal = set.map(|set| format!(", in the deal {set:.8}")).unwrap_or_default();

@@ -71,7 +71,7 @@ fn left_unsettled(day: &[Transfer], mut balances: Balances, nets: bool) -> u64 {
     for minute in 0..MINUTES as u64 + WAIT_MINUTES {
         queue.expire(Time(minute));
         for payment in arrivals.by_ref().take(PER_MINUTE) {
-            queue.add(Waiting { payment, expires: Time(minute + WAIT_MINUTES), set: None });
+            queue.add(Waiting { payment, expires: Time(minute + WAIT_MINUTES), set: None, copies: 1 });
         }
         loop {
             let affordable = queue

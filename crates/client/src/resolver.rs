@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use epochal_protocol::limits::MAX_NETTED;
 use epochal_protocol::{
-    AccountId, Entry, Hash, Operation, Outcome, Position, QueuedPayment, Time, set_digest,
+    AccountId, Entry, Hash, Operation, Outcome, Position, QueuedPayment, Time, Transfer, deal_of, set_digest,
 };
 
 /// A payment in the queue.
@@ -22,6 +22,8 @@ pub struct Waiting {
     pub expires: Time,
     /// The deal of which it is a leg, if any.
     pub set: Option<Hash>,
+    /// How many of that deal's legs are just this transfer. It is seldom more than 1.
+    pub copies: usize,
 }
 
 /// The queue, as the log shows it.
@@ -41,9 +43,11 @@ impl Resolver {
             return;
         };
         match request.operation() {
-            Operation::Queue { transfer, seconds, set } => {
+            Operation::Queue { transfer, seconds, others } => {
                 let payment = QueuedPayment { position: entry.position, transfer };
-                self.add(Waiting { payment, expires: entry.time + Duration::from_secs(seconds.into()), set });
+                let expires = entry.time + Duration::from_secs(seconds.into());
+                let copies = 1 + others.iter().filter(|&&other| other == transfer).count();
+                self.add(Waiting { payment, expires, set: deal_of(transfer, &others), copies });
             }
             Operation::Unqueue { position } => self.forget(position),
             Operation::SettleNet { payments } => {
@@ -89,12 +93,17 @@ impl Resolver {
         covered(units, balances).concat()
     }
 
-    /// Oldest first. A deal that lacks a leg is left out.
+    /// Oldest first. A deal that lacks a leg is left out, and so is a leg that was queued more often than its deal has it.
     fn deals(&self) -> Vec<Unit> {
         let mut deals = BTreeMap::<Hash, Unit>::new();
-        for waiting in self.waiting() {
-            if let Some(set) = waiting.set {
-                deals.entry(set).or_default().push(waiting.payment);
+        let mut queued = BTreeMap::<_, usize>::new();
+        for &Waiting { payment, set, copies, .. } in self.waiting() {
+            let Some(set) = set else { continue };
+            let Transfer { from, to, amount, reference } = payment.transfer;
+            let times = queued.entry((set, from, to, amount, reference)).or_default();
+            *times += 1;
+            if *times <= copies {
+                deals.entry(set).or_default().push(payment);
             }
         }
         deals.retain(|set, legs| {
@@ -164,7 +173,7 @@ impl Positions {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{Reference, Transfer};
+    use epochal_protocol::Reference;
 
     use super::*;
 
@@ -180,6 +189,7 @@ mod tests {
                 payment: QueuedPayment { position, transfer: transfer(payment) },
                 expires: Time(1),
                 set,
+                copies: 1,
             });
         }
         resolver.find(&[(AccountId(0), 10)].into()).iter().map(|payment| payment.position.0).collect()

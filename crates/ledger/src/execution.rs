@@ -429,8 +429,8 @@ fn perform(
         (Client(id), Reject { hold }) => holds::reject(context, id, hold),
         (Client(id), Message { from, to, .. }) => details::send_message(context, id, from, to),
 
-        (Client(id), Queue { transfer, seconds, set }) => {
-            netting::queue(context, id, &transfer, seconds, set, position)
+        (Client(id), Queue { transfer, seconds, others }) => {
+            netting::queue(context, id, &transfer, seconds, &others, position)
         }
         (Client(id), Unqueue { position }) => netting::unqueue(context, id, position),
         (Client(_), SettleNet { payments }) => netting::settle(context, &payments),

@@ -20,3 +20,10 @@ pub fn set_digest(legs: impl IntoIterator<Item = Transfer>) -> Hash {
     legs.sort_unstable_by_key(|leg| (leg.from, leg.to, leg.amount, leg.reference));
     Domain::NET_SET.digest(&legs)
 }
+
+/// Names the deal that a queued payment makes with these other legs, if there are any.
+///
+/// A request gives the legs and not their digest, so that no payment can name a deal of which it is no part.
+pub fn deal_of(leg: Transfer, others: &[Transfer]) -> Option<Hash> {
+    (!others.is_empty()).then(|| set_digest(others.iter().copied().chain([leg])))
+}

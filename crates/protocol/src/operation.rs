@@ -367,8 +367,8 @@ pub enum Operation {
         transfer: Transfer,
         /// For how long it may be settled: 1 to [`limits::MAX_HOLD_SECONDS`].
         seconds: u32,
-        /// If it is one leg of a deal, the [`set_digest`](crate::set_digest) of all the legs. It settles only with just those.
-        set: Option<crate::Hash>,
+        /// If it is one leg of a deal, the other legs: fewer than [`limits::MAX_NETTED`]. It settles only with just those.
+        others: Vec<Transfer>,
     },
     /// Takes a payment out of the queue. Its sender may, and so may the owner of the account that it debits.
     Unqueue {
@@ -498,6 +498,7 @@ impl Operation {
             Queue { seconds, .. } if !(1..=limits::MAX_HOLD_SECONDS).contains(seconds) => {
                 Some("a payment is queued for 1 second to 7 days")
             }
+            Queue { others, .. } if others.len() >= limits::MAX_NETTED => Some("a deal has at most 512 legs"),
             SettleNet { payments } if !(1..=limits::MAX_NETTED).contains(&payments.len()) => {
                 Some("a set holds from 1 to 512 payments")
             }

@@ -180,8 +180,8 @@ def test_a_resolver_settles_a_gridlock_and_a_deal_and_leaves_out_what_was_cancel
     first = scene.payer.asks(epochal.Queue(Transfer(4, theirs, 10 * had), 600)).position
     scene.payee.asks(epochal.Queue(Transfer(theirs, 4, 10 * had - 5), 600))
     legs = [Transfer(theirs, 6, 50), Transfer(5, theirs, 70)]
-    for party, leg in zip((scene.payee, scene.payer), legs, strict=True):
-        party.asks(epochal.Queue(leg, 600, epochal.set_digest(legs)))
+    for party, leg, other in zip((scene.payee, scene.payer), legs, legs[::-1], strict=True):
+        party.asks(epochal.Queue(leg, 600, (other,)))
     cancelled = scene.payer.asks(epochal.Queue(Transfer(4, theirs, 1), 600))
     lapsing = scene.payer.asks(epochal.Queue(Transfer(4, theirs, 2), 1))
     resolver, last = epochal.Resolver(), scene.payer.asks(epochal.Unqueue(cancelled.position)).position
@@ -212,10 +212,17 @@ def test_details_that_any_sdk_sealed_open_and_forged_ones_do_not(case: Json) -> 
 @pytest.mark.parametrize("case", BANKING["queues"], ids=lambda case: case["name"])
 def test_the_resolver_finds_the_same_sets_as_the_other_sdks(case: Json) -> None:
     resolver = epochal.Resolver()
-    for position, (payer, payee, amount, reference, deal) in enumerate(case["payments"]):
+    for position, (payer, payee, amount, reference, deal, *copies) in enumerate(case["payments"]):
         payment = epochal.QueuedPayment(position, Transfer(payer, payee, amount, bytes.fromhex(reference)))
-        resolver.add(epochal.Waiting(payment, 1, deal and bytes.fromhex(deal)))
+        resolver.add(epochal.Waiting(payment, 1, deal and bytes.fromhex(deal), *copies))
     assert [each.position for each in resolver.find(dict(enumerate(case["balances"])))] == case["found"]
+
+
+def test_a_deal_has_no_more_legs_than_one_request_can_settle() -> None:
+    leg = Transfer(0, 1, 1)
+    epochal.Queue(leg, 1, (leg,) * 511)
+    with pytest.raises(ValueError, match="at most 512 legs"):
+        epochal.Queue(leg, 1, (leg,) * 512)
 
 
 def test_a_set_fits_one_request_however_long_the_queue() -> None:

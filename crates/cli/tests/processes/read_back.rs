@@ -42,7 +42,6 @@ fn an_accounts_queue_has_only_its_own_payments_that_still_wait() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("H141", fails_with = "the deal still waits")]
 fn a_deal_is_resolved_though_a_stray_leg_names_it_too() {
     let cluster = Cluster::running(&[1000], "");
     for (from, to) in [(0, 1), (0, 1), (1, 0)] {
@@ -51,4 +50,17 @@ fn a_deal_is_resolved_though_a_stray_leg_names_it_too() {
     }
     cluster.succeeds("queue resolve");
     assert_eq!(cluster.succeeds("queue list --account 1"), "", "the deal still waits");
+}
+
+#[test]
+fn a_deal_with_two_equal_legs_takes_two_of_the_three_that_were_queued() {
+    let cluster = Cluster::running(&[1000], "");
+    for _ in 0..3 {
+        cluster.succeeds(&format!(
+            "queue add --from 0 --to 1 --amount 1.00 --with 0:1:1.00 --reference {}",
+            "7".repeat(32)
+        ));
+    }
+    cluster.succeeds("queue resolve");
+    assert_eq!(cluster.succeeds("queue list --account 0").lines().count(), 1);
 }

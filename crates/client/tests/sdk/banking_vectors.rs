@@ -36,7 +36,12 @@ fn the_resolver_finds_the_same_sets_as_the_other_sdks() {
             let transfer =
                 Transfer { from, to, amount: number(&row[2]), reference: Reference(bytes(&row[3]).unwrap()) };
             let (payment, set) = (QueuedPayment { position, transfer }, bytes(&row[4]).map(Hash));
-            resolver.add(Waiting { payment, expires: Time(1), set });
+            resolver.add(Waiting {
+                payment,
+                expires: Time(1),
+                set,
+                copies: row[5].as_u64().unwrap_or(1) as usize,
+            });
         }
         let numbers = |name: &str| Vec::from_iter(case[name].as_array().unwrap().iter().map(number));
         let found = resolver.find(&(0..).map(AccountId).zip(numbers("balances")).collect());

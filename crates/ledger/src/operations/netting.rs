@@ -10,7 +10,7 @@ use epochal_protocol::notes::Queued;
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{
     Account, AccountId, ClientId, Domain, Hash, Outcome, Position, PublicKey, QueuedPayment, Refusal,
-    Transfer, set_digest,
+    Transfer, deal_of, set_digest,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
@@ -28,14 +28,14 @@ pub fn queue(
     client: ClientId,
     transfer: &Transfer,
     seconds: u32,
-    set: Option<Hash>,
+    others: &[Transfer],
     position: Position,
 ) -> Verdict {
     let [payer, _] = accounts::parties(context, client, transfer)?;
     let queued = Queued {
         sender: client,
         owner: payer.owner,
-        terms: terms(clients::key(context, client)?, transfer, set),
+        terms: terms(clients::key(context, client)?, transfer, deal_of(*transfer, others)),
     };
     let (member, expires) =
         (clients::member(context, client)?, context.time + Duration::from_secs(seconds.into()));

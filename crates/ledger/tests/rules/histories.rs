@@ -118,7 +118,9 @@ fn random_later_request(net: &mut Net, rng: &mut SeededRng) -> Option<Request> {
             client(id),
             ApprovePayment { spender: ClientId(9), transfer: transfer(own + 5, other, amount), seconds: 20 },
         ),
-        6..9 => (client(id), Queue { transfer: transfer(own, other, amount), seconds: 300, set: None }),
+        6..9 => {
+            (client(id), Queue { transfer: transfer(own, other, amount), seconds: 300, others: Vec::new() })
+        }
         9..11 => {
             let queued = operations().filter_map(|(position, operation)| match operation {
                 Queue { transfer, .. } => Some(QueuedPayment { position, transfer }),

@@ -8,13 +8,13 @@ use epochal_protocol::*;
 use crate::fixture::*;
 use crate::spending::{APPROVER, CLERK, REVOKE, approve, bank};
 
-fn queue_in(net: &mut Net, by: u32, transfer: Transfer, set: Option<Hash>) -> QueuedPayment {
-    net.does(client(by), Queue { transfer, seconds: 9, set });
+fn queue_in(net: &mut Net, by: u32, transfer: Transfer, others: &[Transfer]) -> QueuedPayment {
+    net.does(client(by), Queue { transfer, seconds: 9, others: others.into() });
     QueuedPayment { position: net.position(), transfer }
 }
 
 fn queue(net: &mut Net, from: u64, to: u64, amount: u64) -> QueuedPayment {
-    queue_in(net, from as u32 % 4, transfer(from, to, amount), None)
+    queue_in(net, from as u32 % 4, transfer(from, to, amount), &[])
 }
 
 fn settle(net: &mut Net, payments: &[QueuedPayment]) -> Outcome {
@@ -52,12 +52,36 @@ fn a_resolver_can_neither_repeat_nor_alter_nor_invent_a_payment() {
 fn the_legs_of_a_deal_settle_only_all_together_in_any_order() {
     let mut net = Net::newest();
     let legs = [transfer(0, 1, 5), transfer(1, 2, 6), transfer(2, 0, 7)];
-    let [a, b, c] = legs.map(|leg| queue_in(&mut net, leg.from.0 as u32, leg, Some(set_digest(legs))));
+    let [a, b, c] = [0, 1, 2]
+        .map(|nth| queue_in(&mut net, nth as u32, legs[nth], &[1, 2].map(|on| legs[(nth + on) % 3])));
     let other = queue(&mut net, 3, 0, 1);
     for set in [&[a][..], &[a, b], &[a, b, other], &[a, b, c, other]] {
         assert_eq!(settle(&mut net, set), BatchRefused(0, NotQueued));
     }
     assert_eq!(settle(&mut net, &[c, a, b]), Done);
+}
+
+#[test]
+fn a_deal_can_be_queued_with_as_many_legs_as_can_settle_together_and_no_more() {
+    let (mut net, leg) = (Net::newest(), transfer(0, 1, 0));
+    let legs = Vec::from_iter(
+        (0..limits::MAX_NETTED).map(|_| queue_in(&mut net, 0, leg, &[leg; limits::MAX_NETTED - 1])),
+    );
+    assert_eq!(settle(&mut net, &legs), Done);
+    let too_long = Queue { transfer: leg, seconds: 9, others: vec![leg; limits::MAX_NETTED] };
+    let id = RequestId { sender: client(0), sequence: Sequence(0) };
+    assert!(Request::sign(NetworkId::ZERO, &key("any"), id, &too_long).is_err());
+}
+
+#[test]
+fn a_leg_that_was_queued_twice_is_paid_only_as_often_as_its_deal_has_it() {
+    let mut net = Net::newest();
+    let (out, back) = (transfer(0, 1, 5), transfer(1, 0, 6));
+    let [first, again] = [(); 2].map(|()| queue_in(&mut net, 0, out, &[back]));
+    let other = queue_in(&mut net, 1, back, &[out]);
+    assert_eq!(settle(&mut net, &[first, again, other]), BatchRefused(0, NotQueued));
+    assert_eq!(settle(&mut net, &[first, other]), Done);
+    assert_eq!(settle(&mut net, &[again]), BatchRefused(0, NotQueued));
 }
 
 #[test]
@@ -73,7 +97,7 @@ fn a_queued_payment_settles_only_while_its_sender_could_still_make_it() {
     ] {
         let mut net = bank();
         net.does(client(0), allow(0, CLERK, 9, 9));
-        let payment = queue_in(&mut net, CLERK, transfer(0, 1, 5), None);
+        let payment = queue_in(&mut net, CLERK, transfer(0, 1, 5), &[]);
         net.does(sender, change);
         assert_eq!(settle(&mut net, &[payment]), BatchRefused(0, refusal));
     }
@@ -86,7 +110,7 @@ fn one_set_cannot_use_an_allowance_or_an_approval_twice() {
     net.does(operator(0), require_approval(4, APPROVER, 0));
     net.does(client(APPROVER), approve(0, transfer(4, 1, 5), 9));
     for (by, from, refusal) in [(CLERK, 0, AboveDailyCap), (0, 4, NotApproved)] {
-        let payments = [(); 2].map(|()| queue_in(&mut net, by, transfer(from, 1, 5), None));
+        let payments = [(); 2].map(|()| queue_in(&mut net, by, transfer(from, 1, 5), &[]));
         assert_eq!(settle(&mut net, &payments), BatchRefused(1, refusal));
         assert_eq!(settle(&mut net, &payments[1..]), Done);
     }

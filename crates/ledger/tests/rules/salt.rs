@@ -57,7 +57,7 @@ fn history(mut net: Net, secret: u64, signature: u8) -> Vec<Hash> {
         // The guesser pays its rival, so as to find the rival's new balance in the effects of a block that is all its own.
         (2, pay(2, 0, 1)),
         (0, allow(4, 5, secret, secret)),
-        (0, Operation::Queue { transfer: payment, seconds: 60, set: None }),
+        (0, Operation::Queue { transfer: payment, seconds: 60, others: Vec::new() }),
         (0, Operation::Hold { transfer: payment, counter: None, seconds: 1 }),
         (4, Operation::Hold { transfer: payment, counter, seconds: 2 }),
     ];
@@ -140,7 +140,7 @@ fn the_salts_are_the_same_wherever_a_replay_divides_a_block() {
         Operation::OpenAccount { currency: currency("EUR") },
         pay(2, 3, 1),
         Operation::Hold { transfer: transfer(2, 3, 1), counter: None, seconds: 1 },
-        Operation::Queue { transfer: transfer(2, 3, 1), seconds: 1, set: None },
+        Operation::Queue { transfer: transfer(2, 3, 1), seconds: 1, others: Vec::new() },
         Operation::OpenAccount { currency: currency("EUR") },
     ];
     let requests =

@@ -745,11 +745,12 @@ class Queue:
 
     transfer: Transfer
     seconds: U32
-    set: Hash | None = None
-    """If it is one leg of a deal, the `set_digest` of all the legs."""
+    others: tuple[Transfer, ...] = ()
+    """If it is one leg of a deal, the other legs. It settles only with just those."""
 
     def __post_init__(self) -> None:
         require(1 <= self.seconds <= MAX_HOLD_SECONDS, "a payment is queued for 1 second to 7 days")
+        require(len(self.others) < MAX_NETTED, "a deal has at most 512 legs")
 
 
 @dataclass(frozen=True)

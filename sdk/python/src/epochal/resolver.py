@@ -6,7 +6,7 @@ adds back whatever still fits.
 """
 
 import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import astuple, dataclass
 
@@ -20,7 +20,7 @@ _Unit = list[QueuedPayment]
 
 
 def set_digest(legs: Iterable[Transfer]) -> bytes:
-    """The `set` with which each leg of a deal is queued, so that it settles only with all the others."""
+    """Names the deal that has these legs, in whatever order they are given."""
     return hash_as("net set", encode(sorted(legs, key=astuple), tuple[Transfer, ...]))
 
 
@@ -33,6 +33,8 @@ class Waiting:
     """From when it can no longer settle, in microseconds since 1970."""
     set: bytes | None = None
     """The deal of which it is a leg, if any."""
+    copies: int = 1
+    """How many of that deal's legs are just this transfer."""
 
 
 class Resolver:
@@ -44,8 +46,10 @@ class Resolver:
     def follow(self, entry: Entry) -> None:
         """Takes in the next entry. Nothing is queued for over seven days, so no older entry is needed."""
         match entry.request and entry.request.operation, entry.outcome:
-            case Queue(transfer, seconds, deal), Done():
-                self.add(Waiting(QueuedPayment(entry.position, transfer), entry.time + seconds * 10**6, deal))
+            case Queue(transfer, seconds, others), Done():
+                payment, legs = QueuedPayment(entry.position, transfer), [transfer, *others]
+                deal = set_digest(legs) if others else None
+                self.add(Waiting(payment, entry.time + seconds * 10**6, deal, legs.count(transfer)))
             case Unqueue(position), Done():
                 self.forget(position)
             case SettleNet(payments), Done():
@@ -78,8 +82,11 @@ class Resolver:
         payments. Search again once it has settled.
         """
         deals = defaultdict[bytes | None, _Unit](list)
+        queued = Counter[tuple[bytes | None, Transfer]]()
         for each in self.waiting:
-            deals[each.set].append(each.payment)
+            queued[each.set, each.payment.transfer] += 1
+            if each.set is None or queued[each.set, each.payment.transfer] <= each.copies:
+                deals[each.set].append(each.payment)
         lone = [[payment] for payment in deals.pop(None, [])]
         for name, legs in deals.items():
             is_whole = len(legs) <= MAX_NETTED and name == set_digest(leg.transfer for leg in legs)

@@ -240,9 +240,9 @@ impl Books {
                     payments.reject(client, &hold, entry.time)?;
                     self.holds.resolve(hold)
                 }
-                Operation::Queue { transfer, seconds, set } => {
+                Operation::Queue { transfer, seconds, others } => {
                     Payments::over(&self.state).allow(client, &transfer, None)?;
-                    self.queue.add(entry, client, transfer, seconds, set);
+                    self.queue.add(entry, client, transfer, seconds, &others);
                     Outcome::Done
                 }
                 Operation::Unqueue { position } => self.queue.cancel(&self.state, client, position)?,

@@ -31,8 +31,9 @@ impl Queue {
         sender: ClientId,
         transfer: Transfer,
         seconds: u32,
-        set: Option<Hash>,
+        others: &[Transfer],
     ) {
+        let set = (!others.is_empty()).then(|| set_digest([&[transfer], others].concat()));
         let (key, until) = (
             entry.request().map(|(request, _)| request.key()),
             entry.time + Duration::from_secs(seconds.into()),

@@ -120,9 +120,9 @@ pub(super) fn draw_on_queue(
     let operation = match rng.within(0..=15) {
         0..5 => {
             let transfer = Transfer { from, to, amount: rng.one_of([20, 5_000]), reference: Reference::ZERO };
-            let set =
-                rng.percent(30).then(|| set_digest([transfer, Transfer { from: to, to: from, ..transfer }]));
-            Operation::Queue { transfer, seconds: rng.one_of([1, 10]), set }
+            let others =
+                Vec::from_iter(rng.percent(30).then_some(Transfer { from: to, to: from, ..transfer }));
+            Operation::Queue { transfer, seconds: rng.one_of([1, 10]), others }
         }
         5..9 if !payments.is_empty() => Operation::SettleNet { payments },
         9 => Operation::Unqueue { position: payments.last()?.position },

@@ -85,7 +85,7 @@ fn network() -> Solo {
     let operations = [
         Operation::Transfers { all_or_nothing: true, transfers },
         Operation::Hold { transfer: Transfer { amount: HELD, ..transfer }, counter: None, seconds: 3600 },
-        Operation::Queue { transfer, seconds: 3600, set: None },
+        Operation::Queue { transfer, seconds: 3600, others: Vec::new() },
         Operation::SetAllowance { account: AccountId(1), client: ClientId(1), caps },
     ];
     (0..)

@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,8 +43,11 @@ public final class Resolver {
      *
      * @param expires from when it can no longer settle
      * @param set the deal of which it is a leg, if any
+     * @param copies how many of that deal's legs are just this transfer
      */
-    public record Waiting(QueuedPayment payment, Instant expires, Optional<Bytes> set) {}
+    public record Waiting(QueuedPayment payment, Instant expires, Optional<Bytes> set, int copies) {}
+
+    private record Leg(Bytes set, Transfer transfer) {}
 
     private record Legs(List<Transfer> legs) {}
 
@@ -55,7 +59,7 @@ public final class Resolver {
 
     private final Map<Long, Waiting> queue = new TreeMap<>();
 
-    /** Returns the set with which each leg of a deal is queued, so that it settles only with all the others. */
+    /** Names the deal that has these legs, in whatever order they are given. */
     public static Bytes setDigest(Collection<Transfer> legs) {
         return Domains.hash(
                 "net set", Borsh.encode(new Legs(legs.stream().sorted(LEG_ORDER).toList())));
@@ -67,7 +71,11 @@ public final class Resolver {
             Operation operation = executed.request().operation();
             if (operation instanceof Operation.Queue queued) {
                 var payment = new QueuedPayment(entry.position(), queued.transfer());
-                add(new Waiting(payment, entry.time().plusSeconds(queued.seconds()), queued.set()));
+                var legs = new ArrayList<>(queued.others());
+                legs.add(queued.transfer());
+                Optional<Bytes> set = queued.others().isEmpty() ? Optional.empty() : Optional.of(setDigest(legs));
+                int copies = Collections.frequency(legs, queued.transfer());
+                add(new Waiting(payment, entry.time().plusSeconds(queued.seconds()), set, copies));
             } else if (operation instanceof Operation.Unqueue cancelled) {
                 forget(cancelled.position());
             } else if (operation instanceof Operation.SettleNet settled) {
@@ -106,11 +114,16 @@ public final class Resolver {
     public List<QueuedPayment> find(Map<Long, BigInteger> balances) {
         var lone = new ArrayList<List<QueuedPayment>>();
         var deals = new LinkedHashMap<Bytes, List<QueuedPayment>>();
+        var queued = new HashMap<Leg, Integer>();
         for (Waiting waiting : queue.values()) {
-            waiting.set.ifPresentOrElse(
-                    set -> deals.computeIfAbsent(set, unused -> new ArrayList<>())
-                            .add(waiting.payment),
-                    () -> lone.add(List.of(waiting.payment)));
+            if (waiting.set.isEmpty()) {
+                lone.add(List.of(waiting.payment));
+                continue;
+            }
+            Bytes set = waiting.set.get();
+            if (queued.merge(new Leg(set, waiting.payment.transfer()), 1, Integer::sum) <= waiting.copies) {
+                deals.computeIfAbsent(set, unused -> new ArrayList<>()).add(waiting.payment);
+            }
         }
         for (var deal : deals.entrySet()) {
             if (isWhole(deal.getKey(), deal.getValue())

@@ -71,9 +71,8 @@ class BankingTest {
             return new Party(made, Sender.client((int) creates(new Operation.RegisterClient(made.publicKey()))));
         }
 
-        Entry queues(Transfer transfer, int seconds, Bytes set) {
-            return asks(new Operation.Queue(transfer, seconds, Optional.ofNullable(set)))
-                    .entry();
+        Entry queues(Transfer transfer, int seconds, Transfer... others) {
+            return asks(new Operation.Queue(transfer, seconds, List.of(others))).entry();
         }
     }
 
@@ -227,13 +226,13 @@ class BankingTest {
     @Test
     void aResolverSettlesAGridlockAndADealAndLeavesOutWhatWasCancelled() {
         long had = client.balance(4).balance().longValueExact();
-        long first = payer.queues(Transfer.of(4, theirs, 10 * had), 600, null).position();
-        payee.queues(Transfer.of(theirs, 4, 10 * had - 5), 600, null);
+        long first = payer.queues(Transfer.of(4, theirs, 10 * had), 600).position();
+        payee.queues(Transfer.of(theirs, 4, 10 * had - 5), 600);
         var legs = List.of(Transfer.of(theirs, 6, 50), Transfer.of(5, theirs, 70));
-        payee.queues(legs.get(0), 600, Resolver.setDigest(legs));
-        payer.queues(legs.get(1), 600, Resolver.setDigest(legs));
-        Entry cancelled = payer.queues(Transfer.of(4, theirs, 1), 600, null);
-        Entry lapsing = payer.queues(Transfer.of(4, theirs, 2), 1, null);
+        payee.queues(legs.get(0), 600, legs.get(1));
+        payer.queues(legs.get(1), 600, legs.get(0));
+        Entry cancelled = payer.queues(Transfer.of(4, theirs, 1), 600);
+        Entry lapsing = payer.queues(Transfer.of(4, theirs, 2), 1);
         long last = payer.asks(new Operation.Unqueue(cancelled.position())).position();
 
         assertEquals(
@@ -288,7 +287,10 @@ class BankingTest {
                 Optional<Bytes> set =
                         Optional.ofNullable(row.get(4).textValue()).map(Bytes::fromHex);
                 resolver.add(new Resolver.Waiting(
-                        new QueuedPayment(resolver.waiting().size(), transfer), Instant.MAX, set));
+                        new QueuedPayment(resolver.waiting().size(), transfer),
+                        Instant.MAX,
+                        set,
+                        row.path(5).asInt(1)));
             }
             var balances = new HashMap<Long, BigInteger>();
             each.get("balances").forEach(balance -> balances.put((long) balances.size(), balance.bigIntegerValue()));
@@ -305,7 +307,7 @@ class BankingTest {
         var resolver = new Resolver();
         for (int nth = 0; nth < 1100; nth++) {
             var payment = new QueuedPayment(nth, Transfer.of(nth % 2, 1 - nth % 2, 100));
-            resolver.add(new Resolver.Waiting(payment, Instant.MAX, Optional.empty()));
+            resolver.add(new Resolver.Waiting(payment, Instant.MAX, Optional.empty(), 1));
         }
         assertEquals(512, resolver.find(Map.of()).size());
     }

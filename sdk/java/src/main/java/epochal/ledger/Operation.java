@@ -303,12 +303,14 @@ public sealed interface Operation {
     @SentBy(Role.CLIENT)
     record ApprovePayment(int spender, Transfer transfer, int seconds) implements Operation {}
 
-    /** Leaves a payment for anyone to settle, together with others. With a set, it is one leg of that deal. */
+    /** Leaves a payment for anyone to settle, together with others. If it names other legs, it settles only with those. */
     @Variant(44)
     @SentBy(Role.CLIENT)
-    record Queue(Transfer transfer, int seconds, Optional<Bytes> set) implements Operation {
-        /** Checks the duration. */
+    record Queue(Transfer transfer, int seconds, List<Transfer> others) implements Operation {
+        /** Checks the duration and the number of legs. */
         public Queue {
+            others = List.copyOf(others);
+            require(others.size() < SettleNet.MAX_PAYMENTS, "a deal has at most 512 legs");
             require(seconds >= 1 && seconds <= 604_800, "a payment is queued for 1 second to 7 days");
         }
     }
