@@ -2,6 +2,7 @@ package promises
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"outsider/proof"
@@ -54,7 +55,7 @@ func (p *payer) followQueued(e proof.Entry, dice uint64) {
 		set.Transfers, set.Positions = append(set.Transfers, mirror(t)), append(set.Positions, first.(uint64))
 	} else {
 		p.s.legs.Store(t, e.Position)
-		p.s.ownerOf(t.To).post(proof.Body{Op: proof.OpQueue, Transfers: []proof.Transfer{mirror(t)}, Seconds: 10, Deal: e.Request.Deal})
+		p.s.ownerOf(t.To).post(proof.Body{Op: proof.OpQueue, Transfers: []proof.Transfer{mirror(t)}, Seconds: 10, Others: slices.Repeat([]proof.Transfer{t}, len(e.Request.Others))})
 		if dice%7 > 1 {
 			return
 		}
@@ -106,7 +107,7 @@ func (p *payer) drawForBanks() proof.Body {
 			b.Transfers[0].Amount *= 1000 // more than anyone has
 		}
 		if draw < 9 {
-			b.Deal = new(proof.Deal([]proof.Transfer{b.Transfers[0], mirror(b.Transfers[0])}))
+			b.Others = []proof.Transfer{mirror(b.Transfers[0])}
 		}
 	case draw < 14:
 		b.Op, b.Seconds = proof.OpHold, 1

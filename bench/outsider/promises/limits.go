@@ -2,6 +2,7 @@ package promises
 
 import (
 	"cmp"
+	"slices"
 
 	"outsider/proof"
 )
@@ -153,7 +154,11 @@ func (l *ledger) forBanks(sender uint32, q proof.Body) (why string) {
 		}
 		put(l, &l.approvals, approval{rule.since, l.clients[sender], q.Client, q.Transfers[0]}, ends)
 	case proof.OpQueue:
-		put(l, &l.queue, l.position, queued{sender, l.clients[sender], q.Transfers[0], q.Deal, ends})
+		var deal *proof.Hash
+		if len(q.Others) > 0 {
+			deal = new(proof.Deal(slices.Concat(q.Transfers, q.Others)))
+		}
+		put(l, &l.queue, l.position, queued{sender, l.clients[sender], q.Transfers[0], deal, ends})
 		return l.mayOwe(sender, q.Transfers[0])
 	case proof.OpUnqueue:
 		p := l.queue[q.Number]

@@ -158,8 +158,9 @@ func (b *Body) codeForBanks(c *coder) {
 		c.u32(&b.Seconds)
 	case OpQueue:
 		c.transfer(&b.transfers(1)[0])
-		if c.u32(&b.Seconds); c.flag(b.Deal != nil) {
-			c.fixed(made(&b.Deal)[:])
+		c.u32(&b.Seconds)
+		for i := range sized(c, &b.Others) {
+			c.transfer(&b.Others[i])
 		}
 	case OpUnqueue:
 		c.u64(&b.Number)
