@@ -19,6 +19,8 @@ The gateway keeps its last copy with the position that it covers, and reads anot
 That deleted two tables of the store, and the read and the write that they added to each commit of events. The copier no longer reads the directory at all. The ledger's count of a BIC's revisions went too, since it is the length of the list.
 A transfer touches none of this, and protocol 1 has no listings. None of it was timed.
 
+`bench/day --restore --seed 4` still reconciles, with eleven restores and 1,655 messages in 150 s. Its BICs never change, so two tests of real processes change them.
+
 ## What it costs
 
 A profile has a fixed slot, and a change takes up to 24 bytes of it. To drop the oldest would bring the fault back. So after 128 changes a member gets no other BIC, though the governors can still take its last away.
