@@ -134,7 +134,7 @@ impl<V: Validator> Balancer<V> {
     pub fn preferred(&self, now: Time) -> Option<&V> {
         let is_sound =
             |validator: &&V| validator.health().fault().is_none() && !self.is_avoided(now, validator);
-        self.validators.iter().find(is_sound).or(self.validators.first())
+        in_order(&self.validators, now).find(is_sound).or(self.validators.first())
     }
 
     /// Calls spill over to the next validator only when those before it have used up their credit, or have
@@ -149,7 +149,7 @@ impl<V: Validator> Balancer<V> {
         let mut floor_at: Option<Objections> = None;
         let mut fallback: Option<((Objections, bool), &V)> = None;
         let mut shortest: Option<(u64, &V)> = None;
-        for validator in &self.validators {
+        for validator in in_order(&self.validators, now) {
             if !self.is_eligible(validator, tag, call) {
                 continue;
             }
@@ -219,6 +219,18 @@ impl<V: Validator> Balancer<V> {
     fn penalty_of(&self, validator: &V) -> Option<&Penalty<V>> {
         self.penalties.iter().find(|penalty| penalty.validator.is(validator))
     }
+}
+
+/// The order of preference. While the home straggles, one that is known to be prompt goes before it. An unknown one might be
+/// far away, and so no better.
+fn in_order<V: Validator>(validators: &[V], now: Time) -> impl Iterator<Item = &V> {
+    let detour = if validators.first().is_some_and(|home| home.health().straggles(now)) {
+        validators.iter().find(|validator| validator.health().is_prompt(now))
+    } else {
+        None
+    };
+    let is_other = move |validator: &&V| detour.is_none_or(|detour| !detour.is(validator));
+    detour.into_iter().chain(validators.iter().filter(is_other))
 }
 
 /// How long a penalty that has run out is remembered, so that the next pause can be longer.

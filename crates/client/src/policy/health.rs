@@ -1,6 +1,6 @@
 //! What all the clients of a process know of one validator, so that one of them finds it dead and the rest need not.
 
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_protocol::Time;
@@ -58,6 +58,9 @@ pub struct Health {
     /// When it last stated its credit on any stream.
     last_heard: AtomicU64,
     congested_until: AtomicU64,
+    /// By how many microseconds its receipts have lately come later than all validators' together.
+    lag: AtomicI64,
+    straggles_until: AtomicU64,
 }
 
 impl Health {
@@ -85,6 +88,22 @@ impl Health {
         self.fault().is_some() && self.next_check.fetch_update(Relaxed, Relaxed, postpone).is_ok()
     }
 
+    /// It has given a receipt after `latency`, while the process's receipts took `usual`. Comparing at the same moment keeps a
+    /// slow leader, who delays everyone, from counting against it. [`Self::on_served`] must follow.
+    pub(super) fn on_latency(&self, now: Time, latency: Duration, usual: Duration) {
+        let elapsed = now - Time(self.last_served.load(Relaxed));
+        let bar = (usual / limits::STRAGGLER_PARTS).max(limits::LEAST_LAG).as_micros() as i64;
+        // No one receipt may decide, however late it is and however long the silence before it was.
+        let sample = (latency.as_micros() as i64 - usual.as_micros() as i64).clamp(-4 * bar, 4 * bar);
+        let gain = elapsed.min(limits::TICK / 2).div_duration_f64(limits::LAG_MEMORY);
+        let before = self.lag.load(Relaxed);
+        let lag = before + (gain * (sample - before) as f64) as i64;
+        self.lag.store(lag.min(bar), Relaxed);
+        if lag > bar && sample > bar {
+            self.straggles_until.store((now + limits::EJECT_SLOW).0, Relaxed);
+        }
+    }
+
     pub(super) fn on_served(&self, now: Time) {
         self.last_served.store(now.0, Relaxed);
         if matches!(self.fault(), Some(Fault::Down | Fault::Slow)) {
@@ -108,6 +127,19 @@ impl Health {
     /// Whether it has more submissions than it can take. A validator that lies about that only keeps clients away.
     pub(super) fn is_congested(&self, now: Time) -> bool {
         now.0 < self.congested_until.load(Relaxed)
+    }
+
+    /// Whether it serves, but later than the others.
+    pub(super) fn straggles(&self, now: Time) -> bool {
+        now.0 < self.straggles_until.load(Relaxed)
+    }
+
+    /// Whether the process is being served well by it at present. In an overload that is true of none, so no client moves.
+    pub(super) fn is_prompt(&self, now: Time) -> bool {
+        self.has_served(now, limits::MAX_TIMEOUT)
+            && self.fault().is_none()
+            && !self.is_congested(now)
+            && !self.straggles(now)
     }
 
     /// Whether it has given any client a receipt of its own making within the timeout.

@@ -38,6 +38,13 @@ pub const QUEUE_TIMEOUTS: u32 = 4;
 /// While nothing commits, the whole process resends at most one submission in this time.
 pub const PROBE_GAP: Duration = Duration::from_millis(50);
 
+/// A validator straggles if its receipts come later than the others' by one part in so many, and by the least lag.
+pub const STRAGGLER_PARTS: u32 = 4;
+/// A smaller difference is not worth a new connection.
+pub const LEAST_LAG: Duration = Duration::from_millis(60);
+/// The time constant with which that lag is smoothed. It is longer than a leader's term, which favours the leader's site.
+pub const LAG_MEMORY: Duration = Duration::from_secs(1);
+
 /// The first delay of the back-off. Its cap is [`MIN_TIMEOUT`].
 pub const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 /// How many validators must decline a call before that is reported, and how often one may say "later" to a call
@@ -46,7 +53,7 @@ pub const REFUSALS: usize = 3;
 
 /// The time between health checks of a validator that is down.
 pub const EJECT_DOWN: Duration = Duration::from_secs(1);
-/// How long a validator is left alone that is up and does not get requests committed.
+/// How long a validator is left alone that is up and straggles, or does not get requests committed.
 pub const EJECT_SLOW: Duration = Duration::from_secs(10);
 /// How long a validator is left alone after an answer that did not verify.
 pub const EJECT_BYZANTINE: Duration = Duration::from_secs(300);

@@ -28,6 +28,11 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// The latency of the latest receipts.
+    pub(super) fn usual(&self) -> Duration {
+        Duration::from_micros(self.mean.load(Relaxed))
+    }
+
     /// A latency that is unusually long at present.
     pub fn timeout(&self) -> Duration {
         let micros = self.mean.load(Relaxed) * 3 / 2 + 4 * self.deviation.load(Relaxed);

@@ -187,6 +187,7 @@ impl<V: Validator> Policy<V> {
             lane.last_served = now;
             self.balancer.forgive(now, validator);
             if self.kind == Kind::Submissions {
+                validator.health().on_latency(now, now - sent, self.progress.usual());
                 validator.health().on_served(now);
             }
         }
