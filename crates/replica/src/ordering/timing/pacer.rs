@@ -19,8 +19,9 @@ const SATURATED: Duration = Duration::from_millis(160);
 const WAITS_APART: u32 = 10;
 const MOST_DELAYS: f64 = 1.5;
 const SLOWEST_PACE: Duration = Duration::from_millis(400);
-/// The beat is longer than the least pace by one part in so many of a round's fixed delay.
-const BEAT_DIVISOR: u32 = 15;
+/// The beat is longer than the least pace by a part of a round's fixed delay: one in `BEAT_PARTS` for each seat, within these bounds.
+const BEAT_PARTS: u32 = 810;
+const BEAT_SEATS: (usize, usize) = (54, 162);
 /// It takes this many full blocks in flight to keep every stage busy.
 const FULL_BLOCKS: u64 = 6;
 /// Full blocks may queue for this long. A longer queue keeps no stage busier, and only delays their commits.
@@ -47,9 +48,13 @@ pub(super) fn fixed_delay(round_trip: Duration, sync: Duration) -> Duration {
 }
 
 /// The time between blocks while nothing queues. Where a round is long anyway, more blocks in it would save little of a
-/// transfer's wait, and each costs every validator two pairings.
+/// transfer's wait, and each costs every validator two pairings. A large committee's leader also signs, syncs and collects more slowly,
+/// and one that falls behind its beat holds up everyone. A vast committee's least pace already allows for that.
 pub(super) fn beat(tuning: &Tuning, seats: usize, fixed: Duration) -> Duration {
-    let by_distance = if tuning.pace_us.is_some() { Duration::ZERO } else { fixed / BEAT_DIVISOR };
+    let (fewest, most) = BEAT_SEATS;
+    let parts = if tuning.is_vast(seats) { fewest } else { seats.clamp(fewest, most) };
+    let by_distance =
+        if tuning.pace_us.is_some() { Duration::ZERO } else { fixed * parts as u32 / BEAT_PARTS };
     tuning.pace(seats) + by_distance.min(SLOWEST_PACE)
 }
 
@@ -137,6 +142,16 @@ mod tests {
     fn queueing_slows_the_pace_and_distance_does_not() {
         assert_eq!([pace_ms(30, 0, 0), pace_ms(80, 0, 0), pace_ms(5000, 0, 0)], [10, 40, 400]);
         assert_eq!(pace_ms(150, 0, 80), 10);
+    }
+
+    #[test]
+    fn the_beat_grows_with_the_seats_where_sites_are_far_apart() {
+        let beat_ms = |seats, round_trip_ms| {
+            let fixed = fixed_delay(Duration::from_millis(round_trip_ms), Duration::ZERO);
+            beat(&Tuning::default(), seats, fixed).as_millis()
+        };
+        assert_eq!([4, 50, 150, 256].map(|seats| beat_ms(seats, 80)), [16, 18, 36, 42]);
+        assert_eq!([4, 150].map(|seats| beat_ms(seats, 0)), [8, 14]);
     }
 
     #[test]
