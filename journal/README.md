@@ -219,6 +219,7 @@ a transfer's. The files and types that they name may have moved.
 | 1061 | [Access ends with a removal](1061-access-ends-with-a-removal.md) | |
 | 1062 | [Statements on a new node](1062-statements-on-a-new-node.md) | |
 | 1095 | [Wrong sums and leaks of the same kinds, sought by a second reader](1095-the-same-kinds-once-more.md) | It ends an exception each of 1050 and 1060 |
+| 1570 | [Without IFMA, half of a transfer is its signature](1570-half-of-a-transfer-is-its-signature.md) | It brings back the cache of 1232 |
 
 ## Testing
 
