@@ -193,12 +193,13 @@ a transfer's. The files and types that they name may have moved.
 | 1390 | [An ISO 20022 message is a tree of texts, checked by a library's types](1390-a-library-for-iso-20022.md) | |
 | 1391 | [ISO 20022 keeps no state of its own](1391-iso-20022-without-a-store.md) | Rejections are stored since 1431 |
 | 1392 | [The treasurer's page counts when it is asked](1392-the-treasurers-page.md) | |
-| 1430 | [A gateway learns from the ledger what its store forgot](1430-a-store-that-goes-back.md) | |
+| 1430 | [A gateway learns from the ledger what its store forgot](1430-a-store-that-goes-back.md) | A fence replaces its voids since 1500 |
 | 1431 | [A day between banks, checked from outside](1431-a-day-between-banks.md) | |
 | 1470 | [A payment is judged by the BICs of its time](1470-a-payment-keeps-its-bics.md) | It revises 1391. The ledger keeps the history since 1510 |
+| 1471 | [A starting gateway does not fence off what it may have forgotten](1471-no-fence-at-a-start.md) | **Superseded** by [1500](1500-a-fence.md) |
+| 1500 | [One request fences off all that a gateway may have forgotten](1500-a-fence.md) | |
 | 1510 | [A listing proves its former BICs](1510-a-listing-proves-its-former-bics.md) | It revises 1470 |
 | 1511 | [A UETR is unique only within its payer's bank](1511-a-uetr-is-its-banks.md) | It revises 1391 and 1431 |
-| 1471 | [A starting gateway does not fence off what it may have forgotten](1471-no-fence-at-a-start.md) | |
 
 ## Signatures, memory and operations
 

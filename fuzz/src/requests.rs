@@ -171,6 +171,7 @@ fn of_version_2() -> Vec<Request> {
     ];
     (0..)
         .zip(operations)
+        .chain([(limits::FENCE_STEP, (client, Fence))])
         .map(|(sequence, (sender, operation))| sign(network, sender, sequence, &operation))
         .collect()
 }

@@ -110,6 +110,14 @@ struct Known {
     floor: u64,
 }
 
+impl Known {
+    fn allows(&self, incarnation: u64, sequences: Range<u64>) -> bool {
+        self.fenced_in == Some(incarnation)
+            && sequences.start >= self.past_fence
+            && sequences.end <= self.floor + FENCE_STEP
+    }
+}
+
 impl Recovery {
     pub fn new(
         store: Store,
@@ -131,10 +139,7 @@ impl Recovery {
 
     /// Whether orders may be signed under these sequences, which begin at the store's counter.
     pub fn allows(&self, sequences: Range<u64>) -> bool {
-        let known = self.known.lock();
-        known.fenced_in == Some(self.store.incarnation())
-            && sequences.start >= known.past_fence
-            && sequences.end <= known.floor + FENCE_STEP
+        self.known.lock().allows(self.store.incarnation(), sequences)
     }
 
     /// Takes note of what got the sequence of a stored order.
@@ -298,4 +303,14 @@ impl Recovery {
 
 fn sequence_of(receipt: &VerifiedReceipt) -> u64 {
     receipt.entry.request().expect("a sequence's entry is a request").0.id().sequence.0
+}
+
+#[test]
+fn nothing_is_signed_before_a_fence_or_where_the_next_fence_would_not_reach() {
+    for floor in [1, FENCE_STEP - 1, FENCE_STEP, FENCE_STEP + 1] {
+        let known = Known { fenced_in: Some(1), past_fence: 1, counter: floor, floor };
+        assert!(known.allows(1, floor..floor + FENCE_STEP));
+        assert!(!known.allows(1, floor..Fenced::highest_over(Sequence(floor)).next().0));
+        assert!(!known.allows(2, floor..floor + 2) && !known.allows(1, 0..2));
+    }
 }

@@ -161,6 +161,20 @@ def test_a_payment_that_was_called_off_is_never_made(localnet: Localnet, client:
     assert balance_of(client, 9) == before
 
 
+def test_a_payment_behind_a_fence_is_signed_again(steady_localnet: Localnet, steady_client: Client) -> None:
+    localnet, client = steady_localnet, steady_client
+    stored, before, signer = store(localnet, client, "fenced"), balance_of(client, 9), localnet.signer(client)
+    used = stored.sequence + 127
+    take_sequence(localnet, client, used)
+    signer.next_sequence = 2**17
+    fence = client.submit(signer.sign(epochal.Fence())).entry
+    assert not any(fence.uses(stored.sender, other) for other in [stored.sequence - 1, used, 2**17 + 1])
+    assert not fence.uses(Sender.client(1), stored.sequence)
+    for _ in range(2):
+        client.submit_once(outbox_of(localnet, client), "fenced", stored.operation)
+    assert balance_of(client, 9) == before + 7
+
+
 def test_a_request_that_is_signed_again_keeps_its_deadline(localnet: Localnet, client: Client) -> None:
     stored = store(localnet, client, "late", client.balance(0).time)
     take_sequence(localnet, client, stored.sequence)

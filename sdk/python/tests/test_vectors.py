@@ -42,7 +42,7 @@ UNNAMED_FIELDS = (
     entry.Resolved,
     entry.HoldExpired,
 )
-UNNAMED_PAIRS = (entry.BatchRefused, entry.RefusedAt)
+UNNAMED_PAIRS = (entry.BatchRefused, entry.RefusedAt, entry.UsedWord)
 NOT_VARIANTS = (
     Entry,
     epochal.Transfer,
@@ -69,6 +69,7 @@ NOT_VARIANTS = (
     epochal.PaymentId,
     epochal.PlacedHold,
     entry.RefusedAt,
+    entry.UsedWord,
 )
 
 

@@ -116,7 +116,7 @@ pub fn requests() -> Vec<Value> {
     };
     let plain =
         operations.into_iter().chain(of_version_2()).map(|(sender, operation)| sign(sender, &operation));
-    plain.chain(with_deadlines).map(vector).collect()
+    plain.chain([fence()]).chain(with_deadlines).map(vector).collect()
 }
 
 fn of_version_2() -> Vec<(Sender, Operation)> {
@@ -229,6 +229,9 @@ pub fn malformed_requests() -> Value {
         "details of 4,097 bytes": of(client(0), message(1, 2).with(sealed_to(&[1], 4_097))),
         "a reason in lower case": of(client(0), pay_back().with(reason("ac04"))),
         "a reason of five letters": of(client(0), pay_back().with(reason("FRAUD"))),
+        "a fence out of step": raw(client(0), limits::FENCE_STEP + 1, &codec::encode(&Fence)),
+        "a fence at 2^52": raw(client(0), limits::FENCES_END, &codec::encode(&Fence)),
+        "a fence by an operator": raw(operator(0), 0, &codec::encode(&Fence)),
         "a set of no payments": of(client(0), settle_net(0)),
         "a payment queued for no time": of(client(0), Queue { transfer: transfer(1, 2, 3), seconds: 0, others: Vec::new() }),
         "an empty name": name(""),
@@ -283,7 +286,14 @@ pub fn entries() -> Vec<Value> {
         json!({ "bytes": hex_of(&entry), "hash": entry.hash(), "reads": entry, "movements": entry.movements() })
     };
     let contents = requests.into_iter().chain([Content::RollCall, close]).chain(others).chain(own);
-    contents.chain([Content::Request { request: with_nonce(), outcome: Outcome::Done }]).map(vector).collect()
+    let found = Fenced { floor: Sequence(7), used: vec![(0, 6), (3, 1 << 40)] };
+    let last = [(with_nonce(), Outcome::Done), (fence(), Outcome::Fenced(found.into()))];
+    contents.chain(last.map(|(request, outcome)| Content::Request { request, outcome })).map(vector).collect()
+}
+
+fn fence() -> Request {
+    let id = RequestId { sender: client(1), sequence: Sequence(2 * limits::FENCE_STEP) };
+    Request::sign(NETWORK, &key(client(1)), id, &Fence).unwrap()
 }
 
 /// Only a key in a hardware module signs one, but every reader of the log meets it.

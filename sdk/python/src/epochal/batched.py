@@ -184,6 +184,5 @@ def _claim(unanswered: dict[int, Any], tag: int) -> Any:
 
 
 def _check_is_for(entry: Entry, sender: Sender, sequence: int) -> None:
-    logged = entry.request
-    if logged is None or logged.sequence != sequence or logged.sender != sender:
+    if not entry.uses(sender, sequence):
         raise Invalid("the receipt is for another sequence")

@@ -8,7 +8,7 @@ from .certificates import Seat
 from .codec import U32, U64, KeepsEncoding, fixed
 from .domains import hash_as
 from .operations import CounterTransfer, Hold, Transfer, Transfers
-from .request import EncodedRequest, Request
+from .request import EncodedRequest, Request, Sender
 
 
 class Refusal(enum.StrEnum):
@@ -171,6 +171,22 @@ class Pinned(_NotDone):
     """The log had outgrown the payment's proof. One that is fetched from now on will hold."""
 
 
+@dataclass(frozen=True)
+class UsedWord:
+    """Bit `b` is set if the sequence `64 * index + b` above the floor had an entry."""
+
+    index: U32
+    bits: U64
+
+
+@dataclass(frozen=True)
+class Fenced:
+    """The fence voided every sequence from `floor` up to its own, except those that were `used`."""
+
+    floor: U64
+    used: tuple[UsedWord, ...]
+
+
 Outcome = (
     Done
     | Created
@@ -183,6 +199,7 @@ Outcome = (
     | Resolved
     | Scheduled
     | Pinned
+    | Fenced
 )
 """What came of a request. It is certified and final, and false if anything was refused."""
 
@@ -259,6 +276,16 @@ class Entry(KeepsEncoding):
             case Hold(transfer, counter), Held(number, expires):
                 return PlacedHold(number, transfer, counter, expires)
         return None
+
+    def uses(self, sender: Sender, sequence: int) -> bool:
+        """Whether it used up that sequence, as the request under it or as a fence."""
+        request, found = self.request, self.outcome
+        if request is None or request.sender != sender:
+            return False
+        if isinstance(found, Fenced) and found.floor <= sequence < request.sequence:
+            index, bit = divmod(sequence - found.floor, 64)
+            return not any(word.index == index and word.bits >> bit & 1 for word in found.used)
+        return request.sequence == sequence
 
     def transfers(self) -> list[tuple[Transfer, Refusal | None]]:
         """Each plain transfer that it asked for, with what kept it from being made; None if it was made."""

@@ -776,6 +776,11 @@ class SettleNet:
         require(1 <= len(self.payments) <= MAX_NETTED, "a set holds from 1 to 512 payments")
 
 
+@dataclass(frozen=True)
+class Fence:
+    """Voids every unused sequence below its own, which must be a multiple of 2^17."""
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Banking = Detailed | Message | ProvePayment
 _Netting = Queue | Unqueue | SettleNet
@@ -793,7 +798,9 @@ _Administration = (
     | AddObserver
     | RemoveObserver
 )
-ClientOperation = Transfers | OpenAccount | _Settlement | _Banking | SetAllowance | ApprovePayment | _Netting
+ClientOperation = (
+    Transfers | OpenAccount | _Settlement | _Banking | SetAllowance | ApprovePayment | _Netting | Fence
+)
 OperatorOperation = (
     _Administration
     | FreezeAccount
@@ -828,4 +835,5 @@ Operation = (
     | RequireApproval
     | ApprovePayment
     | _Netting
+    | Fence
 )

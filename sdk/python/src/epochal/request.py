@@ -19,6 +19,7 @@ from .operations import (
     Approve,
     ClientOperation,
     Detailed,
+    Fence,
     NodeOperation,
     Operation,
     OperatorOperation,
@@ -107,6 +108,9 @@ class Request:
         if role == Role.NODE:
             require(body.sequence == 0, "a node's requests have sequence 0")
             require(body.deadline is None, "a node's requests have no deadline")
+        if isinstance(body.operation, Fence):
+            is_in_step = body.sequence % 2**17 == 0 and body.sequence < 2**52
+            require(is_in_step, "a fence's sequence is a multiple of 2^17, below 2^52")
         self.deadline = body.deadline
         """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
         self.key = self._data[:_KEY_BYTES]

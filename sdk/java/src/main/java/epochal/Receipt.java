@@ -14,14 +14,20 @@ import epochal.ledger.Sender;
  * nothing once its epoch has closed.
  */
 public record Receipt(Entry entry) {
-    /** Wraps a verified entry, which must be that of the sequence that was asked about. */
+    /** Wraps a verified entry, which must be that of the sequence that was asked about, or of its fence. */
     public static Receipt of(Entry entry, Sender sender, long sequence) {
         verifyThat(
                 entry.content() instanceof Entry.Executed executed
                         && executed.request().sender().equals(sender)
-                        && executed.request().sequence() == sequence,
+                        && uses(executed, sequence),
                 "the receipt is for another sequence");
         return new Receipt(entry);
+    }
+
+    private static boolean uses(Entry.Executed executed, long sequence) {
+        long own = executed.request().sequence();
+        return sequence == own
+                || (sequence < own && executed.outcome() instanceof Outcome.Fenced found && found.wasUnused(sequence));
     }
 
     /** Returns the entry's position in the log. */

@@ -272,6 +272,21 @@ class LocalnetTest {
     }
 
     @Test
+    void aPaymentBehindAFenceIsSignedAgain() throws Exception {
+        BigInteger before = client.balance(9).balance();
+        long stored = storeUnsent("fenced").sequence();
+        client.submit(client.signer(net.key, PAYER).cancel(stored + 127));
+        var signer = new Signer(client.network(), net.key, PAYER, 1 << 17);
+        var fence = client.submit(signer.sign(new Operation.Fence())).entry();
+        for (long other : List.of(0L, stored + 127, (1L << 17) + 1)) {
+            assertThrows(VerificationException.class, () -> Receipt.of(fence, PAYER, other));
+        }
+        pay("fenced", 7);
+        pay("fenced", 7);
+        assertEquals(before.add(BigInteger.valueOf(7)), client.balance(9).balance());
+    }
+
+    @Test
     void theFolderIsSyncedBeforeAStoredRequestIsSent() throws Exception {
         Outbox outbox = client.outbox(net.file("outbox"), net.key, PAYER);
         outbox.transfer("synced", 0, 8, 1);

@@ -104,7 +104,9 @@ final class Vectors {
         Object content = fields;
         if (UNNAMED_FIELD.contains(record.getClass())) {
             content = fields.values().iterator().next();
-        } else if (record instanceof Outcome.BatchRefused || record instanceof Outcome.RefusedAt) {
+        } else if (record instanceof Outcome.BatchRefused
+                || record instanceof Outcome.RefusedAt
+                || record instanceof Outcome.UsedWord) {
             content = List.copyOf(fields.values());
         }
         if (!record.getClass().isAnnotationPresent(Variant.class)) {

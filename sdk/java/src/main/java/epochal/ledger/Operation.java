@@ -334,6 +334,11 @@ public sealed interface Operation {
         }
     }
 
+    /** Voids every unused sequence below its own, which must be a multiple of 2^17. */
+    @Variant(47)
+    @SentBy(Role.CLIENT)
+    record Fence() implements Operation {}
+
     /** A payment, with the position at which it was queued. */
     record QueuedPayment(long position, Transfer transfer) {}
 }

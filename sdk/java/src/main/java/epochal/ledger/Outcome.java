@@ -59,6 +59,21 @@ public sealed interface Outcome {
     @Variant(10)
     record Pinned() implements Outcome {}
 
+    /** The fence voided every sequence from the floor up to its own, except those that were used. */
+    @Variant(11)
+    record Fenced(long floor, List<UsedWord> used) implements Outcome {
+        /** Returns whether a sequence below the fence's own had no entry. */
+        public boolean wasUnused(long sequence) {
+            long above = sequence - floor;
+            return sequence >= floor
+                    && used.stream()
+                            .noneMatch(word -> word.index() == above / 64 && (word.bits() >>> above % 64 & 1) == 1);
+        }
+    }
+
+    /** Bit {@code b} is set if the sequence {@code 64 * index + b} above the floor had an entry. */
+    record UsedWord(int index, long bits) {}
+
     /** Why the transfer at this index of a batch, from 0, was not made. */
     record RefusedAt(int index, Refusal refusal) {}
 }

@@ -29,6 +29,9 @@ public final class Request implements Embedded {
             require(
                     sender.role() != Sender.Role.NODE || (sequence == 0 && deadline.isEmpty()),
                     "a node's request has sequence 0 and no deadline");
+            require(
+                    !(operation instanceof Operation.Fence) || (sequence % (1 << 17) == 0 && sequence >>> 52 == 0),
+                    "a fence's sequence is a multiple of 2^17, below 2^52");
             require(nonce.isEmpty() || deadline.isPresent(), "a nonce follows a deadline");
         }
 
