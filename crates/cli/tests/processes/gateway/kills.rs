@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
-use epochal_protocol::limits::FENCE_STEP;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use super::harness::{Api, Banks, column, payment, text};
 use super::postgres::Postgres;
-use crate::command::{eventually, until};
+use crate::command::{eventually, succeeds, until};
 
 /// Each list of keys is sent by two threads at once, which begin at different gateways.
 const LISTS: u64 = 6;
@@ -70,7 +69,7 @@ impl Load {
         until("payments go on", || paid() >= goal);
     }
 
-    /// The ledger has each key once and nothing else, only a fence skips sequences, and each gateway's stream is the statement.
+    /// The ledger has each key once and nothing else, the sequences have no gap, and each gateway's stream is the statement.
     fn reconcile(self, banks: &Banks, apis: &[Api]) {
         let answers = self.answers.into_inner().unwrap();
         let statement = apis[0].get(200, "/v1/accounts/2/statement");
@@ -78,11 +77,14 @@ impl Load {
         assert_eq!(logged.len(), answers.len());
         assert_eq!(BTreeSet::from_iter(logged.clone()), BTreeSet::from_iter(column(answers.values(), "id")));
         assert_eq!(banks.balance(10), 1_000_000 + answers.keys().copied().map(cents).sum::<u64>());
-        let sequences =
-            BTreeSet::from_iter(answers.values().map(|answer| answer["sequence"].as_u64().unwrap()));
-        for (earlier, later) in sequences.iter().zip(sequences.iter().skip(1)) {
-            assert!(*later == earlier + 1 || later % FENCE_STEP == 1, "a gap follows {earlier}");
-        }
+        // The command signs under the lowest unused sequence.
+        succeeds(banks.path(), "transfer --from 4 --to 5 --amount 1.00 --sign-to next.json");
+        let next: Value = serde_json::from_slice(&fs::read(banks.path().join("next.json")).unwrap()).unwrap();
+        let floor = next["says"]["sequence"].as_u64().unwrap();
+        assert!(
+            answers.values().all(|answer| answer["sequence"].as_u64().unwrap() < floor),
+            "{floor} is a gap"
+        );
         for api in apis {
             let events = api.events();
             assert_eq!(
