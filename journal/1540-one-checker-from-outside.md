@@ -56,3 +56,16 @@ A validator whose keys were restored is no longer excused if it is accused.
 
 - `renewed-trust` first reported that Python read the log after a renewal. The page ended at the true log's last position, beyond the rival's: Python had reached the true validator, though its profile named only the thieves. That is allowed, so the script now pauses that validator.
 - "lab: wrong read" first required a read to name the epoch of the entry at its position. A read just after a close names the next epoch, as the audit allowed.
+- Its plant then added one to the epoch, which is no fault at a close, and so was missed in one run. It now adds two.
+- A fence's words were first read as 32 bits, and the test against the vectors seemed to agree. Go had reused its last result, since its cache ignores files outside the module. `bench/check` now turns that cache off.
+
+## The runs
+
+These only tried the checker, with seeds from 5401, on eight cores of a loaded machine. None found a broken promise.
+
+| Build | Passed |
+|---|---|
+| Release, at 48c3d0d4 | `every-disk`, `hasty-disks`, `long-pauses`, `queues`, `renewed-trust`, `sundries`, `recent-keys`, `keys`, `extremes`, `lost-for-good`, `unreached-close`, one `lab-settlement`, and a short flood of reads |
+| Debug, from there to 492feea4 | `removed-member`, `new-endpoints`, `fences`, `banks`, and `lab-settlement` at 200 transfers a second |
+
+Five more runs in the lab, of all four scripts, used that release build. They failed only through the bug in the lab's checker and the wrong guess about epochs, and were not run again.

@@ -104,6 +104,6 @@ var labPlants = []plant{
 	{"lab: dropped", "a transfer gets no receipt", func(h *history) { lastOf(&h.Lab.Transfers).Position = 0 }},
 	{"lab: not caught up", "a restarted node gives an old balance", func(h *history) { h.restarted(h.answer("get_balance")) }},
 	{"lab: wrong read", "a balance is one too high", func(h *history) { lastOf(&h.Lab.Reads).Transfer.Amount++ }},
-	{"lab: wrong read", "or names another epoch", func(h *history) { lastOf(&h.Lab.Reads).Epoch++ }},
+	{"lab: wrong read", "or names another epoch", func(h *history) { lastOf(&h.Lab.Reads).Epoch += 2 }},
 	{"lab: went back", "a read is older than its client had seen", func(h *history) { lastOf(&h.Lab.Reads).Position = 0 }},
 }
