@@ -3,7 +3,9 @@
 import { plot } from "./plot.js";
 import { runbook } from "./runbook.js";
 
-const PLOTTED_SECONDS = 300, PAST_EPOCHS = 20;
+const PLOTTED_SECONDS = 300, PAST_EPOCHS = 20, LISTED_SEATS = 100;
+// A seat with a smaller share would be all edge in the stake bar, so such seats share a slice.
+const THINNEST_SLICE = 0.005;
 // Even an idle network commits several times a second, and this leaves room for the skew of clocks.
 const HALTED_SECONDS = 6;
 // The colour of each activity, in the order of the stake bar.
@@ -13,6 +15,7 @@ const $ = (id) => document.getElementById(id);
 const whole = (number) => Math.round(number).toLocaleString("en");
 const percent = (share) => `${(100 * share).toFixed(1)}%`;
 const weigh = (seats) => seats.reduce((sum, seat) => sum + seat.stake, 0);
+const heaviestFirst = (seats) => seats.toSorted((a, b) => b.stake - a.stake);
 const isVoting = (seat) => seat.activity === "voting";
 const words = (name) => name.replaceAll("_", " ");
 const utc = (micros) => `${new Date(Number(micros) / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
@@ -101,7 +104,7 @@ function showHalt({ status, now, margin }, nameOf) {
   const age = now - status.time / 1e6, isCatchingUp = ["copying", "replaying"].includes(status.role);
   $("halt").hidden = isCatchingUp || status.serving || age < HALTED_SECONDS;
   $("halt-title").textContent = status.time ? `No commit for ${duration(age)}` : "No commit since this node started";
-  const silent = status.committee.filter((seat) => seat.activity === "silent");
+  const silent = heaviestFirst(status.committee.filter((seat) => seat.activity === "silent"));
   const names = silent.map((seat) => nameOf(seat.member) + (seat.connected ? "" : " (not connected)"));
   $("halt-cause").textContent = silent.length
     ? `This node hears nothing from ${percent(weigh(silent) / margin.total)} of the stake: ${list(names)}.`
@@ -172,19 +175,33 @@ function lastVoted({ voted_ms_ago }) {
   return voted_ms_ago === null ? "not seen" : `${duration(voted_ms_ago / 1000)} ago`;
 }
 
-function showCommittee({ status, margin }, members, nameOf) {
-  const seats = status.committee.toSorted((a, b) => b.stake - a.stake);
-  $("committee-note").textContent =
-    `${seats.filter(isVoting).length} of ${seats.length} voting, with ${percent(margin.voting / margin.total)} of the stake`;
-  const rank = (seat) => Object.keys(TONES).indexOf(seat.activity);
-  const slices = seats.toSorted((a, b) => rank(a) - rank(b)).map((seat) => {
-    const slice = Object.assign(make("i", TONES[seat.activity]), { title: nameOf(seat.member) });
-    slice.style.flexGrow = seat.stake;
-    return slice;
+function showStake({ status, margin }, nameOf) {
+  const isThin = (seat) => seat.stake < THINNEST_SLICE * margin.total;
+  const slices = Object.entries(TONES).flatMap(([activity, tone]) => {
+    const seats = heaviestFirst(status.committee.filter((seat) => seat.activity === activity));
+    const groups = [...seats.filter((seat) => !isThin(seat)).map((seat) => [seat]), seats.filter(isThin)];
+    return groups.filter((group) => group.length).map((group) => {
+      const slice = Object.assign(make("i", tone), { title: list(group.map((seat) => nameOf(seat.member))) });
+      slice.style.flexGrow = weigh(group);
+      return slice;
+    });
   });
   $("stake").replaceChildren(...slices, make("span", "", "quorum"));
+}
+
+// Seats that need attention come first.
+function showCommittee({ status, margin }, members, nameOf) {
+  const seats = heaviestFirst(status.committee), wanted = $("member").value.trim().toLowerCase();
+  $("committee-note").textContent =
+    `${seats.filter(isVoting).length} of ${seats.length} voting, with ${percent(margin.voting / margin.total)} of the stake`;
+  const isSound = (seat) => Number(isVoting(seat) && seat.whole);
+  const found = seats.filter((seat) => `${nameOf(seat.member)} ${seat.address}`.toLowerCase().includes(wanted));
+  const listed = found.toSorted((a, b) => isSound(a) - isSound(b)).slice(0, LISTED_SEATS), unlisted = found.length - listed.length;
+  $("unlisted").textContent =
+    unlisted ? `${whole(unlisted)} more are not listed.` : found.length ? "" : "No seat has that name or address.";
+  $("find-member").hidden = seats.length <= LISTED_SEATS && !wanted;
   const notes = (seat) => notesOn(seat.member, members.get(seat.member), status);
-  $("committee").replaceChildren(...seats.map((seat) => make("tr", "",
+  $("committee").replaceChildren(...listed.map((seat) => make("tr", "",
     cell(nameOf(seat.member), make("div", "narrow", ...notes(seat))),
     cell(activityOf(seat)),
     figure(lastVoted(seat)),
@@ -219,14 +236,15 @@ function copying({ done_bytes, total_bytes, seconds_left }) {
 }
 
 function showNewcomers({ status, links }) {
-  const steps = status.members.filter((member) => member.asked?.join).flatMap((member) => {
+  const joins = status.members.filter((member) => member.asked?.join).map((member) => {
     const [step, text] =
       status.roll_call?.answered.includes(member.id) ? [3, "answered; takes its seat at the close"]
       : member.id === status.member ? [2, `this node, ${status.role}`]
       : links.includes(member.node_key) ? [2, "connected; answers once it holds the state"]
       : [1, "asked for a seat; not connected"];
-    return progress(`${member.name}: ${text}`, step, 4);
+    return { label: `${member.name}: ${text}`, step };
   });
+  const steps = joins.toSorted((a, b) => a.step - b.step).flatMap(({ label, step }) => progress(label, step, 4));
   if (status.copy && !status.copy.finished) steps.unshift(...copying(status.copy));
   $("newcomers").replaceChildren(...(steps.length ? steps : [note("Nobody has asked for a seat.")]));
 }
@@ -311,7 +329,9 @@ async function refresh() {
   showMotions(overview);
   showFlow(overview);
   showMargin(overview);
+  showStake(overview, nameOf);
   showCommittee(overview, members, nameOf);
+  $("member").oninput = () => showCommittee(overview, members, nameOf);
   showRollCall(overview, nameOf);
   showNewcomers(overview);
   await showEpochs(overview, nameOf);
