@@ -170,14 +170,14 @@ impl<V: Validator> Lane<V> {
     }
 
     /// Counts one tick, and returns true when the validator has just been silent for longer than `timeout`. A new
-    /// lane gets twice as long, since it may have to connect.
+    /// lane gets the longest silence that any does, since it may have to connect.
     fn tick_silence(&mut self, timeout: Duration) -> bool {
         if self.in_flight.is_empty() || self.is_verifying {
             self.silence = Duration::ZERO;
         } else {
             self.silence += limits::TICK;
         }
-        let limit = if self.credit.is_some() { timeout } else { 2 * timeout };
+        let limit = if self.credit.is_some() { timeout } else { timeout.max(limits::MAX_SILENCE) };
         self.silence > limit && !std::mem::replace(&mut self.is_frozen, true)
     }
 

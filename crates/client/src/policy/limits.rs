@@ -31,6 +31,8 @@ pub const IDLE_LANE: Duration = Duration::from_secs(3);
 pub const TICK: Duration = Duration::from_millis(100);
 /// The least timeout. It is twice the period of a busy stream's heartbeat.
 pub const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// A stream's heartbeats wait for no commit. So however slow commits are, a validator that is silent for this long is left.
+pub const MAX_SILENCE: Duration = Duration::from_secs(1);
 /// The greatest timeout.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 /// A validator's queue is borne with if it would clear in so many of those. No call waits longer at one validator.

@@ -20,7 +20,7 @@ impl<V: Validator> Policy<V> {
             && validator.health().has_served(now, timeout)
             && !self.balancer.is_avoided(now, &validator);
         if self.kind != Kind::Unary {
-            let usual = self.timeout();
+            let usual = self.timeout().min(limits::MAX_SILENCE);
             self.balancer.lanes[index].count_silence(now, usual, is_overloaded);
         }
         let is_frozen = self.balancer.lanes[index].is_frozen;
