@@ -34,7 +34,7 @@ use crate::limits::fraction;
 use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
-use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, StandIns};
+use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, StandIns, Sweep};
 use crate::queries::{Balances, GateKeeper, Inquiry, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
@@ -101,6 +101,7 @@ pub struct Replica {
     budgets: Budgets,
     stand_ins: StandIns,
     prober: Prober,
+    sweep: Sweep,
     participation: Participation,
 
     limited: LimitedTime,
@@ -160,6 +161,7 @@ impl Replica {
             budgets: Budgets::default(),
             stand_ins: StandIns::default(),
             prober: Prober::default(),
+            sweep: Sweep::default(),
             participation: Participation::default(),
             limited: LimitedTime::default(),
             has_failed: false,
@@ -537,6 +539,8 @@ impl Replica {
             if self.pacemaker.expects_blocks(&self.cx) {
                 quiet.extend(self.prober.watch_early(&self.cx, self.safety.view(), &self.peers));
             }
+            // A further ping from every seat would only keep a slow leader from answering the first.
+            quiet.retain(|peer| !(self.cx.is_vast() && self.peers.owes_answer(peer)));
             self.ping(quiet);
         }
         let suspicion =

@@ -69,7 +69,8 @@ pub enum Confirm {
     /// Those that are certified after the leader has proposed its `last` block, since no later block of its view
     /// will carry their QCs.
     Ending,
-    /// Those of [`Self::Ending`], large blocks, and any block while QC latency is high and processors are idle.
+    /// Those of [`Self::Ending`], large blocks, and any block while QC latency is high and processors are idle. A vast
+    /// committee confirms only the first kind.
     Gainful,
     /// Every block.
     Always,

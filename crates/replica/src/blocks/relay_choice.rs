@@ -29,6 +29,8 @@ pub(crate) struct Choice<'a> {
     pub peers: &'a Peers,
     /// The signers of the latest certificate, who are the quickest two thirds.
     pub quickest: BTreeSet<SeatIndex>,
+    /// Those whose sums of votes must not queue behind shards. They do not relay for their sites.
+    pub collectors: Vec<PublicKey>,
     /// How long a peer may be silent.
     pub timeout: Duration,
     /// The payload has at most this many.
@@ -93,7 +95,9 @@ impl Choice<'_> {
     ) -> Option<Vec<PublicKey>> {
         let (fewest, by_load) = (self.fewest_relays(shards, listeners), self.by_load(listeners, WITHIN_SITE));
         let wanted = by_load.max(shards).clamp(SITE_RELAYS, MAX_SHARDS);
-        let mut relays = self.draw(proven, seats, [fewest, by_load, wanted], rng).concat();
+        let mut seats = seats.to_vec();
+        seats.retain(|&seat| !self.collectors.contains(&self.cx.committee[seat].node_key));
+        let mut relays = self.draw(proven, &seats, [fewest, by_load, wanted], rng).concat();
         relays.truncate(wanted);
         (relays.len() >= fewest).then_some(relays)
     }
@@ -215,7 +219,16 @@ mod tests {
     fn choose(fixture: &mut Fixture, bytes: usize) -> Relays {
         let Fixture { cx, safety, peers, out, .. } = fixture;
         let quickest = safety.high_qc().quorum.signers().collect();
-        Choice { cx, peers, quickest, timeout: millis(400), bytes, is_backlogged: false }.relays(&mut out.rng)
+        Choice {
+            cx,
+            peers,
+            quickest,
+            collectors: Vec::new(),
+            timeout: millis(400),
+            bytes,
+            is_backlogged: false,
+        }
+        .relays(&mut out.rng)
     }
 
     /// Equal seats, in sites of these sizes.

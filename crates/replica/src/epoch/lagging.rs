@@ -15,14 +15,19 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::{Message, limits};
 
-/// How long the message counts: until two repeats have been lost.
-const VALID: Duration = RESEND_PERIOD.saturating_mul(3);
+/// The message counts until its repeat is this late.
+const SLACK: Duration = RESEND_PERIOD.saturating_mul(2);
 /// A roll call waits no longer than this, nor than one part in so many of an epoch.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const WAITS_IN_AN_EPOCH: u32 = 10;
 /// A member lags from a fifth of the entries, or a quarter of the bytes, at which it would no longer answer a summons.
 const FAR_ENTRIES: u64 = limits::SHORT_REPLAY / 5;
 const FAR_BYTES: u64 = 32 << 20;
+
+/// How often the message is repeated. Two thousand copies a second would keep a slow node of a vast committee behind.
+fn period(cx: &Context) -> Duration {
+    if cx.is_vast() { cx.repeat_period(RESEND_PERIOD) } else { RESEND_PERIOD }
+}
 
 /// A validator's side.
 #[derive(Debug, Default)]
@@ -46,7 +51,7 @@ impl Laggards {
     /// A peer says that it lags.
     pub fn on_lagging(&mut self, cx: &Context, from: &PublicKey) {
         if self.gaining.contains(from) {
-            self.lags_until = cx.now + VALID;
+            self.lags_until = cx.now + period(cx) + SLACK;
         }
     }
 
@@ -89,7 +94,7 @@ impl Lagging {
             self.summoned_in = Some(cx.epoch());
         }
         self.is_lagging = self.is_entitled && (standing.is_far || (self.is_lagging && !standing.is_live));
-        if self.is_lagging && out.poll_every(RESEND_PERIOD, &mut self.next) {
+        if self.is_lagging && out.poll_every(period(cx), &mut self.next) {
             out.send_all(peers.connected_seats(cx), Message::Lagging);
         }
     }
@@ -127,6 +132,26 @@ mod tests {
         fixture.enter_next_epoch();
         assert!(tells(&mut fixture, far) && tells(&mut fixture, near));
         assert!(!tells(&mut fixture, Standing { is_live: true, ..near }) && !tells(&mut fixture, near));
+    }
+
+    #[test]
+    fn a_vast_committee_is_told_less_often_and_waits_from_one_message_to_the_next() {
+        let (mut f, mut lagging) = (Fixture::with_stakes(&[1; 250]), Lagging::default());
+        f.cx.tuning.vast_seats = 32;
+        f.connect_all();
+        let mut laggards = Laggards { gaining: [f.cx.me].into(), ..Laggards::default() };
+        let far = Standing { is_awake: true, is_live: false, is_summoned: false, is_far: true };
+        let mut told = 0;
+        for _ in 0..12 {
+            lagging.poll(&f.cx, far, &f.peers, &mut f.out);
+            for _ in f.sent() {
+                told += 1;
+                laggards.on_lagging(&f.cx, &f.cx.me);
+            }
+            f.advance(RESEND_PERIOD);
+            assert!(laggards.lags_until > f.cx.now);
+        }
+        assert_eq!(told, 3);
     }
 
     #[test]

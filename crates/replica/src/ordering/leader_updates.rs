@@ -4,8 +4,10 @@
 //! they need not share their own signatures. A leader that gets no Byzantine votes needs every honest one. So a validator
 //! must never act on a certificate in a way that costs the leader its vote, unless it sends the leader that certificate.
 
+use std::sync::Arc;
+
 use epochal_consensus::{Safety, ViewCertificate};
-use epochal_protocol::{PublicKey, Qc};
+use epochal_protocol::{PublicKey, Qc, Tc};
 
 use super::collector::Source;
 use super::routes;
@@ -54,6 +56,14 @@ pub(crate) fn send_new_view(
         );
     }
     None
+}
+
+/// Passes on a TC that is news, and came `from` a peer or this node. The next leader sends it as its term begins.
+pub(crate) fn pass_tc_on(cx: &Context, peers: &Peers, from: PublicKey, tc: Arc<Tc>, out: &mut Outbox) {
+    if !cx.leads(tc.view.next()) {
+        let to = routes::for_tc(cx, peers, tc.view.next(), from, &mut out.rng);
+        out.send_all(to, Message::Certificate(ViewCertificate::Tc(tc)));
+    }
 }
 
 /// Sends voters the TC by which this node leads, if it is by one. Those who have not heard of its last commit may take no payload.

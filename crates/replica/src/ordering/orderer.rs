@@ -19,7 +19,7 @@ use epochal_protocol::{
 use super::carryover::Carryover;
 use super::collector::{Collector, Source};
 use super::evidence::{Accuser, accused_seat};
-use super::leader_updates::{send_in_place_of_vote, send_new_view};
+use super::leader_updates::{pass_tc_on, send_in_place_of_vote, send_new_view};
 use super::lull::Lull;
 use super::pacemaker::Pacemaker;
 use super::proposer::{Content, HandoverBlock, Proposer, Supply};
@@ -65,7 +65,7 @@ pub(crate) enum Outcome {
     Proposed { bytes: usize },
     /// A QC outranks all before it. It `is_own` if this node has collected the votes.
     HighQc { qc: Verified<Qc>, is_own: bool },
-    /// This leader may not know that its view has begun, and should be pinged.
+    /// This leader should be pinged, since it or this node may lack the certificate that opens its view.
     MayLackView(PublicKey),
     /// The relays of this node's site keep leaving it short, which every seat must hear.
     ShortOfShards,
@@ -265,7 +265,8 @@ impl Orderer {
             }
             _ => safety.high_qc().quorum.signers().collect(),
         };
-        Choice { cx, peers, quickest, timeout, bytes, is_backlogged }.relays(&mut out.rng)
+        let collectors = routes::summing_collectors(cx, peers, safety.view());
+        Choice { cx, peers, quickest, collectors, timeout, bytes, is_backlogged }.relays(&mut out.rng)
     }
 
     pub fn on_built(&mut self, ticket: u64, body: BlockBody) {
@@ -566,8 +567,9 @@ impl Orderer {
             }
             ViewCertificate::Tc(tc) if Voter::is_tc_news(env.safety, &tc) => {
                 let verified = Tc::clone(&tc).verify(&cx.committee)?;
-                let to = routes::onward(cx, env.peers, tc.view.next());
-                env.out.send_all(to, Message::Certificate(ViewCertificate::Tc(tc)));
+                if let Some(from) = from {
+                    pass_tc_on(cx, env.peers, from, tc, env.out);
+                }
                 self.observe_tc(env, verified);
             }
             _ => {}
@@ -631,7 +633,9 @@ impl Orderer {
                 routes::for_every_seat(env.cx, env.peers, view)
             }
             true => routes::for_leaders_qc(env.cx, env.peers, is_under_way),
-            false if is_summed => routes::for_summed_qc(env.cx, env.peers, &qc.vote_data),
+            false if is_summed => {
+                routes::for_summed_qc(env.cx, env.peers, &qc.vote_data, env.pacemaker.timing().is_swamped())
+            }
             false if source == Source::Own => routes::for_own_qc(env.cx, env.peers, view),
             false => Vec::new(),
         };
@@ -729,11 +733,7 @@ impl Orderer {
         }
         self.learn_from(env, high_qc)?;
         if let Some(tc) = env.pacemaker.on_timeout(env.cx, timeout, env.safety.high_qc())? {
-            // The next leader sends it to everyone as its term begins.
-            if !env.cx.leads(tc.view.next()) {
-                let certificate = Message::Certificate(ViewCertificate::Tc(Arc::new(Tc::clone(&tc))));
-                env.out.send_all(routes::for_own_tc(env.cx, env.peers, tc.view), certificate);
-            }
+            pass_tc_on(env.cx, env.peers, env.cx.me, Arc::new(Tc::clone(&tc)), env.out);
             self.observe_tc(env, tc);
         }
         Ok(())

@@ -52,6 +52,10 @@ impl Pacemaker {
         self.timing.on_block_checked(now - began, waited, now);
     }
 
+    pub fn on_pong(&mut self, queueing: Duration) {
+        self.timing.on_pong(queueing);
+    }
+
     pub fn on_mode(&mut self, cx: &Context, is_live: bool) {
         self.timing.on_mode(cx, is_live);
     }
@@ -162,7 +166,6 @@ impl Pacemaker {
     }
 
     /// When the present view began.
-    #[cfg(test)]
     pub fn entered(&self) -> Time {
         self.view_timer.entered()
     }

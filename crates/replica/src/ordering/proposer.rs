@@ -175,6 +175,8 @@ impl Term {
         match cx.tuning.confirm {
             Confirm::Never => false,
             Confirm::Ending => is_ending,
+            // Confirmations double the work of its collectors, which every round waits for.
+            Confirm::Gainful if cx.is_vast() => is_ending,
             Confirm::Gainful => is_ending || is_large || (!is_backlogged && timing.favours_confirming(cx)),
             Confirm::Always => true,
         }

@@ -13,7 +13,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use epochal_protocol::limits::MAX_RELAY_BYTES;
-use epochal_protocol::{Domain, Header, PublicKey, SeatIndex, View, VoteData};
+use epochal_protocol::{Domain, Header, PublicKey, Seat, SeatIndex, SeededRng, View, VoteData};
+use rand::seq::IndexedRandom;
 
 use crate::context::Context;
 use crate::peers::{Peers, Site};
@@ -21,6 +22,11 @@ use crate::peers::{Peers, Site};
 const COLLECTORS: usize = 2;
 /// Each time that a timeout is repeated in a large committee, it goes to this many times as many of the coming leaders.
 const WIDENING: u64 = 6;
+/// A site passes a TC round in so many groups. It is about the square root of a large site, and a prime, so that seats which
+/// were dealt over the sites in turn fill every group.
+const TC_GROUPS: u16 = 13;
+/// The weight of a seat that is away or slow, where stakes are whole numbers. It is drawn only if its whole group is such.
+const UNFIT: f64 = 1e-9;
 
 /// A site's collectors in a view: the first two in a random order by stake, but for those that are away or know themselves to be slow.
 ///
@@ -55,6 +61,11 @@ pub(crate) fn sums_votes(cx: &Context, peers: &Peers) -> bool {
 /// Every site's collectors, which may include this node.
 pub(crate) fn all_collectors(cx: &Context, peers: &Peers, view: View) -> impl Iterator<Item = PublicKey> {
     peers.sites().all().flat_map(move |(site, _)| collectors_of(cx, peers, site, view))
+}
+
+/// The same if they add up votes, and otherwise none.
+pub(super) fn summing_collectors(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+    if sums_votes(cx, peers) { all_collectors(cx, peers, view).collect() } else { Vec::new() }
 }
 
 fn own_collectors(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
@@ -121,14 +132,22 @@ pub(super) fn for_sum(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<Publ
 }
 
 /// Those to whom a collector of sums passes a QC that is news, whoever made it. It will make no more sums of those votes,
-/// so all who would count them get it too.
-pub(super) fn for_summed_qc(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
+/// so all who would count them get it too. One that `is_swamped` leaves out its site, which the other collector or the next block
+/// will reach sooner. It must catch up, since the quorum may need its vote.
+pub(super) fn for_summed_qc(
+    cx: &Context,
+    peers: &Peers,
+    voted: &VoteData,
+    is_swamped: bool,
+) -> Vec<PublicKey> {
     if !is_collector(cx, peers, voted.view) {
         return Vec::new();
     }
     let (sites, mut to) = (peers.sites(), for_sum(cx, peers, voted));
     to.retain(|peer| sites.of(peer) != sites.of(&cx.me));
-    to.extend(served_in(cx, peers, voted.view));
+    if !is_swamped {
+        to.extend(served_in(cx, peers, voted.view));
+    }
     to
 }
 
@@ -176,9 +195,44 @@ pub(super) fn for_leaders_qc(cx: &Context, peers: &Peers, is_under_way: bool) ->
     to
 }
 
-/// Those who are sent a TC of `view` that this node has made. In a small committee everyone makes its own.
-pub(super) fn for_own_tc(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
-    if cx.is_large() { served_in(cx, peers, view.next()) } else { Vec::new() }
+/// Those who are sent a new TC that `opens` a view. It came `from` a peer, or this node has made it. In a small committee everyone does.
+///
+/// A TC has a signature of each signer, so a vast committee's is too long for one node to send to a whole site. There a collector
+/// draws one seat of each group by stake, and that seat sends it to its group.
+pub(super) fn for_tc(
+    cx: &Context,
+    peers: &Peers,
+    opens: View,
+    from: PublicKey,
+    rng: &mut SeededRng,
+) -> Vec<PublicKey> {
+    if !sums_votes(cx, peers) {
+        return if cx.is_large() && from == cx.me { served_in(cx, peers, opens) } else { Vec::new() };
+    }
+    let (collectors, sites) = (own_collectors(cx, peers, opens), peers.sites());
+    let in_group = |group: u16| {
+        let seats = sites.seats_in(sites.of(&cx.me)).iter().filter(|seat| seat.0 % TC_GROUPS == group);
+        let has_it = |key: &PublicKey| collectors.contains(key) || *key == cx.leader(opens);
+        let seats = seats.map(|&seat| &cx.committee[seat]);
+        Vec::from_iter(seats.filter(|seat| peers.is_connected(&seat.node_key) && !has_it(&seat.node_key)))
+    };
+    if collectors.contains(&cx.me) {
+        let draw = |group| {
+            let weight =
+                |seat: &&Seat| if peers.is_fit(cx, &seat.node_key) { seat.stake.0 as f64 } else { UNFIT };
+            in_group(group).choose_weighted(rng, weight).ok().map(|seat| seat.node_key)
+        };
+        let observers =
+            served_in(cx, peers, opens).into_iter().filter(|key| cx.committee.seat_of(key).is_none());
+        return (0..TC_GROUPS).filter_map(draw).chain(observers).collect();
+    }
+    match cx.committee.seat_of(&cx.me) {
+        // One that has made the TC would take its collector's for no news.
+        Some(own) if from == cx.me || collectors.contains(&from) => {
+            in_group(own.0 % TC_GROUPS).into_iter().map(|seat| seat.node_key).collect()
+        }
+        _ => Vec::new(),
+    }
 }
 
 /// The peers at this node's site, if it is a collector there. The second of a vast committee's begins from the other end.

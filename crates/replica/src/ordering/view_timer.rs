@@ -131,8 +131,10 @@ impl ViewTimer {
     pub fn timeouts(&self, cx: &Context, timing: &Timing) -> Timeouts {
         let [timeout, configured] = [cx.tuning.timeout_ms, cx.tuning.term_ms].map(Duration::from_millis);
         let term = term_length(cx, timing, timing.demand() == Demand::High);
+        // A vast quorum's rounds vary with its stragglers, and its failed views cost more than one round.
+        let rounds = if cx.is_vast() { 3 } else { 2 };
         // No round is shorter than a round trip, which is known sooner.
-        let grace = timeout + 2 * timing.usual_round().max(cx.round_trip).min(MAX_ALLOWANCE);
+        let grace = timeout + rounds * timing.usual_round().max(cx.round_trip).min(MAX_ALLOWANCE);
         let ceiling = configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION;
         let for_syncs = (SYNCS_IN_A_ROUND * timing.honest_sync()).min(ceiling);
         // A leader needs no slow validator's help to propose, and one that is slow itself can be done without.

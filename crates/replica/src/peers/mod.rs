@@ -7,6 +7,7 @@ mod prober;
 pub(crate) mod serving_queue;
 pub(crate) mod sites;
 mod stand_ins;
+mod sweep;
 mod table;
 mod weights;
 
@@ -16,6 +17,7 @@ pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
 pub(crate) use sites::Site;
 pub(crate) use stand_ins::{LinkChange, StandIns};
+pub(crate) use sweep::Sweep;
 pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, PING_PERIOD, Peers, RELAY_MEMORY, Service, Suspicion};
 #[cfg(test)]
 pub(crate) use weights::member;

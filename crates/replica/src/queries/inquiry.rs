@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::peers::Peers;
+use crate::peers::{Peers, Sweep};
 
 /// How long an inquiry waits before it asks again.
 const PERIOD: Duration = Duration::from_millis(300);
@@ -37,6 +37,11 @@ pub(crate) struct Inquiry {
 }
 
 impl Inquiry {
+    /// Whether the gate waits for the answers.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
     /// The seats to ping now.
     pub fn poll(&mut self, cx: &Context, is_needed: bool, peers: &Peers, out: &mut Outbox) -> Vec<PublicKey> {
         if !is_needed {
@@ -49,8 +54,8 @@ impl Inquiry {
         if std::mem::replace(&mut self.is_open, true) || !cx.is_large() {
             self.next_round = cx.now + cx.repeat_period(PERIOD);
         } else {
-            self.next_round = cx.now + PERIOD + cx.round_trip;
             seats = heaviest_quorum(cx, peers);
+            self.next_round = cx.now + PERIOD + cx.round_trip + Sweep::takes(cx, seats.len());
         }
         if cx.is_vast() {
             let lately = Time(cx.now.0.saturating_sub(FRESH.as_micros() as u64));

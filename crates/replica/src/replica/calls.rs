@@ -14,13 +14,13 @@ impl Replica {
         let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
         let Self { cx, peers, out, gate_keeper, inquiry, .. } = self;
         gate_keeper.update(inputs, || inquiry.level_at(cx, (view, inputs.known_position), peers, out));
-        let mut asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs), peers, out);
-        if let Some(lap) = gate_keeper.lap(inputs)
-            && asked.is_empty()
-        {
-            asked = inquiry.poll_lap(cx, lap, peers, out);
+        let asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs), peers, out);
+        if !asked.is_empty() {
+            self.ping_many(asked);
+        } else if let Some(lap) = gate_keeper.lap(inputs) {
+            let asked = inquiry.poll_lap(cx, lap, peers, out);
+            self.ping(asked);
         }
-        self.ping(asked);
     }
 
     fn want_gate(&mut self, gate: Gate) {

@@ -100,6 +100,9 @@ impl Replica {
             let new_peers = self.prober.poll_new_peers(&mut self.out);
             self.ping(new_peers);
         }
+        let is_wanted = self.trust.wants_to_hear() || self.inquiry.is_open();
+        let swept = self.sweep.poll(&self.cx, is_wanted, &mut self.out);
+        self.ping(swept);
         let view = (!self.ordering.is_resting()).then(|| self.safety.view());
         let Some(watched) = self.prober.poll_round(&self.cx, view, &self.peers, &mut self.out) else {
             return;
@@ -111,7 +114,11 @@ impl Replica {
             self.claim_seat(self.peers.connected());
         }
         let is_for_all = self.trust.wants_to_hear() && self.prober.take_round_for_all(&self.cx);
-        self.ping(if is_for_all { self.peers.connected() } else { watched });
+        if is_for_all {
+            self.ping_many(self.peers.connected());
+        } else {
+            self.ping(watched);
+        }
         if self.prober.take_measurement(&self.cx) {
             self.pacemaker.measure(&self.cx, &self.peers);
             let shortest = self.peers.quorum_round_trip(&self.cx);
@@ -129,7 +136,13 @@ impl Replica {
         if self.cx.is_large() {
             self.prober.take_round_for_all(&self.cx);
         }
-        self.ping(self.peers.connected_seats(&self.cx));
+        self.ping_many(self.peers.connected_seats(&self.cx));
+    }
+
+    /// Pings these for a hearing or for the read gate.
+    pub(super) fn ping_many(&mut self, to: Vec<PublicKey>) {
+        let at_once = self.sweep.add(&self.cx, to, &self.peers, &mut self.out);
+        self.ping(at_once);
     }
 
     pub(super) fn ping(&mut self, to: Vec<PublicKey>) {
@@ -144,15 +157,20 @@ impl Replica {
             && let Some(queueing) = self.peers.on_pong(&from, nonce, status, self.cx.now)
         {
             self.catch_up.on_queueing(queueing);
+            self.pacemaker.on_pong(queueing);
         }
         self.on_peer_status(from, status);
     }
 
-    /// A node that is behind pings hundreds of a vast committee, and a TC from each would keep it behind. So only a few answer.
+    /// A node that is behind pings hundreds of a vast committee, and a TC from each would keep it behind. So only a few answer,
+    /// and none while the view is so young that its certificate is still going round.
     fn is_to_hint(&mut self, peer: &PublicKey) -> bool {
-        !self.cx.is_vast()
-            || [self.cx.me, *peer].contains(&self.cx.leader(self.safety.view()))
-            || self.out.rng.random_ratio(1, PEERS_PER_HINT)
+        let leader = self.cx.leader(self.safety.view());
+        if !self.cx.is_vast() || *peer == leader {
+            return true;
+        }
+        self.cx.now - self.pacemaker.entered() >= self.pacemaker.stall_timeout(&self.cx) / 3
+            && (self.cx.me == leader || self.out.rng.random_ratio(1, PEERS_PER_HINT))
     }
 
     /// A peer that is ahead is asked for its checkpoints, and one in an earlier view is sent the way into ours.

@@ -118,6 +118,44 @@ fn a_tc_that_no_collector_passes_on_comes_from_the_next_leader() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn no_seat_sends_a_tc_to_a_whole_site_although_the_next_leader_solicits() -> Verdict {
+    let mut world = vast_in(2)?;
+    let copies = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
+    let tap = copies.clone();
+    world.lose_messages(Box::new(move |from, _, message| {
+        if let Message::Certificate(ViewCertificate::Tc(tc)) = message {
+            *tap.borrow_mut().entry((from, tc.view)).or_default() += 1;
+        }
+        matches!(message, Message::Sum(..))
+    }));
+    wait(&mut world, "another leads", |world| leader(world, 0) != HEAVY_SEATS - 1)?;
+    world.partition(&[leader(&world, 0)], false);
+    longest_wait(&mut world, 2)?;
+    let most = copies.take().into_values().max().expect("a view has failed");
+    assert!(most < SEATS / 3, "{most}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn the_seats_do_not_all_ping_each_other_at_once_when_a_stall_ends() -> Verdict {
+    let mut world = vast()?;
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Vote(_))));
+    world.run_for(seconds(5))?;
+    world.heal_network();
+    let mut pings = Vec::new();
+    for _ in 0..100 {
+        let before = sent(&world, "Ping");
+        world.run_for(ms(50))?;
+        pings.push((sent(&world, "Ping") - before) as usize / SEATS);
+    }
+    assert!(pings.iter().all(|&each| each < SEATS / 4), "{pings:?}");
+    assert!(longest_wait(&mut world, 1)? < seconds(1));
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn small_seats_that_vote_in_every_site_do_not_keep_the_sums_from_adding_up() -> Verdict {
     let mut world = vast()?;
     for liar in SEATS - 3..SEATS {
@@ -250,10 +288,8 @@ fn no_payment_waits_two_seconds_while_heavy_seats_of_every_site_lie_or_are_cut_o
     withstands(&Vec::from_iter(0..8))
 }
 
-/// If no region freezes, the worst window's p99 is about 2.1 s here, and the longest wait 2.7 s.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("O136", fails_with = "transfers waited too long")]
 fn slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call() -> Verdict {
     let regions = "--validators 60 --tune vast_seats=32 --round-trips ../../bench/five-regions.csv";
     let machines = "--stakes 28,18,18,18,18 --cores 1 --threads 1 --cpu-percent 600 --message-us 60";

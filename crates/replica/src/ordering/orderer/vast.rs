@@ -2,10 +2,9 @@
 
 use epochal_protocol::{Header, PublicKey, QuorumSignature, View, VoteData};
 
-use super::{Env, Orderer};
+use super::{Env, Orderer, Outcome};
 use crate::Message;
 use crate::blocks::Parcel;
-use crate::ordering::leader_updates::send_tc;
 use crate::ordering::routes;
 
 impl Orderer {
@@ -22,10 +21,17 @@ impl Orderer {
             self.on_sum(env, cx.me, (voted, signature));
             env.out.wake();
         }
-        if self.epoch.solicitation.is_due(env.safety, || env.pacemaker.stall_timeout(cx) / 2, env.out) {
+        // Every seat's votes would swamp a leader whose round is only slow. Voters wait from the last QC, so across sites it has time.
+        let patience = || {
+            env.pacemaker.stall_timeout(cx) / 2 + (3 * cx.round_trip).min(env.pacemaker.stall_timeout(cx) / 3)
+        };
+        if self.epoch.solicitation.is_due(env.safety, patience, env.out) {
             let view = env.safety.view();
-            if env.safety.high_qc().vote_data.view < view {
-                send_tc(env.safety, || env.peers.connected_seats(cx), env.out);
+            // Those who have not heard of the last commit may take no payload.
+            if let Some(qc) = env.safety.commit_qc()
+                && env.safety.high_qc().vote_data.view < view
+            {
+                env.out.send_all(env.peers.connected_seats(cx), Message::certificate(qc));
             }
             let tree = &self.epoch.tree;
             for node in tree.path_to(tree.head()).into_iter().filter_map(|at| tree.get(at)) {
@@ -73,7 +79,11 @@ impl Orderer {
         }
     }
 
+    /// A TC for every seat would block the leader's link for the rest of its view. So only those who lack it ask, with a ping.
     pub fn on_solicited(&mut self, env: &mut Env, from: PublicKey, view: View) {
+        if view > env.safety.view() && from == env.cx.leader(view) {
+            env.outcomes.push(Outcome::MayLackView(from));
+        }
         let last_vote = self.epoch.last_vote.clone().map(|(vote, _)| vote);
         for message in self.epoch.solicitation.on_solicited(env.cx, env.safety, from, view, last_vote) {
             if from != env.cx.me {
