@@ -539,8 +539,6 @@ impl Replica {
             if self.pacemaker.expects_blocks(&self.cx) {
                 quiet.extend(self.prober.watch_early(&self.cx, self.safety.view(), &self.peers));
             }
-            // A further ping from every seat would only keep a slow leader from answering the first.
-            quiet.retain(|peer| !(self.cx.is_vast() && self.peers.owes_answer(peer)));
             self.ping(quiet);
         }
         let suspicion =

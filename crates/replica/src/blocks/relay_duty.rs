@@ -42,10 +42,6 @@ impl<Serial: Ord> RelayDuty<Serial> {
         }
         let mut others = peers.connected();
         others.retain(|peer| *peer != origin && peers.is_in(audience, peer));
-        // A silent region would otherwise cost the others as much as one that votes.
-        if cx.is_vast() {
-            others.retain(|peer| peers.is_answering(cx, peer));
-        }
         let most = (MAX_RELAY_BYTES - self.bytes.min(MAX_RELAY_BYTES)) / length;
         if others.len() > most {
             others.sort_by_key(|peer| cx.committee.seat_of(peer).is_none());

@@ -633,9 +633,7 @@ impl Orderer {
                 routes::for_every_seat(env.cx, env.peers, view)
             }
             true => routes::for_leaders_qc(env.cx, env.peers, is_under_way),
-            false if is_summed => {
-                routes::for_summed_qc(env.cx, env.peers, &qc.vote_data, env.pacemaker.timing().is_swamped())
-            }
+            false if is_summed => routes::for_summed_qc(env.cx, env.peers, &qc.vote_data),
             false if source == Source::Own => routes::for_own_qc(env.cx, env.peers, view),
             false => Vec::new(),
         };

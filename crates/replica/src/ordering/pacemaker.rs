@@ -52,10 +52,6 @@ impl Pacemaker {
         self.timing.on_block_checked(now - began, waited, now);
     }
 
-    pub fn on_pong(&mut self, queueing: Duration) {
-        self.timing.on_pong(queueing);
-    }
-
     pub fn on_mode(&mut self, cx: &Context, is_live: bool) {
         self.timing.on_mode(cx, is_live);
     }

@@ -132,22 +132,14 @@ pub(super) fn for_sum(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<Publ
 }
 
 /// Those to whom a collector of sums passes a QC that is news, whoever made it. It will make no more sums of those votes,
-/// so all who would count them get it too. One that `is_swamped` leaves out its site, which the other collector or the next block
-/// will reach sooner. It must catch up, since the quorum may need its vote.
-pub(super) fn for_summed_qc(
-    cx: &Context,
-    peers: &Peers,
-    voted: &VoteData,
-    is_swamped: bool,
-) -> Vec<PublicKey> {
+/// so all who would count them get it too.
+pub(super) fn for_summed_qc(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
     if !is_collector(cx, peers, voted.view) {
         return Vec::new();
     }
     let (sites, mut to) = (peers.sites(), for_sum(cx, peers, voted));
     to.retain(|peer| sites.of(peer) != sites.of(&cx.me));
-    if !is_swamped {
-        to.extend(served_in(cx, peers, voted.view));
-    }
+    to.extend(served_in(cx, peers, voted.view));
     to
 }
 

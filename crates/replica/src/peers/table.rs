@@ -432,11 +432,6 @@ impl Peers {
         self.known.get(peer).is_some_and(|known| now < known.banned_until)
     }
 
-    /// Whether nothing has come from the peer since it was pinged.
-    pub fn owes_answer(&self, peer: &PublicKey) -> bool {
-        self.known.get(peer).is_some_and(|known| known.silent_since.is_some())
-    }
-
     /// When the last message came from the peer.
     pub fn last_heard(&self, peer: &PublicKey) -> Option<Time> {
         self.known.get(peer).and_then(|known| known.last_heard)

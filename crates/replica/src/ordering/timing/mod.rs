@@ -31,8 +31,6 @@ use crate::peers::{ONE_SITE, Peers};
 const LONGEST_LULL: Duration = Duration::from_secs(30);
 /// A node is starved if the mean check of a block waits this long for a processor.
 const STARVED: Duration = Duration::from_millis(5);
-/// It is swamped once so many pongs in a row have come late.
-const LATE_PONGS: u8 = 4;
 
 /// Takes what was seen when, and gives the pace of blocks and the allowances for timeouts.
 #[derive(Debug, Default)]
@@ -51,7 +49,6 @@ pub(crate) struct Timing {
     quorum_sync: Duration,
     honest_sync: Duration,
     clock_lead: Duration,
-    late_pongs: u8,
 }
 
 impl Timing {
@@ -212,21 +209,12 @@ impl Timing {
 
     /// How many blocks may be in flight, depending on whether there are enough requests to fill them.
     pub fn window(&self, cx: &Context, are_full: bool) -> u64 {
-        let steps = if cx.is_vast() { 2 * cx.least_pace() } else { Duration::ZERO };
-        let fixed = self.fixed_delay(cx) + steps;
-        let window = pacer::window(&cx.tuning, cx.seats(), fixed);
-        if are_full && cx.tuning.window.is_none() { self.pacer.full_window(window, fixed) } else { window }
-    }
-
-    /// A pong has taken this much longer than the quickest from its peer.
-    pub fn on_pong(&mut self, queueing: Duration) {
-        self.late_pongs =
-            if queueing > Duration::from_millis(400) { self.late_pongs.saturating_add(1) } else { 0 };
-    }
-
-    /// Whether messages queue at this node, since those of every peer come late.
-    pub fn is_swamped(&self) -> bool {
-        self.late_pongs >= LATE_PONGS
+        let window = pacer::window(&cx.tuning, cx.seats(), self.fixed_delay(cx));
+        if are_full && cx.tuning.window.is_none() {
+            self.pacer.full_window(window, self.fixed_delay(cx))
+        } else {
+            window
+        }
     }
 
     pub fn favours_confirming(&self, cx: &Context) -> bool {
