@@ -422,7 +422,6 @@ impl Replica {
                 Outcome::Published { bytes } => self.budgets.on_published(self.cx.now, bytes),
                 Outcome::Proposed { bytes } => {
                     self.budgets.on_proposed(self.cx.now, bytes);
-                    self.requests.on_proposed();
                     self.lanes.store.on_proposed(self.cx.now, bytes);
                 }
                 // The QCs that a node meets while it starts up may be of any age.

@@ -10,9 +10,6 @@ use crate::context::Context;
 const LEADERS_SKIPPED: u64 = 8;
 /// The least time between two returns to a leader that had been passed over.
 const RETURN_PERIOD: Duration = Duration::from_millis(500);
-/// Forwards are most of what a vast committee's leader reads. One that has stopped proposing may be swamped by them, so it
-/// is sent only one in so many paces.
-const PACES_WITHOUT_A_BLOCK: u32 = 5;
 
 /// A view, and the node that leads it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -50,8 +47,6 @@ pub(crate) struct Forwarder {
     leader: Option<Leader>,
     hub: Option<PublicKey>,
     next_forward: Time,
-    /// What that is brought forward to by a block.
-    after_a_block: Time,
     next_return: Time,
 }
 
@@ -85,7 +80,7 @@ impl Forwarder {
         self.hub.replace(hub) != Some(hub)
     }
 
-    /// Until then, only a vote, a block or a new leader makes us forward.
+    /// Until then, only a vote or a new leader makes us forward.
     pub fn next_forward(&self) -> Time {
         self.next_forward
     }
@@ -93,15 +88,8 @@ impl Forwarder {
     /// In a large committee, requests wait to share a packet with the next vote.
     pub fn on_forwarded(&mut self, cx: &Context, pace: Duration) {
         if cx.is_large() {
-            self.after_a_block = cx.now + 3 * pace / 2;
-            self.next_forward =
-                if cx.is_vast() { cx.now + PACES_WITHOUT_A_BLOCK * pace } else { self.after_a_block };
+            self.next_forward = cx.now + 3 * pace / 2;
         }
-    }
-
-    /// A leader has proposed, and so is keeping up.
-    pub fn on_proposed(&mut self) {
-        self.next_forward = self.next_forward.min(self.after_a_block);
     }
 
     /// Votes that are summed do not go to the leader, which could not take a message from every seat for each of them.

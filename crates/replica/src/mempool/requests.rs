@@ -231,11 +231,6 @@ impl Requests {
         None
     }
 
-    /// The present or the next leader has proposed a block.
-    pub fn on_proposed(&mut self) {
-        self.forwarder.on_proposed();
-    }
-
     /// What waits to be forwarded can share a packet with the vote.
     pub fn on_vote_sent(&mut self, is_summed: bool) {
         self.forwarder.on_vote_sent(is_summed);
