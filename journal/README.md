@@ -258,8 +258,10 @@ a transfer's. The files and types that they name may have moved.
 | 1271 | [An idle network rests, and its read gates doze](1271-an-idle-network.md) | |
 | 1272 | [Collectors by site and stake, for one view](1272-collectors-by-site.md) | |
 | 1273 | [The local steps of a round, and what still fails at 1,000 seats](1273-local-steps-and-a-thousand-seats.md) | Continued in 1360 and 1361 |
-| 1360 | [A thousand real validators](1360-a-thousand-real-validators.md) | |
-| 1361 | [Sums of votes by site, and a way round them](1361-sums-of-votes.md) | Revised by 1460 |
+| 1360 | [A thousand real validators](1360-a-thousand-real-validators.md) | Continued in 1590 |
+| 1361 | [Sums of votes by site, and a way round them](1361-sums-of-votes.md) | Revised by 1460 and 1590 |
+| 1590 | [Why a silent region stopped a thousand validators](1590-why-a-silent-region-stopped-a-thousand.md) | |
+| 1591 | [What still grows with the seats](1591-what-still-grows-with-the-seats.md) | Not built |
 | 1290 | [A liar with a slow disk, and the attacks that failed](1290-a-liar-with-a-slow-disk.md) | Revised by 1341 |
 | 1291 | [A second reading of the tests that were changed](1291-the-changed-tests.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
