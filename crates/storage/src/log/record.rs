@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use epochal_ledger::{Effects, Execution, Tip};
-use epochal_protocol::compact::{self, Expanded};
+use epochal_protocol::compact::Skimmed;
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
     Block, CertifiedCheckpoint, CommitProof, Content, Entry, Epoch, Header, Height, Outcome, Position,
@@ -47,10 +47,11 @@ impl LogRecord {
     }
 
     /// A block's requests, unparsed.
-    fn requests_in(frame: Frame) -> Option<Expanded> {
+    fn requests_in(frame: Frame) -> Option<Skimmed> {
         let mut rest = frame.body().get(1..).filter(|_| Self::is_block(&frame))?;
         let (_, length) = <(Proposal, u32)>::deserialize(&mut rest).ok()?;
-        if rest.len() == length as usize { compact::expand(rest).ok() } else { None }
+        let start = (rest.len() == length as usize).then_some(frame.bytes.len() - rest.len())?;
+        Skimmed::new(Bytes::from(frame.bytes).slice(start..)).ok()
     }
 }
 
@@ -115,10 +116,10 @@ enum Line {
     Whole(Content),
 }
 
-/// The requests of a step's block, and for each entry its line and where among them its request lies.
+/// The requests of a step's block, and for each of its lines how many entries and how many requests come before it.
 pub struct Sources {
-    requests: Bytes,
-    of_entries: Vec<(usize, Range<usize>)>,
+    requests: Skimmed,
+    before_lines: Vec<(u64, usize)>,
 }
 
 impl Step {
@@ -160,33 +161,31 @@ impl Step {
     fn sources(&self, segment: &dyn DiskFile) -> Result<Option<Sources>> {
         let requests = match self.block {
             Some(offset) => Frame::read(segment, offset)?.and_then(LogRecord::requests_in),
-            None => Some(Expanded::default()),
+            None => Some(Skimmed::default()),
         };
-        let Some(Expanded { bytes, ranges }) = requests else { return Ok(None) };
-        Ok(self.trace(ranges).map(|of_entries| Sources { requests: bytes, of_entries }))
-    }
-
-    fn trace(&self, requests: Vec<Range<usize>>) -> Option<Vec<(usize, Range<usize>)>> {
-        let mut requests = requests.into_iter();
-        let mut next_request = || requests.next();
-        let mut sources = Vec::new();
-        for (nth, line) in self.lines.iter().enumerate() {
-            match *line {
-                Line::Done(count) => {
-                    (0..count).try_for_each(|_| next_request().map(|bytes| sources.push((nth, bytes))))?
-                }
-                Line::Skipped(count) => (0..count).try_for_each(|_| next_request().map(drop))?,
-                Line::Outcome(_) => sources.push((nth, next_request()?)),
-                Line::Whole(_) => sources.push((nth, 0..0)),
-            }
+        let (mut before_lines, mut entries, mut used) = (Vec::with_capacity(self.lines.len()), 0, 0);
+        for line in &self.lines {
+            before_lines.push((entries, used));
+            let (more_entries, more_used) = match *line {
+                Line::Done(count) => (count, count),
+                Line::Skipped(count) => (0, count),
+                Line::Outcome(_) => (1, 1),
+                Line::Whole(_) => (1, 0),
+            };
+            (entries, used) = (entries + u64::from(more_entries), used + more_used as usize);
         }
-        (self.until.0.checked_sub(self.after.0) == Some(sources.len() as u64)).then_some(sources)
+        let adds_up = self.until.0.checked_sub(self.after.0) == Some(entries);
+        Ok(requests
+            .filter(|requests| adds_up && used <= requests.count())
+            .map(|requests| Sources { requests, before_lines }))
     }
 
     /// The leaf must be one of this step's.
     fn entry(&self, sources: &Sources, leaf: u64) -> Option<Entry> {
-        let (line, bytes) = sources.of_entries[(leaf - self.after.0) as usize].clone();
-        let request = || Request::parse(sources.requests.slice(bytes)).ok();
+        let nth = leaf - self.after.0;
+        let line = sources.before_lines.partition_point(|&(entries, _)| entries <= nth) - 1;
+        let (entries, requests) = sources.before_lines[line];
+        let request = || Request::parse(sources.requests.request(requests + (nth - entries) as usize)).ok();
         let content = match &self.lines[line] {
             Line::Whole(content) => content.clone(),
             Line::Outcome(outcome) => Content::Request { request: request()?, outcome: outcome.clone() },
