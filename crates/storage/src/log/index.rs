@@ -19,8 +19,8 @@ use crate::{Disk, DiskFile};
 /// Nodes below this level of the log tree are recomputed from their entries. It is part of the format.
 pub const LOWEST_KEPT_LEVEL: u32 = 5;
 
-/// How many of a client's later requests may well be logged before one. More cost only time.
-const USUAL_DISORDER: usize = 1024;
+/// How far a client's request may well be logged from where its sequence would put it. More costs only time.
+const USUAL_DISORDER: usize = 4096;
 
 /// One past a subtree's last leaf, and its level: the order in which subtrees are completed.
 type NodeKey = (u64, u8);
@@ -77,13 +77,22 @@ impl OpenIndex {
     fn find(&self, ids: &[RequestId]) -> BTreeMap<RequestId, u32> {
         let (sender, mut found) = (ids[0].sender, BTreeMap::new());
         let used = self.requests.get(&sender).map_or(&[][..], Vec::as_slice);
-        // A client uses each sequence once, and nearly in order. So the search starts where the last that is wanted should be.
-        let is_unique = matches!(sender, Sender::Client(_));
-        let likely =
-            used.partition_point(|&(sequence, _)| !is_unique || sequence <= ids[ids.len() - 1].sequence);
-        let (earlier, later) = used.split_at(used.len().min(likely + USUAL_DISORDER));
-        for &(sequence, nth) in earlier.iter().rev().chain(later) {
-            if ids.binary_search_by_key(&sequence, |id| id.sequence).is_ok() {
+        let mut sought = Vec::from_iter(ids.iter().map(|id| id.sequence));
+        // A client uses each sequence once, and nearly in order. So each search starts where its sequence should be.
+        if matches!(sender, Sender::Client(_)) {
+            sought.retain(|&sequence| {
+                let likely = used.partition_point(|&(other, _)| other < sequence);
+                let near = [0, USUAL_DISORDER].into_iter().find_map(|reach| {
+                    let near = &used[likely.saturating_sub(reach)..used.len().min(likely + reach + 1)];
+                    near.iter().find(|(other, _)| *other == sequence)
+                });
+                found.extend(near.map(|&(_, nth)| (RequestId { sender, sequence }, nth)));
+                near.is_none()
+            });
+        }
+        let (Some(&least), Some(&most)) = (sought.first(), sought.last()) else { return found };
+        for &(sequence, nth) in used.iter().rev() {
+            if (least..=most).contains(&sequence) && sought.binary_search(&sequence).is_ok() {
                 found.entry(RequestId { sender, sequence }).or_insert(nth);
                 if found.len() == ids.len() {
                     break;
@@ -190,5 +199,27 @@ impl Index {
         };
         let start = self.start().leaves();
         Ok(found.into_iter().map(|(id, nth)| (id, start + u64::from(nth))).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::ClientId;
+
+    use super::*;
+
+    #[test]
+    fn a_request_is_found_however_far_it_was_logged_from_its_place_in_the_sequence() {
+        let sender = Sender::Client(ClientId(0));
+        let mut logged = Vec::from_iter(0..4 * USUAL_DISORDER as u64);
+        logged.swap(3, 3 * USUAL_DISORDER);
+        logged[100..600].reverse();
+        let mut index = OpenIndex::new(Frontier::default());
+        index.requests.insert(sender, logged.iter().copied().map(Sequence).zip(0..).collect());
+
+        let sought = [0, 3, 150, 599, 700, 3 * USUAL_DISORDER as u64, u64::MAX];
+        let ids = sought.map(|sequence| RequestId { sender, sequence: Sequence(sequence) });
+        let found = index.find(&ids).into_iter().map(|(id, nth)| [id.sequence.0, logged[nth as usize]]);
+        assert!(found.eq(sought[..6].iter().map(|&sequence| [sequence; 2])));
     }
 }

@@ -11,7 +11,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
+use epochal_ledger::grow_log_tree;
+use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof, Subtree, cover};
 use epochal_protocol::{CommitProof, Domain, Entry, Hash, Position, ProvedEntries, Receipt, RequestId};
 use foldhash::fast::FixedState;
 
@@ -46,6 +47,8 @@ pub struct Reader<'a> {
     /// The record that was decoded last, and where it lies. One commit can cover many blocks.
     decoded: Option<(SegmentName, u64, Rc<EntryRecord>)>,
     nodes: HashMap<Subtree, Hash, FixedState>,
+    /// The group of entries that was hashed last, by its number, as a tree of its own.
+    group: Option<(u64, NewNodes)>,
     meter: Meter,
     /// Whether the proof being built has used the catalog's bridge.
     bridged: bool,
@@ -74,6 +77,7 @@ impl<'a> Reader<'a> {
             records: Vec::new(),
             decoded: None,
             nodes: HashMap::default(),
+            group: None,
             meter: Meter::default(),
             bridged: false,
         }
@@ -227,6 +231,7 @@ impl<'a> Reader<'a> {
         let home = self.holding(leaves.start).filter(|_| !leaves.is_empty()).ok_or(Unreadable::Missing)?;
         let home = self.open(home)?;
         self.bridged = false;
+        self.hash_group(leaves.start / GROUP_LEAVES);
         let proof = RangeProof::build(leaves.clone(), len, |subtree| self.node(subtree, &home))?;
         if self.bridged {
             // The bridge may come from a proof under too short a log, and then it is wrong.
@@ -240,9 +245,33 @@ impl<'a> Reader<'a> {
         Ok(proof)
     }
 
+    /// Hashes a whole group at once, if all of it has been read. That is several times as fast as a node at a time.
+    fn hash_group(&mut self, number: u64) {
+        let leaves = number * GROUP_LEAVES..(number + 1) * GROUP_LEAVES;
+        if self.group.as_ref().is_some_and(|(hashed, _)| *hashed == number) || !self.has_read(leaves.end - 1)
+        {
+            return;
+        }
+        let mut entries = Vec::with_capacity(GROUP_LEAVES as usize);
+        entries.extend(leaves.map_while(|leaf| self.lately_read(leaf)));
+        if entries.len() == GROUP_LEAVES as usize {
+            self.group = Some((number, grow_log_tree(Frontier::default(), &entries)));
+        }
+    }
+
+    fn node_of_group(&self, Subtree { level, index }: Subtree) -> Option<Hash> {
+        let ((number, nodes), width) = (self.group.as_ref()?, GROUP_LEAVES >> level);
+        let index = index.checked_sub(number * width).filter(|&index| index < width)?;
+        nodes.get(Subtree { level, index })
+    }
+
+    fn lately_read(&self, leaf: u64) -> Option<Entry> {
+        self.records.iter().rev().find_map(|stretch| stretch.entry(leaf))
+    }
+
     /// A node of the log tree. It is cached, since neighbouring entries share nearly all of their proofs.
     fn node(&mut self, subtree: Subtree, near: &Rc<Opened>) -> Result<Hash, Unreadable> {
-        if let Some(&hash) = self.nodes.get(&subtree) {
+        if let Some(hash) = self.node_of_group(subtree).or_else(|| self.nodes.get(&subtree).copied()) {
             return Ok(hash);
         }
         let hash = self.work_out(subtree, near)?;
@@ -301,7 +330,7 @@ impl<'a> Reader<'a> {
     }
 
     fn entry(&mut self, leaf: u64) -> Result<Entry, Unreadable> {
-        if let Some(entry) = self.records.iter().rev().find_map(|stretch| stretch.entry(leaf)) {
+        if let Some(entry) = self.lately_read(leaf) {
             return Ok(entry);
         }
         let opened = self.open(self.holding(leaf).ok_or(Unreadable::Missing)?)?;
