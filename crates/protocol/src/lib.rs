@@ -50,6 +50,7 @@ mod operation;
 mod possession;
 mod posting;
 mod proofs;
+mod recent_joins;
 mod records;
 mod request;
 mod signing_domain;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::meter::{self, Usage};
-use crate::{Domain, Hash, Invalid};
+use crate::{Domain, Hash, Invalid, recent_joins};
 
 /// The perfect subtree over leaves `index << level .. (index + 1) << level`. The entry at position
 /// `p` is leaf `p - 1`.
@@ -64,20 +64,30 @@ impl Frontier {
 
     /// The root hash, which is all zeros for the empty tree.
     pub fn root(&self) -> Hash {
+        self.root_by(Domain::join)
+    }
+
+    fn root_by(&self, join: impl Fn(&Domain, &Hash, &Hash) -> Hash) -> Hash {
         let peaks = self.peaks.iter().rev().copied();
-        peaks.reduce(|right, left| Domain::LOG_NODE.join(&left, &right)).unwrap_or(Hash::ZERO)
+        peaks.reduce(|right, left| join(&Domain::LOG_NODE, &left, &right)).unwrap_or(Hash::ZERO)
     }
 
     /// Appends a leaf, and tells `completed` of it and of each subtree that it completes, upward.
     pub fn push(&mut self, leaf: Hash, completed: impl FnMut(Subtree, Hash)) {
-        self.graft(Subtree { level: 0, index: self.len }, leaf, completed);
+        self.graft(Subtree { level: 0, index: self.len }, leaf, Domain::join, completed);
     }
 
-    fn graft(&mut self, mut subtree: Subtree, mut hash: Hash, mut completed: impl FnMut(Subtree, Hash)) {
+    fn graft(
+        &mut self,
+        mut subtree: Subtree,
+        mut hash: Hash,
+        join: impl Fn(&Domain, &Hash, &Hash) -> Hash,
+        mut completed: impl FnMut(Subtree, Hash),
+    ) {
         self.len += 1 << subtree.level;
         completed(subtree, hash);
         while subtree.index % 2 == 1 {
-            hash = Domain::LOG_NODE.join(&self.peaks.pop().expect("a peak for each bit"), &hash);
+            hash = join(&Domain::LOG_NODE, &self.peaks.pop().expect("a peak for each bit"), &hash);
             subtree = Subtree { level: subtree.level + 1, index: subtree.index / 2 };
             completed(subtree, hash);
         }
@@ -141,9 +151,11 @@ impl RangeProof {
         if cover(end..len).count() != self.after.len() {
             return Err(Invalid::Proof);
         }
-        leaves.for_each(|leaf| tree.push(leaf, |_, _| ()));
-        cover(end..len).zip(&self.after).for_each(|(subtree, hash)| tree.graft(subtree, *hash, |_, _| ()));
-        if tree.root() == *root { Ok(()) } else { Err(Invalid::Proof) }
+        let leaves = (first..end).map(|index| Subtree { level: 0, index }).zip(leaves);
+        for (subtree, hash) in leaves.chain(cover(end..len).zip(self.after.iter().copied())) {
+            tree.graft(subtree, hash, recent_joins::join, |_, _| ());
+        }
+        if tree.root_by(recent_joins::join) == *root { Ok(()) } else { Err(Invalid::Proof) }
     }
 }
 

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::MAX_CURRENCIES;
-use crate::{Account, AccountId, ClientId, Domain, Hash, Invalid};
+use crate::{Account, AccountId, ClientId, Domain, Hash, Invalid, recent_joins};
 
 /// The unit of the state. A record that has never been written is all zeros.
 pub type Record = [u8; 32];
@@ -81,7 +81,7 @@ impl LeafProof {
 /// The hash reached from a node that is `index`-th on its level, by way of its siblings.
 pub fn climb(node: Hash, index: u64, path: &[Hash]) -> Hash {
     path.iter().enumerate().fold(node, |node, (level, sibling)| match index >> level & 1 {
-        0 => Domain::STATE_NODE.join(&node, sibling),
-        _ => Domain::STATE_NODE.join(sibling, &node),
+        0 => recent_joins::join(&Domain::STATE_NODE, &node, sibling),
+        _ => recent_joins::join(&Domain::STATE_NODE, sibling, &node),
     })
 }
