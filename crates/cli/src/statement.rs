@@ -111,8 +111,9 @@ impl Args {
         let (mut next, mut count) = (Some(self.from.unwrap_or(Position(1))), 0);
         printer.heading()?;
         while let Some(from) = next.filter(|from| *from <= reading.position) {
-            let Lines { lines, next: after, .. } =
-                client.statement(id, self.reference, from, 0, *timeout).await?;
+            let Lines { lines, next: after, .. } = client
+                .statement(id, self.reference, from, if count == 0 { 0 } else { u32::MAX }, *timeout)
+                .await?;
             for line in lines.iter().filter(|line| line.position <= reading.position) {
                 printer.line(line)?;
                 count += 1;

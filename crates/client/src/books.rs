@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::paging::{Page, Subject};
+use crate::read_ahead::ReadAhead;
 use crate::transport::attempt::AttemptError;
 use crate::{Client, Error, VerifiedBalance};
 
@@ -180,10 +181,10 @@ impl Client {
         deadline: Duration,
     ) -> Result<AccountStatement, StatementError> {
         let account = reading.account.ok_or(StatementError::UnknownAccount(id))?;
-        let (mut lines, mut next) = (Vec::new(), Some(since.position.next()));
+        let (mut lines, mut next, ahead) = (Vec::new(), Some(since.position.next()), ReadAhead::new());
         while let Some(from) = next.filter(|from| *from <= reading.position) {
             let limit = if lines.is_empty() { 0 } else { crate::limits::LONG_PAGE_ENTRIES };
-            let page = self.lines(Subject::Statement(id), id, None, from, limit, deadline).await?;
+            let page = self.lines(id, None, from, limit, Some(&ahead), deadline).await?;
             lines.extend(page.lines.into_iter().filter(|line| line.position <= reading.position));
             next = page.next;
         }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::problem::Code;
-use epochal_api::{GetLogRequest, GetReceiptRequest, GetStatementRequest, GetStatusRequest, StatusResponse};
+use epochal_api::{
+    GetLogRequest, GetReceiptRequest, GetStatementRequest, GetStatusRequest, StatementResponse,
+    StatusResponse,
+};
 use epochal_protocol::{
     AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Operation,
     Position, Posting, ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
@@ -16,6 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::paging::{Page, Readers, Subject, is_scant};
 use crate::policy::Gauges;
+use crate::read_ahead::{ReadAhead, aside};
 use crate::transport::access::Options;
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
@@ -406,31 +410,48 @@ impl Client {
         limit: u32,
         deadline: Duration,
     ) -> Result<Lines, Error> {
-        self.lines(Subject::Selection, account, reference, from, limit, deadline).await
+        self.lines(account, reference, from, limit, None, deadline).await
     }
 
+    /// Only a statement that is read to its end, and then proved to be whole, has something to read `ahead`.
     pub(crate) async fn lines(
         &self,
-        subject: Subject,
         account: AccountId,
         reference: Option<Reference>,
         from: Position,
         limit: u32,
+        ahead: Option<&Arc<ReadAhead<StatementResponse>>>,
         deadline: Duration,
     ) -> Result<Lines, Error> {
         let seen = self.min_position()?;
-        let attempt = |client: Self, connection: Arc<Connection>| async move {
+        let subject = if ahead.is_some() { Subject::Statement(account) } else { Subject::Selection };
+        let ask = move |connection: Arc<Connection>, from| async move {
             let call = GetStatementRequest {
                 account: account.0,
-                from: from.0,
+                from,
                 limit,
                 reference: reference.map(|reference| reference.to_string()).unwrap_or_default(),
                 min_position: seen.0,
             };
-            let answer = connection.api()?.get_statement(call).await?.into_inner();
+            Ok::<_, AttemptError>(connection.api()?.get_statement(call).await?.into_inner())
+        };
+        let attempt = move |client: Self, connection: Arc<Connection>, ahead: Option<Arc<ReadAhead<_>>>| async move {
+            let serves = |answer: &StatementResponse| answer.problem.is_none() && answer.position >= seen.0;
+            let call = ask(connection.clone(), from.0);
+            let answer = match &ahead {
+                Some(ahead) => ahead.take_or(&connection, from.0, serves, call).await?,
+                None => call.await?,
+            };
             AttemptError::if_any(answer.problem)?;
-            let postings: Vec<Posting> = codec::decode(&answer.postings)?;
-            client.verify(postings.iter().map(|posting| &posting.receipt).collect(), &connection).await?;
+            let bytes = answer.postings.len();
+            if let Some(ahead) = ahead
+                && answer.next > 0
+                && bytes >= limits::LARGE_PAGE_BYTES
+            {
+                ahead.start(connection.clone(), answer.next, ask(connection.clone(), answer.next));
+            }
+            let postings: Vec<Posting> = aside(bytes, move || Ok(codec::decode(&answer.postings)?)).await?;
+            let postings = client.verify(postings, |posting| &posting.receipt, bytes, &connection).await?;
             let lines = lines_of(&postings, account, from, reference)?;
             let (through, next) =
                 (Position(answer.position), (answer.next > 0).then_some(Position(answer.next)));
@@ -442,10 +463,11 @@ impl Client {
             }
             client.has_verified(last.unwrap_or_default());
             let (items, has_more) = (postings.len(), next.is_some());
-            let is_scant = has_more && is_scant(items, limit, answer.postings.len());
+            let is_scant = has_more && is_scant(items, limit, bytes);
             let content = Lines { lines, epoch: Epoch(answer.epoch), through, next };
             Ok(Page { content, items, next: answer.next, has_more, is_scant, head: 0 })
         };
+        let attempt = |client, connection| attempt(client, connection, ahead.cloned());
         self.ask_for_page(subject, from.0, deadline, attempt).await
     }
 
@@ -520,18 +542,29 @@ impl Client {
         pool.endpoints().into_iter().map(at).collect()
     }
 
-    /// Verifies receipts that came by this connection. Neighbours mostly share a commit proof.
-    pub(crate) async fn verify(
+    /// Verifies the receipts in a page of so many bytes that came by this connection, and gives the page back.
+    pub(crate) async fn verify<T: Send + Sync + 'static>(
         &self,
-        receipts: Vec<&Receipt>,
+        page: Vec<T>,
+        receipt: fn(&T) -> &Receipt,
+        bytes: usize,
         connection: &Connection,
-    ) -> Result<(), AttemptError> {
-        for receipts in receipts.chunk_by(|a, b| a.commit_proof == b.commit_proof) {
-            let head =
-                self.keep(self.0.verifier.verify(&receipts[0].commit_proof, connection).await?).await?;
-            receipts.iter().try_for_each(|receipt| receipt.verify(&head))?;
+    ) -> Result<Vec<T>, AttemptError> {
+        // Neighbours mostly share a commit proof.
+        let is_shared = move |a: &T, b: &T| receipt(a).commit_proof == receipt(b).commit_proof;
+        let proofs =
+            Vec::from_iter(page.chunk_by(is_shared).map(|run| receipt(&run[0]).commit_proof.clone()));
+        let mut heads = Vec::new();
+        for commit_proof in proofs {
+            heads.push(self.keep(self.0.verifier.verify(&commit_proof, connection).await?).await?);
         }
-        Ok(())
+        let verify = move || {
+            for (run, head) in page.chunk_by(is_shared).zip(&heads) {
+                run.iter().try_for_each(|item| receipt(item).verify(head))?;
+            }
+            Ok(page)
+        };
+        aside(bytes, verify).await
     }
 
     /// Verifies a commit proof that came by this connection, of a ledger head that must have reached `seen`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_api::{GetBalanceRequest, GetFeedRequest};
+use epochal_api::{FeedResponse, GetBalanceRequest, GetFeedRequest};
 use epochal_protocol::{
     AccountId, Balance, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, PaymentId,
     Position, Time, codec,
@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use crate::paging::{self, Subject, is_scant};
+use crate::read_ahead::{ReadAhead, aside};
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
@@ -71,8 +72,8 @@ pub struct Feed {
     next: Position,
     as_of: Option<(Epoch, Position)>,
     through: Position,
-    /// Whether the latest page had more after it.
-    is_behind: bool,
+    /// It is there while the latest page had more after it.
+    ahead: Option<Arc<ReadAhead<FeedResponse>>>,
     /// Keeps a connection to each endpoint open from one poll to the next.
     witnesses: Vec<Arc<Connection>>,
 }
@@ -95,7 +96,7 @@ impl Client {
             next: from,
             as_of: None,
             through: Position(0),
-            is_behind: false,
+            ahead: None,
             witnesses: Vec::new(),
         }
     }
@@ -184,7 +185,7 @@ impl Feed {
 
     fn pass(&mut self, page: Page) -> Vec<Notice> {
         self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
-        self.is_behind = !page.is_last;
+        self.ahead = (!page.is_last).then(|| self.ahead.take().unwrap_or_else(ReadAhead::new));
         self.as_of = Some((page.head.epoch, page.head.position));
         self.through = if page.is_last { page.head.position } else { Position(self.next.0 - 1) };
         page.notices
@@ -192,27 +193,46 @@ impl Feed {
 
     async fn fetch(&self, deadline: Duration) -> Result<Page, Error> {
         let (client, owner, from, seen) = (&self.client, self.owner, self.next, self.client.min_position()?);
-        let limit = if self.is_behind { limits::LONG_PAGE_ENTRIES } else { 0 };
-        let call = GetFeedRequest { client: owner.0, from: from.0, limit, min_position: seen.0 };
-        let subject = Subject::List(ListId::Feed(owner));
-        let fetched = client.ask_for_page(subject, from.0, deadline, |client, connection| async move {
-            let answer = connection.api()?.get_feed(call).await?.into_inner();
+        let limit = if self.ahead.is_some() { limits::LONG_PAGE_ENTRIES } else { 0 };
+        let ask = move |connection: Arc<Connection>, from| async move {
+            let call = GetFeedRequest { client: owner.0, from, limit, min_position: seen.0 };
+            Ok::<_, AttemptError>(connection.api()?.get_feed(call).await?.into_inner())
+        };
+        let attempt = move |client: Client, connection: Arc<Connection>, ahead: Option<Arc<ReadAhead<_>>>| async move {
+            let serves = |answer: &FeedResponse| answer.problem.is_none() && answer.position >= seen.0;
+            let call = ask(connection.clone(), from.0);
+            let answer = match &ahead {
+                Some(ahead) => ahead.take_or(&connection, from.0, serves, call).await?,
+                None => call.await?,
+            };
             AttemptError::if_any(answer.problem)?;
-            let (notices, proof): (Vec<Notice>, ListProof) =
-                (codec::decode(&answer.notices)?, codec::decode(&answer.proof)?);
+            let (bytes, proof): (_, ListProof) = (answer.notices.len(), codec::decode(&answer.proof)?);
+            let notices: Vec<Notice> = aside(bytes, move || Ok(codec::decode(&answer.notices)?)).await?;
+            let is_last = notices.is_empty() || proof.path.is_empty();
+            // That position is not proved yet, so it may be the greatest.
+            let next = notices.last().map_or(from.0, |last| last.receipt.entry.position.0.saturating_add(1));
+            if let Some(ahead) = ahead
+                && !is_last
+                && bytes >= limits::LARGE_PAGE_BYTES
+            {
+                ahead.start(connection.clone(), next, ask(connection.clone(), next));
+            }
             let head = client.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
-            let items = Vec::from_iter(notices.iter().map(Notice::item));
-            proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
+            let verify_list = move || {
+                let items = Vec::from_iter(notices.iter().map(Notice::item));
+                proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
+                Ok(notices)
+            };
+            let notices = aside(bytes, verify_list).await?;
             // Now, since a receipt may be of a later epoch, and the position would then be kept with that one.
             client.has_verified(head.position);
-            client.verify(notices.iter().map(|notice| &notice.receipt).collect(), &connection).await?;
-            let is_last = notices.is_empty() || proof.path.is_empty();
-            let (items, next) =
-                (notices.len(), notices.last().map_or(from, |last| last.receipt.entry.position.next()));
-            let is_scant = !is_last && is_scant(items, 0, answer.notices.len());
+            let notices = client.verify(notices, |notice| &notice.receipt, bytes, &connection).await?;
+            let items = notices.len();
+            let is_scant = !is_last && is_scant(items, 0, bytes);
             let content = Page { notices, head, is_last, source: connection.endpoint.clone() };
-            Ok(paging::Page { content, items, next: next.0, has_more: !is_last, is_scant, head: 0 })
-        });
-        fetched.await
+            Ok(paging::Page { content, items, next, has_more: !is_last, is_scant, head: 0 })
+        };
+        let attempt = |client, connection| attempt(client, connection, self.ahead.clone());
+        client.ask_for_page(Subject::List(ListId::Feed(owner)), from.0, deadline, attempt).await
     }
 }

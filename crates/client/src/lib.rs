@@ -61,6 +61,8 @@ mod outbox;
 #[cfg(feature = "transport")]
 mod paging;
 #[cfg(feature = "transport")]
+mod read_ahead;
+#[cfg(feature = "transport")]
 mod record_lock;
 #[cfg(feature = "transport")]
 mod returns;
