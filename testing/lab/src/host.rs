@@ -143,12 +143,7 @@ pub fn run(
 }
 
 fn pool(name: &str, threads: usize) -> Result<Runtime> {
-    Ok(Builder::new_multi_thread()
-        .thread_name(name)
-        .worker_threads(threads)
-        .on_thread_park(load::rest)
-        .enable_all()
-        .build()?)
+    Ok(Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()?)
 }
 
 fn check_file_limit(plan: &Plan, index: usize, proxy: &Proxy) -> Result<()> {

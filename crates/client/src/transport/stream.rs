@@ -3,15 +3,18 @@
 //! A message takes every call that is waiting when the connection is ready to write. So batches grow with the load. Calls
 //! are held back only while the validator [asks for that](super::gathering).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
-use epochal_api::MAX_BATCH_CALLS;
+use epochal_api::{GATHERED_CALLS, MAX_BATCH_CALLS};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::attempt::AttemptError;
 use super::auth::Api;
 use super::connection::Connection;
-use super::gathering::{Gathering, Writer};
+use super::gathering::{Gathering, Pause};
 use super::method::{Method, Replies};
 use crate::limits;
 use crate::policy::Tag;
@@ -28,7 +31,8 @@ pub enum Report<E> {
 
 /// Dropping it closes the stream.
 pub struct LaneStream<M> {
-    outbox: Arc<Gathering<(Tag, M)>>,
+    /// The lane's credit bounds it.
+    outbox: mpsc::UnboundedSender<(Tag, M)>,
     task: JoinHandle<()>,
 }
 
@@ -39,8 +43,7 @@ impl<M: Method> LaneStream<M> {
         verifier: Arc<Verifier>,
         report: impl Fn(Report<M::Evidence>) + Send + Sync + 'static,
     ) -> Self {
-        let outbox = Gathering::new();
-        let calls = outbox.clone();
+        let (outbox, calls) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
             let ended = exchange::<M>(api, calls, &connection, &verifier, &report).await;
             report(Report::Failed(ended.err().unwrap_or(AttemptError::Broken("it ended the stream".into()))));
@@ -50,36 +53,48 @@ impl<M: Method> LaneStream<M> {
 
     /// If the stream has just failed, the call is lost with it, and the report of that follows.
     pub fn send(&self, tag: Tag, call: M) {
-        self.outbox.push((tag, call));
+        _ = self.outbox.send((tag, call));
     }
 }
 
 impl<M> Drop for LaneStream<M> {
     fn drop(&mut self) {
-        self.outbox.close();
         self.task.abort();
     }
 }
 
 async fn exchange<M: Method>(
     api: Api,
-    gathering: Arc<Gathering<(Tag, M)>>,
+    mut calls: mpsc::UnboundedReceiver<(Tag, M)>,
     connection: &Connection,
     verifier: &Verifier,
     report: &impl Fn(Report<M::Evidence>),
 ) -> Result<(), AttemptError> {
-    let writer = Writer(gathering.clone());
+    let gathering = Arc::new(Gathering::default());
+    let (mut pause, mut held) = (Pause::new(gathering.clone()), VecDeque::new());
     let messages = futures_util::stream::poll_fn(move |context| {
-        writer.poll_message(context, |calls| {
-            let (mut message, mut bytes) = (M::Outgoing::default(), 0);
-            for (tag, call) in std::iter::from_fn(|| calls.pop_front()).take(MAX_BATCH_CALLS) {
-                bytes += call.append(tag, &mut message);
-                if bytes >= limits::BATCH_BYTES {
-                    break;
-                }
+        while held.len() < GATHERED_CALLS
+            && let Poll::Ready(call) = calls.poll_recv(context)
+        {
+            let Some(call) = call else { return Poll::Ready(None) };
+            held.push_back(call);
+        }
+        match held.len() {
+            0 => return Poll::Pending,
+            1..GATHERED_CALLS => ready!(pause.poll(context)),
+            _ => {}
+        }
+        let (mut message, mut bytes, mut count) = (M::Outgoing::default(), 0, 0);
+        let waiting = std::iter::from_fn(|| held.pop_front().or_else(|| calls.try_recv().ok()));
+        for (tag, call) in waiting.take(MAX_BATCH_CALLS) {
+            count += 1;
+            bytes += call.append(tag, &mut message);
+            if bytes >= limits::BATCH_BYTES {
+                break;
             }
-            message
-        })
+        }
+        pause.on_sent(count);
+        Poll::Ready(Some(message))
     });
     let mut incoming = M::open(api, messages).await?.into_inner();
     while let Some(message) = incoming.message().await? {

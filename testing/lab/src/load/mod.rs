@@ -5,7 +5,6 @@
 //! connections and timers live too, so that a transfer never wakes another. Only a client that is too large for one thread
 //! gets more, as a real service would.
 
-mod rest;
 mod script;
 mod shard;
 
@@ -22,7 +21,6 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
-pub use self::rest::rest;
 use self::shard::Shard;
 pub use self::shard::read;
 use crate::clock::{Clock, SECOND};

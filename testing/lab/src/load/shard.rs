@@ -15,9 +15,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::rest;
 use super::script::{self, Act, Cue};
-use crate::clock::{Clock, span};
+use crate::clock::Clock;
 use crate::plan::{Holder, Plan};
 use crate::records::LoadRecord;
 
@@ -172,7 +171,6 @@ impl State {
         let offer = &mut self.record.transfers[nth];
         (offer.fate, offer.retries) =
             (Fate::Certified(certified(receipt, outcome, done_us)), receipt.retries);
-        rest::on_receipt(span(done_us - offer.due_us));
         self.saved += 1;
     }
 }
