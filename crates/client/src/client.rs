@@ -444,14 +444,15 @@ impl Client {
             };
             AttemptError::if_any(answer.problem)?;
             let bytes = answer.postings.len();
-            if let Some(ahead) = ahead
-                && answer.next > 0
+            let reads_ahead = answer.next > 0
                 && bytes >= limits::LARGE_PAGE_BYTES
-            {
-                ahead.start(connection.clone(), answer.next, ask(connection.clone(), answer.next));
-            }
-            let postings: Vec<Posting> = aside(bytes, move || Ok(codec::decode(&answer.postings)?)).await?;
-            let postings = client.verify(postings, |posting| &posting.receipt, bytes, &connection).await?;
+                && ahead.is_some_and(|ahead| {
+                    ahead.start(connection.clone(), answer.next, ask(connection.clone(), answer.next))
+                });
+            let postings: Vec<Posting> =
+                aside(reads_ahead, move || Ok(codec::decode(&answer.postings)?)).await?;
+            let postings =
+                client.verify(postings, |posting| &posting.receipt, reads_ahead, &connection).await?;
             let lines = lines_of(&postings, account, from, reference)?;
             let (through, next) =
                 (Position(answer.position), (answer.next > 0).then_some(Position(answer.next)));
@@ -542,12 +543,12 @@ impl Client {
         pool.endpoints().into_iter().map(at).collect()
     }
 
-    /// Verifies the receipts in a page of so many bytes that came by this connection, and gives the page back.
+    /// Verifies the receipts in a page that came by this connection, and gives the page back.
     pub(crate) async fn verify<T: Send + Sync + 'static>(
         &self,
         page: Vec<T>,
         receipt: fn(&T) -> &Receipt,
-        bytes: usize,
+        reads_ahead: bool,
         connection: &Connection,
     ) -> Result<Vec<T>, AttemptError> {
         // Neighbours mostly share a commit proof.
@@ -564,7 +565,7 @@ impl Client {
             }
             Ok(page)
         };
-        aside(bytes, verify).await
+        aside(reads_ahead, verify).await
     }
 
     /// Verifies a commit proof that came by this connection, of a ledger head that must have reached `seen`.

@@ -207,26 +207,25 @@ impl Feed {
             };
             AttemptError::if_any(answer.problem)?;
             let (bytes, proof): (_, ListProof) = (answer.notices.len(), codec::decode(&answer.proof)?);
-            let notices: Vec<Notice> = aside(bytes, move || Ok(codec::decode(&answer.notices)?)).await?;
+            let notices: Vec<Notice> = codec::decode(&answer.notices)?;
             let is_last = notices.is_empty() || proof.path.is_empty();
             // That position is not proved yet, so it may be the greatest.
             let next = notices.last().map_or(from.0, |last| last.receipt.entry.position.0.saturating_add(1));
-            if let Some(ahead) = ahead
-                && !is_last
+            let reads_ahead = !is_last
                 && bytes >= limits::LARGE_PAGE_BYTES
-            {
-                ahead.start(connection.clone(), next, ask(connection.clone(), next));
-            }
+                && ahead.is_some_and(|ahead| {
+                    ahead.start(connection.clone(), next, ask(connection.clone(), next))
+                });
             let head = client.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
             let verify_list = move || {
                 let items = Vec::from_iter(notices.iter().map(Notice::item));
                 proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
                 Ok(notices)
             };
-            let notices = aside(bytes, verify_list).await?;
+            let notices = aside(reads_ahead, verify_list).await?;
             // Now, since a receipt may be of a later epoch, and the position would then be kept with that one.
             client.has_verified(head.position);
-            let notices = client.verify(notices, |notice| &notice.receipt, bytes, &connection).await?;
+            let notices = client.verify(notices, |notice| &notice.receipt, reads_ahead, &connection).await?;
             let items = notices.len();
             let is_scant = !is_last && is_scant(items, 0, bytes);
             let content = Page { notices, head, is_last, source: connection.endpoint.clone() };

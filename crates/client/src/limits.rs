@@ -26,7 +26,7 @@ pub const PAGE_ENTRIES: usize = 100;
 pub const LONG_PAGE_ENTRIES: u32 = 1_000;
 /// A page that an honest node has cut short for its size has far more bytes than this.
 pub const SCANT_PAGE_BYTES: usize = 32 << 10;
-/// From this size on a page is verified on another thread, and the next is read ahead meanwhile.
+/// While a page of at least this size is verified, the next is read ahead.
 pub const LARGE_PAGE_BYTES: usize = 256 << 10;
 /// A page that was read ahead is not used if it was asked for longer ago than this.
 pub const READ_AHEAD_LIFE: Duration = ms(1_000);

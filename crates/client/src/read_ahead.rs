@@ -35,19 +35,21 @@ impl<R: Send + 'static> ReadAhead<R> {
         Arc::new(Self(Mutex::new(State::Idle)))
     }
 
-    /// Starts a call on this connection for the page that begins at `from`.
+    /// Starts a call on this connection for the page that begins at `from`, and returns whether it has.
     pub fn start(
         &self,
         connection: Arc<Connection>,
         from: u64,
         call: impl Future<Output = Result<R, AttemptError>> + Send + 'static,
-    ) {
+    ) -> bool {
         let mut state = self.0.lock();
-        if !matches!(*state, State::GivenUp) {
-            let mut answer = JoinSet::new();
-            answer.spawn(async { call.await.ok() });
-            *state = State::Asked { connection, from, at: Instant::now(), answer };
+        if matches!(*state, State::GivenUp) {
+            return false;
         }
+        let mut answer = JoinSet::new();
+        answer.spawn(async { call.await.ok() });
+        *state = State::Asked { connection, from, at: Instant::now(), answer };
+        true
     }
 
     /// That page, if it was lately asked of the same endpoint and still `serves`. Otherwise it makes the call.
@@ -79,12 +81,12 @@ impl<R: Send + 'static> ReadAhead<R> {
     }
 }
 
-/// Does the work on a page of so many bytes. A large one gets another thread, so that the runtime can fetch the next.
+/// Does some work on a page. While the next is being read ahead it uses another thread, so that the runtime can fetch that.
 pub async fn aside<T: Send + 'static>(
-    bytes: usize,
+    reads_ahead: bool,
     work: impl FnOnce() -> Result<T, AttemptError> + Send + 'static,
 ) -> Result<T, AttemptError> {
-    if bytes < limits::LARGE_PAGE_BYTES {
+    if !reads_ahead {
         return work();
     }
     spawn_blocking(work).await.unwrap_or_else(|error| match error.try_into_panic() {
