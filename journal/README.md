@@ -125,6 +125,7 @@ a transfer's. The files and types that they name may have moved.
 | 1285 | [The committee stands in only for endpoints that a client saw depart](1285-the-committee-stands-in.md) | It adds to the rule of 360 |
 | 1420 | [One absent newcomer need not hold up fifty](1420-spare-stake.md) | |
 | 1421 | [Reading history faster, and why statements still miss their target](1421-reading-history.md) | |
+| 1581 | [A reader expands only what it needs of a block, and reads ahead](1581-history-read-ahead.md) | It adds to 1421 |
 | 1422 | [The main job, and 150 validators with cores to spare](1422-the-main-job-again.md) | |
 | 1440 | [A thief tries the banking rules, the standby and the spare stake](1440-a-thief-tries-the-banking-rules.md) | It revises 1214, 1402 and 1420 |
 | 1286 | [A second look at credentials, the freeze's proof and the bundlers](1286-a-second-look-at-the-clients.md) | |
@@ -188,6 +189,7 @@ a transfer's. The files and types that they name may have moved.
 | 1263 | [What a message costs the peers' thread: no gain found](1263-the-cost-of-a-message.md) | |
 | 1242 | [Bundling is an explicit call, with the caller's store](1242-bundling.md) | |
 | 1243 | [The SDK's time goes to cold memory, and small changes do not show](1243-where-the-sdks-time-goes.md) | |
+| 1580 | [The floor under the SDK, and wake-ups that saved little](1580-the-sdks-floor.md) | It adds to 1243 |
 | 1380 | [A gateway signs under the store's lock](1380-one-key-one-request.md) | |
 | 1381 | [Where a gateway's time goes, and why it copies its events](1381-the-gateways-speed.md) | |
 | 1390 | [An ISO 20022 message is a tree of texts, checked by a library's types](1390-a-library-for-iso-20022.md) | |
