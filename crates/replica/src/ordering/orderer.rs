@@ -209,11 +209,7 @@ impl Orderer {
         (waiting, since): (usize, Option<Time>),
     ) -> Option<Next> {
         let view = env.safety.view();
-        let proposer = &mut self.epoch.proposer;
-        if proposer.poll_yield(env.cx, env.pacemaker.timing(), since, env.out)
-            || proposer.poll_backlog(env.cx, waiting, since, env.out)
-        {
-            env.out.send_all(env.peers.connected(), Message::Backlog { epoch: env.cx.epoch(), view });
+        if self.epoch.proposer.poll_backlog(env.cx, view, waiting, since, env.peers, env.out) {
             env.pacemaker.on_backlog();
         }
         let supply = self.with_building(env, supply);

@@ -253,29 +253,8 @@ impl Proposer {
         self.term.take().is_some_and(|term| !term.is_over)
     }
 
-    /// Ends the term early if requests are queueing here though earlier leaders kept up, and returns true if so. This machine is
-    /// then probably starved, and each moment that it leads adds to everyone's wait.
-    ///
-    /// That counts as a backlog, so a load or a flood that no leader can keep up with cuts only a few terms short. In one site
-    /// terms are short anyway.
-    pub fn poll_yield(
-        &mut self,
-        cx: &Context,
-        timing: &Timing,
-        unplaced_since: Option<Time>,
-        out: &mut Outbox,
-    ) -> bool {
-        let (Some(term), Some(since)) = (&mut self.term, unplaced_since) else { return false };
-        let may_yield = term.is_unjudged && !term.is_over && cx.round_trip >= FAR && timing.leaders_keep_up();
-        if !(may_yield && out.poll(since.max(term.began) + timing.pace(cx) + BACKLOG_DELAY)) {
-            return false;
-        }
-        (term.ends, term.is_unjudged) = (term.ends.min(cx.now), false);
-        true
-    }
-
-    /// At the end of the term, returns true if the requests that are `waiting` amount to a backlog, which the others must be
-    /// told. By Little's law, their wait is their number over the rate of this term. A peer can make that
+    /// At the end of the term, tells the others if the requests that are `waiting` amount to a backlog, and returns whether
+    /// they do. By Little's law, their wait is their number over the rate of this term. A peer can make that
     /// number small and the rate high, so a request that has waited for a quarter of the term counts as well. A distant
     /// member's may come after two thirds of it. Only members that are further still send theirs ahead.
     ///
@@ -283,8 +262,10 @@ impl Proposer {
     pub fn poll_backlog(
         &mut self,
         cx: &Context,
+        view: View,
         waiting: usize,
         unplaced_since: Option<Time>,
+        peers: &Peers,
         out: &mut Outbox,
     ) -> bool {
         let Some(term) = self.term.as_mut().filter(|term| term.is_unjudged && !term.is_over) else {
@@ -294,7 +275,12 @@ impl Proposer {
         let work = |requests: usize, span: Duration| requests as u128 * span.as_micros();
         let lasted = cx.now - term.began;
         let is_slow = unplaced_since.is_some_and(|since| cx.now - since > BACKLOG_DELAY.max(lasted / 4));
-        !term.is_unjudged && (is_slow || work(waiting, lasted) > work(term.placed, BACKLOG_DELAY))
+        let has_backlog =
+            !term.is_unjudged && (is_slow || work(waiting, lasted) > work(term.placed, BACKLOG_DELAY));
+        if has_backlog {
+            out.send_all(peers.connected(), Message::Backlog { epoch: cx.epoch(), view });
+        }
+        has_backlog
     }
 
     /// When the next block is due, unless the window is full.

@@ -42,17 +42,8 @@ impl Backlogs {
         }
     }
 
-    fn count(&self) -> usize {
-        self.past.iter().filter(|had_backlog| **had_backlog).count()
-    }
-
-    /// Whether so few terms had one that the fault was their leaders', and not the load's.
-    pub fn are_rare(&self) -> bool {
-        self.count() < TERMS / 3
-    }
-
     pub fn demand(&self) -> Demand {
-        match self.count() {
+        match self.past.iter().filter(|had_backlog| **had_backlog).count() {
             count if count > TERMS / 2 => Demand::High,
             count if count == TERMS / 2 => Demand::Borderline,
             _ => Demand::Low,

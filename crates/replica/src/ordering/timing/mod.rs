@@ -173,11 +173,6 @@ impl Timing {
         self.backlogs.demand()
     }
 
-    /// Whether hardly any of them had one.
-    pub fn leaders_keep_up(&self) -> bool {
-        self.backlogs.are_rare()
-    }
-
     /// The longest that checking a block has lately waited for a processor, or run on one.
     pub fn check_delay(&self, now: Time) -> Duration {
         self.check_delay.at(now)
