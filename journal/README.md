@@ -19,6 +19,7 @@ a transfer's. The files and types that they name may have moved.
 | 015 | [The shell: threads, links and the allocator](015-the-shell.md) | The allocator is superseded by [043](043-the-allocator.md) |
 | 074 | [Parts that own their state](074-parts-that-own-their-state.md) | Continued in [1000](1000-subsystems.md) |
 | 1000 | [Subsystems between the replica and its parts](1000-subsystems.md) | |
+| 1530 | [What the servers, the fetchers and the file writers share](1530-what-the-servers-and-fetchers-share.md) | |
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
 | 1110 | [The executor's serial time](1110-the-executors-serial-time.md) | Continued in [1220](1220-the-ledger-near-its-floor.md) |
 | 1220 | [The ledger near its floor](1220-the-ledger-near-its-floor.md) | |
@@ -176,7 +177,8 @@ a transfer's. The files and types that they name may have moved.
 | 081 | [No failover into an overload](081-no-failover-into-an-overload.md) | Corrected by [086](086-resting-the-api-threads.md), and revised by [087](087-overload-in-the-sdk.md) |
 | 086 | [Resting the API's threads, again](086-resting-the-api-threads.md) | A want of processors lengthens the rest, by [113](113-long-terms-under-load.md) |
 | 087 | [What an overload does to a client](087-overload-in-the-sdk.md) | |
-| 088 | [Counting the mechanisms](088-counting-the-mechanisms.md) | |
+| 088 | [Counting the mechanisms](088-counting-the-mechanisms.md) | Continued in 1531 |
+| 1531 | [Switching the replica's mechanisms off](1531-switching-the-mechanisms-off.md) | |
 | 049 | [Shared resources are divided by member, in bytes](049-shares-by-member.md) | |
 | 054 | [Dividing the shell's resources](054-dividing-the-shells-resources.md) | |
 | 055 | [No report of success or of final failure on one node's word](055-no-report-on-one-nodes-word.md) | |

@@ -331,6 +331,17 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_that_serves_every_page_in_time_still_loses_the_job_now_and_then() {
+        let mut fixture = Fixture::new();
+        fixture.connect_all();
+        let Fixture { cx, peers, out, .. } = &mut fixture;
+        let last = Some(node(1));
+        let kept =
+            (0..400).filter(|_| RangeFetch { peer: last, ..fetch() }.poll(cx, peers, PATIENCE, out) == last);
+        assert!((350..400).contains(&kept.count()));
+    }
+
+    #[test]
     fn a_page_of_few_entries_is_waited_for_less_long() {
         let mut fixture = Fixture::new();
         fixture.connect_all();

@@ -21,6 +21,7 @@ mod disaster_plans;
 mod execution;
 mod failed_views;
 mod fast_clocks;
+mod flow_control;
 mod halts;
 mod handover;
 mod hidden_qc;

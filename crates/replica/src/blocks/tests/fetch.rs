@@ -5,6 +5,7 @@ use epochal_protocol::{Block, PublicKey};
 use super::{Scene, at};
 use crate::Message;
 use crate::blocks::BlockFetcher;
+use crate::peers::Service;
 use crate::testing::{Fixture, millis, node};
 
 /// The fetcher's interval in these tests, of which 30 ms are its own allowance for the server.
@@ -139,6 +140,22 @@ fn a_certified_block_is_sought_from_its_voters_and_sometimes_others_and_a_later_
 
     let (first_asked, _) = scene.attempt(&mut BlockFetcher::default(), &chain[1]);
     assert_eq!(first_asked, scene.fixture.cx.leader(view));
+}
+
+/// Otherwise a silent voter would seem the quickest for as long as the missing block kept changing.
+#[test]
+fn a_voters_silence_counts_against_it_although_the_fetcher_has_turned_to_another_block() {
+    let (mut scene, mut fetcher) = (Scene::new(), BlockFetcher::default());
+    let chain = scene.chain(2);
+    scene.certify(&chain[1]);
+    (1..4).for_each(|seat| _ = scene.fixture.peers.on_round_trip(&node(seat), millis(1)));
+    let (silent, _) = scene.attempt(&mut fetcher, &chain[0]);
+    scene.fixture.advance(millis(1000));
+    scene.attempt(&mut fetcher, &chain[1]);
+    let both = [silent, (1..4).map(node).find(|peer| *peer != silent).unwrap()];
+    let Fixture { peers, out, .. } = &mut scene.fixture;
+    let chosen = (0..100).filter(|_| peers.quickest(Service::Blocks, &both, &mut out.rng) == Some(silent));
+    assert!(chosen.count() < 5);
 }
 
 #[test]
