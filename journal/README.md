@@ -271,6 +271,7 @@ a transfer's. The files and types that they name may have moved.
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 | 1550 | [Where a rule is written down](1550-where-a-rule-is-written.md) | |
+| 1610 | [What a first reader tripped over](1610-what-a-first-reader-tripped-over.md) | |
 
 ## Bugs and their fixes
 

@@ -43,6 +43,11 @@ impl Args {
             key: keygen::open(&profile.key()?.context("the profile must name the client's `key`")?)?,
             decryption_keys: config.decryption_keys.iter().map(open).collect::<Result<_>>()?,
         };
+        if identity.decryption_keys.is_empty() {
+            output.remark(
+                "With no `decryption_keys`, the gateway can read no sealed details and no ISO 20022 message.",
+            );
+        }
         if self.stop_with_stdin {
             home::stop_with_stdin();
         }

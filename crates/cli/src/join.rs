@@ -89,14 +89,19 @@ impl Args {
         home.set_trust(&trust)?;
 
         output.remark(format_args!(
-            "Trusting the checkpoint of epoch {}, and wrote the profile {}. Validators let this node in once its key is \
-             a member's (`epochal governor admit`) or an observer's (`epochal validator add-observer`):\n  {}\nBoth take the \
-             line that `epochal keygen --show {} --for USE` prints.",
+            "Trusting the checkpoint of epoch {}, and wrote the profile {}.",
             trust.given().checkpoint.epoch(),
             home.path().join(FILE_NAME).display(),
-            home.node_key()?.public(),
-            home.path().join("node.key").display(),
         ));
+        // An application has already carried the key to the governors.
+        if invitations.is_empty() {
+            output.remark(format_args!(
+                "Validators let this node in once its key is a member's (`epochal governor admit`) or an observer's \
+                 (`epochal validator add-observer`):\n  {}\nBoth take the line that `epochal keygen --show {} --for USE` prints.",
+                home.node_key()?.public(),
+                home.path().join("node.key").display(),
+            ));
+        }
         Ok(self.node)
     }
 

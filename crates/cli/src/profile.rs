@@ -169,7 +169,7 @@ impl Profile {
     pub fn endpoints(&self) -> Result<Vec<String>> {
         ensure!(
             !self.endpoints.is_empty(),
-            "no node to ask; give --endpoint, write an {FILE_NAME}, or start `epochal localnet` in this folder"
+            "no node to ask; give --endpoint, write an {FILE_NAME}, set EPOCHAL_HOME to your node's home, or start `epochal localnet` in this folder"
         );
         Ok(self.endpoints.clone())
     }
