@@ -58,3 +58,21 @@ We also let the solicitation wait for one more *measured* round. But a solicited
 
 **The question.** The simulator loses no packets in a burst, and its TCs are a tenth as long. Do 1,000 real validators now keep their rate through the same freeze, and complete the handover?
 And do they carry 30,000 a second while fifty join and fifty leave?
+
+**Both runs finished with every transfer settled and no wrong answer, and both missed their targets.** They ran once each, on 120 machines of eight cores and five more for the load. These had IFMA, which those of 1360 lacked,
+and a transfer had meanwhile become cheaper. So the gain is not the changes' alone. A few machines again lost half their time to other tenants.
+
+```text
+epochal-lab host … --sites 5 --validators 1000 --concentration zipf --accounts 200000 --threads 1
+    --seed 31 --rate 10000 --seconds 78 --burst 0:16:0 --drain 6 --events bench/events/thousand-silent-region.csv
+    --seed 32 --rate 30000 --seconds 48 --warm-up 3 --drain 10 --events bench/events/thousand.csv
+```
+
+**30,000 a second.** No view failed. A validator used 0.4 cores, the roll call took 16 s and the pause 587 ms. The worst window, 5,113 ms, began with a leader whose machine had lost a third to a half of its time.
+
+**The silent region.** The close came 35 s after the call, under load. A frozen leader now costs 0.2 s, where it had cost up to 1.3, and the median machine never resent over 30 segments a second in any ten seconds.
+But eight views in a row failed from second 36, and transfers waited up to 21 s.
+
+**Eight of the fifteen live leaders that followed a TC failed too,** and no other live leader did. Mostly the first, empty block had its QC in 0.2 s, and those with requests had none for a second or more.
+We suspect our own change. A relay drops a shard of a view that it has yet to enter, and a TC now takes a hop longer, while the collectors who make it first no longer relay. The site must then fetch the block.
+We logged neither shards nor fetches, so this is not proved. O136 stays open for it.

@@ -23,6 +23,10 @@ fn vast() -> Verdict<World> {
 }
 
 fn vast_in(sites: usize) -> Verdict<World> {
+    vast_with(sites, Tuning::default())
+}
+
+fn vast_with(sites: usize, tuning: Tuning) -> Verdict<World> {
     let stake = |seat| match seat {
         HEAVY_SEATS.. => 6,
         _ if seat % SITES == 0 => 90,
@@ -30,7 +34,7 @@ fn vast_in(sites: usize) -> Verdict<World> {
     };
     let mut world = running(Plan {
         sites,
-        tuning: Tuning { vast_seats: 32, ..Tuning::default() },
+        tuning: Tuning { vast_seats: 32, ..tuning },
         link_faults: LinkFaults { jitter: Duration::ZERO, ..LinkFaults::delay_only(HOP) },
         disk: Duration::ZERO,
         job: Duration::ZERO,
@@ -133,6 +137,33 @@ fn no_seat_sends_a_tc_to_a_whole_site_although_the_next_leader_solicits() -> Ver
     longest_wait(&mut world, 2)?;
     let most = copies.take().into_values().max().expect("a view has failed");
     assert!(most < SEATS / 3, "{most}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("O136", fails_with = "the block was fetched")]
+fn a_shard_that_reaches_its_relay_before_the_tc_is_still_relayed() -> Verdict {
+    let mut world = vast_with(SITES, Tuning { direct_bytes: 0, window: Some(4), ..Tuning::default() })?;
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let tap = held.clone();
+    wait(&mut world, "another leads", |world| leader(world, 0) != HEAVY_SEATS - 1)?;
+    // A leader sends a second block at once only if it builds on a commit certificate.
+    longest_wait(&mut world, 1)?;
+    world.lose_messages(Box::new(move |from, to, message| {
+        let is_tc = matches!(message, Message::Certificate(ViewCertificate::Tc(_)));
+        tap.borrow_mut().extend(is_tc.then(|| (from, to, message.clone())));
+        is_tc
+    }));
+    world.partition(&[leader(&world, 0)], false);
+    let (shards, payment) = (sent(&world, "Shard"), world.pay(Some(HEAVY_SEATS - 1)));
+    wait(&mut world, "the next leader has sent shards", |world| sent(world, "Shard") > shards)?;
+    world.run_for(2 * HOP)?;
+    let fetches = sent(&world, "FetchBlocks");
+    held.take().into_iter().for_each(|(from, to, tc)| world.slip(from, to, tc));
+    world.run_for(seconds(1))?;
+    assert_eq!(sent(&world, "FetchBlocks"), fetches, "the block was fetched");
+    assert!(world.saved(payment).is_some());
     Ok(())
 }
 
