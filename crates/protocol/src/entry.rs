@@ -289,9 +289,9 @@ pub enum Refusal {
         "the key's proof of possession does not hold; it is mistyped, or was made for another use or member"
     )]
     KeyNotProved,
-    /// An archive's location or a waived range is out of its bounds.
+    /// An archive's location, a waived range or the spare stake is out of its bounds.
     #[error(
-        "an archive's location is 1 to 255 bytes, and a waived range lies between 1 and the last ordinary close"
+        "an archive's location is 1 to 255 bytes, a waived range lies between 1 and the last ordinary close, and the spare stake is at most a tenth of all stake"
     )]
     OutOfBounds,
     /// No evidence against the member awaits the governors' decision.

@@ -255,6 +255,7 @@ impl Replica {
         self.trust.on_time(self.cx.now, now, lost);
         if lost >= LONG_ABSENCE && self.safety.has_key() {
             self.startup.ask_again(now, &mut self.out.rng);
+            self.reads.on_resumed(now);
         }
         self.cx.now = now;
     }

@@ -36,6 +36,8 @@ pub(crate) struct Reads {
     /// Tasks that wait for their turn at the disk, each with how far it needs the log to be written. Credit bounds them.
     for_disk: ByConnection<VecDeque<(Position, Task)>>,
     with_disk: usize,
+    /// No call is given up before this.
+    respite: Time,
 }
 
 /// A call that has yet to be answered.
@@ -64,10 +66,6 @@ pub(crate) enum Routed {
 impl OpenCall {
     pub fn new(id: CallId, connection: ConnectionId, call: Call, now: Time) -> Self {
         Self { id, connection, call, give_up_at: now + MAX_POSTPONEMENT }
-    }
-
-    pub fn can_wait(&self, now: Time) -> bool {
-        now < self.give_up_at
     }
 
     /// Whether an open gate would change the answer. A request's depends on it only if it is about to be declined.
@@ -110,6 +108,15 @@ impl Reads {
         calls
     }
 
+    /// The node has been paused, and must hear from a quorum again. The calls that it holds get their whole wait for that.
+    pub fn on_resumed(&mut self, now: Time) {
+        self.respite = now + MAX_POSTPONEMENT;
+    }
+
+    pub fn can_wait(&self, call: &OpenCall, now: Time) -> bool {
+        now < call.give_up_at.max(self.respite)
+    }
+
     /// The ledger has moved, or a page has come.
     pub fn mark_dirty(&mut self) {
         self.is_dirty = true;
@@ -124,7 +131,7 @@ impl Reads {
     ) -> VecDeque<OpenCall> {
         self.is_dirty |=
             self.tried_under.replace((readiness, gate)).is_some_and(|was| was != (readiness, gate));
-        let has_expired = self.postponed.front().is_some_and(|call| out.poll(call.give_up_at));
+        let has_expired = out.poll(self.deadline());
         if has_expired || (readiness >= Readiness::Writable && std::mem::take(&mut self.is_dirty)) {
             return std::mem::take(&mut self.postponed);
         }
@@ -133,7 +140,7 @@ impl Reads {
 
     /// When the oldest postponed call must be answered.
     pub fn deadline(&self) -> Time {
-        self.postponed.front().map_or(Time::NEVER, |call| call.give_up_at)
+        self.postponed.front().map_or(Time::NEVER, |call| call.give_up_at.max(self.respite))
     }
 
     pub fn route(
@@ -228,7 +235,7 @@ impl Reads {
     }
 
     pub fn postpone(&mut self, cx: &Context, open: OpenCall, gate: Gate) -> Routed {
-        if cx.now >= open.give_up_at || self.postponed.len() >= limits::WAITING_READS {
+        if !self.can_wait(&open, cx.now) || self.postponed.len() >= limits::WAITING_READS {
             return Routed::Reply(Err(gate.why_not()));
         }
         self.postponed.push_back(open);
@@ -345,6 +352,20 @@ mod tests {
         fixture.advance(millis(1));
         let call = reads.take_postponed(readiness, gate, &mut fixture.out).pop_front().unwrap();
         assert!(matches!(reads.postpone(&fixture.cx, call, gate), Routed::Reply(Err(CallError::NotYet))));
+    }
+
+    #[test]
+    fn a_call_that_came_just_before_a_pause_has_its_whole_wait_after_it() {
+        let (mut fixture, mut reads) = (Fixture::new(), Reads::default());
+        let (call, gate) = (open(&fixture, 0, Call::Floor), Gate::Shut(CallError::NoQuorum));
+        fixture.advance(100 * MAX_POSTPONEMENT);
+        reads.on_resumed(fixture.cx.now);
+        assert!(matches!(reads.postpone(&fixture.cx, call, gate), Routed::Waiting));
+        assert_eq!(reads.deadline(), fixture.cx.now + MAX_POSTPONEMENT);
+
+        fixture.advance(MAX_POSTPONEMENT);
+        let call = reads.take_postponed(Readiness::Asking, gate, &mut fixture.out).pop_front().unwrap();
+        assert!(matches!(reads.postpone(&fixture.cx, call, gate), Routed::Reply(Err(CallError::NoQuorum))));
     }
 
     #[test]

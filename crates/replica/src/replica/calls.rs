@@ -33,7 +33,7 @@ impl Replica {
         let (call_id, readiness) = (call.id, self.readiness());
         if call.depends_on(gate, self.catch_up.executor_mut()) {
             self.want_gate(gate);
-            if gate == Gate::Dormant && call.can_wait(self.cx.now) {
+            if gate == Gate::Dormant && self.reads.can_wait(&call, self.cx.now) {
                 let routed = self.reads.postpone(&self.cx, call, gate);
                 return self.finish_call(call_id, routed);
             }
