@@ -128,6 +128,7 @@ a transfer's. The files and types that they name may have moved.
 | 1421 | [Reading history faster, and why statements still miss their target](1421-reading-history.md) | |
 | 1581 | [A reader expands only what it needs of a block, and reads ahead](1581-history-read-ahead.md) | It adds to 1421 |
 | 1422 | [The main job, and 150 validators with cores to spare](1422-the-main-job-again.md) | |
+| 1561 | [Who waits longest in the main job](1561-who-waits-longest.md) | |
 | 1440 | [A thief tries the banking rules, the standby and the spare stake](1440-a-thief-tries-the-banking-rules.md) | It revises 1214, 1402 and 1420 |
 | 1286 | [A second look at credentials, the freeze's proof and the bundlers](1286-a-second-look-at-the-clients.md) | |
 | 1210 | [Protocol version 2 changes no byte of version 1](1210-protocol-version-2.md) | |
@@ -715,6 +716,7 @@ then dropped is named, with its commit, in its own entry.
 | 102 | e9d8345 | Hashing on the executor's thread alone |
 | 103 | 2fcea91 | Replaying for any missing block |
 | 1301 | 1fc2cf0e | Three relays for a batch |
+| 1561 | 7190c391 | A leader that yields when requests queue only at it |
 | 104 | f379427 | Five ninths of the relays near the leader |
 
 ## Older results

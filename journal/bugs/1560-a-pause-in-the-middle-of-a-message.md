@@ -8,3 +8,8 @@ We had seen that test fail before, on a very busy machine, and had put it down t
 **Fix.** The node counts the wait in steps of a second, so a pause of any length costs one step. The SDK already counts a validator's silence in that way.
 
 **Test.** `a_pause_of_the_node_in_the_middle_of_a_message_is_not_held_against_the_caller`, on a virtual clock.
+
+## The same test failed a second way
+
+With that fixed, 683 calls were refused with `NO_QUORUM` as the pause ended. After an absence of 30 s a node asks the committee again, and a call may wait half a second for that. Calls that had come just before the pause had used theirs up, and the quorum answered only 18 ms later.
+The replica already notices such a pause, and now gives the calls that it holds their whole wait afresh. `a_call_that_came_just_before_a_pause_has_its_whole_wait_after_it` shows it. The test of real processes then passed 60 times of 60, run side by side.
