@@ -688,6 +688,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 1461 | [An outage bore out the claim that it had caused](bugs/1461-an-outage-bore-out-its-own-replay.md) | |
 | 1462 | [W146: attackers can make a surge by themselves](bugs/1462-attackers-make-a-surge.md) | |
 | 1560 | [A node that was paused in the middle of a message blamed its caller](bugs/1560-a-pause-in-the-middle-of-a-message.md) | |
+| 1600 | [A second payment and three wrong answers, beside the fence and shared UETRs](bugs/1600-four-wrong-answers-of-the-gateway.md) | |
 
 ## Where the replaced designs are
 

@@ -23,7 +23,7 @@ pub enum Error {
     /// The order is like a request that the log has and the store did not sign.
     #[error(
         "this was not sent, since it may repeat {0}. The gateway's store has no record of signing that. If this is another order, \
-         give it in JSON with `?new=true`"
+         give it in JSON with `?new=true`, and under a new key if it had that already"
     )]
     InDoubt(String),
     /// The ledger, the store or the signing key did not answer. An order may have been stored, and would then be carried out.

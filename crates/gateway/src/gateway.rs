@@ -195,14 +195,14 @@ impl Gateway {
         if signed.terms.fingerprint != fingerprint(order) {
             return Err(Error::KeyReused);
         }
-        Ok(self.await_outcome(key, place, signed, wait).await)
+        self.await_outcome(key, place, signed, wait).await
     }
 
     /// How the order with this key stands, if one has been stored. It waits as [`Self::submit`] does.
     pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
         let place = place_of(caller, key)?;
         let Some(signed) = self.stored(caller, key, &place).await? else { return Ok(None) };
-        Ok(Some(self.await_outcome(key, place, signed, wait).await))
+        self.await_outcome(key, place, signed, wait).await.map(Some)
     }
 
     /// An order under a shared key is shown only to those who reach the account that it pays from.
@@ -214,7 +214,13 @@ impl Gateway {
         Ok(is_shown.then_some(signed))
     }
 
-    async fn await_outcome(&self, key: &str, place: Key, mut signed: Signed, wait: Duration) -> Status {
+    async fn await_outcome(
+        &self,
+        key: &str,
+        place: Key,
+        mut signed: Signed,
+        wait: Duration,
+    ) -> Result<Status, Error> {
         let mut delay = None;
         if signed.state == State::Pending {
             // A task of its own sends it at once even if the caller does not wait.
@@ -225,6 +231,8 @@ impl Gateway {
                 Ok(sent) = sending => match sent {
                     Ok(settled) => signed = settled,
                     Err(Error::Unavailable(why)) => delay = Some(why),
+                    // No wait would end this, since the order stays as it is.
+                    Err(doubt @ Error::InDoubt(_)) if signed.terms.is_new => return Err(doubt),
                     Err(other) => delay = Some(other.to_string()),
                 },
                 () = sleep(wait) => {}
@@ -236,7 +244,7 @@ impl Gateway {
         if let Some(logged) = state.logged() {
             self.ledger().client().has_seen(logged.position);
         }
-        Status { key: key.into(), kind, transfer, currency, request: request.id(), state, delay }
+        Ok(Status { key: key.into(), kind, transfer, currency, request: request.id(), state, delay })
     }
 
     /// The receipt of an order that has an outcome, under the present committee's certificate.

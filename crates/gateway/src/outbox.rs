@@ -201,7 +201,10 @@ impl Outbox {
                     let lost_at = lost.map(|(_, at)| at);
                     let adopted =
                         stray.and_then(|bytes| Stray::adopt(&bytes, draft.terms, lost_at).transpose());
-                    writes.insert(key.clone(), adopted.iter().flatten().next().map(codec::encode));
+                    // An order in doubt frees its key, unless it is marked as new. A mere repetition would then pay again.
+                    if !(draft.terms.is_new && matches!(adopted, Some(Err(_)))) {
+                        writes.insert(key.clone(), adopted.iter().flatten().next().map(codec::encode));
+                    }
                     match adopted {
                         Some(adopted) => _ = placed.insert(key, adopted),
                         None => unsigned.push((key, Sequence(first + unsigned.len() as u64), draft)),

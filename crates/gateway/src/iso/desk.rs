@@ -302,8 +302,7 @@ impl Desk {
         }
         let (mut meant, mut undelivered) = (None, None);
         for payment in payments {
-            let agents = Box::pin(self.check_agents(&mut message.clone(), &payment, When::Now)).await;
-            if Stop::verdict(agents)?.is_err() {
+            if !self.fits_agents(message, &payment).await? {
                 continue;
             }
             // Details that this gateway has no key for may have been delivered by one that had.
@@ -317,6 +316,12 @@ impl Desk {
             }
         }
         Ok(meant.or(undelivered))
+    }
+
+    /// Whether a message of the caller's names no other banks than this payment's.
+    pub async fn fits_agents(&self, message: &Transaction, payment: &Payment) -> Result<bool, Error> {
+        Ok(Stop::verdict(Box::pin(self.check_agents(&mut message.clone(), payment, When::Now)).await)?
+            .is_ok())
     }
 
     /// Checks that an answer, a return or a recall is about this payment, and goes between its banks in the right direction.

@@ -221,7 +221,7 @@ impl Sender {
     async fn candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
         let mut payments = self.desk.payments(message.uetr().reference(), side).await?;
         if side == Side::Payee
-            && let Some(Ok(id)) = message.text(ORIGINAL_MESSAGE).map(str::parse::<PaymentId>)
+            && let Some(id) = named_delivery(message)
         {
             payments.retain(|payment| payment.placed.id() == id);
         }
@@ -306,21 +306,72 @@ impl Sender {
         let uetr = message.uetr();
         let (desk, ids) = (&self.desk, Ids { uetr: Some(uetr), ..Ids::default() });
         let ordered = self.ordered(uetr, self.wait()).await?;
-        if let Some(payment) = desk.sent(uetr).await? {
+        let sent = desk.sent(uetr).await?;
+        let onward = sent.as_ref().map(|it| it.hold.transfer).or(ordered.as_ref().map(|it| it.transfer));
+        if let Some(payment) = self.received_subject(&message, onward.map(|it| it.to)).await?.or(sent) {
             return Ok(desk.status(&payment).await?);
         }
-        if let Some(order) = ordered {
-            return Ok(status_of(ids, order.state, State::Held));
-        }
-        Ok(match desk.meant_by(&message, self.candidates(&message, Side::Payee).await?).await? {
-            Some(payment) => desk.status(&payment).await?,
+        Ok(match ordered {
+            Some(order) => status_of(ids, order.state, State::Held),
             // It may be on its way here, so this is no rejection.
             None => pending(ids, "NOOR", "no payment with this UETR has come, so send it again"),
         })
     }
 
+    /// The received payment that an enquiry is about. Nothing checks an enquiry later, so even a lone payment must fit its agents.
+    ///
+    /// The caller may have paid `onward` under the same UETR. It means that payment, unless it names a delivery or another bank.
+    async fn received_subject(
+        &self,
+        message: &Transaction,
+        onward: Option<AccountId>,
+    ) -> Result<Option<Payment>, Stop> {
+        let (ledger, mut fitting) = (self.desk.gateway.ledger(), Vec::new());
+        for payment in self.candidates(message, Side::Payee).await? {
+            if let Some(payee) = onward
+                && named_delivery(message).is_none()
+                && (message.next_agent().is_err()
+                    || ledger.bank_of(payee).await? == ledger.bank_of(payment.hold.transfer.from).await?)
+            {
+                continue;
+            }
+            if self.desk.fits_agents(message, &payment).await? {
+                fitting.push(payment);
+            }
+        }
+        self.desk.meant_by(message, fitting).await
+    }
+
+    /// The status of a return, if the log has one of these payments' with its `RtrId`.
+    async fn settled_return(
+        &self,
+        message: &Transaction,
+        ids: &Ids,
+        payments: &[Payment],
+    ) -> Result<Option<Status>, Stop> {
+        for payment in payments {
+            let Some(end) = &payment.end else { continue };
+            for event in payment.later.iter().filter(|event| event.movement.original == Some(end.id())) {
+                if let Some(Ok(sent)) = self.desk.sealed_in(event)
+                    && sent.text("RtrId") == message.text("RtrId")
+                {
+                    let (mut message, ids) = (message.clone(), ids.clone());
+                    message.refer_to(&self.desk.any_ids(payment).await?);
+                    let done =
+                        Status { ids, state: State::Settled, reasons: Vec::new(), line: Some(stamp(event)) };
+                    return if message.repeats(&sent) {
+                        Ok(Some(done))
+                    } else {
+                        Err(reused_return(&message).into())
+                    };
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// pacs.004.
-    async fn pay_back(&self, mut message: Transaction, ids: Ids, attempt: &Attempt) -> Result<Status, Stop> {
+    async fn pay_back(&self, message: Transaction, ids: Ids, attempt: &Attempt) -> Result<Status, Stop> {
         let key = format!(
             "{SHARED}iso20022/return/{}/{}",
             message.uetr(),
@@ -332,21 +383,9 @@ impl Sender {
             return Ok(status_of(ids, outcome, State::Settled));
         }
         let (desk, candidates) = (&self.desk, self.fresh_candidates(&message, Side::Payee).await?);
-        let reused =
-            message.flaw("AM05", "RtrId", "another return under this UETR has it, and stands as it was");
         // This comes before the choice, so that a later payment with the same UETR cannot make a settled return read as rejected.
-        for payment in &candidates {
-            let Some(end) = &payment.end else { continue };
-            for event in payment.later.iter().filter(|event| event.movement.original == Some(end.id())) {
-                if let Some(Ok(sent)) = desk.sealed_in(event)
-                    && sent.text("RtrId") == message.text("RtrId")
-                {
-                    message.refer_to(&desk.any_ids(payment).await?);
-                    let done =
-                        Status { ids, state: State::Settled, reasons: Vec::new(), line: Some(stamp(event)) };
-                    return if message.repeats(&sent) { Ok(done) } else { Err(reused.into()) };
-                }
-            }
+        if let Some(status) = self.settled_return(&message, &ids, &candidates).await? {
+            return Ok(status);
         }
         let payment = self.choose(&message, candidates).await?;
         let Some(settled) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Accept)
@@ -355,7 +394,8 @@ impl Sender {
                 .flaw("NOOR", "OrgnlUETR", "that payment has not settled, so it cannot be returned")
                 .into());
         };
-        desk.check_sequel(&mut message, &payment, When::Now).await?;
+        let mut addressed = message.clone();
+        desk.check_sequel(&mut addressed, &payment, When::Now).await?;
         let minor_units = message.minor_units(desk.unit(settled.currency).await?)?;
         if message.text("RtrId").is_none() && minor_units != payment.hold.transfer.amount {
             return Err(message
@@ -364,11 +404,15 @@ impl Sender {
         }
         attempt.check().await?;
         let money = Some(Money { minor_units, currency: settled.currency });
-        match self
-            .submit(&key, &carrying(Action::Return { payment: settled.id(), money }, message, &payment)?)
-            .await
-        {
-            Err(Error::KeyReused) => Err(reused.into()),
+        let order = carrying(Action::Return { payment: settled.id(), money }, addressed, &payment)?;
+        match self.submit(&key, &order).await {
+            Err(Error::KeyReused) => Err(reused_return(&message).into()),
+            // A forgotten attempt can settle after the search above, up to the fence that this one waited for.
+            Err(doubt @ Error::InDoubt(_)) => {
+                desk.gateway.catch_up().await?;
+                let now = desk.payment_of(&payment.placed.movement, Side::Payee).await?;
+                Ok(self.settled_return(&message, &ids, now.as_slice()).await?.ok_or(doubt)?)
+            }
             outcome => Ok(status_of(ids, outcome?, State::Settled)),
         }
     }
@@ -385,6 +429,15 @@ impl Sender {
         let order = carrying(action, message, &payment)?;
         Ok(status_of(ids, self.submit(&key_by_content(&order), &order).await?, State::Passed))
     }
+}
+
+/// The delivery that a message names by its `OrgnlMsgId`.
+fn named_delivery(message: &Transaction) -> Option<PaymentId> {
+    message.text(ORIGINAL_MESSAGE)?.parse().ok()
+}
+
+fn reused_return(message: &Transaction) -> Flaw {
+    message.flaw("AM05", "RtrId", "another return under this UETR has it, and stands as it was")
 }
 
 fn reused(message: &Transaction) -> Flaw {

@@ -11,6 +11,7 @@ use epochal_protocol::{AccountId, ClientId, Operation, SecretKey, Sender, Sequen
 use serde_json::{Value, json};
 
 use super::harness::{Api, BICS, Banks, Gateway, column, payment, text, with};
+use super::postgres::Postgres;
 use crate::command::{DEADLINE, eventually, succeeds, until};
 
 const MESSAGES: &str = "/v1/iso20022/messages";
@@ -377,6 +378,58 @@ fn of_two_banks_payments_under_one_uetr_an_answer_reaches_only_the_one_that_it_n
     payee.start();
     is_ambiguous(&accept);
     assert_eq!(inbox(&b), received);
+}
+
+#[test]
+fn an_enquiry_that_names_one_bank_is_not_answered_with_the_payment_of_another() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    pay_as_stranger(&banks);
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    let ask = pacs028(&uetr(1));
+    assert_eq!([STRANGER, A].map(|bank| send(&b, &to(bank, &ask))), ["ACSC", "PDNG NOOR"]);
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!(send(&b, &to(A, &ask)), "ACSP");
+}
+
+#[test]
+fn a_bank_that_passes_a_payment_on_under_its_uetr_can_ask_about_either_leg() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    pay_as_stranger(&banks);
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!(send(&b, &pacs009(&uetr(1), "0.01", B, A)), "ACSP");
+    assert_eq!(send(&a, &pacs002(&[uetr(1)], Some("AC04"))), "RJCT AC04");
+    let ask = pacs028(&uetr(1));
+    let enquiries = [to(STRANGER, &ask), about(&inbox(&b)[0], &ask), to(A, &ask), ask];
+    let answers = || enquiries.each_ref().map(|enquiry| send(&b, enquiry));
+    assert_eq!(answers(), ["ACSC", "ACSC", "RJCT AC04", "RJCT AC04"]);
+    // The next bank cannot hide the leg that it rejected behind one of its own.
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!(answers(), ["ACSC", "ACSC", "RJCT AC04", "RJCT AC04"]);
+}
+
+#[test]
+fn a_forgotten_return_that_settles_just_before_the_fence_is_not_reported_as_rejected() {
+    let ((banks, [_payer, mut payee], [a, b]), postgres) = (two_banks(), Postgres::new());
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
+    let (settled, pay_back) = (inbox(&b).remove(1), pacs004("R-1", &uetr(1), "1.00"));
+    banks.write("details", &pay_back);
+    payee.kill();
+
+    let restored = banks.gateway_with(1, &postgres.setting());
+    let (b, lock) = (restored.api(), postgres.lock_signing());
+    let repeat =
+        || eventually("an answer", || Some(send(&b, &pay_back)).filter(|it| !it.starts_with("PDNG")));
+    let answer = thread::scope(|scope| {
+        let repetition = scope.spawn(repeat);
+        until("the gateway has searched the log", || postgres.signing_lock_is("NOT granted"));
+        let forgotten = "--amount 1.00 --details details --as 1 --key client-1.key";
+        succeeds(banks.path(), &format!("return {} {forgotten}", text(&settled["id"])));
+        drop(lock);
+        repetition.join().unwrap()
+    });
+    assert_eq!((&*answer, banks.balance(10)), ("ACSC", 1_000_400));
+    assert_eq!(send(&b, &pacs004("R-2", &uetr(1), "1.00")), "RJCT NARR");
 }
 
 #[test]

@@ -3,12 +3,12 @@
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
 
-use crate::command::{own_address, until};
+use crate::command::{Child, own_address, until};
 
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65_534;
@@ -75,6 +75,39 @@ impl Postgres {
         self.crash();
         crate::shell::succeeds(crate::shell::shell(self.folder.path(), script));
         self.start();
+    }
+
+    fn psql(&self, query: &str) -> Command {
+        let mut psql = self.program("psql");
+        psql.args([
+            "-XAt",
+            "-h",
+            &self.host.to_string(),
+            "-p",
+            PORT,
+            "-U",
+            "bank",
+            "-d",
+            "postgres",
+            "-c",
+            query,
+        ]);
+        psql
+    }
+
+    /// Takes the lock under which gateways sign, until the result is dropped.
+    pub fn lock_signing(&self) -> Child {
+        let mut psql = self.psql(&format!("SELECT pg_advisory_lock({}, 0)", i32::from_be_bytes(*b"Epoc")));
+        let holder =
+            Child(psql.args(["-f", "-"]).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap());
+        until("the lock is held", || self.signing_lock_is("granted"));
+        holder
+    }
+
+    /// Whether some session has the lock `granted`, or `NOT granted`.
+    pub fn signing_lock_is(&self, state: &str) -> bool {
+        let query = format!("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND objid = 0 AND {state}");
+        !self.psql(&query).output().unwrap().stdout.is_empty()
     }
 
     pub fn setting(&self) -> String {

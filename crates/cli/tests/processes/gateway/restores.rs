@@ -73,6 +73,36 @@ fn an_order_that_may_repeat_a_forgotten_one_waits_for_its_callers_word() {
 }
 
 #[test]
+fn a_new_order_that_a_backup_has_as_pending_is_not_paid_again_after_a_fence_moved_it() {
+    let banks = Banks::start();
+    let mut gateway = banks.gateway(0);
+    let (api, body) = (gateway.api(), payment("2", "10", "9.00"));
+    api.post(200, "/v1/payments", "first", &payment("2", "10", "1.00"));
+    let banks = banks.while_down(|| {
+        api.post(202, "/v1/payments?new=true&wait=0", "key", &body);
+        gateway.kill();
+    });
+    run(&banks, "cp -a store-0 backup");
+    banks.gateway_with(0, "store = 'other'").api().post(
+        200,
+        "/v1/payments",
+        "fence",
+        &payment("4", "5", "1"),
+    );
+    gateway.start();
+    api.post(200, "/v1/payments?new=true", "key", &body);
+    gateway.kill();
+    run(&banks, "rm -r store-0; mv backup store-0");
+    gateway.start();
+
+    let call = || api.try_post("/v1/payments?new=true", "key", &body).ok();
+    let status = || eventually("an answer", || call().filter(|(status, _)| ![202, 503].contains(status))).0;
+    assert_eq!((status(), status(), banks.balance(10)), (409, 409, 1_001_000));
+    api.get(409, "/v1/orders/key");
+    api.post(200, "/v1/payments?new=true", "another", &body);
+}
+
+#[test]
 fn a_forgotten_refusal_is_not_tried_again_and_hides_no_attempt_that_paid() {
     let banks = Banks::start();
     let mut gateway =
