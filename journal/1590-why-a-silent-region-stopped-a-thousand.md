@@ -75,4 +75,4 @@ But eight views in a row failed from second 36, and transfers waited up to 21 s.
 
 **Eight of the fifteen live leaders that followed a TC failed too,** and no other live leader did. Mostly the first, empty block had its QC in 0.2 s, and those with requests had none for a second or more.
 We suspect our own change. A relay drops a shard of a view that it has yet to enter, and a TC now takes a hop longer, while the collectors who make it first no longer relay. The site must then fetch the block.
-We logged neither shards nor fetches, so this is not proved. O136 stays open for it.
+We logged neither shards nor fetches, so this is not proved. A relay now keeps such a shard until its view begins. With a late TC, 58 of 60 simulated seats had fetched the block, and now none does. The thousand have not been run again.

@@ -101,6 +101,8 @@ struct EpochState {
     tree: BlockTree,
     pending: PendingBlocks,
     relay_duty: RelayDuty<Rank>,
+    /// The next leader's shards, to be relayed when its view begins.
+    early_shards: Vec<Shard>,
     fetcher: BlockFetcher,
     unverified: Unverified,
     voter: Voter,
@@ -131,6 +133,7 @@ impl EpochState {
             tree,
             pending: PendingBlocks::default(),
             relay_duty: RelayDuty::default(),
+            early_shards: Vec::new(),
             fetcher: BlockFetcher::default(),
             unverified: Unverified::default(),
             voter: Voter::new(safety),
@@ -334,10 +337,17 @@ impl Orderer {
             }
             if is_relayed {
                 env.peers.on_relayed(&from, env.cx.now);
+            } else {
+                self.keep_if_early(env, &shard);
             }
         }
+        if is_relayed { Ok(()) } else { self.relay(env, from, at, shard) }
+    }
+
+    /// Passes on a shard that has come `from` its block's leader.
+    fn relay(&mut self, env: &mut Env, from: PublicKey, at: BlockRef, shard: Shard) -> Result<(), Invalid> {
         let EpochState { pending, tree, relay_duty, .. } = &mut self.epoch;
-        if !is_relayed && let Some(shard) = pending.to_relay(at, shard, env.safety.view(), tree)? {
+        if let Some(shard) = pending.to_relay(at, shard, env.safety.view(), tree)? {
             let (block, piece) = ((from, shard.proposal.header.rank()), (shard.index, shard.bytes.len()));
             let to = relay_duty.take(env.cx, env.peers, block, piece, &shard.audience);
             env.out.send_all(to, Message::Shard(shard));
@@ -677,6 +687,7 @@ impl Orderer {
         self.epoch.lull.on_view(env.cx.now);
         self.epoch.timeouts_sent = 0;
         self.report_on_relays(env);
+        self.relay_early_shards(env);
         self.epoch.collector.prune(env.safety);
         self.end_term(env);
         env.out.reached(Milestone::EnteredView(view));

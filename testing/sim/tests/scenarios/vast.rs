@@ -142,7 +142,6 @@ fn no_seat_sends_a_tc_to_a_whole_site_although_the_next_leader_solicits() -> Ver
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("O136", fails_with = "the block was fetched")]
 fn a_shard_that_reaches_its_relay_before_the_tc_is_still_relayed() -> Verdict {
     let mut world = vast_with(SITES, Tuning { direct_bytes: 0, window: Some(4), ..Tuning::default() })?;
     let held = Rc::new(RefCell::new(Vec::new()));

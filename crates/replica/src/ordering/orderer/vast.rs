@@ -4,7 +4,8 @@ use epochal_protocol::{Header, PublicKey, QuorumSignature, View, VoteData};
 
 use super::{Env, Orderer, Outcome};
 use crate::Message;
-use crate::blocks::Parcel;
+use crate::blocks::{Parcel, Shard};
+use crate::limits::WINDOW;
 use crate::ordering::routes;
 
 impl Orderer {
@@ -69,6 +70,24 @@ impl Orderer {
         {
             self.epoch.passed_on = header.rank();
             env.out.send_all(routes::onward(env.cx, env.peers, header.view), Message::Block(block));
+        }
+    }
+
+    /// Takes a verified shard from its leader. A TC goes round in two hops, so the first shards of a view can overtake it.
+    pub(super) fn keep_if_early(&mut self, env: &Env, shard: &Shard) {
+        if env.cx.is_vast()
+            && shard.proposal.header.view == env.safety.view().next()
+            && self.epoch.early_shards.len() < WINDOW as usize
+        {
+            self.epoch.early_shards.push(shard.clone());
+        }
+    }
+
+    pub(super) fn relay_early_shards(&mut self, env: &mut Env) {
+        for shard in std::mem::take(&mut self.epoch.early_shards) {
+            let (leader, at) = (env.cx.leader(shard.proposal.header.view), shard.proposal.header.reference());
+            // It was verified when it came.
+            _ = self.relay(env, leader, at, shard);
         }
     }
 
