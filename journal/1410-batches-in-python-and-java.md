@@ -15,7 +15,7 @@ rules for certificates, and threads that do not survive a fork. An endpoint behi
 
 ## What each change gained
 
-These are µs of processor time, from single runs on a machine whose load was 35 to 60. [performance.md](../docs/performance.md#python-and-java) has the alternating runs.
+These are µs of processor time, from single runs on a machine whose load was 35 to 60. [The older results](performance-history.md#python-and-java) have the alternating runs.
 
 | Python, 2,000 calls at once | A transfer | A balance |
 |---|---|---|

@@ -1,7 +1,7 @@
 # 1421. History is two to three times as fast to read, and an audit eight
 
 **Problem.** Nobody had timed these interfaces. A proved statement gave 8,000 to 16,000 lines a second, where the log gives 500,000 entries. The index took seven times the log's bytes, and an audit used one core.
-[The performance page](../docs/performance.md#reading-history) has the figures before and after.
+[The older results](performance-history.md#reading-history) have the figures before and after.
 
 | Change | What it gave by itself |
 |---|---|

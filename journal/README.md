@@ -193,6 +193,7 @@ a transfer's. The files and types that they name may have moved.
 | 1242 | [Bundling is an explicit call, with the caller's store](1242-bundling.md) | |
 | 1243 | [The SDK's time goes to cold memory, and small changes do not show](1243-where-the-sdks-time-goes.md) | |
 | 1580 | [The floor under the SDK, and wake-ups that saved little](1580-the-sdks-floor.md) | It adds to 1243 |
+| 1640 | [The figures on one machine, and what got worse](1640-the-figures-on-one-machine.md) | |
 | 1380 | [A gateway signs under the store's lock](1380-one-key-one-request.md) | |
 | 1381 | [Where a gateway's time goes, and why it copies its events](1381-the-gateways-speed.md) | |
 | 1390 | [An ISO 20022 message is a tree of texts, checked by a library's types](1390-a-library-for-iso-20022.md) | |

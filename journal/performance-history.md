@@ -553,3 +553,96 @@ One run each, on the machines of [1132](1132-the-main-job-with-site-relays.md#th
 | `--validators 24 --threads 8 --rate 450000 --warm-up 5 --seconds 20`, with blocks traced | **205,087** | 13,710 | 38,300 | 2.5 of 8 |
 
 The lab failed the second run, because 604,621 transfers were still waiting 40 s after the load had ended.
+
+## At 1965eb41 and its neighbours
+
+### On one machine
+
+These are three alternating runs of each commit, on an idle 32-core EPYC without IFMA. The worst window of a handover is about a fifteenth of what it was. The scale model was run at 1965eb41. The other rows are from 26e13722, where processor time and the highest rate had not changed beyond the noise.
+
+| | Now | 1b93e7e4 |
+|---|---|---|
+| The scale model, with five validators in three sites at 30,000 a second: worst-window p99 | 361, 347, 350 | 5,445, 5,180, 6,310 |
+| The same: p50 | 218, 215, 214 | 219, 216, 215 |
+| 16 validators in one site at 30,000 a second: p50 | 141, 122, 123 | 153, 180, 156 |
+| The same: p99 | 254, 217, 206 | 314, 320, 262 |
+| The same: µs of processor time for a transfer, at each validator | 38.0, 41.2, 39.9 | 39.2, 37.5, 40.2 |
+| Four validators that are offered 300,000 a second: thousands settled a second | 117, 127, 128 | 124, 123, 125 |
+
+```text
+bench/main-job
+epochal-lab run --out DIR --validators 16 --threads 1 --rate 30000 --seconds 5
+epochal-lab run --out DIR --validators 4 --rate 300000 --seconds 5
+```
+
+### The gateway
+
+These are three runs at 1965eb41 on the same idle machine, of `bench/gateway --seconds 10` and `bench/iso20022 --seconds 10`. The first offers 20,000 payments a second to one gateway on four cores. The second offers 3,000 to two that share four cores.
+
+| | | Target |
+|---|---|---|
+| JSON payments settled a second | 19,781, 19,807, 19,815 | All that are offered |
+| Mean ms to queue, sign and store one, at that rate | **26, 17, 16** | 5 |
+| µs of the gateway's processor time for each | 162, 156, 149 | |
+| pacs.008 settled and answered a second | **2,841, 2,888, 2,877** | 3,000 |
+| Their p50 at that rate | 1,198, 643, 730 | |
+| µs for each, at both gateways together | 1,272, 1,173, 1,201 | |
+
+Both misses come with little processor time to spare: the four cores were three quarters busy or more.
+
+### Reading history
+
+`bench/history` makes 600,000 transfers on a localnet, and reads them back with proofs through the Rust SDK, on one thread. These are three alternating runs on the same idle machine.
+Statements, feeds and receipts miss their targets, because [each line is a whole receipt, and a lone one costs a whole block](1421-reading-history.md#why-statements-still-miss-their-target).
+
+| Thousands a second | 5bd16981 | 1b93e7e4 | Target |
+|---|---|---|---|
+| Lines of a statement, for an account that has a tenth of the log | **34, 34, 38** | 16, 17, 15 | 200 |
+| For one that has a thousandth | **4.3, 3.8, 4.3** | 4.2, 5.1, 4.6 | 200 |
+| Entries of a feed | **55, 56, 62** | 19, 19, 18 | 300 |
+| Old receipts, in order | **22, 25, 25** | 18, 16, 20 | 30 |
+| Old receipts, at random | **5.2, 5.1, 5.3** | 5.2, 5.5, 5.6 | 30 |
+| Entries that `audit` checks | 679, 793, 772 | 90, 90, 90 | 600 |
+
+The index took **119 MiB** for 58 MiB of log and state, against a target of one and a half times. It took 427 before. Of that, 77 MiB are a journal that does not grow with the log.
+
+A newcomer copies the state at up to 200 MiB/s by default. With [both limits](../docs/state.md) lifted, it copied 978 MiB over loopback in 3.6, 1.5 and 1.5 s.
+
+### Python and Java
+
+These are µs of the client's processor time for each item, from [`benchmark.py`](../sdk/python/benchmark.py) and [Java's `Benchmark`](../sdk/java/README.md#the-code), and not from the lab. Three runs of each version alternated, and the earlier
+one made fewer calls. The client shared two cores of a very busy machine with its localnet. There, Python settled 3,600 to 4,400 transfers a second, against a target of 8,000, and read 6,200 to 8,000 balances.
+
+| | c8c6b9bb | 5688d974 |
+|---|---|---|
+| Python: a transfer, signed and settled, with 2,000 at once | **227, 190, 213** | 6,218, 4,711, 5,209 |
+| The same, one at a time | 10,603, 9,868, 9,344 | 9,737, 9,511, 9,191 |
+| Python: a balance, with 2,000 at once | 151, 119, 127 | 5,548, 5,345, 5,821 |
+| The same, one at a time | 2,458, 2,795, 2,616 | 2,195, 3,167, 3,062 |
+| Python: a line of a long proved statement | 233, 305, 225 | 384, 243, 369 |
+| Python: a payment in a long feed | 193, 296, 231 | 247, 195, 478 |
+| Java: a balance, in one call for many | 19, 22, 18 | |
+| The same, from 512 threads | 44, **51**, 50 | 340, 375, 349 |
+| The same, from 64 threads | **77, 82, 68** | 321, 285, 325 |
+| The same, one at a time | 635, 945, 665 | 630, 510, 525 |
+| Java: a line of a long proved statement | 44, 46, 65 | 75, 68, 54 |
+| Java: a payment in a long feed | 51, 60, 64 | 68, 62, 61 |
+
+Nothing else was settling. On a busy network each new ledger head needs a pairing, which [took Java's 19 to about 120](1410-batches-in-python-and-java.md#java).
+
+### Not measured on this code
+
+The main job in one site, the highest rate with short waits, failing leaders, the lab's rude clients, two-phase payments and the comparison with CometBFT have not been timed on this code.
+[The journal](performance-history.md#at-d881327-and-its-neighbours) has their last figures, each with its commit. Many of them missed their targets, so do not assume that they are met now.
+At ead17edc, [a cosigner on loopback](1106-the-cosigners-cost-and-a-lighter-model.md) added about 1 ms to the median. One on another machine has never been timed.
+
+The following have only rough figures, from the simulator or from a few runs, most of them on a busy machine.
+
+| | What is known |
+|---|---|
+| [Overload where processors are short](1252-a-beat-and-slow-rounds.md#overload) | Simulated validators keep their rate. 150 real ones on one machine did not at 1b93e7e4, and have not been run again |
+| [Slow disks](1131-slow-disks.md) | Seven validators kept 2,000 a second. Transfers waited 0.6 to 1.2 s with syncs of 200 ms, and 3 to 7 s with syncs of a second. A handover raised those to 2.7 and 10 s |
+| [Idleness](1271-an-idle-network.md) | A validator among 150 took 0.8% of a core, against a target of 1% |
+| [Bundles](1320-what-holds-real-machines-back.md#bundles) | With 256 transfers to a signature, four validators that shared eight cores settled **554,000 to 1,158,000** a second, against 1,500,000 |
+| [A large state](1221-a-large-state-and-its-start.md) | One ledger of 40 GB executed 51,000 to 58,000 uniform transfers a second. A start with 400 GB is projected at **60 to 110 s**, against 30. [The sizing guide](../docs/sizing.md) has more |
+| [The Rust SDK](1243-where-the-sdks-time-goes.md) | With the load generator it took **47 µs** of processor time for a transfer, and **38** at 300,000 a second, against 15 |
