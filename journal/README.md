@@ -87,6 +87,7 @@ a transfer's. The files and types that they name may have moved.
 | 1280 | [Checking protocol version 2 from outside](1280-checking-protocol-2-from-outside.md) | |
 | 1450 | [Checking the promises after the new pacemaker](1450-checking-the-promises-after-the-new-pacemaker.md) | |
 | 1540 | [One checker from outside, for every promise](1540-one-checker-from-outside.md) | It replaces the audit of 020 |
+| 1630 | [Checking the promises on the final code](1630-checking-the-promises-on-the-final-code.md) | |
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
