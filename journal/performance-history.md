@@ -646,3 +646,17 @@ The following have only rough figures, from the simulator or from a few runs, mo
 | [Bundles](1320-what-holds-real-machines-back.md#bundles) | With 256 transfers to a signature, four validators that shared eight cores settled **554,000 to 1,158,000** a second, against 1,500,000 |
 | [A large state](1221-a-large-state-and-its-start.md) | One ledger of 40 GB executed 51,000 to 58,000 uniform transfers a second. A start with 400 GB is projected at **60 to 110 s**, against 30. [The sizing guide](../docs/sizing.md) has more |
 | [The Rust SDK](1243-where-the-sdks-time-goes.md) | With the load generator it took **47 µs** of processor time for a transfer, and **38** at 300,000 a second, against 15 |
+
+## The main job at c5331648
+
+On the machines of [1422](1422-the-main-job-again.md).
+
+| At c5331648 | Seed 4503 | 4504 | 4505 | 4501, without AVX-512 | Target |
+|---|---|---|---|---|---|
+| p99 in the worst 10-second window | **897** | **557** | **468** | **1,443** | 400 |
+| p99 of the whole run | 598 | 457 | 417 | 1,017 | |
+| p50 | **268** | **259** | **257** | **451** | 230 |
+| Maximum latency | 1,730 | 1,274 | 1,310 | 4,381 | |
+| The pause in the handover | 195 | 242 | 222 | 157 | |
+| Seconds until the last newcomer is ready | 89 | 55 | 64 | | |
+| Cores for each validator, with its cosigner | 0.71 | 0.71 | 0.70 | 0.99 | |
