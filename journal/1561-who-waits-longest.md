@@ -59,3 +59,8 @@ A step-down in good order takes the slow leader's first checks and two of its ro
 ## Why 400 ms is out of reach
 
 A close pauses the log for about 220 ms, and some 10,000 transfers then wait over 400. A window's hundredth is 3,000. So the close alone puts the worst window near 480, on any machines.
+
+## The final code, with a control
+
+Both later sets of machines lacked AVX-512. On the first, whose hosts withheld 4 to 8%, 319b53bf had worst windows of 3,431, 3,493 and 2,323 ms. That might have been a regression, so on the second we ran the earlier code between two runs of it.
+Those hosts withheld about 1% or less. The worst windows were 866 and 711 against 783, which is no difference, and the medians 338 and 330 against 368. Nobody has compared the two on noisy hosts, where the detours should matter most, for better or worse.
