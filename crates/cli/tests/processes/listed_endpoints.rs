@@ -105,3 +105,23 @@ fn endpoints_that_are_too_few_to_vouch_may_not_say_where_the_committee_is() {
         );
     }
 }
+
+#[test]
+fn a_listed_endpoint_that_cannot_be_parsed_ends_no_call() {
+    let cluster = &mut Cluster::running(&[1000], "");
+    let client = following(cluster, &[0], Options::default());
+    let key = read_key(cluster.path().join("operator-0.key")).unwrap();
+    let signer = Signer::new(client.network().id(), key, Sender::Operator(MemberId(0)), Sequence(0));
+    let url = format!("{}/<api>", cluster.endpoint(9));
+    let endpoints = vec![ApiEndpoint { url, certificates: Vec::new() }];
+    let request = signer.sign(&Operation::SetEndpoints { endpoints }).unwrap();
+    assert!(cluster.runtime.block_on(client.submit(&request, DEADLINE)).unwrap().is_done());
+    until("the client has the listing", || {
+        cluster.runtime.block_on(client.refresh(DEADLINE)).is_ok_and(|enough| enough)
+    });
+
+    cluster.kill(0);
+    let void = signer.sign(&Operation::Void).unwrap();
+    let error = cluster.runtime.block_on(client.submit(&void, Duration::from_secs(3))).unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }), "{error:?}");
+}

@@ -254,13 +254,11 @@ impl<M: Method> Pipeline<M> {
     fn send(self: &Arc<Self>, state: &mut State<M>, now: Time, endpoint: Arc<Endpoint>, tag: Tag) {
         if !state.lanes.iter().any(|lane| lane.endpoint.is(&endpoint)) {
             let connection = self.pool.connection(&endpoint);
-            let api = match connection.api() {
-                Ok(api) => api,
-                Err(error) => {
-                    state.finish(tag, Err(Error::Usage(error.to_string())));
-                    return state.policy.on_failure(now, &endpoint, None);
-                }
-            };
+            // Only the caller's own mistake ends the call. A member's is reported by the stream, as any breakage is.
+            if let Err(AttemptError::Final(error)) = connection.api() {
+                state.finish(tag, Err(error));
+                return state.policy.on_failure(now, &endpoint, None);
+            }
             state.lanes_opened += 1;
             let (pipeline, id) = (Arc::downgrade(self), state.lanes_opened);
             let report = move |report| {
@@ -268,7 +266,7 @@ impl<M: Method> Pipeline<M> {
                     pipeline.on_report(id, report);
                 }
             };
-            let stream = LaneStream::open(api, connection, self.verifier.clone(), report);
+            let stream = LaneStream::open(connection, self.verifier.clone(), report);
             state.lanes.push(Lane { id, endpoint: endpoint.clone(), stream, delay: Delay::default() });
         }
         let lane = state.lanes.iter().find(|lane| lane.endpoint.is(&endpoint)).expect("it is open");

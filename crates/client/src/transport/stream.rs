@@ -12,7 +12,6 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::attempt::AttemptError;
-use super::auth::Api;
 use super::connection::Connection;
 use super::gathering::{Gathering, Pause};
 use super::method::{Method, Replies};
@@ -38,14 +37,13 @@ pub struct LaneStream<M> {
 
 impl<M: Method> LaneStream<M> {
     pub fn open(
-        api: Api,
         connection: Arc<Connection>,
         verifier: Arc<Verifier>,
         report: impl Fn(Report<M::Evidence>) + Send + Sync + 'static,
     ) -> Self {
         let (outbox, calls) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
-            let ended = exchange::<M>(api, calls, &connection, &verifier, &report).await;
+            let ended = exchange::<M>(calls, &connection, &verifier, &report).await;
             report(Report::Failed(ended.err().unwrap_or(AttemptError::Broken("it ended the stream".into()))));
         });
         Self { outbox, task }
@@ -64,7 +62,6 @@ impl<M> Drop for LaneStream<M> {
 }
 
 async fn exchange<M: Method>(
-    api: Api,
     mut calls: mpsc::UnboundedReceiver<(Tag, M)>,
     connection: &Connection,
     verifier: &Verifier,
@@ -96,7 +93,7 @@ async fn exchange<M: Method>(
         pause.on_sent(count);
         Poll::Ready(Some(message))
     });
-    let mut incoming = M::open(api, messages).await?.into_inner();
+    let mut incoming = M::open(connection.api()?, messages).await?.into_inner();
     while let Some(message) = incoming.message().await? {
         report(Report::Arrived);
         let verified = M::verify(message, verifier, connection).await?;

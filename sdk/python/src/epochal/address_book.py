@@ -153,7 +153,7 @@ class AddressBook:
         """A client whose own endpoints all have TLS sends nothing in the clear."""
         is_plain = _is_plain(listed.url)
         alike = [given for given in self._given if _is_plain(given.url) == is_plain]
-        if is_plain and not alike:
+        if audience(listed.url) is None or (is_plain and not alike):
             return None
         pem = (
             None if is_plain else "".join(ssl.DER_cert_to_PEM_cert(each.der) for each in listed.certificates)
