@@ -1,6 +1,6 @@
 //! Reason codes and sealed details: their options, `epochal message` and `epochal details`.
 
-use std::io::{Read, Write};
+use std::io::{IsTerminal, Read};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -161,12 +161,11 @@ impl OpenArgs {
             );
         }
         output.remark(format_args!("{}: {}", output::summary(request), output::outcome(request, outcome)));
-        let mut out = std::io::stdout();
-        if std::io::IsTerminal::is_terminal(&out) {
+        if std::io::stdout().is_terminal() {
             // Another bank wrote this, so it must not control the terminal.
             let is_command = |it: char| it.is_control() && !matches!(it, '\n' | '\t');
             return output::print(String::from_utf8_lossy(&text).replace(is_command, ""));
         }
-        Ok(out.write_all(&text).and_then(|()| out.flush())?)
+        output::print_bytes(&text)
     }
 }

@@ -218,7 +218,6 @@ fn main() -> ExitCode {
     let output = Output { json };
     match act_as_owner(&matches).and_then(|()| run(command, output)) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
             let error = sending::doubt_if_key_is_used(error, Cli::command());
             output.fail(&error);

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -42,13 +43,26 @@ impl Output {
     }
 }
 
+/// Whether stdout has turned out to be a closed pipe.
+static IS_UNREAD: AtomicBool = AtomicBool::new(false);
+
 pub fn print(text: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    print_bytes(format!("{text}\n").as_bytes())
 }
 
-/// As when the output goes to `head`.
-pub fn is_closed_pipe(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+/// A reader that has gone, as `head` does, is no failure. It must change neither what a command does nor its exit status.
+pub fn print_bytes(bytes: &[u8]) -> Result<()> {
+    let mut out = io::stdout().lock();
+    match out.write_all(bytes).and_then(|()| out.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => IS_UNREAD.store(true, Relaxed),
+        written => written?,
+    }
+    Ok(())
+}
+
+/// A command whose only work is to print a list may stop once this is false.
+pub fn has_reader() -> bool {
+    !IS_UNREAD.load(Relaxed)
 }
 
 pub fn date(time: Time) -> String {

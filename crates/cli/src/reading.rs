@@ -7,7 +7,7 @@ use epochal_protocol::{AccountId, Position};
 use serde_json::json;
 
 use crate::audit;
-use crate::output::{Output, entry_line};
+use crate::output::{Output, entry_line, has_reader};
 use crate::profile::NetworkArgs;
 use crate::session::Session;
 
@@ -48,7 +48,7 @@ impl LogArgs {
         if !self.follow {
             last = last.min(client.balance(AccountId(0), *timeout).await?.position);
         }
-        while next <= last {
+        while next <= last && has_reader() {
             let entries = if self.follow {
                 client.follow(next).next().await?
             } else {

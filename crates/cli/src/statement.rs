@@ -87,6 +87,9 @@ impl Args {
             "lines": lines.len(), "mark": mark, "final": is_final, "epoch": epoch, "position": position,
         });
         printer.close(closing, summary)?;
+        if !output::has_reader() {
+            return Ok(());
+        }
         let state = match self.until {
             Some(_) if !is_final => format!(" The period is NOT over: the ledger's time is {}.", date(now)),
             _ => String::new(),
@@ -117,6 +120,9 @@ impl Args {
             for line in lines.iter().filter(|line| line.position <= reading.position) {
                 printer.line(line)?;
                 count += 1;
+            }
+            if !output::has_reader() {
+                return Ok(());
             }
             next = after;
         }
@@ -270,6 +276,10 @@ impl FeedArgs {
                     feed_line(item, session, &mut currencies).await?
                 };
                 output.show(WithId { id: item.id().to_string(), line: item }, text)?;
+            }
+            // Nobody may be told to go on from beyond an item that was not read.
+            if !output::has_reader() {
+                return Ok(());
             }
             let as_of = feed.as_of().expect("a poll has ended");
             // A client that is paid all the time would otherwise never be done.
