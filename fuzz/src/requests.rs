@@ -127,7 +127,12 @@ fn of_version_2() -> Vec<Request> {
     let (key, public) = (EncryptionKey([9; 32]), SecretKey::from_seed(&[109; 32]).public());
     let transfer = Transfer { from: account, to: account, amount: 1, reference: Reference::ZERO };
     let recipients = vec![Recipient { key, encapsulated: key, wrapped: WrappedKey::ZERO }];
-    let sealed = Some(Sealed { recipients, commitment: Hash::ZERO, ciphertext: vec![0; 20] });
+    let sealed = Some(Sealed {
+        recipients,
+        commitment: Hash::ZERO,
+        ciphertext: vec![0; 20],
+        text_digest: Default::default(),
+    });
     let content = Content::Request { request: payment(network, 0), outcome: Outcome::Done };
     let entry = codec::encode(&Entry { position: Position(1), epoch: Epoch(1), time: NOW, content });
     let overseer = Some(Overseer { name: "O".into(), credentials: vec![public], encryption_key: key });

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
+use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::limits::MAX_DETAILS_BYTES;
 use epochal_protocol::{
-    Details, Domain, EncryptionKey, MemberDirectory, MemberId, NetworkId, Operation, Recipient, Request,
-    Sealed, SecretKey, Sender, WrappedKey, codec,
+    Details, Domain, EncryptionKey, Hash, MemberDirectory, MemberId, NetworkId, Operation, Recipient,
+    Request, Sealed, SecretKey, Sender, TextDigest, WrappedKey, codec,
 };
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use zeroize::Zeroizing;
@@ -76,6 +77,7 @@ pub fn seal(
         recipients: keys.into_iter().map(|key| wrap(&content_key, key, &aad)).collect::<Result<_, _>>()?,
         commitment: Domain::CONTENT_KEY.hash(&*content_key),
         ciphertext: ciphertext.expect("the cipher takes far longer texts"),
+        text_digest: TextDigest(Sha512::digest(text).first_chunk().copied().map(Hash)),
     };
     Ok(operation.with(Details { reason, sealed: Some(sealed) }))
 }

@@ -35,6 +35,27 @@ pub struct Sealed {
     /// Up to [`limits::MAX_DETAILS_BYTES`], encrypted with the content key.
     #[serde(with = "hex")]
     pub ciphertext: Vec<u8>,
+    /// What its sealer remembers of the text.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub text_digest: TextDigest,
+}
+
+/// The digest of a sealed text, by which the program that sealed it tells whether two seals hold the same. It is no part of
+/// the seal, so it is never encoded, shown or compared with the rest.
+#[derive(Clone, Copy, Default, Eq)]
+pub struct TextDigest(pub Option<Hash>);
+
+impl PartialEq for TextDigest {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl std::fmt::Debug for TextDigest {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("TextDigest").finish_non_exhaustive()
+    }
 }
 
 /// What [`Operation::Detailed`](crate::Operation::Detailed) adds to another operation.

@@ -82,7 +82,15 @@ pub fn sealed_to(keys: &[u8], text_bytes: usize) -> Details {
     };
     let (recipients, ciphertext) =
         (keys.iter().map(recipient).collect(), vec![8; text_bytes + SEAL_TAG_BYTES]);
-    Details { reason: None, sealed: Some(Sealed { recipients, commitment: Hash([7; 32]), ciphertext }) }
+    Details {
+        reason: None,
+        sealed: Some(Sealed {
+            recipients,
+            commitment: Hash([7; 32]),
+            ciphertext,
+            text_digest: Default::default(),
+        }),
+    }
 }
 
 pub fn message(from: u64, to: u64) -> Operation {

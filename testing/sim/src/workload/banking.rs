@@ -28,7 +28,12 @@ pub(super) fn draw(
         1 => {
             let recipients =
                 keys.map(|key| Recipient { key, encapsulated: key, wrapped: WrappedKey::ZERO }).into();
-            let sealed = Some(Sealed { recipients, commitment: Hash::ZERO, ciphertext: vec![0; 600] });
+            let sealed = Some(Sealed {
+                recipients,
+                commitment: Hash::ZERO,
+                ciphertext: vec![0; 600],
+                text_digest: Default::default(),
+            });
             let message = Operation::Message { from, to, reference: Reference::ZERO };
             (Sender::Client(payer.owner), message.with(Details { reason: None, sealed }))
         }
