@@ -521,6 +521,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn verifier(&self) -> &Verifier {
+        &self.0.verifier
+    }
+
     pub(crate) fn pool(&self) -> &Pool {
         &self.0.pool
     }

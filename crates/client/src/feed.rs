@@ -101,15 +101,16 @@ impl Client {
         }
     }
 
-    /// Raises [`Self::seen`] to the newest ledger head that any of these proves in time.
-    async fn see_heads(&self, connections: Vec<Arc<Connection>>, patience: Duration) {
+    /// Raises [`Self::seen`] to the newest ledger head that any of these proves in time. Returns those that proved one.
+    async fn see_heads(&self, connections: Vec<Arc<Connection>>, patience: Duration) -> Vec<Arc<Endpoint>> {
         let see = |connection: Arc<Connection>| async move {
             let answer = connection.api()?.get_balance(GetBalanceRequest::default()).await?.into_inner();
             let Balance { commit_proof, .. } = codec::decode(&answer.proof)?;
             self.has_verified(self.verify_fresh(&commit_proof, Position(0), &connection).await?.position);
-            Ok::<_, AttemptError>(())
+            Ok::<_, AttemptError>(connection.endpoint.clone())
         };
-        _ = timeout(patience, join_all(connections.into_iter().map(see))).await;
+        let answers = join_all(connections.into_iter().map(|each| timeout(patience, see(each)))).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 }
 
@@ -173,9 +174,12 @@ impl Feed {
     }
 
     /// Asks every endpoint how far the log has come. No later page, of any of the client's feeds, is older than what they prove.
-    pub async fn ask_all(&mut self) {
+    ///
+    /// It says whether half of the endpoints that the client was given have answered. Fewer may be cut off from a log that has gone on.
+    pub async fn ask_all(&mut self) -> bool {
         self.connect_to_all();
-        self.client.see_heads(self.witnesses.clone(), limits::BACKGROUND_TIMEOUT).await;
+        let heard = self.client.see_heads(self.witnesses.clone(), limits::BACKGROUND_TIMEOUT).await;
+        self.client.verifier().are_enough(&heard)
     }
 
     fn connect_to_all(&mut self) {

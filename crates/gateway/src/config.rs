@@ -1,7 +1,7 @@
 //! `gateway.toml`.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -128,6 +128,11 @@ fn read_accounts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeSet<
     };
     let values = Vec::<toml::Value>::deserialize(deserializer)?;
     values.into_iter().map(read).collect::<Result<_, _>>().map_err(serde::de::Error::custom)
+}
+
+/// Whether a URL's host is this machine, so that nothing crosses the network on the way to it.
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 pub fn read_text(path: &Path) -> Result<String> {

@@ -22,14 +22,15 @@ use crate::config::Config;
 use crate::drafting::{Drafter, fingerprint};
 use crate::error::Error;
 use crate::events::copier::Copier;
-use crate::events::stream::Stream;
+use crate::events::stream::{Stream, too_few_answers};
 use crate::events::{Cursor, Event, Events};
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::metrics::Metrics;
 use crate::order::{Order, State, Status};
 use crate::outbox::Outbox;
 use crate::signed::{Signed, Terms};
-use crate::store::keys::{Key, Table, count};
+use crate::store::keys::{Key, Table};
+use crate::store::probe::Probe;
 use crate::store::records::Records;
 use crate::store::transactions::Store;
 
@@ -81,6 +82,7 @@ struct Parts {
     outbox: Arc<Outbox>,
     stream: Arc<Stream>,
     records: Records,
+    probe: Probe,
     metrics: Arc<Metrics>,
     is_stopping: watch::Sender<bool>,
 }
@@ -97,7 +99,7 @@ impl Gateway {
         let store = Store::open(&config.store, client.network().id(), id).await?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
         let outbox = Outbox::start(store.clone(), client, (sender, key), metrics.clone(), tasks);
-        let stream = Arc::new(Stream::new(store.clone()));
+        let stream = Arc::new(Stream::new(store.clone(), ledger.client().clone()));
         let copier = Copier {
             stream: stream.clone(),
             ledger: ledger.clone(),
@@ -108,9 +110,20 @@ impl Gateway {
         tasks.spawn(copier.run());
         let (records, writer) = Records::new(store);
         tasks.spawn(writer);
+        let probe = Probe::new(&records);
         let is_stopping = watch::Sender::new(false);
-        let parts =
-            Parts { sender, decryption_keys, callers, ledger, outbox, stream, records, metrics, is_stopping };
+        let parts = Parts {
+            sender,
+            decryption_keys,
+            callers,
+            ledger,
+            outbox,
+            stream,
+            records,
+            probe,
+            metrics,
+            is_stopping,
+        };
         Ok(Self(Arc::new(parts)))
     }
 
@@ -262,8 +275,9 @@ impl Gateway {
     ) -> Result<Receipt, Error> {
         let (owner, _) = self.ledger().own_account(caller, account).await?;
         let mut feed = self.ledger().client().feed(owner, position);
-        if position > self.ledger().client().seen() {
-            feed.ask_all().await;
+        let is_unseen = || position > self.ledger().client().seen();
+        if is_unseen() && !feed.ask_all().await && is_unseen() {
+            return Err(too_few_answers());
         }
         match feed.next_page(TIMEOUT).await?.into_iter().next() {
             Some(notice)
@@ -284,15 +298,12 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Events, Error> {
         let (stream, until) = (&self.0.stream, Instant::now() + wait);
-        let mut last = stream.last.subscribe();
-        if after > *last.borrow() && after > self.last_cursor().await? {
-            // A store that went back is still reading its events again.
+        let (mut grown, is_unseen) =
+            (stream.grown.subscribe(), || after.position() > self.ledger().client().seen());
+        if is_unseen() && after > stream.horizon(caller).await? {
             self.catch_up().await?;
-            if after > self.last_cursor().await? {
-                return Err(Error::Invalid(format!(
-                    "this gateway's store never gave the cursor {}",
-                    after.0
-                )));
+            if is_unseen() {
+                return Err(Error::Invalid(format!("the cursor {} lies beyond the end of the log", after.0)));
             }
         }
         let mut page = stream.page(caller, None, after, limit).await?;
@@ -301,15 +312,28 @@ impl Gateway {
                 biased;
                 () = sleep_until(until) => break,
                 () = self.stopping() => break,
-                _ = last.changed() => page = stream.page(caller, None, page.next, limit).await?,
+                _ = grown.changed() => page = stream.page(caller, None, page.next, limit).await?,
             }
         }
         Ok(page)
     }
 
-    /// The cursor of the last event in the store.
-    pub async fn last_cursor(&self) -> Result<Cursor, Error> {
-        Ok(Cursor(count(self.0.stream.store.get(Table::LastCursor.key(&[])).await?)?))
+    /// The cursor up to which the store has all the caller's events.
+    pub async fn horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
+        self.0.stream.horizon(caller).await
+    }
+
+    /// The caller's events among the last `limit` in the store, oldest first, and whether it has no earlier ones.
+    pub async fn latest_events(&self, caller: &Caller, limit: usize) -> Result<(Vec<Event>, bool), Error> {
+        self.0.stream.latest(caller, limit).await
+    }
+
+    pub(crate) fn probe(&self) -> &Probe {
+        &self.0.probe
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.0.stream.store
     }
 
     /// Waits until the stream has every event that is final now.
@@ -374,12 +398,14 @@ impl Gateway {
     /// One of the caller's accounts.
     pub async fn balance(&self, caller: &Caller, id: AccountId) -> Result<Balance, Error> {
         self.ledger().own_account(caller, id).await?;
+        self.0.stream.draw_level().await?;
         Balance::of(id, self.ledger().client().balance(id, TIMEOUT).await?)
             .ok_or_else(|| Error::NotFound(format!("there is no account {}", id.printed())))
     }
 
     /// All of them, in the order of their numbers. Each is read by itself, so they may be of different positions.
     pub async fn balances(&self, caller: &Caller) -> Result<Vec<Balance>, Error> {
+        self.0.stream.draw_level().await?;
         let (client, named) = (self.ledger().client(), caller.accounts());
         let reads = try_join_all(named.iter().map(|&id| client.balance(id, TIMEOUT))).await?;
         let mut all = BTreeMap::from_iter(named.iter().copied().zip(reads));
@@ -404,6 +430,7 @@ impl Gateway {
         until: Option<Time>,
     ) -> Result<AccountStatement, Error> {
         self.ledger().own_account(caller, id).await?;
+        self.0.stream.draw_level().await?;
         let mut statement = self.ledger().client().proved_statement(id, mark, TIMEOUT).await.map_err(
             |error| match error {
                 StatementError::Call(error) => error.into(),

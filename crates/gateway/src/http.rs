@@ -1,17 +1,22 @@
-//! What every HTTP interface shares: who is calling, and how an error is told.
+//! What every HTTP interface shares: who is calling, how a body is read, and how an error is told.
+
+use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
+use futures_util::TryStreamExt;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::Gateway;
+use crate::timer::within;
 
 impl FromRequestParts<Gateway> for Caller {
     type Rejection = Error;
@@ -23,6 +28,25 @@ impl FromRequestParts<Gateway> for Caller {
             }
             _ => Err(Error::Unauthorized),
         }
+    }
+}
+
+/// The body, unless it has over `max_bytes`. One that comes late or is cut short gets no verdict, since it may repeat a sound call.
+pub async fn read_body(body: Body, max_bytes: usize, limit: Duration) -> Result<Option<Vec<u8>>, Error> {
+    let read = async {
+        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.try_next().await? {
+            if bytes.len() + chunk.len() > max_bytes {
+                return Ok(None);
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok::<_, axum::Error>(Some(bytes))
+    };
+    match within(limit, read).await {
+        Some(Ok(bytes)) => Ok(bytes),
+        Some(Err(_)) => Err(Error::Unavailable("the body was cut short".into())),
+        None => Err(Error::Unavailable(format!("the body did not come whole within {limit:?}"))),
     }
 }
 

@@ -32,6 +32,7 @@ mod recovery;
 mod server;
 mod signed;
 mod store;
+mod timer;
 mod webhooks;
 
 pub use caller::Caller;

@@ -14,6 +14,7 @@ pub struct Metrics {
     pub storing: Histogram,
     pub settling: Histogram,
     pub overdue: Gauge,
+    pub events: Counter,
     pub cursor: Gauge,
     pub events_as_of: Gauge,
     pub webhook_failures: Family<[(&'static str, String); 1], Counter>,
@@ -46,6 +47,7 @@ impl Metrics {
                 "Orders pending for over a second, up to 4,096",
                 Gauge::default(),
             ),
+            events: add(to, "events", "Events that this gateway has stored", Counter::default()),
             cursor: add(to, "cursor", "The cursor of the last event", Gauge::default()),
             events_as_of: add(
                 to,

@@ -28,6 +28,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::config::{Config, Tls};
 use crate::error::Error;
 use crate::gateway::{Gateway, Identity};
+use crate::timer::within;
 use crate::webhooks::Webhook;
 
 const BACKLOG: u32 = 4096;
@@ -36,7 +37,6 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection with no request is closed after this. It is longer than most clients and load balancers keep one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long calls in progress get when the gateway stops.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -92,6 +92,7 @@ impl Server {
         }
         let result = tokio::select! {
             () = stop => Ok(()),
+            why = gateway.store().failure() => Err(anyhow!("cannot write to the store, so start the gateway again once its disk works: {why}")),
             ended = tasks.join_next() => Err(anyhow!("one of the gateway's tasks has ended: {ended:?}")),
         };
         gateway.stop();
@@ -113,7 +114,7 @@ async fn count(State(gateway): State<Gateway>, response: Response) -> Response {
 }
 
 async fn health(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let store = timeout(HEALTH_TIMEOUT, gateway.last_cursor()).await.is_ok_and(|read| read.is_ok());
+    let store = gateway.probe().takes_writes().await;
     let ledger = gateway.is_following();
     let status = if store && ledger { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     (status, Json(json!({ "store": store, "ledger": ledger })))
@@ -166,7 +167,7 @@ async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router<G
         let (tls, routes, watcher) = (tls.clone(), routes.clone(), connections.watcher());
         tokio::spawn(async move {
             let Some(tls) = tls else { return converse(socket, routes, watcher).await };
-            if let Ok(Ok(secured)) = timeout(GREETING_TIMEOUT, tls.accept(socket)).await {
+            if let Some(Ok(secured)) = within(GREETING_TIMEOUT, tls.accept(socket)).await {
                 converse(secured, routes, watcher).await;
             }
         });
@@ -182,7 +183,7 @@ async fn converse(
 ) {
     // Hyper's own timeouts begin only once it has told HTTP/1 from HTTP/2.
     let mut socket = BufReader::with_capacity(1, socket);
-    if timeout(GREETING_TIMEOUT, socket.fill_buf()).await.is_err() {
+    if within(GREETING_TIMEOUT, socket.fill_buf()).await.is_none() {
         return;
     }
     let mut http = auto::Builder::new(TokioExecutor::new());

@@ -2,6 +2,7 @@
 //!
 //! Events go one at a time and in order, and each is repeated until it is taken. The store keeps how far that has come. Of the gateways
 //! on a store, the one that last wrote that record delivers, and another takes over when it stops writing. That only saves duplicates.
+//! One whose deliveries keep failing stops too, since another may reach the receiver.
 
 use std::time::Duration;
 
@@ -18,11 +19,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::caller::Caller;
-use crate::config::{WebhookConfig, read_text};
+use crate::config::{WebhookConfig, is_loopback, read_text};
 use crate::error::Error;
 use crate::events::{Cursor, Event};
 use crate::gateway::Gateway;
 use crate::store::records::Records;
+use crate::timer::within;
 
 const MIN_SECRET_BYTES: usize = 24;
 const POST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -69,8 +71,7 @@ impl Secret {
 impl Webhook {
     pub fn new(gateway: &Gateway, caller: &Caller, config: &WebhookConfig) -> anyhow::Result<Self> {
         let url: Url = config.url.parse().context("its `url` is not one")?;
-        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        let is_local = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+        let is_local = url.host_str().is_some_and(is_loopback);
         ensure!(
             url.scheme() == "https" || (url.scheme() == "http" && is_local),
             "payments' details would cross the network in the clear; use an https:// URL"
@@ -85,7 +86,7 @@ impl Webhook {
             gateway: gateway.clone(),
             caller: caller.clone(),
             records: gateway.records("webhooks"),
-            http: http.timeout(POST_TIMEOUT).build()?,
+            http: http.build()?,
             url,
             secret,
             skipped: Cursor(config.after),
@@ -94,15 +95,17 @@ impl Webhook {
 
     /// Returns once the gateway is stopping, and the progress is stored.
     pub async fn run(self) {
+        let mut pause = Duration::ZERO;
         loop {
             let turn = tokio::select! {
-                turn = self.await_turn() => turn,
+                turn = async { sleep(pause).await; self.await_turn().await } => turn,
                 () = self.gateway.stopping() => return,
             };
-            if let Err(error) = async { self.take_turn(turn?).await }.await {
+            if let Err(error) = async { self.take_turn(turn?, &mut pause).await }.await {
                 tracing::warn!(caller = self.caller.name(), %error, "a webhook is held up");
+                self.count_failure();
             }
-            sleep(FIRST_RETRY).await;
+            pause = pause.max(FIRST_RETRY);
         }
     }
 
@@ -120,11 +123,11 @@ impl Webhook {
         }
     }
 
-    /// Delivers until another gateway writes the record, or this one stops.
-    async fn take_turn(&self, mut record: Option<Vec<u8>>) -> Result<(), Error> {
+    /// Delivers until another gateway writes the record, or this one stops or gives up. `pause` is the one after the last failure.
+    async fn take_turn(&self, mut record: Option<Vec<u8>>, pause: &mut Duration) -> Result<(), Error> {
         let mut progress: Progress = record.as_deref().map(codec::decode).transpose()?.unwrap_or_default();
         let delivered = watch::Sender::new(progress.delivered.max(self.skipped));
-        let mut delivering = std::pin::pin!(self.deliver_all(&delivered));
+        let mut delivering = std::pin::pin!(self.deliver_all(&delivered, pause));
         let mut end = None;
         loop {
             progress = Progress { delivered: *delivered.borrow(), heartbeats: progress.heartbeats + 1 };
@@ -141,39 +144,52 @@ impl Webhook {
         }
     }
 
-    async fn deliver_all(&self, delivered: &watch::Sender<Cursor>) -> Result<(), Error> {
+    async fn deliver_all(
+        &self,
+        delivered: &watch::Sender<Cursor>,
+        pause: &mut Duration,
+    ) -> Result<(), Error> {
         loop {
             let after = *delivered.borrow();
             let page = self.gateway.events(&self.caller, after, PAGE, LAST_RETRY).await?;
             for event in &page.events {
-                self.deliver(event).await?;
+                if !self.deliver(event, pause).await? {
+                    return Ok(());
+                }
                 delivered.send_replace(event.cursor);
             }
             delivered.send_replace(page.next);
         }
     }
 
-    async fn deliver(&self, event: &Event) -> Result<(), Error> {
+    /// Says whether the event was taken before it was time to let another gateway try.
+    async fn deliver(&self, event: &Event, pause: &mut Duration) -> Result<bool, Error> {
         let data = json!(crate::json::events::Event::new(&self.gateway, event).await?);
         let direction = if event.is_incoming() { "incoming" } else { "outgoing" };
         let kind = format!("{}.{direction}", event.movement.kind.name());
         let body = json!({ "type": kind, "timestamp": data["time"], "data": data }).to_string();
-        let (id, mut pause) = (format!("{}_{}", event.id(), event.account.printed()), FIRST_RETRY);
+        let (id, began) = (format!("{}_{}", event.id(), event.account.printed()), Instant::now());
         while let Err(error) = self.post(&id, &body).await {
             tracing::warn!(
                 caller = self.caller.name(),
                 cursor = event.cursor.0,
                 "a webhook failed: {error:#}"
             );
-            self.gateway
-                .metrics()
-                .webhook_failures
-                .get_or_create(&[("caller", self.caller.name().into())])
-                .inc();
-            sleep(pause).await;
-            pause = LAST_RETRY.min(2 * pause);
+            self.count_failure();
+            *pause = (2 * *pause).clamp(FIRST_RETRY, LAST_RETRY);
+            if began.elapsed() >= TAKEOVER {
+                *pause = TAKEOVER.max(*pause);
+                return Ok(false);
+            }
+            sleep(*pause).await;
         }
-        Ok(())
+        *pause = Duration::ZERO;
+        Ok(true)
+    }
+
+    fn count_failure(&self) {
+        let labels = [("caller", self.caller.name().into())];
+        self.gateway.metrics().webhook_failures.get_or_create(&labels).inc();
     }
 
     async fn post(&self, id: &str, body: &str) -> anyhow::Result<()> {
@@ -187,7 +203,8 @@ impl Webhook {
             .header("webhook-signature", self.secret.sign(id, timestamp, body))
             .body(body.to_owned());
         // A URL may hold a secret, so it stays out of the log.
-        let status = request.send().await.map_err(reqwest::Error::without_url)?.status();
+        let answer = within(POST_TIMEOUT, request.send()).await.context("no answer came in time")?;
+        let status = answer.map_err(reqwest::Error::without_url)?.status();
         ensure!(status.is_success(), "the answer was {status}");
         Ok(())
     }

@@ -11,6 +11,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use prost::Message;
 use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
 
 use crate::cluster::Cluster;
 
@@ -30,13 +31,23 @@ pub fn start_slow(
     delay: fn(&str) -> Duration,
     lie: fn(&str, Bytes) -> Bytes,
 ) -> String {
-    let listener = cluster.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let (endpoint, target) = (format!("http://{}", listener.local_addr().unwrap()), cluster.endpoint(node));
+    serve(&cluster.runtime, cluster.endpoint(node), delay, lie)
+}
+
+/// The same for any endpoint, for as long as the runtime lasts.
+pub fn serve(
+    runtime: &Runtime,
+    target: String,
+    delay: fn(&str) -> Duration,
+    lie: impl Fn(&str, Bytes) -> Bytes + Clone + Send + 'static,
+) -> String {
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let client = Client::builder(TokioExecutor::new()).http2_only(true).build_http();
     let service = service_fn(move |mut call: hyper::Request<hyper::body::Incoming>| {
         let method = call.uri().path().rsplit('/').next().unwrap().to_owned();
         *call.uri_mut() = format!("{target}{}", call.uri().path()).parse().unwrap();
-        let answer = client.request(call);
+        let (answer, lie) = (client.request(call), lie.clone());
         async move {
             tokio::time::sleep(delay(&method)).await;
             answer.await.map(|answer| {
@@ -44,7 +55,7 @@ pub fn start_slow(
             })
         }
     });
-    cluster.runtime.spawn(async move {
+    runtime.spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             let service = service.clone();
             tokio::spawn(async move {

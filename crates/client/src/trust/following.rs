@@ -7,7 +7,6 @@ use epochal_protocol::{DirectoryPage, Epoch, MemberId, Position, codec};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::policy::Validator;
 use crate::transport::access::Access;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
@@ -59,13 +58,7 @@ impl Poll {
     /// It stands in only for endpoints that the client has seen depart. One that is merely silent may be honest, and cut off by
     /// members that hold retired keys.
     async fn turn_to_committee(&self, book: &AddressBook, heard: &mut Heard) -> bool {
-        let usable = self.polls.usable();
-        let is_enough = |more: &[Arc<Endpoint>]| {
-            let mut vouching = [&heard.caught_up, more].concat();
-            vouching.extend(book.stood_in_for(&vouching));
-            usable.iter().filter(|own| vouching.iter().any(|each| each.is(own))).count()
-                >= enough_of(usable.len())
-        };
+        let is_enough = |more: &[Arc<Endpoint>]| self.polls.are_enough(&[&heard.caught_up, more].concat());
         let more = cross_check::ask(&self.network, book.listed(), &self.access, is_enough).await;
         let is_enough = is_enough(&more.caught_up);
         heard.any |= more.any;

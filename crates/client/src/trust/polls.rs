@@ -70,6 +70,14 @@ impl CheckpointPoller {
         self.usable.lock().clone()
     }
 
+    /// Whether these are [enough](enough_of) of those, counting the departed ones that they stand in for.
+    pub fn are_enough(&self, heard: &[Arc<Endpoint>]) -> bool {
+        let departed = self.book.as_ref().map(|book| book.stood_in_for(heard)).unwrap_or_default();
+        let vouches = |own: &&Arc<Endpoint>| heard.iter().chain(&departed).any(|each| each.is(own));
+        let usable = self.usable();
+        usable.iter().filter(vouches).count() >= enough_of(usable.len())
+    }
+
     pub fn set_rejecting(&self, rejecting: &[Arc<Endpoint>]) {
         let is_usable = |endpoint: &&Arc<Endpoint>| !rejecting.iter().any(|each| each.is(endpoint));
         *self.usable.lock() = self.endpoints.iter().filter(is_usable).cloned().collect();

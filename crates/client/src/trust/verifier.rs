@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
+use crate::transport::endpoint::Endpoint;
 use crate::transport::pool::Pool;
 use crate::trust::address_book::AddressBook;
 use crate::trust::cross_check;
@@ -61,6 +62,11 @@ impl Verifier {
     /// Where the committee is, if the client follows it.
     pub fn address_book(&self) -> Option<Arc<AddressBook>> {
         self.polls.read().book.clone()
+    }
+
+    /// Whether these endpoints are enough to vouch for an answer.
+    pub fn are_enough(&self, heard: &[Arc<Endpoint>]) -> bool {
+        self.polls.read().are_enough(heard)
     }
 
     /// Begins a call, unless a renewal has fenced this client off. Returns the epoch of the oldest checkpoint under which the

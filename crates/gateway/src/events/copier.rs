@@ -1,22 +1,22 @@
 //! Copies the feeds of the clients that own the callers' accounts into the store.
 //!
 //! A feed's position is written with its events, under one lock. So each event is stored once and in order, however many gateways copy it.
-//! The feeds are merged in the order of the log, so a store that is built again gives each event the same cursor.
+//! The feeds are copied abreast, since a caller gets no event before all its feeds have come so far.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::{Feed, FeedItem};
-use epochal_protocol::{AccountId, ClientId, MovementKind, Notice, Position, codec};
-use futures_util::future::{join_all, try_join_all};
-use tokio::sync::watch;
+use epochal_protocol::{AccountId, ClientId, Notice, Position, codec};
+use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::Error;
-use crate::events::event::{Cursor, Event};
-use crate::events::stream::{Progress, Stream};
+use crate::events::cursor::Cursor;
+use crate::events::event::Event;
+use crate::events::numbers;
+use crate::events::stream::{Asked, Progress, Stream, gone_back, too_few_answers};
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
@@ -58,27 +58,29 @@ impl Source {
 
 impl Copier {
     pub async fn run(self) {
-        let (asked, answers) = watch::channel(None);
         let (stream, mut any_feed) =
             (self.stream.clone(), self.ledger.client().feed(ClientId(0), Position(0)));
         // This takes seconds while any endpoint is silent, so the copying does not wait for it.
         let ask_all = async {
             loop {
                 let began = Instant::now();
-                any_feed.ask_all().await;
-                asked.send_replace(Some(began));
+                let is_enough = any_feed.ask_all().await;
+                stream.asked.send_modify(|asked| {
+                    asked.has_failed = !is_enough;
+                    asked.last = if is_enough { Some(began) } else { asked.last };
+                });
                 _ = timeout(ASK_ALL_GAP, stream.hurry.notified()).await;
                 sleep_until(began + MIN_GAP).await;
             }
         };
-        tokio::join!(ask_all, self.copy_rounds(answers));
+        tokio::join!(ask_all, self.copy_rounds());
     }
 
-    /// `asked` tells when every endpoint was last asked how far the log had come.
-    async fn copy_rounds(mut self, mut asked: watch::Receiver<Option<Instant>>) {
+    async fn copy_rounds(mut self) {
         let (mut sources, mut busy_until) = (BTreeMap::new(), Instant::now());
+        let (mut asked, mut grown) = (self.stream.asked.subscribe(), self.stream.grown.subscribe());
         loop {
-            let (as_of, last) = (*asked.borrow_and_update(), *self.stream.last.borrow());
+            let Asked { last: as_of, has_failed } = *asked.borrow_and_update();
             if let Err(error) = self.round(&mut sources).await {
                 tracing::warn!(%error, "cannot read new events");
                 self.stream.progress.send_modify(|progress| progress.failure = Some(error));
@@ -87,47 +89,82 @@ impl Copier {
                 sleep(FAILURE_GAP).await;
                 continue;
             }
-            self.stream.progress.send_replace(Progress { as_of, failure: None });
+            self.stream.progress.send_replace(Progress { as_of, failure: has_failed.then(too_few_answers) });
             if let Some(as_of) = as_of {
                 let clock = Duration::from_micros(epochal_client::now().0);
                 self.metrics.events_as_of.set(clock.saturating_sub(as_of.elapsed()).as_secs() as i64);
             }
             let now = Instant::now();
-            if *self.stream.last.borrow() > last {
+            if grown.borrow_and_update().has_changed() {
                 busy_until = now + BUSY_FOR;
             }
             _ = timeout(if now < busy_until { BUSY_GAP } else { IDLE_GAP }, asked.changed()).await;
         }
     }
 
-    /// Copies each feed at least as far as the client has seen the log come.
-    async fn round(&mut self, sources: &mut BTreeMap<ClientId, Source>) -> Result<(), Error> {
-        let found = join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await;
+    /// Looks for the accounts whose owners are unknown, in a ledger that is no older than `seen`.
+    async fn find_owners(&mut self, seen: Position) -> Result<(), Error> {
+        let found = try_join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await?;
+        let mut owners = self.stream.owners.write();
+        let mut has_grown = !found.is_empty() && owners.unopened_before <= seen;
+        owners.unopened_before = seen.next();
         for (account, found) in self.accounts.clone().into_iter().zip(found) {
-            if let Some((owner, _)) = found? {
+            if let Some((owner, _)) = found {
                 self.owners.insert(owner);
                 self.accounts.remove(&account);
+                owners.known.insert(account, owner);
+                has_grown = true;
             }
         }
-        let known = *self.stream.last.borrow();
-        let stored = Cursor(count(self.stream.store.get(Table::LastCursor.key(&[])).await?)?);
-        self.stream.last.send_if_modified(|last| std::mem::replace(last, stored) != stored);
+        self.stream.grown.send_if_modified(|()| has_grown);
+        Ok(())
+    }
+
+    /// Brings the sources up to what the store has, which may be another gateway's work.
+    async fn resume(&self, sources: &mut BTreeMap<ClientId, Source>) -> Result<(), Error> {
+        let keys = self.owners.iter().map(|owner| Table::Feeds.at(owner.0.into()));
+        let keys = Vec::from_iter(keys.chain([Table::LastNumber.key(&[])]));
+        let mut stored = self.stream.store.get_many(keys.clone()).await?;
+        while numbers::is_due(stored.pop().flatten())? {
+            numbers::migrate(&self.stream.store).await?;
+            stored = self.stream.store.get_many(keys.clone()).await?;
+        }
+        let mut has_grown = false;
+        for (&owner, stored) in self.owners.iter().zip(stored) {
+            let source = sources.entry(owner).or_insert_with(|| self.source(owner, Position(0)));
+            has_grown |= self.skip_to(owner, source, Position(count(stored)?))?;
+        }
+        self.stream.grown.send_if_modified(|()| has_grown);
+        Ok(())
+    }
+
+    /// Takes note that the store has a feed's events before this position, and says whether that is news.
+    fn skip_to(&self, owner: ClientId, source: &mut Source, stored: Position) -> Result<bool, Error> {
+        let known = source.from;
         if stored < known {
             return Err(gone_back());
         }
-        for &owner in &self.owners {
-            if let Entry::Vacant(place) = sources.entry(owner) {
-                let from = count(self.stream.store.get(Table::Feeds.at(owner.0.into())).await?)?;
-                place.insert(self.source(owner, Position(from)));
-            }
+        source.from = stored;
+        source.events.retain(|event| event.position >= stored);
+        if stored > source.feed.position().max(source.feed.through().next()) {
+            *source = self.source(owner, stored);
         }
+        Ok(stored > known)
+    }
+
+    /// Copies each feed at least as far as the client has seen the log come.
+    async fn round(&mut self, sources: &mut BTreeMap<ClientId, Source>) -> Result<(), Error> {
         let goal = self.ledger.client().seen();
+        self.find_owners(goal).await?;
+        self.resume(sources).await?;
         let mut due = Vec::from_iter(sources.iter_mut());
         loop {
             try_join_all(due.into_iter().map(|(&owner, source)| self.read_page(owner, source))).await?;
             let through = sources.values().map(|source| source.feed.through()).min().unwrap_or(goal);
             let ready: usize = sources.values().map(|source| source.ready(through)).sum();
-            if ready >= MAX_BATCH || (through >= goal && ready > 0) {
+            // A feed with no events must still come abreast of the others, or it would hold its callers back.
+            let ends = BTreeSet::from_iter(sources.values().map(|source| source.from.min(through.next())));
+            if ready >= MAX_BATCH || (through >= goal && (ready > 0 || ends.len() > 1)) {
                 self.commit(sources, through).await?;
             }
             if through >= goal {
@@ -164,7 +201,7 @@ impl Copier {
         for FeedItem { account, position, time, movement, .. } in FeedItem::all_of(notice) {
             let unknown = || Error::Unavailable(format!("the ledger does not show account {account} yet"));
             events.push(Event {
-                cursor: Cursor::default(),
+                cursor: Cursor::of(position, &movement, account),
                 account,
                 owner,
                 currency: self.ledger.account(account).await?.ok_or_else(unknown)?.1,
@@ -181,62 +218,25 @@ impl Copier {
 
     /// Stores the events through a position that every feed has reached, but for those that another gateway has stored.
     async fn commit(&self, sources: &mut BTreeMap<ClientId, Source>, through: Position) -> Result<(), Error> {
-        let cursor_key = Table::LastCursor.key(&[]);
-        let feed_keys = Vec::from_iter(sources.keys().map(|owner| Table::Feeds.at(owner.0.into())));
+        let keys = Vec::from_iter(sources.keys().map(|owner| Table::Feeds.at(owner.0.into())));
         let transaction = self.stream.store.begin(Lock::Events).await?;
-        let mut stored =
-            transaction.get_many(feed_keys.iter().chain([&cursor_key]).cloned().collect()).await?;
-        let (mut last, mut writes, mut events) =
-            (Cursor(count(stored.pop().flatten())?), Writes::new(), Vec::new());
-        for ((&owner, source), (key, stored)) in sources.iter_mut().zip(feed_keys.into_iter().zip(stored)) {
-            let copied_before = Position(count(stored)?);
-            if copied_before < source.from {
-                return Err(gone_back());
-            }
-            source.from = copied_before;
-            for event in
-                source.events.drain(..source.ready(through)).filter(|it| it.position >= copied_before)
-            {
-                source.from = event.position.next();
-                events.push(event);
-            }
-            if source.from > copied_before {
+        let stored = transaction.get_many(keys.clone()).await?;
+        let (mut writes, mut events) = (Writes::new(), Vec::new());
+        for ((&owner, source), (key, stored)) in sources.iter_mut().zip(keys.into_iter().zip(stored)) {
+            self.skip_to(owner, source, Position(count(stored)?))?;
+            if source.from <= through {
+                events.extend(source.events.drain(..source.ready(through)));
+                source.from = through.next();
                 writes.insert(key, Some(codec::encode(&source.from)));
-            } else if copied_before > source.feed.position() {
-                *source = self.source(owner, copied_before);
             }
         }
-        events.sort_by_key(|event| event.position);
-        for event in events {
-            last.0 += 1;
-            write(&Event { cursor: last, ..event }, &mut writes);
-        }
-        if !writes.is_empty() {
-            writes.insert(cursor_key, Some(codec::encode(&last)));
-        }
+        events.iter().for_each(|event| event.write(&mut writes));
         transaction.commit(writes).await?;
-        self.stream.last.send_modify(|known| *known = last.max(*known));
-        self.metrics.cursor.set(last.0 as i64);
+        self.stream.grown.send_replace(());
+        self.metrics.events.inc_by(events.len() as u64);
+        if let Some(last) = events.iter().map(|event| event.cursor).max() {
+            self.metrics.cursor.set(self.metrics.cursor.get().max(last.0 as i64));
+        }
         Ok(())
     }
-}
-
-fn gone_back() -> Error {
-    Error::Unavailable("the store has lost events that it had confirmed".into())
-}
-
-/// Adds an event and its rows in the indexes.
-fn write(event: &Event, writes: &mut Writes) {
-    let Event { cursor, account, movement, placed, .. } = event;
-    writes.insert(Table::Events.at(cursor.0), Some(codec::encode(event)));
-    if let Some(reference) = movement.reference {
-        writes.insert(
-            Table::References.key(&[&reference.0, &cursor.0.to_be_bytes()]),
-            Some(codec::encode(cursor)),
-        );
-    }
-    let Some(hold) = movement.hold else { return };
-    let open = Table::OpenHolds.key(&[&hold.0.to_be_bytes(), &account.0.to_be_bytes()]);
-    writes.insert(open, (movement.kind == MovementKind::Hold).then(|| codec::encode(event)));
-    writes.extend(placed.map(|terms| (Table::Holds.at(hold.0), Some(codec::encode(&terms)))));
 }

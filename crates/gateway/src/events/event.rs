@@ -1,11 +1,14 @@
-//! One event, and its place in the stream.
+//! One event, and its rows in the store.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{AccountId, ClientId, Currency, Hold, Movement, PaymentId, Position, Request, Time};
+use epochal_protocol::{
+    AccountId, ClientId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Request, Time, codec,
+};
 
-/// An event's number in its store, from 1. So 0 stands before the first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Cursor(pub u64);
+use crate::error::Error;
+use crate::events::cursor::Cursor;
+use crate::store::keys::{Key, Table, Value, Writes};
+use crate::store::transactions::Store;
 
 /// One movement, as one of its accounts saw it. A movement between two accounts of the gateway's makes two events.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,6 +49,37 @@ impl Event {
     /// Whether the account is the payee. For each step of a hold, that is the hold's payee.
     pub fn is_incoming(&self) -> bool {
         self.movement.to == Some(self.account)
+    }
+
+    /// Its row in the index by reference.
+    pub(crate) fn reference_key(&self) -> Option<Key> {
+        Some(Table::References.key(&[&self.movement.reference?.0, &self.cursor.0.to_be_bytes()]))
+    }
+
+    /// Adds it, and its rows in the indexes.
+    pub(crate) fn write(&self, writes: &mut Writes) {
+        let Self { cursor, account, movement, placed, .. } = self;
+        writes.insert(Table::Events.at(cursor.0), Some(codec::encode(self)));
+        writes.extend(self.reference_key().map(|key| (key, Some(codec::encode(cursor)))));
+        let Some(hold) = movement.hold else { return };
+        let open = Table::OpenHolds.key(&[&hold.0.to_be_bytes(), &account.0.to_be_bytes()]);
+        writes.insert(open, (movement.kind == MovementKind::Hold).then(|| codec::encode(self)));
+        writes.extend(placed.map(|terms| (Table::Holds.at(hold.0), Some(codec::encode(&terms)))));
+    }
+
+    /// The events with these stored cursors.
+    pub(crate) async fn at(store: &Store, cursors: Vec<Value>) -> Result<Vec<Self>, Error> {
+        if cursors.is_empty() {
+            return Ok(Vec::new());
+        }
+        let keys = cursors.iter().map(|cursor| Ok(Table::Events.at(codec::decode(cursor)?)));
+        let keys = keys.collect::<Result<_, Error>>()?;
+        store
+            .get_many(keys)
+            .await?
+            .into_iter()
+            .map(|row| Ok(codec::decode(&row.unwrap_or_default())?))
+            .collect()
     }
 }
 

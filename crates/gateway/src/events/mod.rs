@@ -1,7 +1,10 @@
-//! The durable stream: every movement of the callers' accounts, copied from proved feeds and numbered by the store.
+//! The durable stream: every movement of the callers' accounts, copied from proved feeds and kept in the order of the log.
 
 pub mod copier;
+mod cursor;
 mod event;
+mod numbers;
 pub mod stream;
 
-pub use event::{Cursor, Event, Events};
+pub use cursor::Cursor;
+pub use event::{Event, Events};

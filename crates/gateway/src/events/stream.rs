@@ -1,14 +1,23 @@
 //! Reads the stream, and its indexes by reference and by hold.
+//!
+//! Each client's feed is copied up to a position of its own, and one that is newly followed begins far behind the others. A caller's
+//! *horizon* is where the first of its feeds ends. No page goes beyond that, so no cursor passes an event that has yet to be stored.
 
-use epochal_protocol::{Hold, HoldId, Reference, codec};
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochal_client::Client;
+use epochal_protocol::{AccountId, ClientId, Hold, HoldId, Position, Reference, codec};
+use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::event::{Cursor, Event, Events};
+use crate::events::cursor::Cursor;
+use crate::events::event::{Event, Events};
+use crate::events::numbers;
 use crate::ledger::TIMEOUT;
-use crate::store::keys::{Table, Value, under};
+use crate::store::keys::{Table, count, under};
 use crate::store::transactions::Store;
 
 /// The fewest rows that are read at once, since most may be other callers'.
@@ -16,11 +25,30 @@ const MIN_SCAN: usize = 256;
 
 pub struct Stream {
     pub store: Store,
-    /// The last event that this gateway knows the store to have.
-    pub last: watch::Sender<Cursor>,
+    client: Client,
+    pub owners: RwLock<Owners>,
+    /// Changes whenever a horizon may have moved.
+    pub grown: watch::Sender<()>,
+    pub asked: watch::Sender<Asked>,
     pub progress: watch::Sender<Progress>,
     /// Cuts the copier's pause short.
     pub hurry: Notify,
+}
+
+/// Whose the accounts are that callers were given one by one.
+#[derive(Default)]
+pub struct Owners {
+    pub known: BTreeMap<AccountId, ClientId>,
+    /// The others had not been opened before this position.
+    pub unopened_before: Position,
+}
+
+/// What came of asking every endpoint how far the log has come.
+#[derive(Clone, Copy, Default)]
+pub struct Asked {
+    /// When the last question began that enough of them answered.
+    pub last: Option<Instant>,
+    pub has_failed: bool,
 }
 
 #[derive(Default)]
@@ -32,8 +60,21 @@ pub struct Progress {
 }
 
 impl Stream {
-    pub fn new(store: Store) -> Self {
-        Self { store, last: Default::default(), progress: Default::default(), hurry: Notify::new() }
+    pub fn new(store: Store, client: Client) -> Self {
+        let (owners, grown, asked, progress, hurry) = Default::default();
+        Self { store, client, owners, grown, asked, progress, hurry }
+    }
+
+    /// Waits until no read can be older than an outcome that another gateway on the store has given by now.
+    pub async fn draw_level(&self) -> Result<(), Error> {
+        if self.store.is_shared() {
+            let (now, mut asked) = (Some(Instant::now()), self.asked.subscribe());
+            self.hurry.notify_one();
+            _ = timeout(TIMEOUT, asked.wait_for(|asked| asked.last >= now))
+                .await
+                .map_err(|_| too_few_answers())?;
+        }
+        Ok(())
     }
 
     /// Waits until the store has every event that is final now.
@@ -48,7 +89,33 @@ impl Stream {
             .unwrap_or_else(|| Error::Unavailable("the gateway is still reading earlier events".into())))
     }
 
-    /// Up to `limit` of the caller's events, of all or of those with one reference. It is empty only if the store has no more.
+    /// The clients whose feeds have the caller's events, and the position from which another's may, if any.
+    fn feeds_of(&self, caller: &Caller) -> (BTreeSet<ClientId>, Option<Position>) {
+        let (owners, mut feeds, mut unknown_from) = (self.owners.read(), caller.clients().clone(), None);
+        for account in caller.accounts() {
+            match owners.known.get(account) {
+                Some(&owner) => _ = feeds.insert(owner),
+                None => unknown_from = Some(owners.unopened_before),
+            }
+        }
+        (feeds, unknown_from)
+    }
+
+    /// The place up to which the store has all the caller's events.
+    pub async fn horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
+        let (feeds, unknown_from) = self.feeds_of(caller);
+        let keys = feeds.iter().map(|owner| Table::Feeds.at(owner.0.into()));
+        let mut ends = Vec::from_iter(unknown_from);
+        for end in self.store.get_many(keys.collect()).await? {
+            ends.push(Position(count(end)?));
+        }
+        let horizon = Cursor::before(ends.into_iter().min().unwrap_or_default());
+        // Another gateway may have stored them. No balance that this one gives from now on may be older.
+        self.client.has_seen(horizon.position());
+        Ok(horizon)
+    }
+
+    /// Up to `limit` of the caller's events, of all or of those with one reference. It has fewer only if it has reached the horizon.
     pub async fn page(
         &self,
         caller: &Caller,
@@ -57,39 +124,67 @@ impl Stream {
         limit: usize,
     ) -> Result<Events, Error> {
         let (mut page, wanted) = (Events { events: Vec::new(), next: after }, limit.max(MIN_SCAN));
-        loop {
-            let rows = self.rows(reference, page.next, wanted).await?;
-            for row in &rows {
-                let event: Event = codec::decode(row)?;
+        if after.is_number() && self.progress.borrow().as_of.is_none() {
+            // Where the numbered events end depends on who owns the caller's accounts.
+            self.catch_up().await?;
+        }
+        let horizon = self.horizon(caller).await?;
+        while page.next < horizon {
+            let is_numbered = page.next.is_number();
+            let events = match is_numbered {
+                true => numbers::events_after(&self.store, page.next, wanted).await?,
+                false => self.between(reference, page.next, horizon, wanted).await?,
+            };
+            let is_last = events.len() < wanted;
+            for event in events {
                 page.next = event.cursor;
-                if caller.reaches(event.account, event.owner) {
+                if caller.reaches(event.account, event.owner)
+                    && (reference.is_none() || reference == event.movement.reference)
+                {
                     page.events.push(event);
                 }
                 if page.events.len() >= limit {
                     return Ok(page);
                 }
             }
-            if rows.len() < wanted {
-                return Ok(page);
+            if is_last && is_numbered {
+                page.next = numbers::end(&self.store, &self.feeds_of(caller).0).await?;
+            } else if is_last {
+                page.next = horizon;
             }
         }
+        // A store that went back meanwhile has not shown all that it had.
+        if self.store.is_shared() && page.next > after && self.horizon(caller).await? < horizon {
+            return Err(gone_back());
+        }
+        Ok(page)
     }
 
-    async fn rows(
+    async fn between(
         &self,
         reference: Option<Reference>,
         after: Cursor,
+        before: Cursor,
         limit: usize,
-    ) -> Result<Vec<Value>, Error> {
+    ) -> Result<Vec<Event>, Error> {
         let prefix = reference.map_or_else(|| Table::Events.key(&[]), |it| Table::References.key(&[&it.0]));
-        let after = [&prefix[..], &after.0.to_be_bytes()].concat();
-        let rows = self.store.scan(under(prefix, Some(after)), limit).await?;
-        if reference.is_none() || rows.is_empty() {
-            return Ok(rows.into_iter().map(|(_, event)| event).collect());
+        let [start, end] = [after.0 + 1, before.0].map(|place| [&prefix[..], &place.to_be_bytes()].concat());
+        let rows =
+            Vec::from_iter(self.store.scan(start..end, limit).await?.into_iter().map(|(_, value)| value));
+        match reference {
+            None => rows.iter().map(|event| Ok(codec::decode(event)?)).collect(),
+            Some(_) => Event::at(&self.store, rows).await,
         }
-        let keys = rows.iter().map(|(_, cursor)| Ok(Table::Events.at(codec::decode(cursor)?)));
-        let keys = keys.collect::<Result<_, Error>>()?;
-        Ok(self.store.get_many(keys).await?.into_iter().map(Option::unwrap_or_default).collect())
+    }
+
+    /// The caller's events among the last `limit` of all callers, oldest first, and whether those were all that the store has.
+    pub async fn latest(&self, caller: &Caller, limit: usize) -> Result<(Vec<Event>, bool), Error> {
+        let range = Table::Events.at(0)..Table::Events.at(self.horizon(caller).await?.0);
+        let rows = self.store.scan_back(range, limit).await?;
+        let mut events: Vec<Event> =
+            rows.iter().rev().map(|(_, event)| codec::decode(event)).collect::<Result<_, _>>()?;
+        events.retain(|event| caller.reaches(event.account, event.owner));
+        Ok((events, rows.len() < limit))
     }
 
     /// A hold that names a followed account, whether or not it is open.
@@ -99,10 +194,20 @@ impl Stream {
 
     pub async fn open_holds(&self, caller: &Caller) -> Result<Vec<Event>, Error> {
         let rows = self.store.scan(under(Table::OpenHolds.key(&[]), None), usize::MAX).await?;
+        // What is missing from them is news too.
+        self.horizon(caller).await?;
         let mut open: Vec<Event> =
             rows.iter().map(|(_, event)| codec::decode(event)).collect::<Result<_, _>>()?;
         open.retain(|event| caller.reaches(event.account, event.owner));
         open.sort_by_key(|event| event.cursor);
         Ok(open)
     }
+}
+
+pub fn gone_back() -> Error {
+    Error::Unavailable("the store has lost events that it had confirmed".into())
+}
+
+pub fn too_few_answers() -> Error {
+    Error::Unavailable("too few of the profile's endpoints answer to show how far the log has come".into())
 }

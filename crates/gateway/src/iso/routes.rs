@@ -15,7 +15,7 @@ use epochal_protocol::AccountId;
 use epochal_protocol::limits::MAX_HOLD_SECONDS;
 use futures_util::future::try_join_all;
 use serde::Deserialize;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::caller::Caller;
 use crate::error::Error;
@@ -83,15 +83,14 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
     if !(1..=MAX_HOLD_SECONDS).contains(&hold_seconds) {
         return Err(Error::Invalid(format!("expires_in: it is from 1 to {MAX_HOLD_SECONDS} seconds")));
     }
-    let read = match timeout(BODY_TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES)).await {
-        Ok(Ok(bytes)) if bytes.len() <= MAX_INLINE_BYTES => Message::read(&bytes),
-        Ok(Ok(bytes)) => {
+    let read = match crate::http::read_body(body, MAX_BODY_BYTES, BODY_TIMEOUT).await? {
+        Some(bytes) if bytes.len() <= MAX_INLINE_BYTES => Message::read(&bytes),
+        Some(bytes) => {
             let reading = tokio::task::spawn_blocking(move || Message::read(&bytes));
             reading.await.map_err(|why| Error::Unavailable(why.to_string()))?
         }
-        _ => {
-            let flaw =
-                Flaw::new("Document", format_args!("it was cut short, or has over {MAX_BODY_BYTES} bytes"));
+        None => {
+            let flaw = Flaw::new("Document", format_args!("it has over {MAX_BODY_BYTES} bytes"));
             Err(Unreadable { id: None, name: None, flaw })
         }
     };

@@ -6,9 +6,9 @@ use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
 
 use crate::error::Error;
+use crate::http::read_body;
 
 /// Room for the longest details, with every character escaped.
 const MAX_BODY_BYTES: usize = 32 << 10;
@@ -22,13 +22,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Error> {
-        let Ok(Ok(bytes)) =
-            timeout(BODY_TIMEOUT, axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES)).await
-        else {
-            return Err(Error::Invalid(format!(
-                "the body was cut short, or has over {MAX_BODY_BYTES} bytes"
-            )));
-        };
+        let bytes = read_body(request.into_body(), MAX_BODY_BYTES, BODY_TIMEOUT).await?;
+        let bytes =
+            bytes.ok_or_else(|| Error::Invalid(format!("the body has over {MAX_BODY_BYTES} bytes")))?;
         let text = epochal_input::text(&bytes).or(Err(Error::Invalid("the body is not in UTF-8".into())))?;
         let object = match text.trim() {
             "" => "{}",

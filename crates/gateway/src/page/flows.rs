@@ -81,7 +81,7 @@ pub async fn flows(
     let stored = records.get(key.as_bytes()).await?;
     let mut count: Count = stored.map(|bytes| codec::decode(&bytes)).transpose()?.unwrap_or_default();
     gateway.catch_up().await?;
-    let (from, goal, began) = (count.through, gateway.last_cursor().await?, Instant::now());
+    let (from, goal, began) = (count.through, gateway.horizon(&caller).await?, Instant::now());
     let oldest = epochal_client::now().0 / 1_000_000 - KEPT_SECONDS;
     while count.through < goal && began.elapsed() < PATIENCE {
         let page = gateway.events(&caller, count.through, PAGE, Duration::ZERO).await?;

@@ -1,7 +1,6 @@
 //! The one search box. A reference or an id is found in all history, by an index. Any other text is looked for in the latest events.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -11,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::Cursor;
 use crate::gateway::Gateway;
 use crate::json::input::Options;
 use crate::ledger::TIMEOUT;
@@ -52,10 +50,7 @@ pub async fn search(
             let is_its_own = id.is_none_or(|id| events.iter().any(|event| event.id() == id));
             (if is_its_own { events } else { Vec::new() }, true)
         }
-        None => {
-            let after = gateway.last_cursor().await?.0.saturating_sub(MAX_SCANNED as u64);
-            (gateway.events(&caller, Cursor(after), MAX_SCANNED, Duration::ZERO).await?.events, after == 0)
-        }
+        None => gateway.latest_events(&caller, MAX_SCANNED).await?,
     };
     let (mut rows, mut endings) = (Vec::new(), HashMap::new());
     for event in events.iter().rev() {

@@ -5,19 +5,24 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
+use fjall::{Keyspace, PersistMode, Readable, Snapshot};
 use parking_lot::RwLock;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::{Mutex, OwnedMutexGuard, SetOnce};
 use tokio::task::spawn_blocking;
 
-use crate::store::keys::{Key, Lock, Table, Value, Writes};
+use crate::store::count_file::{self, CountFile};
+use crate::store::database::{Database, OpenError};
+use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 
 const FEW_KEYS: usize = 8;
 
 #[derive(Clone)]
 pub struct Embedded {
     /// A database has one writer at a time. Events have their own, so that no order waits for their commits.
-    halves: Arc<[(Database, Keyspace); 2]>,
+    halves: Arc<[Database; 2]>,
+    count: Arc<CountFile>,
+    /// Why a commit failed. No later one can succeed.
+    failure: Arc<SetOnce<String>>,
     /// The events as they were after their last commit. A plain read would see a commit's rows appear one by one, and so an
     /// event before its rows in the indexes. A snapshot that is taken during a commit can too, if a flush ends meanwhile.
     committed_events: Arc<RwLock<Arc<Snapshot>>>,
@@ -33,29 +38,24 @@ pub struct Transaction {
 impl Embedded {
     pub fn open(folder: &Path) -> Result<Self> {
         epochal_durable::create_private_folder(folder)?;
-        let open = |name| {
-            let database = match Database::builder(folder.join(name)).worker_threads(2).open() {
-                Err(fjall::Error::Locked) => {
-                    bail!("another gateway is using it; only PostgreSQL can be shared")
-                }
-                opened => opened?,
-            };
-            let keyspace = database.keyspace(name, KeyspaceCreateOptions::default)?;
-            // Its last writer may have been killed between a write and its sync.
-            database.persist(PersistMode::SyncAll)?;
-            Ok((database, keyspace))
-        };
-        let halves = Arc::new([open("orders")?, open("events")?]);
+        let (count, known) = CountFile::open(folder)?;
+        let halves = Arc::new([open_orders(folder, known)?, open_events(folder)?]);
         std::fs::File::open(folder)?.sync_all()?;
-        let committed_events = Arc::new(RwLock::new(Arc::new(halves[1].0.snapshot())));
-        Ok(Self { halves, committed_events, locks: Default::default() })
+        let committed_events = Arc::new(RwLock::new(Arc::new(halves[1].snapshot())));
+        let (failure, locks) = Default::default();
+        Ok(Self { halves, count: count.into(), failure, committed_events, locks })
+    }
+
+    /// Returns once a commit has failed, and says why.
+    pub async fn failure(&self) -> String {
+        self.failure.wait().await.clone()
     }
 
     /// Where a key is, and the snapshot to read it in if it is of the events.
     fn view(&self, key: &[u8]) -> (&Keyspace, Option<Arc<Snapshot>>) {
         let is_of_events = Table::is_of_events(key);
         (
-            &self.halves[usize::from(is_of_events)].1,
+            &self.halves[usize::from(is_of_events)].keyspace,
             is_of_events.then(|| self.committed_events.read().clone()),
         )
     }
@@ -72,7 +72,12 @@ impl Embedded {
         run(keys.len() <= FEW_KEYS, || keys.into_iter().map(get).collect()).await
     }
 
-    pub async fn scan(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>> {
+    pub async fn scan(
+        &self,
+        range: Range<Key>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<(Key, Value)>> {
         let (store, is_small) = (self.clone(), range.start.starts_with(&Table::References.key(&[])));
         let read =
             |row: fjall::Guard| Ok(row.into_inner().map(|(key, value)| (key.to_vec(), value.to_vec()))?);
@@ -80,12 +85,39 @@ impl Embedded {
             (keyspace, Some(snapshot)) => snapshot.range(keyspace, range),
             (keyspace, None) => keyspace.range(range),
         };
-        run(is_small, move || rows().take(limit).map(read).collect()).await
+        let scan = move || match direction {
+            Direction::Up => rows().take(limit).map(read).collect(),
+            Direction::Down => rows().rev().take(limit).map(read).collect(),
+        };
+        run(is_small, scan).await
     }
 
     pub async fn begin(&self, lock: Lock) -> Transaction {
         Transaction { held: self.locks[lock as usize].clone().lock_owned().await, store: self.clone(), lock }
     }
+}
+
+/// An order that was stored and not yet sent is nowhere else, so only a person may decide to go on without it.
+fn open_orders(folder: &Path, known: u64) -> Result<Database> {
+    match Database::open(folder, "orders", known) {
+        Err(OpenError::Damaged(why)) => bail!(
+            "{why}. It is damaged, was copied while it ran, or mixes two copies. Move the whole folder away, and start with none or with a \
+             backup; or if it has only lost its end, delete {}. The gateway then reads what it had sent from the ledger. Have the callers \
+             repeat each order of which they have no outcome",
+            count_file::NAME
+        ),
+        opened => Ok(opened?),
+    }
+}
+
+/// Events can be copied again. The damaged database is kept, since it alone knows the numbers of format 1.
+fn open_events(folder: &Path) -> Result<Database, OpenError> {
+    let opened = Database::open(folder, "events", 0);
+    let Err(OpenError::Damaged(why)) = opened else { return opened };
+    let aside = format!("events.damaged-{}", epochal_client::now().0);
+    tracing::warn!("{why}, so the events move to {aside} and are read from the ledger again");
+    std::fs::rename(folder.join("events"), folder.join(aside))?;
+    Database::open(folder, "events", 0)
 }
 
 /// A small read is done in place. It nearly always finds its rows in memory, and then takes less than waking another thread does.
@@ -102,16 +134,16 @@ impl Transaction {
         let mode = if lock.is_durable() { PersistMode::SyncData } else { PersistMode::Buffer };
         let write = move || {
             // The write goes on if its caller gives up, so the lock must stay with it.
-            let (_held, (database, keyspace)) = (held, &store.halves[usize::from(lock == Lock::Events)]);
-            let mut batch = database.batch().durability(Some(mode));
-            for (key, value) in writes {
-                assert_eq!(Table::is_of_events(&key), lock == Lock::Events);
-                match value {
-                    Some(value) => batch.insert(keyspace, key, value),
-                    None => batch.remove(keyspace, key),
+            let (_held, database) = (held, &store.halves[usize::from(lock == Lock::Events)]);
+            assert!(writes.keys().all(|key| Table::is_of_events(key) == (lock == Lock::Events)));
+            let commit = || {
+                let commits = database.commit(writes, mode)?;
+                if lock.is_durable() && lock != Lock::Events {
+                    store.count.write(commits)?;
                 }
-            }
-            batch.commit()?;
+                anyhow::Ok(())
+            };
+            commit().inspect_err(|error| _ = store.failure.set(format!("{error:#}")))?;
             if lock == Lock::Events {
                 *store.committed_events.write() = Arc::new(database.snapshot());
             }
@@ -129,7 +161,7 @@ async fn whoever_sees_an_event_sees_the_rest_of_its_commit() {
     let keys = (0..100_000).map(|nth| Table::Events.at(nth)).chain([last.clone()]);
     let commit = store.begin(Lock::Events).await.commit(keys.map(|key| (key, Some(Vec::new()))).collect());
     let committing = tokio::spawn(commit);
-    while store.scan(first.clone()..Table::Events.at(1), 1).await.unwrap().is_empty() {}
+    while store.scan(first.clone()..Table::Events.at(1), Direction::Up, 1).await.unwrap().is_empty() {}
     assert_eq!(store.get_many(vec![last]).await.unwrap(), [Some(Vec::new())]);
     committing.await.unwrap().unwrap();
 }

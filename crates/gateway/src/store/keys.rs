@@ -26,12 +26,16 @@ pub enum Table {
     Pending = b'p',
     /// A trace, to a request with it that the log has and the store did not sign.
     Strays = b't',
-    /// The cursor of the last event.
-    LastCursor = b'c',
+    /// How many events a store of format 1 numbered, and how many of those have moved to their places.
+    LastNumber = b'c',
+    /// A client, to the position after its last numbered event.
+    NumberedFeeds = b'f',
+    /// An event's number, to its cursor. Until it has moved, the event itself is here.
+    Numbers = b'e',
     /// A client, to the position from which its feed has yet to be copied.
-    Feeds = b'f',
+    Feeds = b'F',
     /// A cursor, to its event.
-    Events = b'e',
+    Events = b'E',
     /// A reference and a cursor, to that cursor.
     References = b'r',
     /// A hold's number, to its terms.
@@ -40,6 +44,15 @@ pub enum Table {
     OpenHolds = b'o',
     /// The name of a space and a key in it, to an interface's own record.
     Records = b'u',
+    /// The first and the last commit of a database in a folder.
+    Links = b'L',
+}
+
+/// From which end of a range its rows are read.
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Up,
+    Down,
 }
 
 /// What a transaction excludes. Of all the gateways on a store, one at a time holds each.
@@ -63,8 +76,16 @@ impl Lock {
 impl Table {
     /// Whether a key is among those that [`Lock::Events`] guards. No transaction writes both those and others.
     pub fn is_of_events(key: &[u8]) -> bool {
-        let tables =
-            [Self::LastCursor, Self::Feeds, Self::Events, Self::References, Self::Holds, Self::OpenHolds];
+        let tables = [
+            Self::LastNumber,
+            Self::NumberedFeeds,
+            Self::Numbers,
+            Self::Feeds,
+            Self::Events,
+            Self::References,
+            Self::Holds,
+            Self::OpenHolds,
+        ];
         tables.iter().any(|&table| key[0] == table as u8)
     }
 

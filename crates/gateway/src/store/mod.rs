@@ -1,7 +1,11 @@
 //! Ordered keys and values, in a folder or in PostgreSQL. The two differ only in how they read, write and lock.
 
+mod count_file;
+mod database;
 mod embedded;
 pub mod keys;
 mod postgres;
+mod postgres_login;
+pub mod probe;
 pub mod records;
 pub mod transactions;

@@ -1,34 +1,47 @@
 //! The store in one table of PostgreSQL, which any number of gateways share. Its locks are advisory ones.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
-use deadpool_postgres::{Manager, Object, Pool};
+use anyhow::{Context, Result, bail, ensure};
+use deadpool::managed::{self, PoolError};
 use futures_util::future::try_join;
-use tokio_postgres::config::TargetSessionAttrs;
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::SimpleQueryMessage;
 
-use crate::store::keys::{Key, Lock, Value, Writes};
+use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
+use crate::store::postgres_login::Hosts;
+use crate::timer::within;
 
+type Pool = managed::Pool<Hosts>;
+type Object = managed::Object<Hosts>;
+
+/// For one step. It is longer than a frozen gateway can hold a lock.
+pub const TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECTIONS: usize = 12;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const LOGIN_RETRY: Duration = Duration::from_secs(1);
 /// The first half of each advisory lock's key.
 const LOCK_CLASS: i32 = i32::from_be_bytes(*b"Epoc");
-/// The server ends the session of a gateway that is frozen or cut off, which frees its locks and undoes its writes. And a plan that
-/// was made while the table was empty must not read all of it later.
-const OPTIONS: &str = "-c idle_in_transaction_session_timeout=5s -c tcp_user_timeout=5s -c tcp_keepalives_idle=5 \
-                       -c tcp_keepalives_interval=1 -c enable_seqscan=off -c jit=off";
 
-const CREATE: &str =
-    "CREATE TABLE IF NOT EXISTS epochal_gateway (key bytea PRIMARY KEY, value bytea NOT NULL)";
-const STARTED: &str = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint";
+/// At a stricter level, reads would see the table as it was before the lock was granted. The server ends the session of a gateway that
+/// is frozen, which frees its lock and undoes its writes. A session that waits for a lock does not notice that its gateway has given up, so
+/// it gives up too.
+const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'; \
+                     SET LOCAL lock_timeout = '12s'";
+const CREATE: &str = "CREATE TABLE epochal_gateway (key bytea PRIMARY KEY, value bytea NOT NULL)";
+/// Each store in the database: its schema, its label, whether it is the one that this login sees, and whether the login owns it.
+const TABLES: &str = "SELECT relnamespace::regnamespace::text, obj_description(oid, 'pg_class'), \
+                      pg_table_is_visible(oid), pg_has_role(relowner, 'USAGE') \
+                      FROM pg_class WHERE relname = 'epochal_gateway' AND relkind IN ('r', 'p')";
+const IS_PRIMARY: &str = "SELECT current_setting('transaction_read_only') = 'off'";
 const GET: &str = "SELECT (SELECT value FROM epochal_gateway WHERE key = wanted) \
                    FROM unnest($1::bytea[]) WITH ORDINALITY AS keys (wanted, nth) ORDER BY nth";
 const SCAN: &str =
     "SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3";
+const SCAN_BACK: &str =
+    "SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key DESC LIMIT $3";
 const WRITE: &str = "WITH deleted AS (DELETE FROM epochal_gateway WHERE key = ANY($1)) \
                      INSERT INTO epochal_gateway SELECT * FROM unnest($2::bytea[], $3::bytea[]) \
                      ON CONFLICT (key) DO UPDATE SET value = excluded.value";
@@ -36,63 +49,110 @@ const WRITE: &str = "WITH deleted AS (DELETE FROM epochal_gateway WHERE key = AN
 #[derive(Clone)]
 pub struct Postgres {
     pool: Pool,
-    started: Arc<AtomicU64>,
+    /// Whose store it is. The table bears this as its comment, which every login can read.
+    label: Arc<str>,
+    incarnation: Arc<AtomicU64>,
 }
 
 /// A connection that is closed unless it is released, since after a failure it may be stuck, or within a transaction.
 pub struct Connection(Option<Object>);
 
 impl Postgres {
-    pub async fn open(url: &str) -> Result<Self> {
-        let mut config: tokio_postgres::Config = url.parse()?;
-        config.options(format!("{OPTIONS} {}", config.get_options().unwrap_or_default()));
-        config.target_session_attrs(TargetSessionAttrs::ReadWrite).connect_timeout(CONNECT_TIMEOUT);
-        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
-            config.password(password);
+    /// Waits until one of the URL's hosts takes a login. It fails if one refuses it.
+    pub async fn reach(url: &str, label: String) -> Result<Self> {
+        let pool = Pool::builder(Hosts::new(url)?).max_size(CONNECTIONS).build()?;
+        loop {
+            match pool.get().await {
+                Ok(_) => return Ok(Self { pool, label: label.into(), incarnation: Arc::new(1.into()) }),
+                Err(PoolError::Backend(error)) if error.may_pass() => {
+                    tracing::warn!("waiting for PostgreSQL: {:#}", anyhow::Error::new(error));
+                }
+                Err(error) => return Err(error.into()),
+            }
+            tokio::time::sleep(LOGIN_RETRY).await;
         }
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        let tls = rustls::ClientConfig::builder_with_provider(Arc::new(
-            rustls::crypto::aws_lc_rs::default_provider(),
-        ))
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-        let manager = Manager::new(config, MakeRustlsConnect::new(tls));
-        let store =
-            Self { pool: Pool::builder(manager).max_size(CONNECTIONS).build()?, started: Arc::default() };
+    }
 
-        let transaction = store.begin(Lock::Records).await?;
-        transaction.batch_execute(CREATE).await?;
-        transaction.commit(Writes::new()).await?;
-        Ok(store)
+    /// Makes the table, unless this login sees one. It fails if another schema has, or may have, this client's store: each site would
+    /// then have keys of its own.
+    pub async fn make_table(&self) -> Result<()> {
+        let transaction = self.begin(Lock::Records).await?;
+        let (own, others): (Vec<_>, Vec<_>) =
+            transaction.query(TABLES, &[]).await?.into_iter().partition(|table| table.get(2));
+        for other in others {
+            let (schema, label): (&str, Option<&str>) = (other.get(0), other.get(1));
+            let whose = match label {
+                Some(label) if label == &*self.label => format!("the store of {label}"),
+                None if own.is_empty() => "a store that this release has yet to open".into(),
+                _ => continue,
+            };
+            bail!(
+                "the schema {schema} has {whose}, and this login does not see it. The gateways of one client must share one table, so \
+                 grant the login its rows, and put that schema first in its `search_path`"
+            );
+        }
+        if own.is_empty() {
+            transaction.batch_execute(&format!("{CREATE}; {}", self.labelling())).await?;
+        }
+        transaction.commit(Writes::new()).await
+    }
+
+    /// Labels a table of format 1, once its rows have shown whose it is. Only its owner can.
+    pub async fn label_table(&self) -> Result<()> {
+        let transaction = self.begin(Lock::Records).await?;
+        let tables = transaction.query(TABLES, &[]).await?;
+        if tables.iter().any(|it| it.get::<_, Option<&str>>(1).is_none() && it.get(2) && it.get(3)) {
+            transaction.batch_execute(&self.labelling()).await?;
+        }
+        transaction.commit(Writes::new()).await
+    }
+
+    fn labelling(&self) -> String {
+        format!("COMMENT ON TABLE epochal_gateway IS '{}'", self.label)
+    }
+
+    /// What the last transaction under [`Lock::Signing`] found. A restart, a failover or the loading of a dump changes it.
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation.load(Ordering::Relaxed)
     }
 
     async fn connect(&self) -> Result<Connection> {
-        let connection = Connection(Some(self.pool.get().await?));
-        if Object::metrics(&connection).recycle_count == 0 {
-            let started: i64 = connection.query_one(STARTED, &[]).await?.try_get(0)?;
-            self.started.store(started.unsigned_abs(), Ordering::Relaxed);
-        }
-        Ok(connection)
-    }
-
-    /// When the server of the newest connection started. A failover or a restore changes that.
-    pub fn started(&self) -> u64 {
-        self.started.load(Ordering::Relaxed)
+        Ok(Connection(Some(self.pool.get().await?)))
     }
 
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
-        let connection = self.connect().await?;
-        connection.get_many(keys).await.inspect(|_| connection.release())
+        self.read(|connection| async move { connection.get_many(keys).await }).await
     }
 
-    pub async fn scan(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>> {
-        let (connection, limit) = (self.connect().await?, i64::try_from(limit).unwrap_or(i64::MAX));
-        let scan = connection.prepare_cached(SCAN).await?;
-        let rows = connection.query(&scan, &[&range.start, &range.end, &limit]).await?;
-        connection.release();
-        rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
+    pub async fn scan(
+        &self,
+        range: Range<Key>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<(Key, Value)>> {
+        self.read(move |connection| async move { connection.scan(range, direction, limit).await }).await
+    }
+
+    /// Reads in a task of its own. A caller that stops polling would otherwise keep a connection, or its turn for one, from all others.
+    async fn read<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
+        &self,
+        read: impl FnOnce(Arc<Connection>) -> F + Send + 'static,
+    ) -> Result<T> {
+        let store = self.clone();
+        let work = async move {
+            let connection = Arc::new(store.connect().await?);
+            // Both go in one round trip.
+            let (found, ()) = try_join(read(connection.clone()), connection.demand_primary()).await?;
+            Arc::into_inner(connection).expect("the read has ended").release();
+            Ok(found)
+        };
+        let pool = self.pool.clone();
+        let attempt = async move {
+            let result = within(TIMEOUT, work).await.context("it does not answer").flatten();
+            // The idle connections are to the same server, and each would take as long to fail.
+            result.inspect_err(|_| _ = pool.retain(|_, _| false))
+        };
+        tokio::spawn(attempt).await?
     }
 
     pub async fn begin(&self, lock: Lock) -> Result<Connection> {
@@ -103,13 +163,28 @@ impl Postgres {
             }
             false => "SET LOCAL synchronous_commit = off",
         };
-        // At a stricter level, reads would see the table as it was before the lock was granted.
-        let begin = format!(
-            "BEGIN ISOLATION LEVEL READ COMMITTED; {durability}; SELECT pg_advisory_xact_lock({LOCK_CLASS}, {})",
-            lock as i32
-        );
+        let begin =
+            format!("{BEGIN}; {durability}; SELECT pg_advisory_xact_lock({LOCK_CLASS}, {})", lock as i32);
         let connection = self.connect().await?;
-        connection.batch_execute(&begin).await?;
+        if lock != Lock::Signing {
+            connection.batch_execute(&begin).await?;
+            return Ok(connection);
+        }
+        // No gateway writes the identity twice, so a new version of its row comes from a dump.
+        let identity = format!(
+            "SELECT (tableoid, xmin) FROM epochal_gateway WHERE key = '{}'",
+            Table::Identity as u8 as char
+        );
+        let begin = format!("{begin}; SELECT extract(epoch FROM pg_postmaster_start_time()), ({identity})");
+        let mut hasher = DefaultHasher::new();
+        for message in connection.simple_query(&begin).await? {
+            if let SimpleQueryMessage::Row(row) = message
+                && row.len() == 2
+            {
+                (row.get(0), row.get(1)).hash(&mut hasher);
+            }
+        }
+        self.incarnation.store(hasher.finish() | 1, Ordering::Relaxed);
         Ok(connection)
     }
 }
@@ -118,6 +193,24 @@ impl Connection {
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
         let rows = self.query(&self.prepare_cached(GET).await?, &[&keys]).await?;
         rows.iter().map(|row| Ok(row.try_get(0)?)).collect()
+    }
+
+    async fn scan(&self, range: Range<Key>, direction: Direction, limit: usize) -> Result<Vec<(Key, Value)>> {
+        let scan = match direction {
+            Direction::Up => SCAN,
+            Direction::Down => SCAN_BACK,
+        };
+        let (scan, limit) = (self.prepare_cached(scan).await?, i64::try_from(limit).unwrap_or(i64::MAX));
+        let rows = self.query(&scan, &[&range.start, &range.end, &limit]).await?;
+        rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
+    }
+
+    /// A server that was demoted since the login still answers reads, with rows that grow stale.
+    async fn demand_primary(&self) -> Result<()> {
+        let is_primary: bool =
+            self.query_one(&self.prepare_cached(IS_PRIMARY).await?, &[]).await?.try_get(0)?;
+        ensure!(is_primary, "the server takes no writes, so it may be behind another");
+        Ok(())
     }
 
     pub async fn commit(self, writes: Writes) -> Result<()> {

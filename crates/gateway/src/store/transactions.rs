@@ -1,7 +1,6 @@
 //! What the rest of the gateway sees of either store.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use epochal_protocol::{ClientId, NetworkId, codec};
@@ -9,12 +8,11 @@ use epochal_protocol::{ClientId, NetworkId, codec};
 use crate::config::Place;
 use crate::error::Error;
 use crate::store::embedded::{self, Embedded};
-use crate::store::keys::{Key, Lock, Table, Value, Writes};
-use crate::store::postgres::{self, Postgres};
+use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
+use crate::store::postgres::{self, Postgres, TIMEOUT};
+use crate::timer::within;
 
 const FORMAT: u32 = 1;
-/// Longer than a frozen gateway can hold a lock.
-const TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub enum Store {
@@ -37,9 +35,13 @@ impl Store {
                 Embedded::open(folder)
                     .with_context(|| format!("cannot open the store {}", folder.display()))?,
             ),
-            Place::Postgres(url) => Self::Postgres(
-                in_time(Postgres::open(url)).await.context("cannot open the store in PostgreSQL")?,
-            ),
+            Place::Postgres(url) => {
+                let open = async {
+                    let store = Postgres::reach(url, format!("client {client} of network {network}")).await?;
+                    in_time(store.make_table()).await.map(|()| store)
+                };
+                Self::Postgres(open.await.context("cannot open the store in PostgreSQL")?)
+            }
         };
         let (key, own) = (Table::Identity.key(&[]), codec::encode(&(FORMAT, network, client)));
         let transaction = store.begin(Lock::Records).await?;
@@ -55,14 +57,30 @@ impl Store {
              of network {network:.16}; give each its own store"
         );
         transaction.commit([(key, Some(own))].into()).await?;
+        if let Self::Postgres(store) = &store {
+            in_time(store.label_table()).await?;
+        }
         Ok(store)
+    }
+
+    /// Whether others can write to it, or take it back, while this process runs.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Self::Postgres(_))
+    }
+
+    /// Returns once it can take no more writes until it is opened again, and says why.
+    pub async fn failure(&self) -> String {
+        match self {
+            Self::Embedded(store) => store.failure().await,
+            Self::Postgres(_) => std::future::pending().await,
+        }
     }
 
     /// A number above 0 that changes whenever the store may have gone back while this process ran. A transaction brings it up to date.
     pub fn incarnation(&self) -> u64 {
         match self {
             Self::Embedded(_) => 1,
-            Self::Postgres(store) => store.started(),
+            Self::Postgres(store) => store.incarnation(),
         }
     }
 
@@ -79,10 +97,24 @@ impl Store {
 
     /// The first rows of the range, in order.
     pub async fn scan(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
+        self.scan_from(Direction::Up, range, limit).await
+    }
+
+    /// The last rows of the range, the last first.
+    pub async fn scan_back(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
+        self.scan_from(Direction::Down, range, limit).await
+    }
+
+    async fn scan_from(
+        &self,
+        end: Direction,
+        range: Range<Key>,
+        limit: usize,
+    ) -> Result<Vec<(Key, Value)>, Error> {
         match self {
             _ if range.is_empty() => Ok(Vec::new()),
-            Self::Embedded(store) => attempt(store.scan(range, limit)).await,
-            Self::Postgres(store) => attempt(store.scan(range, limit)).await,
+            Self::Embedded(store) => attempt(store.scan(range, end, limit)).await,
+            Self::Postgres(store) => attempt(store.scan(range, end, limit)).await,
         }
     }
 
@@ -114,7 +146,7 @@ impl Transaction {
 }
 
 async fn in_time<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    tokio::time::timeout(TIMEOUT, work).await.context("it does not answer")?
+    within(TIMEOUT, work).await.context("it does not answer")?
 }
 
 /// The work is boxed, or the future of every payment would have room for that of a new connection.

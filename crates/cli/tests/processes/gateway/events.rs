@@ -74,9 +74,8 @@ fn receive(banks: &Banks, listener: &TcpListener, status: u16) -> (String, Strin
     )
 }
 
-#[test]
-fn a_webhook_is_signed_repeated_until_it_is_taken_and_taken_over_by_the_other_gateway() {
-    let (banks, postgres) = (Banks::start(), Postgres::new());
+/// A receiver of account 5's events, and the settings of a gateway that posts to it.
+fn receiver(banks: &Banks, postgres: &Postgres) -> (TcpListener, String) {
     let listener = TcpListener::bind((own_address(), 0)).unwrap();
     listener.set_nonblocking(true).unwrap();
     shell::succeeds(shell::shell(
@@ -87,6 +86,13 @@ fn a_webhook_is_signed_repeated_until_it_is_taken_and_taken_over_by_the_other_ga
         format!("webhook = {{ url = 'http://{}', secret_file = 'secret' }}", listener.local_addr().unwrap());
     let settings =
         format!("{}\n{}", postgres.setting(), banks.caller("cards", &format!("accounts = [5]\n{webhook}")));
+    (listener, settings)
+}
+
+#[test]
+fn a_webhook_is_signed_repeated_until_it_is_taken_and_taken_over_by_the_other_gateway() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let (listener, settings) = receiver(&banks, &postgres);
     let mut first = banks.gateway_with(0, &settings);
     first.api().post(200, "/v1/payments", "another's", &payment("2", "3", "9.00"));
     for amount in ["1.00", "2.00"] {
@@ -101,4 +107,16 @@ fn a_webhook_is_signed_repeated_until_it_is_taken_and_taken_over_by_the_other_ga
     first.kill();
     let mut later = std::iter::repeat_with(|| receive(&banks, &listener, 204)).take(2);
     assert_eq!(later.find(|delivery| *delivery != failed).unwrap().1, "2.00");
+}
+
+#[test]
+fn a_site_that_cannot_reach_the_receiver_leaves_the_webhook_to_the_other() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let [failing, sound] = [(); 2].map(|()| receiver(&banks, &postgres));
+    let first = banks.gateway_with(0, &failing.1);
+    first.api().post(200, "/v1/payments", "invoice", &payment("2", "5", "1.00"));
+    let failed = receive(&banks, &failing.0, 502);
+    drop(failing);
+    let _second = banks.gateway_with(0, &sound.1);
+    assert_eq!(receive(&banks, &sound.0, 200), failed);
 }

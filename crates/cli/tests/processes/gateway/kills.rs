@@ -9,9 +9,9 @@ use std::{fs, thread};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use super::harness::{Api, Banks, column, payment, text};
+use super::harness::{Api, Banks, column, payment};
 use super::postgres::Postgres;
-use crate::command::{eventually, succeeds, until};
+use crate::command::{self, eventually, succeeds, until};
 
 /// Each list of keys is sent by two threads at once, which begin at different gateways.
 const LISTS: u64 = 6;
@@ -91,12 +91,11 @@ impl Load {
                 column(events.iter().filter(|event| event["account"] == statement["account"]), "id"),
                 logged
             );
-            assert!(
-                events
-                    .iter()
-                    .zip(1..)
-                    .all(|(event, cursor): (_, u64)| text(&event["cursor"]) == cursor.to_string())
-            );
+            let cursors = column(&events, "cursor").into_iter().map(|cursor| cursor.parse::<u64>().unwrap());
+            assert!(cursors.is_sorted_by(|earlier, later| earlier < later));
+            let postings =
+                |account| command::json(banks.path(), &format!("balance {account}"))["postings"].as_u64();
+            assert_eq!(Some(events.len() as u64), (0..10).map(postings).sum());
         }
     }
 }

@@ -1,7 +1,10 @@
 //! `epochal gateway`, called over HTTP as a bank's systems would.
 
 mod callers;
+mod cursors;
 mod events;
+mod folder_store;
+mod freshness;
 mod guide;
 pub mod harness;
 mod iso20022;
@@ -9,3 +12,5 @@ mod kills;
 mod orders;
 mod postgres;
 mod restores;
+mod shared_store;
+mod stale_node;

@@ -95,6 +95,26 @@ impl Postgres {
         psql
     }
 
+    /// Demands that it succeeds, and returns what it prints.
+    pub fn sql(&self, query: &str) -> String {
+        crate::shell::succeeds(self.psql(query)).trim().into()
+    }
+
+    /// Starts a PgBouncer that drops the options of a login. Returns it, and the setting of a store behind it.
+    pub fn pooler(&self) -> (Child, String) {
+        let (host, port) = (self.host, 16_432);
+        let settings = format!(
+            "[databases]\npostgres = host={host} port={PORT} user=bank\n[pgbouncer]\nlisten_addr = {host}\nlisten_port = {port}\n\
+             unix_socket_dir =\nauth_type = any\ndefault_pool_size = 40\nignore_startup_parameters = options\n"
+        );
+        fs::write(self.folder.path().join("pooler.ini"), settings).unwrap();
+        let mut pooler = self.program("/usr/bin/env");
+        pooler.env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap()));
+        let pooler = Child(pooler.args(["pgbouncer", "--quiet", "pooler.ini"]).spawn().unwrap());
+        until("PgBouncer listens", || std::net::TcpStream::connect((host, port)).is_ok());
+        (pooler, self.setting().replace(PORT, &port.to_string()))
+    }
+
     /// Takes the lock under which gateways sign, until the result is dropped.
     pub fn lock_signing(&self) -> Child {
         let mut psql = self.psql(&format!("SELECT pg_advisory_lock({}, 0)", i32::from_be_bytes(*b"Epoc")));

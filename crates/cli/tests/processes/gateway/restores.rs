@@ -221,6 +221,9 @@ fn a_store_that_is_built_again_gives_the_events_of_two_clients_the_same_cursors(
     gateway.kill();
     fs::remove_dir_all(banks.path().join("store")).unwrap();
     gateway.start();
-    assert_eq!(api.get(200, "/v1/events?after=3")["events"], json!(events[3..]));
+    assert_eq!(
+        api.get(200, &format!("/v1/events?after={}", events[2]["cursor"].as_str().unwrap()))["events"],
+        json!(events[3..])
+    );
     assert_eq!(api.events(), events);
 }

@@ -1,0 +1,103 @@
+//! A caller's cursor, through changes of the callers, restores and an upgrade.
+
+use std::fs;
+
+use serde_json::Value;
+
+use super::harness::{Api, Banks, column, text};
+use super::postgres::Postgres;
+use crate::command::succeeds;
+
+/// Every event after a cursor, read two at a time, and the cursor to store.
+pub fn read_on(api: &Api, after: &str) -> (Vec<Value>, String) {
+    let (mut all, mut after) = (Vec::new(), after.to_owned());
+    loop {
+        let page = api.get(200, &format!("/v1/events?after={after}&limit=2"));
+        after = text(&page["next"]).into();
+        match page["events"].as_array().unwrap() {
+            events if events.is_empty() => return (all, after),
+            events => all.extend_from_slice(events),
+        }
+    }
+}
+
+fn transfer(banks: &Banks, to: u64, amounts: &[&str]) {
+    for amount in amounts {
+        succeeds(banks.path(), &format!("transfer --from 2 --to {to} --amount {amount}"));
+    }
+}
+
+#[test]
+fn a_cursor_means_the_same_in_a_new_store_whether_another_caller_has_come_or_gone() {
+    let banks = Banks::start();
+    let alone = format!("store = 'store'\n{}", banks.caller("payroll", "accounts = [5]"));
+    let with_cards = format!("{alone}{}", banks.caller("cards", "accounts = [10]"));
+    let mut cursor = String::from("0");
+    for (settings, amounts) in
+        [(&with_cards, ["1.00", "2.00"]), (&alone, ["3.00", "4.00"]), (&with_cards, ["5.00", "6.00"])]
+    {
+        transfer(&banks, 5, &amounts);
+        transfer(&banks, 10, &["9.00"; 3]);
+        let gateway = banks.gateway_with(0, settings);
+        let events;
+        (events, cursor) = read_on(&gateway.as_caller("payroll"), &cursor);
+        assert_eq!(column(&events, "amount"), amounts);
+        drop(gateway);
+        fs::remove_dir_all(banks.path().join("store")).unwrap();
+    }
+}
+
+#[test]
+fn a_caller_whose_account_is_opened_later_gets_all_its_events() {
+    let banks = Banks::start();
+    let settings = format!("store = 'store'\n{}", banks.caller("cards", "accounts = [5, 11]"));
+    let gateway = banks.gateway_with(0, &settings);
+    transfer(&banks, 5, &["1.00"]);
+    let (first, cursor) = read_on(&gateway.as_caller("cards"), "0");
+    succeeds(banks.path(), "account open EUR --as 1 --key client-1.key");
+    transfer(&banks, 11, &["2.00"]);
+    transfer(&banks, 5, &["3.00"]);
+    let (rest, _) = read_on(&gateway.as_caller("cards"), &cursor);
+    assert_eq!(column(first.iter().chain(&rest), "amount"), ["1.00", "2.00", "3.00"]);
+}
+
+/// Lays the events out as format 1 did in a store that came to follow client 1 last. An event begins with its cursor, account and owner.
+const TO_FORMAT_1: &str = r"
+    CREATE FUNCTION borsh(n bigint) RETURNS bytea RETURN set_byte(int8send(0), 0, n::int);
+    CREATE TABLE old AS SELECT row_number() OVER (ORDER BY get_byte(value, 16), key) AS n, substr(key, 2) AS place, value AS event
+        FROM epochal_gateway WHERE key LIKE 'E%';
+    DELETE FROM epochal_gateway WHERE key LIKE 'E%';
+    INSERT INTO epochal_gateway SELECT 'e' || int8send(n), borsh(n) || substr(event, 9) FROM old;
+    INSERT INTO epochal_gateway SELECT 'c', borsh(max(n)) FROM old;
+    UPDATE epochal_gateway SET key = substr(key, 1, 17) || int8send(n), value = borsh(n) FROM old
+        WHERE key LIKE 'r%' AND substr(key, 18) = place;
+    UPDATE epochal_gateway SET value = borsh(n) || substr(event, 9) FROM old WHERE key LIKE 'o%' AND value = event;
+    UPDATE epochal_gateway SET key = 'f' || substr(key, 2) WHERE key LIKE 'F%'";
+
+#[test]
+fn each_number_that_format_1_gave_leads_to_the_events_after_it_and_any_other_is_refused() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let settings = format!("{}\n{}", postgres.setting(), banks.caller("both", "accounts = [0, 1, 2, 10]"));
+    let mut gateway = banks.gateway_with(0, &settings);
+    let api = gateway.as_caller("both");
+    transfer(&banks, 10, &["1.00", "2.00"]);
+    succeeds(banks.path(), "hold --from 2 --to 10 --amount 3.00");
+    let (before, holds) = (api.events(), api.get(200, "/v1/holds"));
+    gateway.stop();
+    postgres.sql(TO_FORMAT_1);
+    transfer(&banks, 10, &["4.00"]);
+    gateway.start();
+
+    let mut all = api.events();
+    assert_eq!((&all[..all.len() - 2], api.get(200, "/v1/holds")), (&before[..], holds));
+    let search = format!("/v1/search?reference={}", text(&before.last().unwrap()["reference"]));
+    assert_eq!(api.get(200, &search)["events"].as_array().unwrap()[..], before[before.len() - 2..]);
+
+    all[..before.len()].sort_by_key(|event| text(&event["account"]).ends_with("-10"));
+    for number in 1..=before.len() {
+        let (rest, _) = read_on(&api, &number.to_string());
+        assert!(["id", "account"].iter().all(|field| column(&rest, field) == column(&all[number..], field)));
+    }
+    let refusal = api.get(400, &format!("/v1/events?after={}", before.len() + 1));
+    assert!(text(&refusal["message"]).contains("earlier release"));
+}

@@ -1,0 +1,101 @@
+//! The events that a store of format 1 numbered. Callers have those numbers in their databases, as cursors.
+//!
+//! That store numbered events as it copied them, which need not be the order of the log. So the migration moves each event to its place,
+//! and leaves that place under its number. Whoever reads after a number gets the rest of the numbered events as that store would have
+//! given them, and then goes on by places.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{ClientId, Position, codec};
+
+use crate::error::Error;
+use crate::events::cursor::Cursor;
+use crate::events::event::Event;
+use crate::store::keys::{Lock, Table, Value, Writes, count, under};
+use crate::store::transactions::Store;
+
+/// How many events one commit moves.
+const BATCH: u64 = 1024;
+
+/// Format 1 has only `last` in this row. A gateway of that format that still runs cannot decode the longer one, and so stores no more.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Numbers {
+    last: u64,
+    moved: u64,
+}
+
+impl Numbers {
+    fn read(row: Option<Value>) -> Result<Self, Error> {
+        Ok(match row {
+            None => Self::default(),
+            Some(row) if row.len() == size_of::<u64>() => Self { last: codec::decode(&row)?, moved: 0 },
+            Some(row) => codec::decode(&row)?,
+        })
+    }
+}
+
+/// Whether a store with this row in [`Table::LastNumber`] has events to move.
+pub fn is_due(row: Option<Value>) -> Result<bool, Error> {
+    Numbers::read(row).map(|numbers| numbers.moved < numbers.last)
+}
+
+/// Moves every numbered event. Any gateway on the store can go on from where another stopped.
+pub async fn migrate(store: &Store) -> Result<(), Error> {
+    tracing::info!("moving the events of an earlier release to their places in the log");
+    loop {
+        let (transaction, key) = (store.begin(Lock::Events).await?, Table::LastNumber.key(&[]));
+        let mut numbers = Numbers::read(transaction.get_many(vec![key.clone()]).await?.pop().flatten())?;
+        let mut writes = Writes::new();
+        if numbers.moved == numbers.last {
+            return transaction.commit(writes).await;
+        }
+        let due = numbers.moved + 1..=numbers.last.min(numbers.moved + BATCH);
+        numbers.moved = *due.end();
+        for row in transaction.get_many(due.map(|number| Table::Numbers.at(number)).collect()).await? {
+            let numbered: Event = codec::decode(&row.unwrap_or_default())?;
+            let cursor = Cursor::of(numbered.position, &numbered.movement, numbered.account);
+            writes.insert(Table::Numbers.at(numbered.cursor.0), Some(codec::encode(&cursor)));
+            writes.extend(numbered.reference_key().map(|key| (key, None)));
+            Event { cursor, ..numbered }.write(&mut writes);
+        }
+        // No reader looks beyond the feeds' positions, so those come last.
+        if numbers.moved == numbers.last {
+            for (key, from) in store.scan(under(Table::NumberedFeeds.key(&[]), None), usize::MAX).await? {
+                writes.insert(Table::Feeds.key(&[&key[1..]]), Some(from));
+            }
+        }
+        writes.insert(key, Some(codec::encode(&numbers)));
+        transaction.commit(writes).await?;
+    }
+}
+
+/// Up to `limit` of the numbered events after this one, with their numbers as cursors. It fails if the store never gave that number.
+pub async fn events_after(store: &Store, after: Cursor, limit: usize) -> Result<Vec<Event>, Error> {
+    let Numbers { last, moved } = Numbers::read(store.get(Table::LastNumber.key(&[])).await?)?;
+    if moved < last {
+        return Err(Error::Unavailable(format!("the store has migrated {moved} of its {last} events")));
+    }
+    if after.0 > last {
+        return Err(Error::Invalid(format!(
+            "this gateway's store never gave the cursor {}, or has gone back to before it did. One so short is of an earlier release, and \
+             only the store that gave it knows its place. Read from 0, and skip each event whose `id` and `account` you have",
+            after.0
+        )));
+    }
+    let numbers = (after.0 + 1..=last).take(limit);
+    let places = store.get_many(numbers.clone().map(|number| Table::Numbers.at(number)).collect()).await?;
+    let places = places.into_iter().map(Option::unwrap_or_default).collect();
+    let events = Event::at(store, places).await?;
+    Ok(numbers.zip(events).map(|(number, event)| Event { cursor: Cursor(number), ..event }).collect())
+}
+
+/// The place after the last numbered event of these clients' accounts.
+pub async fn end(store: &Store, owners: &BTreeSet<ClientId>) -> Result<Cursor, Error> {
+    let keys = owners.iter().map(|owner| Table::NumberedFeeds.at(owner.0.into()));
+    let mut end = 0;
+    for from in store.get_many(keys.collect()).await? {
+        end = end.max(count(from)?);
+    }
+    Ok(Cursor::before(Position(end)))
+}
