@@ -43,10 +43,14 @@ fn a_site_whose_first_node_is_behind_gives_no_balance_older_than_the_other_sites
     let (banks, postgres) = (Banks::start(), Postgres::new());
     let first = banks.gateway_with(0, &postgres.setting());
     let (second, nodes) = gateway_behind::<4>(&banks, &postgres.setting());
-    second.api().get(200, "/v1/accounts/2");
+    let [payer, reader] = [first.api(), second.api()];
+    payer.post(200, "/v1/payments", "before", &payment("2", "3", "1.00"));
+    // After this, it would next ask all its nodes in a second.
+    reader.events();
+    reader.get(200, "/v1/accounts/2");
     nodes[0].fall_behind();
-    first.api().post(200, "/v1/payments", "invoice", &payment("2", "3", "1.00"));
-    assert_eq!(second.api().get(200, "/v1/accounts/2")["balance"], "9999.00");
+    payer.post(200, "/v1/payments", "invoice", &payment("2", "3", "1.00"));
+    assert_eq!(reader.get(200, "/v1/accounts/2")["balance"], "9998.00");
 }
 
 #[test]

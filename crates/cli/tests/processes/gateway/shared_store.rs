@@ -116,7 +116,15 @@ fn many_webhooks_leave_connections_for_orders() {
     let callers = String::from_iter((0..256).map(|nth| banks.caller(&format!("hook-{nth}"), &webhook)));
     let gateway = banks.gateway_with(0, &format!("{}\n{callers}", postgres.setting()));
     let (api, began) = (gateway.api(), Instant::now());
-    for nth in (0..).take_while(|_| began.elapsed() < Duration::from_secs(10)) {
-        assert_eq!(pay(&api, &nth.to_string()), 200);
-    }
+    let keys = || (0_u32..).take_while(|_| began.elapsed() < Duration::from_secs(10));
+    thread::scope(|scope| {
+        for payer in 0..4 {
+            let (api, keys) = (&api, keys());
+            scope.spawn(move || keys.for_each(|key| assert_eq!(pay(api, &format!("{payer}-{key}")), 200)));
+        }
+        // Each hiccup outlasts a heartbeat, which so finds the webhooks in the middle of their reads.
+        keys().for_each(|_| {
+            _ = postgres.sql("SELECT pg_sleep(0.2); LOCK epochal_gateway; SELECT pg_sleep(0.6)")
+        });
+    });
 }
