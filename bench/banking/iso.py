@@ -92,11 +92,13 @@ def pacs028(uetr: str) -> str:
 
 
 def camt056(uetr: str, payer: int, payee: int) -> str:
-    recall = tag("TxInf", tag("OrgnlUETR", uetr) + tag("CxlRsnInf", tag("Rsn", tag("Cd", "DUPL"))))
+    names = tag("CxlId", uetr[:8]) + tag("OrgnlUETR", uetr)
+    recall = tag("TxInf", names + tag("CxlRsnInf", tag("Rsn", tag("Cd", "DUPL"))))
     return document("camt.056.001.08", "FIToFIPmtCxlReq", assignment(payer, payee) + tag("Undrlyg", recall))
 
 
 def camt029(uetr: str, payer: int, payee: int) -> str:
-    answer = tag("CxlDtls", tag("TxInfAndSts", tag("OrgnlUETR", uetr) + tag("TxCxlSts", "RJCR")))
+    names = tag("CxlStsId", uetr[:8]) + tag("OrgnlUETR", uetr)
+    answer = tag("CxlDtls", tag("TxInfAndSts", names + tag("TxCxlSts", "RJCR")))
     body = assignment(payee, payer) + tag("Sts", tag("Conf", "RJCR")) + answer
     return document("camt.029.001.09", "RsltnOfInvstgtn", body)

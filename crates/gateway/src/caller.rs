@@ -14,15 +14,23 @@ const MIN_TOKEN_BYTES: usize = 20;
 #[derive(Clone, Debug)]
 pub struct Caller(Arc<Grant>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Grant {
     name: String,
     accounts: BTreeSet<AccountId>,
     clients: BTreeSet<ClientId>,
     is_read_only: bool,
+    reaches_all: bool,
 }
 
 impl Caller {
+    /// The gateway itself, which reads the events of every account that it follows.
+    pub(crate) fn whole_bank(callers: &[Self]) -> Self {
+        let accounts = callers.iter().flat_map(Self::accounts).copied().collect();
+        let clients = callers.iter().flat_map(Self::clients).copied().collect();
+        Self(Arc::new(Grant { accounts, clients, is_read_only: true, reaches_all: true, ..Grant::default() }))
+    }
+
     /// Its name in the configuration, to which its idempotency keys belong.
     pub fn name(&self) -> &str {
         &self.0.name
@@ -35,7 +43,7 @@ impl Caller {
 
     /// Whether it may use an account that has this owner.
     pub fn reaches(&self, account: AccountId, owner: ClientId) -> bool {
-        self.0.clients.contains(&owner) || self.0.accounts.contains(&account)
+        self.0.reaches_all || self.0.clients.contains(&owner) || self.0.accounts.contains(&account)
     }
 
     /// The accounts that it was given one by one.
@@ -72,6 +80,7 @@ impl Callers {
                 accounts: config.accounts.clone(),
                 clients: config.clients.clone(),
                 is_read_only: config.read_only,
+                reaches_all: false,
             }));
             if let Some(other) = callers.by_token.insert(blake3::hash(token.as_bytes()), caller.clone()) {
                 bail!("the callers `{}` and `{}` have the same token", other.name(), caller.name());

@@ -31,10 +31,10 @@ pub enum Error {
     Unavailable(String),
 }
 
+/// A call to the ledger that fails says nothing of the order or the message for which it was made, whatever the cause.
 impl From<epochal_client::Error> for Error {
     fn from(error: epochal_client::Error) -> Self {
         match error {
-            epochal_client::Error::Usage(why) => Self::Invalid(why),
             epochal_client::Error::Unknown { reason, .. } => Self::Unavailable(reason),
             error => Self::Unavailable(error.to_string()),
         }
@@ -45,4 +45,10 @@ impl From<Malformed> for Error {
     fn from(error: Malformed) -> Self {
         Self::Unavailable(format!("a record of the store is damaged: {error}"))
     }
+}
+
+#[test]
+fn a_read_that_the_client_could_not_make_is_no_verdict() {
+    let error = Error::from(epochal_client::Error::Usage("invalid uri character".into()));
+    assert_eq!(error, Error::Unavailable("invalid uri character".into()));
 }

@@ -183,6 +183,12 @@ impl Ledger {
         find(&*self.directory_within(Duration::ZERO).await?).map_err(Error::Invalid)
     }
 
+    /// Whether some bank has this BIC, which is in its long form. Only a fresh copy of the directory can deny it.
+    pub(crate) async fn lists(&self, bic: &str) -> Result<bool, Error> {
+        let has = |it: Arc<MemberDirectory>| it.members.iter().any(|bank| bank.bic.as_deref() == Some(bic));
+        Ok(has(self.directory().await?) || has(self.directory_within(Duration::ZERO).await?))
+    }
+
     /// The account at which the bank with this BIC is paid in a currency.
     pub async fn account_at(&self, bic: &str, currency: Currency) -> Result<AccountId, Error> {
         let long = long_bic(bic).ok_or_else(|| Error::Invalid(format!("`{bic}` is not a BIC")))?;

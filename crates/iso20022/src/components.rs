@@ -140,7 +140,22 @@ fn text_of(leaf: &Element) -> Result<&str, Flaw> {
         return Err(Flaw::new("", "it must hold text alone"));
     }
     Notation::of(leaf).map_or(Ok(()), |notation| notation.check(&leaf.text))?;
-    Ok(&leaf.text)
+    Ok(value_of(leaf))
+}
+
+/// A leaf's text, or a number's without the zeros that pad it. XML Schema counts only the digits of the value.
+pub fn value_of(leaf: &Element) -> &str {
+    if !matches!(Notation::of(leaf), Some(Notation::Amount | Notation::Decimal)) {
+        return &leaf.text;
+    }
+    let mut number = leaf.text.trim_start_matches('+');
+    if number.contains('.') {
+        number = number.trim_end_matches('0').trim_end_matches('.');
+    }
+    while let [b'0', b'0'..=b'9', ..] = number.as_bytes() {
+        number = &number[1..];
+    }
+    if matches!(number, "" | "-") { "0" } else { number }
 }
 
 pub fn plain_text_of(leaf: &Element) -> Result<&str, Flaw> {

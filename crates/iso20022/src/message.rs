@@ -4,6 +4,7 @@ use std::io::Read;
 
 use flate2::read::GzDecoder;
 
+use crate::components::value_of;
 use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
@@ -95,6 +96,8 @@ fn split(Parsed { name, document, business_header }: Parsed) -> Result<Message, 
         return Err(Flaw::new(&*head.children[0].name, "it is too long for so many transactions"));
     }
     let id = head.text_at(layout.stamp[0]).expect("the header was checked");
+    let addressee = business_header.as_ref().and_then(|header| header.get("To"));
+    let is_payee_in_doubt = layout.amount.is_some() && addressee.is_some_and(|party| bic_of(party).is_none());
 
     let read = |(index, mut body): (usize, Element)| {
         defaults.iter().for_each(|default| layout.shape.fill(&mut body, default.iter().cloned()));
@@ -105,6 +108,10 @@ fn split(Parsed { name, document, business_header }: Parsed) -> Result<Message, 
             mandate.children = vec![Element::new("DrctDbtMndt").with_all(mandate.children.drain(..))];
         }
         let uetr = layout.shape.check_content(&body).and_then(|()| {
+            if is_payee_in_doubt && body.get("InstdAgt").is_none() {
+                let problem = "it is needed, since the business header's To names no bank by a BIC";
+                return Err(Flaw::new("InstdAgt", problem).coded("RC01"));
+            }
             let uetr = body.text_at(layout.uetr).and_then(Uetr::parse);
             uetr.ok_or_else(|| Flaw::new(layout.uetr, "it is missing, and payments are known by it"))
         });
@@ -144,7 +151,8 @@ fn take_transactions(kind: Kind, root: &mut Element) -> Result<Vec<Element>, Fla
 }
 
 /// A decimal that is not negative, in units of 10^-17, which is the finest that a control sum can be.
-fn exact(text: &str) -> Option<u128> {
+fn exact(number: &Element) -> Option<u128> {
+    let text = value_of(number);
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     if fraction.len() > 17 { None } else { format!("{whole}{fraction:0<17}").parse().ok() }
 }
@@ -163,7 +171,7 @@ fn check_totals(kind: Kind, head: &Element, bodies: &[Element]) -> Result<(), Fl
         let mut sum = 0u128;
         for (index, body) in bodies.iter().enumerate() {
             let counts = |amount: &&Element| total.currency.is_none() || total.currency == amount.currency;
-            let Some(amount) = body.get(amount_name).filter(counts).and_then(|it| exact(&it.text)) else {
+            let Some(amount) = body.get(amount_name).filter(counts).and_then(exact) else {
                 let at = format!("{}[{}]/{amount_name}", body.name, index + 1);
                 return Err(
                     Flaw::new(at, format_args!("it is no amount that {path} can count")).coded("AM10")
@@ -171,11 +179,16 @@ fn check_totals(kind: Kind, head: &Element, bodies: &[Element]) -> Result<(), Fl
             };
             sum = sum.saturating_add(amount);
         }
-        if exact(&total.text) != Some(sum) {
+        if exact(total) != Some(sum) {
             return Err(Flaw::new(path, "it is not the sum of the transactions").coded("AM10"));
         }
     }
     Ok(())
+}
+
+/// The BIC by which a business header names its sender or its addressee.
+fn bic_of(party: &Element) -> Option<Bic> {
+    party.text_at("FIId/FinInstnId/BICFI").or(party.text_at("OrgId/Id/OrgId/AnyBIC")).map(Bic::new)
 }
 
 /// Makes the head that of one transaction, and returns what it said for all of them, in the order of precedence.
@@ -190,8 +203,8 @@ fn take_defaults(kind: Kind, head: &mut Element, business_header: Option<&Elemen
     let mut defaults =
         Vec::from(["IntrBkSttlmDt", "PmtTpInf", "InstgAgt", "InstdAgt"].map(|name| header.take(name)));
     for (party, agent) in [("Fr", "InstgAgt"), ("To", "InstdAgt")] {
-        let bic = business_header.and_then(|header| header.get(party)?.text_at("FIId/FinInstnId/BICFI"));
-        defaults.extend(bic.map(|bic| vec![Bic::new(bic).agent(agent)]));
+        let bic = business_header.and_then(|header| bic_of(header.get(party)?));
+        defaults.extend(bic.map(|bic| vec![bic.agent(agent)]));
     }
     let groups = [head.take("OrgnlGrpInfAndSts"), head.take("OrgnlGrpInf")].concat();
     if let Ok([mut group]) = <[_; 1]>::try_from(groups) {

@@ -27,7 +27,8 @@ pub struct Ids {
 
 /// The text, if a report may repeat it as an id.
 pub fn id(text: Option<&str>) -> Option<String> {
-    text.filter(|text| (1..=35).contains(&text.chars().count())).map(String::from)
+    text.filter(|text| (1..=35).contains(&text.chars().count()) && !text.contains(xml::is_forbidden))
+        .map(String::from)
 }
 
 impl Ids {

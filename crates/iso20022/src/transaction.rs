@@ -3,10 +3,11 @@
 use std::io::Write;
 
 use epochal_protocol::limits::MAX_DETAILS_BYTES;
-use epochal_protocol::{Currency, is_reason};
+use epochal_protocol::{Currency, Time, is_reason};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
+use crate::components::value_of;
 use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
@@ -25,6 +26,18 @@ pub struct Transaction {
     /// The message's root, without transactions.
     pub(crate) head: Element,
     pub(crate) body: Element,
+}
+
+/// The paths at which a later transaction gives a payment's ids, and those ids.
+fn original_ids(original: &Ids) -> [(&'static str, Option<&str>); 2] {
+    [("OrgnlEndToEndId", original.end_to_end.as_deref()), ("OrgnlTxId", original.transaction.as_deref())]
+}
+
+fn means_the_same(one: &Element, other: &Element) -> bool {
+    let is_bic = matches!(&*one.name, "BICFI" | "AnyBIC");
+    (&one.name, &one.currency, one.children.len()) == (&other.name, &other.currency, other.children.len())
+        && (value_of(one) == value_of(other) || is_bic && Bic::new(&one.text) == Bic::new(&other.text))
+        && one.children.iter().zip(&other.children).all(|(one, other)| means_the_same(one, other))
 }
 
 impl Transaction {
@@ -60,6 +73,16 @@ impl Transaction {
     /// What names it.
     pub fn ids(&self) -> Ids {
         Ids::of(self.kind, self.head.text_at(self.kind.layout().stamp[0]).unwrap_or_default(), &self.body)
+    }
+
+    /// When its sender says that its message was made. A time with no zone is taken for UTC.
+    pub fn created(&self) -> Option<Time> {
+        epochal_input::parse_time(self.head.text_at(self.kind.layout().stamp[1])?).ok()
+    }
+
+    /// The id at a path within the transaction, unless it says that it has none.
+    pub fn given_id(&self, path: &str) -> Option<&str> {
+        self.text(path).filter(|id| *id != "NOTPROVIDED")
     }
 
     /// The text at a path within the transaction, such as `Cdtr/Nm`.
@@ -142,13 +165,8 @@ impl Transaction {
     /// Checks that whatever it says of the original payment is true. Its reader may go by any of that, and not by the UETR.
     pub fn check_original(&self, original: &Ids, unit: Unit, amount: u64) -> Result<(), Flaw> {
         let differs = |path| Err(self.flaw("NOOR", path, "it is not that of the payment with this UETR"));
-        for (path, known) in [("OrgnlEndToEndId", &original.end_to_end), ("OrgnlTxId", &original.transaction)]
-        {
-            if self
-                .text(path)
-                .zip(known.as_ref())
-                .is_some_and(|(id, known)| id != known && id != "NOTPROVIDED")
-            {
+        for (path, known) in original_ids(original) {
+            if self.given_id(path).zip(known).is_some_and(|(id, known)| id != known) {
                 return differs(path);
             }
         }
@@ -162,13 +180,19 @@ impl Transaction {
         Ok(())
     }
 
-    /// Whether it is one that was sent, once more. It may have come in a new message.
+    /// Whether the payment has each id that this gives of it. [`Self::check_original`] lets pass one that the payment lacks.
+    pub fn names_only(&self, original: &Ids) -> bool {
+        let has = |(path, known)| self.given_id(path).is_none_or(|id| Some(id) == known);
+        original_ids(original).into_iter().all(has)
+    }
+
+    /// Whether it is one that was sent, once more. It may have come in a new message, and spell numbers and BICs otherwise.
     pub fn repeats(&self, sent: &Self) -> bool {
         let mut body = self.body.clone();
         for agent in ["InstgAgt", "InstdAgt"] {
             self.kind.layout().shape.fill(&mut body, sent.body.get(agent).cloned());
         }
-        self.kind == sent.kind && body == sent.body
+        self.kind == sent.kind && means_the_same(&body, &sent.body)
     }
 
     /// Gives its message another id and time.

@@ -6,6 +6,7 @@ use chrono::{DateTime, SecondsFormat};
 use epochal_protocol::{Currency, Reference, Time};
 use uuid::{Uuid, Variant};
 
+use crate::components::value_of;
 use crate::element::Element;
 use crate::xml;
 
@@ -79,7 +80,7 @@ pub struct Unit {
 impl Unit {
     /// The minor units of an amount that has been checked.
     pub(crate) fn read(self, amount: &Element) -> Result<u64, String> {
-        let number = amount.text.trim_start_matches('+');
+        let number = value_of(amount);
         let number = if number.starts_with('.') { &format!("0{number}") } else { number };
         self.currency.minor_units(number, self.decimals)
     }

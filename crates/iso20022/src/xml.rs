@@ -3,7 +3,7 @@
 //! That parser opens no file and does not recurse. A document type is refused, so no entity of a sender's is ever expanded.
 
 use quick_xml::escape::{partial_escape, resolve_xml_entity};
-use quick_xml::events::{BytesStart, Event};
+use quick_xml::events::{BytesDecl, BytesStart, Event};
 use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
 
@@ -27,6 +27,8 @@ pub struct Parsed {
 
 #[derive(Default)]
 struct Builder {
+    /// Whether no byte order mark names the encoding, and another encoding would read the bytes as other text.
+    is_taken_for_utf8: bool,
     open: Vec<Element>,
     /// The namespace of the document, and its depth while it is open.
     namespace: String,
@@ -37,7 +39,9 @@ struct Builder {
 
 pub fn parse(bytes: &[u8]) -> Result<Parsed, Flaw> {
     let text = epochal_input::text(bytes).map_err(|error| Flaw::new("Document", error))?;
-    let (mut reader, mut builder) = (NsReader::from_str(&text), Builder::default());
+    let is_taken_for_utf8 = text.as_bytes() == bytes && !bytes.is_ascii();
+    let mut builder = Builder { is_taken_for_utf8, ..Builder::default() };
+    let mut reader = NsReader::from_str(&text);
     reader.config_mut().expand_empty_elements = true;
     if let Err(problem) = builder.read(&mut reader) {
         let line = 1 + text.bytes().take(reader.buffer_position() as usize).filter(|it| *it == b'\n').count();
@@ -55,6 +59,16 @@ pub fn parse(bytes: &[u8]) -> Result<Parsed, Flaw> {
 
 type Problem = Box<dyn std::error::Error>;
 
+/// Some libraries declare UTF-16 whatever they write. That misleads nobody, since UTF-16 would not have been read this far.
+fn check_encoding(declaration: &BytesDecl) -> Result<(), Problem> {
+    match declaration.encoding().transpose()? {
+        Some(name) if !["UTF-8", "UTF8", "UTF-16"].iter().any(|known| name.eq_ignore_ascii_case(known)) => {
+            Err(format!("it declares the encoding {name}; save it as UTF-8, and declare that").into())
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Builder {
     fn read(&mut self, reader: &mut NsReader<&[u8]>) -> Result<(), Problem> {
         loop {
@@ -68,6 +82,7 @@ impl Builder {
                     Some(character) => self.text(character.encode_utf8(&mut [0; 4]))?,
                     None => self.text(resolve_xml_entity(&name).ok_or("it has an unknown entity")?)?,
                 },
+                (_, Event::Decl(declaration)) if self.is_taken_for_utf8 => check_encoding(&declaration)?,
                 (_, Event::DocType(_)) => return Err("a message may have no DOCTYPE".into()),
                 (_, Event::Eof) if self.open.is_empty() => return Ok(()),
                 (_, Event::Eof) => return Err("the message is cut short".into()),
@@ -83,6 +98,9 @@ impl Builder {
             return Err("it is nested too deeply".into());
         }
         if self.document_depth.is_none() {
+            if name == "AppHdr" && self.business_header.is_some() {
+                return Err("there is a second AppHdr, so it is in doubt whom the message is for".into());
+            }
             if name == "Document" && namespace.starts_with(NAMESPACE) {
                 if self.document.is_some() {
                     return Err("there is a second Document; send each by itself".into());

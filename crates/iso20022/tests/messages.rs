@@ -141,7 +141,47 @@ fn an_amount_is_exact_or_refused() {
     // A double would make this one a cent more.
     assert_eq!(minor_units("9999999999999999.99"), Ok(999_999_999_999_999_999));
     assert_eq!([".5", "+7.", "007"].map(minor_units), [Ok(50), Ok(700), Ok(700)]);
-    assert_eq!(["1.005", "2.500", "0.00"].map(minor_units), [Err("AM12"), Err("AM12"), Err("AM01")]);
+    assert_eq!(["1.005", "2.5010", "0.00"].map(minor_units), [Err("AM12"), Err("AM12"), Err("AM01")]);
+}
+
+#[test]
+fn zeros_that_pad_an_amount_change_nothing_and_are_passed_on() {
+    let plain = read(payment()).unwrap();
+    for padded in ["12.5", "12.5000", "12.500000", "+000000000000000012.50"] {
+        let sum = format!("</NbOfTxs><CtrlSum>{padded}</CtrlSum>");
+        let message = read(payment().replace("12.50", padded).replace("</NbOfTxs>", &sum)).unwrap();
+        assert_eq!((message.minor_units(euro()), message.text("IntrBkSttlmAmt")), (Ok(1250), Some(padded)));
+        assert!(message.repeats(&plain));
+    }
+    assert_eq!(read(payment().replace("12.50", "1200.000")).unwrap().minor_units(euro()), Ok(120_000));
+    assert!(!read(payment().replace("12.50", "125.0")).unwrap().repeats(&plain));
+}
+
+#[test]
+fn a_business_header_is_followed_by_its_any_bic_and_is_never_passed_over() {
+    let next = |party: &str, document: String| {
+        let message = read(format!("<E><AppHdr><To>{party}</To></AppHdr>{document}</E>"));
+        message.and_then(|it| it.next_agent()).map(|(bic, _)| bic).map_err(|flaw| flaw.code)
+    };
+    let by_bic = "<OrgId><Id><OrgId><AnyBIC>BANKITMM</AnyBIC></OrgId></Id></OrgId>";
+    let by_name = "<FIId><FinInstnId><Nm>A bank</Nm></FinInstnId></FIId>";
+    assert_eq!(next(by_bic, payment()), Ok(Bic::new("BANKITMM")));
+    assert_eq!(next(by_name, payment()), Err("RC01"));
+    assert_eq!(
+        next(by_name, payment().replace("<Dbtr>", &(agent("InstdAgt", B) + "<Dbtr>"))),
+        Ok(Bic::new(B))
+    );
+    assert_eq!(next(by_bic, format!("<AppHdr/>{}", payment())), Err("FF01"));
+}
+
+#[test]
+fn a_message_is_refused_if_its_declared_encoding_would_read_it_as_other_text() {
+    let declared = |name, document: &str| read(format!("<?xml version='1.0' encoding='{name}'?>{document}"));
+    for name in ["GBK", "windows-1252", "ISO-8859-1"] {
+        assert!(declared(name, &payment()).unwrap_err().problem.contains(name));
+        assert!(declared(name, &pacs028(&uetr(1))).is_ok());
+    }
+    assert_eq!(declared("utf-8", &payment()), read(payment()));
 }
 
 #[test]

@@ -3,9 +3,10 @@
 //! The sender's gateway and the receiver's make the same checks. So an honest sender learns of a flaw before anything is signed,
 //! and a receiver believes nothing only because it was sealed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use epochal_client::SealError;
 use epochal_iso20022::{
     Bic, Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction, Uetr, Unit,
 };
@@ -18,6 +19,7 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::Event;
 use crate::gateway::Gateway;
+use crate::iso::history::{Histories, History, Payment, Side};
 
 /// About 30 MB, and half a minute of payments at full speed.
 const MAX_REMEMBERED: usize = 100_000;
@@ -29,6 +31,8 @@ const ITEMS_PER_TASK: usize = 32;
 pub enum Stop {
     /// It breaks a rule.
     Flaw(Flaw),
+    /// It fits several payments. It may have been carried out before the second came.
+    Ambiguous(Flaw),
     /// Something did not answer, so nothing can be said of it.
     NoAnswer(String),
 }
@@ -39,26 +43,38 @@ impl From<Flaw> for Stop {
     }
 }
 
+/// An error is no verdict, unless it is passed to [`Stop::blaming`].
 impl From<Error> for Stop {
     fn from(error: Error) -> Self {
-        Self::blaming(error, |why| Flaw::new("", why).coded("NARR"))
+        match error {
+            Error::Unavailable(why) => Self::NoAnswer(why),
+            other => Self::NoAnswer(other.to_string()),
+        }
     }
 }
 
 impl Stop {
+    /// For the error of an order that a transaction of the caller's would make.
     pub fn blaming(error: Error, flaw: impl FnOnce(String) -> Flaw) -> Self {
         match error {
-            Error::Unavailable(why) => Self::NoAnswer(why),
             Error::Forbidden(why) => Self::Flaw(Flaw::new("", why).coded("AG01")),
-            other => Self::Flaw(flaw(other.to_string())),
+            Error::Invalid(_) | Error::NotFound(_) | Error::KeyReused | Error::InDoubt(_) => {
+                Self::Flaw(flaw(error.to_string()))
+            }
+            other => other.into(),
         }
+    }
+
+    /// The same, where no element is to blame.
+    pub fn of_order(error: Error) -> Self {
+        Self::blaming(error, |why| Flaw::new("", why).coded("NARR"))
     }
 
     /// Parts a verdict from the lack of one.
     pub fn verdict<T>(result: Result<T, Self>) -> Result<Result<T, Flaw>, Error> {
         match result {
             Ok(value) => Ok(Ok(value)),
-            Err(Self::Flaw(flaw)) => Ok(Err(flaw)),
+            Err(Self::Flaw(flaw) | Self::Ambiguous(flaw)) => Ok(Err(flaw)),
             Err(Self::NoAnswer(why)) => Err(Error::Unavailable(why)),
         }
     }
@@ -71,33 +87,6 @@ pub enum When {
     At(Position),
     /// It has yet to be sent.
     Now,
-}
-
-/// The caller's part in a payment. A bank that passes one on has both parts under one UETR.
-#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Side {
-    Payer,
-    Payee,
-}
-
-impl Side {
-    pub fn of(step: &Event) -> Self {
-        if step.is_incoming() { Self::Payee } else { Self::Payer }
-    }
-}
-
-/// A bank's first hold with sealed details that has a UETR, as one side saw it. Any later one from that bank is a duplicate.
-///
-/// Another bank's is another payment. Otherwise whoever learnt a UETR early could use it up.
-pub struct Payment {
-    pub side: Side,
-    pub hold: Hold,
-    pub placed: Event,
-    /// Its acceptance, rejection or expiry.
-    pub end: Option<Event>,
-    /// The later events with that UETR between its two accounts.
-    pub later: Vec<Event>,
 }
 
 /// The id and the time of whatever is delivered for an event. They are the same each time, and at each gateway.
@@ -124,7 +113,9 @@ impl Checked {
 pub struct Desk {
     pub gateway: Gateway,
     pub caller: Caller,
+    pub whole_bank: Caller,
     pub checked: Checked,
+    pub histories: Histories,
 }
 
 impl Desk {
@@ -147,21 +138,26 @@ impl Desk {
 
     /// The payments with a UETR, oldest first, as far as the stream has come.
     pub async fn payments(&self, reference: Reference, side: Side) -> Result<Vec<Payment>, Error> {
-        let mut events = self.gateway.search_so_far(&self.caller, reference).await?.into_iter();
-        let (mut payments, mut payers) = (Vec::new(), BTreeSet::new());
-        while let Some(placed) = events.find(|it| it.sealed.is_some() && Side::of(it) == side) {
-            let Some(hold @ Hold { id, transfer, .. }) = placed.placed else { continue };
-            if !payers.insert(self.gateway.ledger().bank_of(transfer.from).await?) {
-                continue;
-            }
-            let rest = events.as_slice().iter();
-            let end = rest.clone().find(|it| it.movement.hold == Some(id) && it.account == placed.account);
-            let later = rest.filter(|it| {
-                it.movement.accounts().all(|named| [transfer.from, transfer.to].contains(&named))
-            });
-            payments.push(Payment { side, hold, end: end.cloned(), later: later.cloned().collect(), placed });
-        }
-        Ok(payments)
+        self.history(reference, |history| history.payments(side)).await
+    }
+
+    async fn history<T>(&self, reference: Reference, look: impl FnOnce(&History) -> T) -> Result<T, Error> {
+        self.histories.read(&self.gateway, &self.caller, reference, look).await
+    }
+
+    /// What the caller has sent to a payment's other account under its UETR, apart from holds.
+    pub async fn sent_about(&self, payment: &Payment) -> Result<Vec<Event>, Error> {
+        let mut events = self.gateway.search_so_far(&self.caller, payment.hold.transfer.reference).await?;
+        events.retain(|event| {
+            let is_own = event.account == payment.placed.account && !event.is_incoming();
+            is_own && event.movement.hold.is_none() && payment.concerns(event)
+        });
+        Ok(events)
+    }
+
+    /// The same desk, with a view of all the accounts that the gateway follows. It can give no order.
+    pub fn of_whole_bank(&self) -> Self {
+        Self { caller: self.whole_bank.clone(), ..self.clone() }
     }
 
     /// The payment that the caller sent under a UETR, as far as the stream has come.
@@ -189,11 +185,7 @@ impl Desk {
         side: Side,
     ) -> Result<Option<Payment>, Error> {
         let reference = match hint {
-            Some(hint)
-                if self.gateway.search_so_far(&self.caller, hint).await?.iter().any(|it| it.id() == id) =>
-            {
-                hint
-            }
+            Some(hint) if self.history(hint, |history| history.has(id)).await? => hint,
             _ => {
                 self.gateway.ledger().client().has_seen(id.position);
                 let Some(transfer) = self.gateway.ledger().payment(id).await? else { return Ok(None) };
@@ -236,9 +228,27 @@ impl Desk {
         Ok(message.address(&self.listed_bank(from, when).await?, &self.listed_bank(to, when).await?)?)
     }
 
+    /// Whether an event is sealed to a key of the bank's that the gateway was not given. The ledger lets no sender leave a bank out.
+    pub fn lacks_key(&self, event: &Event) -> bool {
+        self.details(event).is_err()
+    }
+
+    /// An event's details, if it has any, or what their sender did wrong. Without the key, nothing can be said of them.
+    pub fn details(&self, event: &Event) -> Result<Option<Result<Vec<u8>, SealError>>, Error> {
+        match self.gateway.details(event) {
+            Some(Err(SealError::NotARecipient)) => Err(Error::Unavailable(format!(
+                "{}, at the cursor {}, is sealed to none of the gateway's `decryption_keys`; add the key that its bank had listed then",
+                event.id(),
+                event.cursor.0
+            ))),
+            opened => Ok(opened),
+        }
+    }
+
     /// The message that is sealed in an event, if that claims to have one. It is well formed, and may be false.
-    pub fn sealed_in(&self, event: &Event) -> Option<Result<Transaction, Flaw>> {
-        Message::unpack(&self.gateway.details(event)?.ok()?)
+    pub fn sealed_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
+        let Some(Ok(details)) = self.details(event)? else { return Ok(None) };
+        Ok(Message::unpack(&details))
     }
 
     /// Checks that a message describes this hold and no other.
@@ -268,7 +278,7 @@ impl Desk {
         let (mut ids, flaw) = match remembered {
             Some(ids) => (ids, None),
             None => {
-                let Some(Ok(mut message)) = self.sealed_in(&payment.placed) else { return Ok(None) };
+                let Some(Ok(mut message)) = self.sealed_in(&payment.placed)? else { return Ok(None) };
                 (
                     message.ids(),
                     Stop::verdict(Box::pin(self.check_payment(&mut message, payment)).await)?.err(),
@@ -284,14 +294,14 @@ impl Desk {
 
     /// The same ids, or else the UETR alone.
     pub async fn any_ids(&self, payment: &Payment) -> Result<Ids, Error> {
-        let bare = || Ids { uetr: Uetr::of(payment.hold.transfer.reference), ..Ids::default() };
-        Ok(self.ids(payment).await?.map_or_else(bare, |(ids, _)| ids))
+        Ok(self.ids(payment).await?.map_or_else(|| payment.bare_ids(), |(ids, _)| ids))
     }
 
     /// Which of the payments with its UETR a message of the caller's is about.
     ///
-    /// It goes by the banks that the message names, since a stranger can copy a payment's ids and amount. It does not go by
-    /// which payment is still open, since the message may be a repetition.
+    /// It goes by the banks that the message names, since a stranger can copy a payment's ids and amount. Those decide only if
+    /// one payment has them all and every other contradicts them, so that no slip picks a stranger's. It does not go by which
+    /// payment is still open, since the message may be a repetition.
     pub async fn meant_by(
         &self,
         message: &Transaction,
@@ -300,22 +310,41 @@ impl Desk {
         if payments.len() < 2 {
             return Ok(payments.pop());
         }
-        let (mut meant, mut undelivered) = (None, None);
+        let (mut delivered, mut undelivered) = (Vec::new(), None);
         for payment in payments {
-            if !self.fits_agents(message, &payment).await? {
-                continue;
-            }
-            // Details that this gateway has no key for may have been delivered by one that had.
-            let is_unopened = matches!(self.gateway.details(&payment.placed), Some(Err(_)));
-            if !is_unopened && !matches!(self.ids(&payment).await?, Some((_, None))) {
-                undelivered.get_or_insert(payment);
-            } else if meant.replace(payment).is_some() {
-                let problem =
-                    "several banks have sent a payment with it, so name one by InstdAgt or OrgnlMsgId";
-                return Err(message.flaw("RC01", "OrgnlUETR", problem).into());
+            if self.fits_agents(message, &payment).await? {
+                match self.ids(&payment).await? {
+                    Some((ids, None)) => delivered.push((payment, ids)),
+                    _ => _ = undelivered.get_or_insert(payment),
+                }
             }
         }
-        Ok(meant.or(undelivered))
+        if delivered.len() < 2 {
+            return Ok(delivered.pop().map(|(payment, _)| payment).or(undelivered));
+        }
+        let mut possible = Vec::new();
+        for (payment, ids) in delivered {
+            if !self.contradicts(message, &payment).await? {
+                possible.push((payment, ids));
+            }
+        }
+        match <[_; 1]>::try_from(possible) {
+            Ok([(payment, ids)]) if message.names_only(&ids) => Ok(Some(payment)),
+            _ => {
+                let problem =
+                    "several banks have sent a payment with it, so name one by InstdAgt or OrgnlMsgId";
+                Err(Stop::Ambiguous(message.flaw("RC01", "OrgnlUETR", problem)))
+            }
+        }
+    }
+
+    /// Whether a message gives other ids than a payment has, or another amount.
+    pub async fn contradicts(&self, message: &Transaction, payment: &Payment) -> Result<bool, Error> {
+        // The ids take a key to read, so they are left alone if the message gives none.
+        let ids =
+            if message.names_only(&Ids::default()) { Ids::default() } else { self.any_ids(payment).await? };
+        let unit = self.unit(payment.placed.currency).await?;
+        Ok(message.check_original(&ids, unit, payment.hold.transfer.amount).is_err())
     }
 
     /// Whether a message of the caller's names no other banks than this payment's.
@@ -352,18 +381,33 @@ impl Desk {
             Kind::Recall => [transfer.from, transfer.to],
             _ => [transfer.to, transfer.from],
         };
-        for event in [&payment.placed].into_iter().chain(&payment.later) {
-            let then = When::At(event.position);
-            if then >= when {
-                continue;
-            }
+        let mut next = Some(payment.placed.position);
+        while let Some(position) = next.filter(|&position| When::At(position) < when) {
             let mut addressed = message.clone();
-            if Stop::verdict(self.address(&mut addressed, accounts, then).await)?.is_ok() {
+            if Stop::verdict(self.address(&mut addressed, accounts, When::At(position)).await)?.is_ok() {
                 *message = addressed;
                 return Ok(());
             }
+            next = Box::pin(self.next_under_other_bics(payment, position)).await?;
         }
         self.address(message, accounts, when).await
+    }
+
+    /// The position of a payment's first event since either of its banks next changed its BIC.
+    async fn next_under_other_bics(
+        &self,
+        payment: &Payment,
+        after: Position,
+    ) -> Result<Option<Position>, Error> {
+        let (ledger, transfer) = (self.gateway.ledger(), payment.hold.transfer);
+        let Some(&last) = payment.later.last() else { return Ok(None) };
+        let directory = ledger.directory_through(last).await?;
+        let banks = [ledger.bank_of(transfer.from).await?, ledger.bank_of(transfer.to).await?];
+        let changes =
+            banks.into_iter().filter_map(|bank| directory.member(bank)).flat_map(|it| &it.former_bics);
+        let change = changes.map(|former| former.until).filter(|&until| until > after).min();
+        Ok(change
+            .and_then(|change| payment.later.get(payment.later.partition_point(|&it| it < change)).copied()))
     }
 
     /// The message of this kind that is sealed in a later event of a payment's, if there is a true one.
@@ -373,30 +417,48 @@ impl Desk {
         kind: Kind,
         payment: &Payment,
     ) -> Result<Option<Transaction>, Error> {
-        let Some(Ok(mut message)) = self.sealed_in(event) else { return Ok(None) };
+        let Some(Ok(mut message)) = self.sealed_in(event)? else { return Ok(None) };
         let when = When::At(event.position);
         let is_true = message.kind() == kind
             && Stop::verdict(self.check_sequel(&mut message, payment, when).await)?.is_ok();
         Ok(is_true.then_some(message))
     }
 
-    /// How a payment stands. The state and the reason's code are the ledger's.
-    pub async fn status(&self, payment: &Payment) -> Result<Status, Error> {
-        let last = payment.end.as_ref().unwrap_or(&payment.placed);
-        let (state, reasons) = match last.movement.kind {
-            MovementKind::Accept => (State::Settled, Vec::new()),
-            MovementKind::Expire => {
-                (State::Rejected, vec![Reason::new("AB05", "the payee's bank did not answer in time")])
-            }
-            MovementKind::Reject => {
-                let answer = Box::pin(self.sequel(last, Kind::Status, payment)).await?;
-                let given =
-                    answer.filter(|it| it.reason_code() == last.reason.as_deref()).map(|it| it.reasons());
-                let bare = || vec![Reason::new(last.reason.as_deref().unwrap_or("MS03"), "")];
-                (State::Rejected, given.filter(|reasons| !reasons.is_empty()).unwrap_or_else(bare))
-            }
-            _ => (State::Held, Vec::new()),
-        };
-        Ok(Status { ids: self.any_ids(payment).await?, state, reasons, line: Some(stamp(last)) })
+    /// How a payment stands. The state and the reason's code are the ledger's, and the rest is from its messages.
+    pub async fn full_status(&self, payment: &Payment) -> Result<Status, Error> {
+        let mut status = Status { ids: self.any_ids(payment).await?, ..proved_status(payment) };
+        if let Some(end) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Reject)
+            && let Some(answer) = Box::pin(self.sequel(end, Kind::Status, payment)).await?
+            && answer.reason_code() == end.reason.as_deref()
+            && !answer.reasons().is_empty()
+        {
+            status.reasons = answer.reasons();
+        }
+        Ok(status)
     }
+
+    /// The same, or the ledger's part alone if the gateway lacks a key. It is for a caller who can ask again.
+    pub async fn status(&self, payment: &Payment) -> Result<Status, Error> {
+        match self.full_status(payment).await {
+            Err(_) if payment.end.iter().chain([&payment.placed]).any(|it| self.lacks_key(it)) => {
+                Ok(proved_status(payment))
+            }
+            status => status,
+        }
+    }
+}
+
+fn proved_status(payment: &Payment) -> Status {
+    let last = payment.end.as_ref().unwrap_or(&payment.placed);
+    let (state, reason) = match last.movement.kind {
+        MovementKind::Accept => (State::Settled, None),
+        MovementKind::Expire => {
+            (State::Rejected, Some(Reason::new("AB05", "the payee's bank did not answer in time")))
+        }
+        MovementKind::Reject => {
+            (State::Rejected, Some(Reason::new(last.reason.as_deref().unwrap_or("MS03"), "")))
+        }
+        _ => (State::Held, None),
+    };
+    Status { ids: payment.bare_ids(), state, reasons: Vec::from_iter(reason), line: Some(stamp(last)) }
 }

@@ -1,18 +1,23 @@
 //! The messages that a bank receives. Each is worked out from one event and those before it, so it is the same whenever it is read.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use epochal_iso20022::{Flaw, Kind, Message, Reason, Transaction, Uetr, status_report};
 use epochal_protocol::{MovementKind, PaymentId, Reference};
-use futures_util::TryStreamExt;
+use futures_util::StreamExt;
 use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::error::Error;
 use crate::events::{Cursor, Event};
-use crate::iso::desk::{Desk, Payment, Side, Stop, When, stamp};
+use crate::iso::desk::{Desk, Stop, When, stamp};
+use crate::iso::history::{Payment, Side};
 use crate::json::views;
 use crate::order::{Action, Order};
+
+/// How many events are read at once after a page that had no message.
+const BACKLOG_PAGE: usize = 1000;
 
 #[derive(Serialize)]
 pub struct Inbox {
@@ -61,24 +66,38 @@ impl Delivery {
 }
 
 /// Up to `limit` messages after a cursor. There are none only if none had come when the wait ended.
+///
+/// It never passes an event of which it cannot tell what to deliver. It gives the messages before that, and then the error.
 pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) -> Result<Inbox, Error> {
     let (Desk { gateway, caller, .. }, until) = (desk, Instant::now() + wait);
-    loop {
-        let mut page =
-            gateway.events(caller, after, limit, until.saturating_duration_since(Instant::now())).await?;
-        if page.events.is_empty() {
-            gateway.catch_up().await?;
-            page = gateway.events(caller, page.next, limit, Duration::ZERO).await?;
+    let (mut messages, mut size, mut goal) = (Vec::new(), limit, None);
+    'pages: loop {
+        let page =
+            gateway.events(caller, after, size, until.saturating_duration_since(Instant::now())).await?;
+        let is_drained = page.events.is_empty();
+        let deliver = |desk, event: Event| async move { Ok((event.cursor, deliver(&desk, &event).await?)) };
+        let mut each = pin!(desk.each(page.events, deliver));
+        while let Some(delivered) = each.next().await {
+            match delivered {
+                Ok((cursor, message)) if messages.len() < limit => {
+                    after = cursor;
+                    messages.extend(message);
+                }
+                Err(error) if messages.is_empty() => return Err(error),
+                _ => break 'pages,
+            }
         }
-        let is_last = page.events.is_empty();
-        let each = desk.each(page.events, |desk, event| async move { deliver(&desk, &event).await });
-        let delivered: Vec<_> = each.try_collect().await?;
-        let messages = Vec::from_iter(delivered.into_iter().flatten());
-        after = page.next;
-        if is_last || !messages.is_empty() {
-            return Ok(Inbox { messages, next: after.0.to_string() });
+        (after, size) = (page.next, BACKLOG_PAGE);
+        if !messages.is_empty() || goal.is_some_and(|goal| is_drained || after >= goal) {
+            break;
+        }
+        // Other events may keep coming, so the stream is caught up with only once.
+        if goal.is_none() && (is_drained || Instant::now() >= until) {
+            gateway.catch_up().await?;
+            goal = Some(gateway.horizon(caller).await?);
         }
     }
+    Ok(Inbox { messages, next: after.0.to_string() })
 }
 
 async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
@@ -89,9 +108,8 @@ async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> 
         _ if !event.is_incoming() => Ok(None),
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
         (kind @ (Hold | MovementKind::Message), _) => {
-            match desk.gateway.details(event).map(|opened| opened.map(|details| Message::unpack(&details))) {
+            match desk.details(event)?.map(|opened| opened.map(|details| Message::unpack(&details))) {
                 None | Some(Ok(None)) => Ok(None),
-                // The fault may be this gateway's, for lack of a key. So a hold is left open.
                 Some(Err(why)) => Ok(Delivery::withheld(event, why)),
                 Some(Ok(Some(message))) => {
                     let checked = async {
@@ -185,7 +203,7 @@ async fn ending(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
         None => Ok(None),
         Some((_, Some(_))) if payment.side == Side::Payee => Ok(None),
         Some(_) => {
-            let report = status_report(&stamp(event), &[desk.status(&payment).await?]);
+            let report = status_report(&stamp(event), &[desk.full_status(&payment).await?]);
             wrap(desk, event, &payment, Kind::Status, report).await
         }
     }

@@ -4,9 +4,12 @@
 //! is worked out from the stream of events. So it survives whatever the core survives.
 
 mod desk;
+mod history;
 mod inbox;
 mod rejections;
 mod routes;
+mod saying;
+mod sender;
 mod sending;
 mod statements;
 

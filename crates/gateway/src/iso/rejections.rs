@@ -35,7 +35,7 @@ impl Attempt {
 
     /// Passes a result on, once any rejection in it is stored.
     pub async fn record<T>(&self, result: Result<T, Stop>) -> Result<T, Stop> {
-        let Err(Stop::Flaw(flaw)) = result else { return result };
+        let Err(Stop::Flaw(flaw) | Stop::Ambiguous(flaw)) = result else { return result };
         self.rejections.swap(&self.key, None, Some(format!("{} {flaw}", flaw.code).into())).await?;
         Err(flaw.into())
     }

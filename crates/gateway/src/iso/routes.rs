@@ -13,7 +13,6 @@ use axum::{Extension, Json, Router};
 use epochal_iso20022::{Flaw, Message, Stamp, Unreadable, refusal, status_report};
 use epochal_protocol::AccountId;
 use epochal_protocol::limits::MAX_HOLD_SECONDS;
-use futures_util::future::try_join_all;
 use serde::Deserialize;
 use tokio::time::Instant;
 
@@ -21,8 +20,9 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::iso::desk::{Checked, Desk};
+use crate::iso::history::Histories;
 use crate::iso::inbox::{self, Inbox};
-use crate::iso::sending::{Sender, Terms};
+use crate::iso::sender::{Sender, Terms};
 use crate::iso::statements;
 use crate::json::accounts::Period;
 use crate::json::events::Page;
@@ -42,18 +42,20 @@ pub fn routes() -> Router<Gateway> {
         .route("/v1/iso20022/messages", post(send).get(receive))
         .route("/v1/iso20022/accounts/{account}/camt.053", get(report::<true>))
         .route("/v1/iso20022/accounts/{account}/camt.054", get(report::<false>))
-        .layer(Extension(Checked::default()))
+        .layer(Extension((Checked::default(), Histories::default())))
 }
 
 impl FromRequestParts<Gateway> for Desk {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Error> {
-        let checked = parts.extensions.remove().expect("the routes add it");
+        let (checked, histories) = parts.extensions.remove().expect("the routes add it");
         Ok(Self {
             gateway: gateway.clone(),
             caller: Caller::from_request_parts(parts, gateway).await?,
+            whole_bank: Caller::whole_bank(gateway.callers()),
             checked,
+            histories,
         })
     }
 }
@@ -94,7 +96,7 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
             Err(Unreadable { id: None, name: None, flaw })
         }
     };
-    let Message { kind, transactions } = match read {
+    let message = match read {
         Ok(message) => message,
         Err(Unreadable { id, name, flaw }) => {
             let refusal = refusal(&fresh_stamp(), id.as_deref(), name.as_deref(), &flaw);
@@ -102,11 +104,7 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
         }
     };
     let terms = Terms { account, hold_seconds, until: Instant::now() + wait };
-    // All at once, so that none has to wait for another's outcome before it is stored.
-    let tasks = transactions
-        .into_iter()
-        .map(|each| tokio::spawn(Sender { desk: desk.clone(), terms }.send(each, kind)));
-    let statuses = try_join_all(tasks).await.map_err(|why| Error::Unavailable(why.to_string()))?;
+    let statuses = Sender { desk, terms }.send_all(message).await?;
     Ok(xml(status_report(&fresh_stamp(), &statuses)).into_response())
 }
 

@@ -2,73 +2,49 @@
 //!
 //! A transaction is rejected only if nothing was signed for it, or if the ledger has certified that it failed.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
-use epochal_iso20022::{Flaw, Ids, Kind, Reason, Refused, Stamp, State, Status, Transaction, Uetr};
-use epochal_protocol::{AccountId, Currency, MovementKind, PaymentId, Refusal};
-use tokio::time::{Instant, timeout_at};
+use epochal_iso20022::{Flaw, Ids, Kind, Message, Refused, State, Status, Transaction, Uetr};
+use epochal_protocol::{AccountId, Currency, MovementKind};
+use futures_util::future::try_join_all;
+use tokio::sync::oneshot;
+use tokio::time::timeout_at;
 
 use crate::error::Error;
 use crate::gateway::SHARED;
-use crate::iso::desk::{Desk, Payment, Side, Stop, When, stamp};
-use crate::iso::rejections::{Attempt, ORIGINAL_MESSAGE};
+use crate::iso::desk::{Stop, When, stamp};
+use crate::iso::history::{Payment, Side};
+use crate::iso::rejections::Attempt;
+use crate::iso::saying::carrying;
+use crate::iso::sender::{Sender, named_delivery, pending, status_of};
 use crate::ledger::TIMEOUT;
-use crate::order::{self, Action, Logged, Money, Order, Payee};
-
-/// What a call says of all its transactions.
-#[derive(Clone, Copy)]
-pub struct Terms {
-    /// The account that pays, in place of the bank's settlement account.
-    pub account: Option<AccountId>,
-    /// How long the other bank has to answer.
-    pub hold_seconds: u32,
-    /// When to stop waiting for outcomes.
-    pub until: Instant,
-}
-
-pub struct Sender {
-    pub desk: Desk,
-    pub terms: Terms,
-}
+use crate::order::{self, Action, Money, Order, Payee};
 
 fn payment_key(uetr: Uetr) -> String {
     format!("{SHARED}iso20022/pay/{uetr}")
 }
 
-fn line(Logged { position, time, .. }: Logged) -> Stamp {
-    Stamp { id: PaymentId { position, index: 0 }.to_string(), time }
-}
-
-fn pending(ids: Ids, code: &str, why: &str) -> Status {
-    Status { ids, state: State::Pending, reasons: vec![Reason::new(code, why)], line: None }
-}
-
-fn reason_for(refusal: Refusal) -> Reason {
-    let code = match refusal {
-        Refusal::InsufficientFunds => "AM04",
-        Refusal::DebitsFrozen | Refusal::CreditsFrozen => "AC06",
-        Refusal::AccountClosed => "AC04",
-        Refusal::AbovePaymentCap | Refusal::AboveDailyCap => "AM14",
-        Refusal::NotOwner | Refusal::NotPayee | Refusal::NotApproved => "AG01",
-        Refusal::ReturnTooLarge => "AM09",
-        _ => "NARR",
-    };
-    Reason::new(code, &format!("the ledger refused: {refusal}"))
-}
-
-/// The status of an order, which is `done` if it was carried out.
-fn status_of(ids: Ids, outcome: order::State, done: State) -> Status {
-    let (state, reasons) = match outcome {
-        order::State::Pending => return pending(ids, "NARR", "no answer yet, so send the same again"),
-        order::State::Done(_) => (done, Vec::new()),
-        order::State::Refused(_, refusal) => (State::Rejected, vec![reason_for(refusal)]),
-        order::State::CalledOff(_) => (State::Rejected, vec![Reason::new("DS02", "its request was voided")]),
-    };
-    Status { ids, state, reasons, line: outcome.logged().map(line) }
-}
-
 impl Sender {
-    pub async fn send(self, transaction: Result<Transaction, Box<Refused>>, kind: Kind) -> Status {
+    /// The status of each transaction. They run at once, but for payments with one UETR, of which the first must stand.
+    pub async fn send_all(&self, Message { kind, transactions }: Message) -> Result<Vec<Status>, Error> {
+        let mut latest = HashMap::new();
+        let tasks = transactions.into_iter().map(|each| {
+            let uetr = each.as_ref().map_or_else(|refused| refused.ids.uetr, |it| Some(it.uetr()));
+            let (sender, (running, ended)) = (self.clone(), oneshot::channel::<()>());
+            let earlier = uetr.filter(|_| kind.is_payment()).and_then(|uetr| latest.insert(uetr, ended));
+            tokio::spawn(async move {
+                let _running = running;
+                if let Some(earlier) = earlier {
+                    _ = earlier.await;
+                }
+                sender.send(each, kind).await
+            })
+        });
+        try_join_all(Vec::from_iter(tasks)).await.map_err(|why| Error::Unavailable(why.to_string()))
+    }
+
+    async fn send(self, transaction: Result<Transaction, Box<Refused>>, kind: Kind) -> Status {
         let mut ids = transaction.as_ref().map_or_else(|refused| refused.ids.clone(), Transaction::ids);
         if matches!(kind, Kind::Return | Kind::Recall | Kind::Resolution) {
             // A status beside a UETR is always the payment's.
@@ -94,18 +70,11 @@ impl Sender {
         match timeout_at(self.terms.until + TIMEOUT, work).await.unwrap_or_else(|_| late()) {
             Ok(status) => status,
             Err(Stop::Flaw(flaw)) => Status::refused(ids, &flaw),
+            Err(Stop::Ambiguous(flaw)) => Status { state: State::Pending, ..Status::refused(ids, &flaw) },
             Err(Stop::NoAnswer(why)) => {
                 pending(ids, "NARR", &format!("no answer yet, so send the same again: {why}"))
             }
         }
-    }
-
-    fn wait(&self) -> Duration {
-        self.terms.until.saturating_duration_since(Instant::now())
-    }
-
-    async fn submit(&self, key: &str, order: &Order) -> Result<order::State, Error> {
-        Ok(self.desk.gateway.submit(&self.desk.caller, key, order, self.wait()).await?.state)
     }
 
     async fn ordered(&self, uetr: Uetr, wait: Duration) -> Result<Option<order::Status>, Error> {
@@ -114,7 +83,7 @@ impl Sender {
 
     /// pacs.008 and pacs.009.
     async fn pay(&self, mut message: Transaction) -> Result<Status, Stop> {
-        let (desk, uetr, ids) = (&self.desk, message.uetr(), message.ids());
+        let (desk, uetr, ids) = (&self.desk.of_whole_bank(), message.uetr(), message.ids());
         // The log knows a UETR that the keys do not, if another caller sent it or the store is new.
         if !desk.gateway.is_following() {
             desk.gateway.catch_up().await?;
@@ -122,11 +91,16 @@ impl Sender {
         if let Some(payment) = desk.sent_so_far(uetr).await? {
             return self.repeat(&message, &payment).await;
         }
-        let attempt = Attempt::new(desk, &message, self.terms.account);
+        let attempt = Attempt::new(&self.desk, &message, self.terms.account);
         let sent = async {
             let order = self.hold_for(&mut message).await?;
             attempt.check().await?;
-            Ok(self.submit(&payment_key(uetr), &order).await?)
+            match self.submit(&payment_key(uetr), &order).await {
+                Err(Error::KeyReused) if self.ordered(uetr, Duration::ZERO).await?.is_none() => {
+                    Err(Stop::NoAnswer("another account's payment has this UETR".into()))
+                }
+                outcome => outcome.map_err(Stop::of_order),
+            }
         };
         let refusal = match Stop::verdict(attempt.record(sent.await).await)? {
             Ok(outcome @ order::State::Pending) => return Ok(status_of(ids, outcome, State::Held)),
@@ -162,11 +136,11 @@ impl Sender {
             Some(account) => account,
             None => self.settlement_account(currency).await.map_err(no_currency)?,
         };
-        let mut to = desk.gateway.ledger().account_at(payee.as_str(), currency).await;
-        if matches!(to, Err(Error::Invalid(_))) && element != "InstdAgt" && payee != payee.head_office() {
+        let ledger = desk.gateway.ledger();
+        if element != "InstdAgt" && payee != payee.head_office() && !ledger.lists(payee.as_str()).await? {
             payee = payee.head_office();
-            to = desk.gateway.ledger().account_at(payee.as_str(), currency).await;
         }
+        let to = ledger.account_at(payee.as_str(), currency).await;
         let to = to.map_err(|error| Stop::blaming(error, |why| message.flaw("CNOR", element, why)))?;
         let payer = desk.listed_bank(from, When::Now).await?;
         if payer == payee {
@@ -194,15 +168,22 @@ impl Sender {
     }
 
     async fn repeat(&self, message: &Transaction, payment: &Payment) -> Result<Status, Stop> {
-        if let Some(Err(why)) = self.desk.gateway.details(&payment.placed) {
-            return Err(Stop::NoAnswer(format!("an earlier payment has this UETR, and {why}")));
+        let is_same = match self.desk.sealed_in(&payment.placed) {
+            Ok(sent) => matches!(sent, Some(Ok(sent)) if message.repeats(&sent)),
+            Err(_) if Box::pin(self.is_stored(message.clone())).await? => true,
+            Err(no_key) => return Err(no_key.into()),
+        };
+        if !is_same {
+            return Err(reused(message).into());
         }
-        match self.desk.sealed_in(&payment.placed) {
-            Some(Ok(sent)) if message.repeats(&sent) => {
-                Ok(Status { ids: message.ids(), ..Box::pin(self.desk.status(payment)).await? })
-            }
-            _ => Err(reused(message).into()),
-        }
+        Ok(Status { ids: message.ids(), ..Box::pin(self.desk.status(payment)).await? })
+    }
+
+    /// Whether a payment makes the very order that its UETR has. This takes no decryption key, and sends nothing new.
+    async fn is_stored(&self, mut message: Transaction) -> Result<bool, Error> {
+        let Ok(order) = Stop::verdict(self.hold_for(&mut message).await)? else { return Ok(false) };
+        Ok(self.ordered(message.uetr(), Duration::ZERO).await?.is_some()
+            && self.submit(&payment_key(message.uetr()), &order).await.is_ok())
     }
 
     /// Refuses a malformed payment. The refusal names the UETR only if no other payment has it.
@@ -215,90 +196,6 @@ impl Sender {
             return Ok(Status { ids: ids.clone(), ..Status::refused(ids, &flaw) });
         }
         Err(flaw.into())
-    }
-
-    /// The payments so far that have a message's UETR, and its `OrgnlMsgId` if that is the id of a delivery.
-    async fn candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
-        let mut payments = self.desk.payments(message.uetr().reference(), side).await?;
-        if side == Side::Payee
-            && let Some(id) = named_delivery(message)
-        {
-            payments.retain(|payment| payment.placed.id() == id);
-        }
-        Ok(payments)
-    }
-
-    /// The same, as they stand now.
-    async fn fresh_candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
-        self.desk.gateway.catch_up().await?;
-        self.candidates(message, side).await
-    }
-
-    async fn choose(&self, message: &Transaction, candidates: Vec<Payment>) -> Result<Payment, Stop> {
-        let verb = if message.kind() == Kind::Recall { "sent" } else { "received" };
-        let unknown = || {
-            message.flaw(
-                "NOOR",
-                "OrgnlUETR",
-                format_args!("this caller has {verb} no such payment under {}", message.uetr()),
-            )
-        };
-        Ok(self.desk.meant_by(message, candidates).await?.ok_or_else(unknown)?)
-    }
-
-    /// The payment that a message is about. Its state may be a moment old.
-    async fn subject(&self, message: &Transaction, side: Side) -> Result<Payment, Stop> {
-        // A store that is being built again may have only one of the payments that the caller was given.
-        let is_whole = self.desk.gateway.is_following();
-        let mut candidates = self.candidates(message, side).await?;
-        if candidates.is_empty() || !is_whole {
-            candidates = self.fresh_candidates(message, side).await?;
-        }
-        self.choose(message, candidates).await
-    }
-
-    /// pacs.002. The ledger lets a hold end only once, so of two answers that differ, the first stands.
-    async fn answer(&self, mut message: Transaction) -> Result<Status, Stop> {
-        let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee).await?);
-        desk.check_sequel(&mut message, &payment, When::Now).await?;
-        let hold = payment.hold.id;
-        let (key, order, state) = match message.text("TxSts").unwrap_or_default() {
-            _ if payment.end.is_some() => return Ok(desk.status(&payment).await?),
-            "ACCP" | "ACSP" | "ACSC" | "ACCC" | "ACWC" | "ACWP" => {
-                if !matches!(desk.ids(&payment).await?, Some((_, None))) {
-                    return Err(message.flaw("NOOR", "OrgnlUETR", "its hold carries no true payment").into());
-                }
-                (format!("iso20022/accept/{hold}"), Action::Accept { hold }.into(), State::Settled)
-            }
-            "RJCT" => {
-                let order = carrying(Action::Reject { hold }, message.clone(), &payment)?;
-                (key_by_content(&order), order, State::Rejected)
-            }
-            "RCVD" | "ACTC" | "PDNG" => return Ok(desk.status(&payment).await?),
-            other => {
-                return Err(message
-                    .flaw("FF01", "TxSts", format_args!("`{other}` is not ACCP, RJCT or PDNG"))
-                    .into());
-            }
-        };
-        match self.submit(&key, &order).await? {
-            order::State::Done(logged) => {
-                let reasons = if state == State::Rejected { message.reasons() } else { Vec::new() };
-                Ok(Status { ids: desk.any_ids(&payment).await?, state, reasons, line: Some(line(logged)) })
-            }
-            order::State::Pending => {
-                Ok(status_of(desk.any_ids(&payment).await?, order::State::Pending, state))
-            }
-            failed => {
-                desk.gateway.catch_up().await?;
-                let now = desk.payment_of(&payment.placed.movement, Side::Payee).await?;
-                let mut status = desk.status(&now.unwrap_or(payment)).await?;
-                if status.state == State::Held {
-                    status.reasons = status_of(Ids::default(), failed, state).reasons;
-                }
-                Ok(status)
-            }
-        }
     }
 
     /// pacs.028. The ledger knows all that the other bank could say, so that is not asked.
@@ -351,8 +248,9 @@ impl Sender {
     ) -> Result<Option<Status>, Stop> {
         for payment in payments {
             let Some(end) = &payment.end else { continue };
-            for event in payment.later.iter().filter(|event| event.movement.original == Some(end.id())) {
-                if let Some(Ok(sent)) = self.desk.sealed_in(event)
+            for event in &self.desk.sent_about(payment).await? {
+                if event.movement.original == Some(end.id())
+                    && let Some(Ok(sent)) = self.desk.sealed_in(event)?
                     && sent.text("RtrId") == message.text("RtrId")
                 {
                     let (mut message, ids) = (message.clone(), ids.clone());
@@ -404,36 +302,22 @@ impl Sender {
         }
         attempt.check().await?;
         let money = Some(Money { minor_units, currency: settled.currency });
-        let order = carrying(Action::Return { payment: settled.id(), money }, addressed, &payment)?;
+        let order =
+            carrying(Action::Return { payment: settled.id(), money }, addressed, &stamp(&payment.placed))?;
         match self.submit(&key, &order).await {
             Err(Error::KeyReused) => Err(reused_return(&message).into()),
             // A forgotten attempt can settle after the search above, up to the fence that this one waited for.
             Err(doubt @ Error::InDoubt(_)) => {
                 desk.gateway.catch_up().await?;
                 let now = desk.payment_of(&payment.placed.movement, Side::Payee).await?;
-                Ok(self.settled_return(&message, &ids, now.as_slice()).await?.ok_or(doubt)?)
+                Ok(self
+                    .settled_return(&message, &ids, now.as_slice())
+                    .await?
+                    .ok_or_else(|| Stop::of_order(doubt))?)
             }
-            outcome => Ok(status_of(ids, outcome?, State::Settled)),
+            outcome => Ok(status_of(ids, outcome.map_err(Stop::of_order)?, State::Settled)),
         }
     }
-
-    /// camt.056 and camt.029.
-    async fn pass_on(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
-        let side = if message.kind() == Kind::Recall { Side::Payer } else { Side::Payee };
-        let payment = self.subject(&message, side).await?;
-        self.desk.check_sequel(&mut message, &payment, When::Now).await?;
-        let transfer = payment.hold.transfer;
-        let (from, to) =
-            if side == Side::Payer { (transfer.from, transfer.to) } else { (transfer.to, transfer.from) };
-        let action = Action::Message { from, to: Payee::Account(to), reference: Some(transfer.reference) };
-        let order = carrying(action, message, &payment)?;
-        Ok(status_of(ids, self.submit(&key_by_content(&order), &order).await?, State::Passed))
-    }
-}
-
-/// The delivery that a message names by its `OrgnlMsgId`.
-fn named_delivery(message: &Transaction) -> Option<PaymentId> {
-    message.text(ORIGINAL_MESSAGE)?.parse().ok()
 }
 
 fn reused_return(message: &Transaction) -> Flaw {
@@ -446,20 +330,4 @@ fn reused(message: &Transaction) -> Flaw {
         "PmtId/UETR",
         format_args!("another payment has {}, and stands as it was", message.uetr()),
     )
-}
-
-/// An order with a message about a payment. The receiver stamps the message anew, so it is sealed with the payment's stamp,
-/// and the same transaction in another message makes the same order.
-fn carrying(action: Action, mut message: Transaction, payment: &Payment) -> Result<Order, Flaw> {
-    message.restamp(&stamp(&payment.placed));
-    Ok(Order {
-        reason: message.reason_code().map(String::from),
-        details: Some(message.pack()?),
-        ..action.into()
-    })
-}
-
-/// For an order that can pay nobody, and so does no harm if it is given again with other words.
-fn key_by_content(order: &Order) -> String {
-    format!("iso20022/say/{}", blake3::hash(order.details.as_deref().unwrap_or_default()))
 }

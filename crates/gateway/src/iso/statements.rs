@@ -7,7 +7,8 @@ use epochal_protocol::{AccountId, Line, Mark, MovementKind, NotCovered, PaymentI
 use futures_util::StreamExt;
 
 use crate::error::Error;
-use crate::iso::desk::{Desk, Side, Stop};
+use crate::iso::desk::{Desk, Stop};
+use crate::iso::history::Side;
 
 /// About 250 MB of XML.
 const MAX_ENTRIES: usize = 200_000;
@@ -96,7 +97,7 @@ async fn booking(
     };
     let mut payment: Option<Transaction> = None;
     if let Some(found) = found
-        && let Some(Ok(mut message)) = desk.sealed_in(&found.placed)
+        && let Some(Ok(mut message)) = desk.sealed_in(&found.placed)?
         && Stop::verdict(desk.check_payment(&mut message, &found).await)?.is_ok()
     {
         payment = Some(message);

@@ -1,27 +1,29 @@
 //! How a caller's accounts stand now: positions, open holds, queued payments and limits.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use epochal_protocol::{Currency, Transfer};
+use epochal_iso20022::held_change;
+use epochal_protocol::{Currency, MovementKind, Transfer};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::Event;
+use crate::events::{Cursor, Event};
 use crate::gateway::{Balance, Gateway};
 use crate::json::views;
 use crate::page::rows::{Row, bic};
 
 /// The most rows of each table. Totals count them all.
 const MAX_ROWS: usize = 100;
+const PAGE: usize = 1000;
 
 pub async fn overview(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Value>, Error> {
-    let mut holds = gateway.open_holds(&caller).await?;
-    let mut balances = gateway.balances(&caller).await?;
-    balances.retain(|balance| !balance.account.closed);
+    let (mut balances, mut holds) = at_one_position(&gateway, &caller).await?;
+    balances.retain(|Balance { account, .. }| !account.closed || account.balance != 0 || account.held != 0);
     let positions = positions(&gateway, &balances, &holds).await?;
     holds.sort_by_key(|event| event.placed.map(|hold| hold.expires));
     let shown = &balances[..balances.len().min(MAX_ROWS)];
@@ -38,6 +40,55 @@ pub async fn overview(State(gateway): State<Gateway>, caller: Caller) -> Result<
         "holds": { "count": holds.len(), "rows": open },
         "queued": queued,
     })))
+}
+
+/// The caller's balances and open holds, all as they were at one position.
+///
+/// The ledger is read in several calls, and moves on between them. So the events since the first call bring the rest back to it.
+async fn at_one_position(gateway: &Gateway, caller: &Caller) -> Result<(Vec<Balance>, Vec<Event>), Error> {
+    if !gateway.is_following() {
+        gateway.catch_up().await?;
+    }
+    let before = gateway.horizon(caller).await?;
+    let holds = gateway.open_holds(caller).await?;
+    let mut balances = gateway.balances(caller).await?;
+    let Some(position) = balances.iter().map(|it| it.position).min() else { return Ok((balances, holds)) };
+    gateway.catch_up().await?;
+
+    let place = |event: &Event| (event.movement.hold, event.account);
+    let mut holds = BTreeMap::from_iter(holds.into_iter().map(|event| (place(&event), event)));
+    for event in events_since(gateway, caller, before).await? {
+        if event.position > position {
+            if let Ok(nth) = balances.binary_search_by_key(&event.account, |balance| balance.id)
+                && event.position <= balances[nth].position
+            {
+                // These are undone oldest first, so a sum may pass through a value that no account can have.
+                let account = &mut balances[nth].account;
+                account.balance = account.balance.wrapping_sub(event.change() as _);
+                account.held = account.held.wrapping_sub(held_change(&event.movement, event.account) as _);
+            }
+        } else if event.movement.kind == MovementKind::Hold {
+            holds.insert(place(&event), event);
+        } else {
+            holds.remove(&place(&event));
+        }
+    }
+    balances.iter_mut().for_each(|balance| balance.position = position);
+    Ok((balances, holds.into_values().collect()))
+}
+
+/// The caller's events that the stream has after a cursor.
+async fn events_since(gateway: &Gateway, caller: &Caller, mut after: Cursor) -> Result<Vec<Event>, Error> {
+    let mut events = Vec::new();
+    loop {
+        let page = gateway.events(caller, after, PAGE, Duration::ZERO).await?;
+        let is_last = page.events.len() < PAGE;
+        after = page.next;
+        events.extend(page.events);
+        if is_last {
+            return Ok(events);
+        }
+    }
 }
 
 async fn positions(gateway: &Gateway, balances: &[Balance], holds: &[Event]) -> Result<Vec<Value>, Error> {

@@ -1,4 +1,4 @@
-//! The one search box. A reference or an id is found in all history, by an index. Any other text is looked for in the latest events.
+//! The one search box. A reference or an id is found in all history, by an index. Any text is also looked for in the latest events.
 
 use std::collections::HashMap;
 
@@ -44,14 +44,21 @@ pub async fn search(
         Some(id) => reference_of(&gateway, id).await?,
         None => parse_reference(&text).ok(),
     };
-    let (events, mut is_complete) = match reference {
-        Some(reference) => {
-            let events = gateway.search_so_far(&caller, reference).await?;
-            let is_its_own = id.is_none_or(|id| events.iter().any(|event| event.id() == id));
-            (if is_its_own { events } else { Vec::new() }, true)
-        }
-        None => gateway.latest_events(&caller, MAX_SCANNED).await?,
+    let mut events = match reference {
+        Some(reference) => gateway.search_so_far(&caller, reference).await?,
+        None => Vec::new(),
     };
+    let reference = reference.filter(|_| id.is_none_or(|id| events.iter().any(|event| event.id() == id)));
+    // A payment's own ids may look like a reference too.
+    let (latest, mut is_complete) = gateway.latest_events(&caller, MAX_SCANNED).await?;
+    events.extend(latest);
+    events.sort_by_key(|event| event.cursor);
+    events.dedup_by_key(|event| event.cursor);
+    // Each of a netted payment's two steps names both accounts, and changes one.
+    events.retain(|event| {
+        event.change() != 0
+            || !matches!(event.movement.kind, MovementKind::NetCredit | MovementKind::NetDebit)
+    });
     let (mut rows, mut endings) = (Vec::new(), HashMap::new());
     for event in events.iter().rev() {
         // A hold has one row, which says how it ended. Only its first step has a name to be found by.
@@ -64,7 +71,8 @@ pub async fn search(
         if let Some(ending) = event.placed.and_then(|_| endings.get(&hold)) {
             row = Row { note: row.note, ..Row::of(&gateway, ending).await? };
         }
-        if reference.is_some() || text.split_whitespace().all(|word| mentions(&row, word)) {
+        let is_named = reference.is_some() && event.movement.reference == reference;
+        if is_named || text.split_whitespace().all(|word| mentions(&row, word)) {
             if rows.len() == MAX_ROWS {
                 is_complete = false;
                 break;

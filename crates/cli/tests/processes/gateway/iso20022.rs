@@ -14,12 +14,12 @@ use super::harness::{Api, BICS, Banks, Gateway, column, payment, text, with};
 use super::postgres::Postgres;
 use crate::command::{DEADLINE, eventually, succeeds, until};
 
-const MESSAGES: &str = "/v1/iso20022/messages";
-const A: &str = BICS[0];
-const B: &str = BICS[1];
+pub const MESSAGES: &str = "/v1/iso20022/messages";
+pub const A: &str = BICS[0];
+pub const B: &str = BICS[1];
 
 /// Bank 0 pays from account 2, and bank 1 is paid at account 10. Each has 10,000.00 EUR.
-fn two_banks() -> (Banks, [Gateway; 2], [Api; 2]) {
+pub fn two_banks() -> (Banks, [Gateway; 2], [Api; 2]) {
     let banks = Banks::start();
     succeeds(banks.path(), "member set-settlement-accounts 2 --as 0 --key localnet/operator-0.key");
     let gateways = [0, 1].map(|bank| banks.gateway(bank));
@@ -28,35 +28,35 @@ fn two_banks() -> (Banks, [Gateway; 2], [Api; 2]) {
 }
 
 /// The texts of the elements with this name.
-fn all<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
+pub fn all<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
     let elements = xml.split('<').filter_map(|part| part.split_once('>'));
     elements.filter(|(tag, _)| tag.split(' ').next() == Some(name)).map(|(_, text)| text).collect()
 }
 
 /// Each status of a pacs.002, with its reason codes.
-fn statuses(report: &str) -> String {
+pub fn statuses(report: &str) -> String {
     let each =
         report.split("<TxInfAndSts>").skip(1).map(|it| [all(it, "TxSts"), all(it, "Cd")].concat().join(" "));
     Vec::from_iter(each).join(", ")
 }
 
 #[track_caller]
-fn post(api: &Api, options: &str, message: &str) -> String {
+pub fn post(api: &Api, options: &str, message: &str) -> String {
     let (status, report) = api.send(&format!("{MESSAGES}?{options}"), &[], Some(message)).unwrap();
     assert_eq!(status, 200, "{report}");
     report
 }
 
 #[track_caller]
-fn send(api: &Api, message: &str) -> String {
+pub fn send(api: &Api, message: &str) -> String {
     statuses(&post(api, "wait=60", message))
 }
 
-fn one(number: u64, amount: &str) -> String {
+pub fn one(number: u64, amount: &str) -> String {
     pacs008("M-1", &[transfer(&uetr(number), amount, A, B)])
 }
 
-fn inbox(api: &Api) -> Vec<Value> {
+pub fn inbox(api: &Api) -> Vec<Value> {
     let (mut messages, mut after) = (Vec::new(), String::from("0"));
     loop {
         let page = api.get(200, &format!("{MESSAGES}?after={after}"));
@@ -68,7 +68,7 @@ fn inbox(api: &Api) -> Vec<Value> {
     }
 }
 
-fn report(api: &Api, account: u64, name: &str) -> String {
+pub fn report(api: &Api, account: u64, name: &str) -> String {
     let (status, xml) = api.send(&format!("/v1/iso20022/accounts/{account}/{name}"), &[], None).unwrap();
     assert_eq!(status, 200, "{xml}");
     xml
@@ -212,7 +212,7 @@ fn a_rejected_transaction_stays_so_when_a_duplicate_comes_after_the_cause_has_go
     assert_eq!(banks.balance(2), 999_600);
 }
 
-fn set_bic(banks: &Banks, bank: usize, bic: &str) {
+pub fn set_bic(banks: &Banks, bank: usize, bic: &str) {
     succeeds(banks.path(), &format!("governor set-bic {bank} {bic} --as 0 --key localnet/governor.key"));
 }
 
@@ -297,10 +297,10 @@ fn a_gateway_that_was_down_while_a_bic_changed_judges_each_payment_by_the_bic_of
     assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
 }
 
-const STRANGER: &str = "BANKITMM";
+pub const STRANGER: &str = "BANKITMM";
 
 /// Bank 2 offers bank 1 a cent, under the first UETR.
-fn hold_as_stranger(banks: &Banks, details: &str) {
+pub fn hold_as_stranger(banks: &Banks, details: &str) {
     let run = |line: &str| succeeds(banks.path(), line);
     set_bic(banks, 2, STRANGER);
     run(&format!("member register-client {} --as 2 --key localnet/operator-2.key", run("keygen third.key")));
@@ -313,17 +313,17 @@ fn hold_as_stranger(banks: &Banks, details: &str) {
     ));
 }
 
-fn pay_as_stranger(banks: &Banks) {
+pub fn pay_as_stranger(banks: &Banks) {
     hold_as_stranger(banks, &pacs008("M-1", &[transfer(&uetr(1), "0.01", STRANGER, B)]));
 }
 
 /// The message, with the bank that it is for.
-fn to(bank: &str, message: &str) -> String {
+pub fn to(bank: &str, message: &str) -> String {
     message.replace("</GrpHdr>", &(agent("InstdAgt", bank) + "</GrpHdr>"))
 }
 
 /// The message, with the id of the delivery that it answers.
-fn about(delivery: &Value, message: &str) -> String {
+pub fn about(delivery: &Value, message: &str) -> String {
     let ids = format!(
         "<OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>",
         text(&delivery["id"])
@@ -353,7 +353,8 @@ fn of_two_banks_payments_under_one_uetr_an_answer_reaches_only_the_one_that_it_n
         (pacs002(&[uetr(1)], None), pacs028(&uetr(1)), pacs004("R-1", &uetr(1), "0.01"));
     let is_ambiguous = |message: &String| {
         let refusal = post(&b, "wait=60", message);
-        assert_eq!((&*statuses(&refusal), all(&refusal, "OrgnlUETR")), ("RJCT RC01", vec![]));
+        let expected = if *message == pay_back { "RJCT RC01" } else { "PDNG RC01" };
+        assert_eq!((&*statuses(&refusal), all(&refusal, "OrgnlUETR")), (expected, vec![]));
     };
     is_ambiguous(&accept);
     assert_eq!(send(&b, &to("OTHRDEFF", &accept)), "RJCT NOOR");
@@ -562,7 +563,7 @@ fn a_bad_message_or_a_caller_without_the_right_moves_nothing_and_is_told_why() {
     assert_eq!(send(&gateway.as_caller("other"), &pacs028(&uetr(1))), "PDNG NOOR");
     assert_eq!(statuses(&post(&gateway.as_caller("other"), "account=3&wait=60", &one(2, "1.00"))), "ACSP");
     assert_eq!(banks.balance(3), 999_900);
-    assert_eq!(send(&gateway.as_caller("other"), &message), "RJCT NARR");
+    assert_eq!(send(&gateway.as_caller("other"), &message), "RJCT AM05");
     gateway.as_caller("other").get(404, &format!("/v1/orders/%00iso20022%2Fpay%2F{}", uetr(1)));
     gateway.as_caller("other").get(403, "/v1/iso20022/accounts/0/camt.053");
 }

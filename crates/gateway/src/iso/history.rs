@@ -1,0 +1,170 @@
+//! Finds the payments among the events that have one reference.
+//!
+//! Any client can give one reference to as many holds as it likes, and the inbox asks about each. So what a long run of events
+//! came to is kept, and only the events after it are read. It follows from the stream alone, and may be dropped at any time.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use epochal_iso20022::{Ids, Uetr};
+use epochal_protocol::{Hold, MemberId, PaymentId, Position, Reference};
+use parking_lot::Mutex;
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::events::{Cursor, Event};
+use crate::gateway::Gateway;
+use crate::ledger::Ledger;
+
+/// Fewer events than this are read again each time. A payment has two, and a few more if it is recalled.
+const MIN_KEPT_EVENTS: usize = 32;
+const MAX_KEPT: usize = 10_000;
+const PAGE: usize = 1000;
+
+/// The caller's part in a payment. A bank that passes one on has both parts under one UETR.
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Side {
+    Payer,
+    Payee,
+}
+
+impl Side {
+    pub fn of(step: &Event) -> Self {
+        if step.is_incoming() { Self::Payee } else { Self::Payer }
+    }
+}
+
+/// A bank's first hold with sealed details that has a UETR, as one side saw it. Any later one from that bank is a duplicate.
+///
+/// Another bank's is another payment. Otherwise whoever learnt a UETR early could use it up.
+#[derive(Clone)]
+pub struct Payment {
+    pub side: Side,
+    payer: MemberId,
+    pub hold: Hold,
+    pub placed: Event,
+    /// Its acceptance, rejection or expiry.
+    pub end: Option<Event>,
+    /// The positions of the events that it [concerns](Self::concerns), in order.
+    pub later: Arc<Vec<Position>>,
+}
+
+impl Payment {
+    /// Whether an event with its UETR is a later one between its two accounts.
+    pub fn concerns(&self, event: &Event) -> bool {
+        let own = [self.hold.transfer.from, self.hold.transfer.to];
+        event.cursor > self.placed.cursor && event.movement.accounts().all(|named| own.contains(&named))
+    }
+
+    /// Its UETR alone.
+    pub fn bare_ids(&self) -> Ids {
+        Ids { uetr: Uetr::of(self.hold.transfer.reference), ..Ids::default() }
+    }
+}
+
+/// What one caller's events with one reference have come to.
+#[derive(Default)]
+pub struct History {
+    /// The last event that it has counted.
+    through: Cursor,
+    /// The id of each event, in the order of the log.
+    ids: Vec<PaymentId>,
+    payments: Vec<Payment>,
+}
+
+impl History {
+    /// The oldest is first.
+    pub fn payments(&self, side: Side) -> Vec<Payment> {
+        self.payments.iter().filter(|payment| payment.side == side).cloned().collect()
+    }
+
+    /// Whether the movement with this id has the reference.
+    pub fn has(&self, id: PaymentId) -> bool {
+        let from = self.ids.partition_point(|it| it.position < id.position);
+        self.ids[from..].iter().take_while(|it| it.position == id.position).any(|it| *it == id)
+    }
+
+    /// Each event is counted whole or not at all, so a call that fails or is dropped leaves it true.
+    async fn extend(&mut self, ledger: &Ledger, events: Vec<Event>) -> Result<(), Error> {
+        for event in events {
+            // Another gateway may have stored it. What is read about it must be no older.
+            ledger.client().has_seen(event.position);
+            let offer = match event.placed {
+                Some(hold) if event.sealed.is_some() => {
+                    Some((hold, ledger.bank_of(hold.transfer.from).await?))
+                }
+                _ => None,
+            };
+            self.through = event.cursor;
+            self.ids.push(event.id());
+            for payment in &mut self.payments {
+                if event.movement.hold == Some(payment.hold.id) && event.account == payment.placed.account {
+                    payment.end.get_or_insert_with(|| event.clone());
+                }
+                if payment.concerns(&event) {
+                    Arc::make_mut(&mut payment.later).push(event.position);
+                }
+            }
+            let side = Side::of(&event);
+            if let Some((hold, payer)) = offer
+                && !self.payments.iter().any(|earlier| (earlier.side, earlier.payer) == (side, payer))
+            {
+                self.payments.push(Payment {
+                    side,
+                    payer,
+                    hold,
+                    placed: event,
+                    end: None,
+                    later: Arc::default(),
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One task at a time reads on, and the others wait for it.
+type Shared = Arc<tokio::sync::Mutex<History>>;
+
+/// The long histories, by the caller's name and the reference.
+#[derive(Clone, Default)]
+pub struct Histories(Arc<Mutex<HashMap<(String, Reference), Shared>>>);
+
+impl Histories {
+    /// Looks at a history, as far as the stream has come.
+    pub async fn read<T>(
+        &self,
+        gateway: &Gateway,
+        caller: &Caller,
+        reference: Reference,
+        look: impl FnOnce(&History) -> T,
+    ) -> Result<T, Error> {
+        let key = (caller.name().to_owned(), reference);
+        if !self.0.lock().contains_key(&key) {
+            let first = gateway.search_page(caller, reference, Cursor::default(), MIN_KEPT_EVENTS).await?;
+            if first.events.len() < MIN_KEPT_EVENTS {
+                let mut history = History::default();
+                history.extend(gateway.ledger(), first.events).await?;
+                return Ok(look(&history));
+            }
+        }
+        let mut history = self.keep(key).lock_owned().await;
+        loop {
+            let events = gateway.search_page(caller, reference, history.through, PAGE).await?.events;
+            let is_last = events.len() < PAGE;
+            history.extend(gateway.ledger(), events).await?;
+            if is_last {
+                return Ok(look(&history));
+            }
+        }
+    }
+
+    fn keep(&self, key: (String, Reference)) -> Shared {
+        let mut kept = self.0.lock();
+        if kept.len() >= MAX_KEPT && !kept.contains_key(&key) {
+            kept.clear();
+        }
+        kept.entry(key).or_default().clone()
+    }
+}

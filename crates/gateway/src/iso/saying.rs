@@ -1,0 +1,150 @@
+//! The transactions that take no money from their sender: answers to holds, recalls, and answers to recalls.
+
+use epochal_iso20022::{Flaw, Ids, Kind, Stamp, State, Status, Transaction};
+use epochal_protocol::{MovementKind, Refusal};
+
+use crate::error::Error;
+use crate::gateway::SHARED;
+use crate::iso::desk::{Stop, When, stamp};
+use crate::iso::history::{Payment, Side};
+use crate::iso::sender::{Sender, line, status_of};
+use crate::order::{self, Action, Order, Payee};
+
+/// How often one call seals a message anew, if the keys in the directory keep changing.
+const MAX_SEALS: usize = 3;
+
+impl Sender {
+    /// pacs.002. The ledger lets a hold end only once, so of two answers that differ, the first stands.
+    pub async fn answer(&self, mut message: Transaction) -> Result<Status, Stop> {
+        let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee).await?);
+        desk.check_sequel(&mut message, &payment, When::Now).await?;
+        let hold = payment.hold.id;
+        let (key, order, state) = match message.text("TxSts").unwrap_or_default() {
+            _ if payment.end.is_some() => return Ok(desk.status(&payment).await?),
+            "ACCP" | "ACSP" | "ACSC" | "ACCC" | "ACWC" | "ACWP" => {
+                if !matches!(desk.ids(&payment).await?, Some((_, None))) {
+                    return Err(message.flaw("NOOR", "OrgnlUETR", "its hold carries no true payment").into());
+                }
+                (format!("iso20022/accept/{hold}"), Action::Accept { hold }.into(), State::Settled)
+            }
+            "RJCT" => {
+                let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;
+                (self.key_by_content(&order, &payment)?, order, State::Rejected)
+            }
+            "RCVD" | "ACTC" | "PDNG" => return Ok(desk.status(&payment).await?),
+            other => {
+                return Err(message
+                    .flaw("FF01", "TxSts", format_args!("`{other}` is not ACCP, RJCT or PDNG"))
+                    .into());
+            }
+        };
+        match self.say(&key, &order).await? {
+            order::State::Done(logged) => {
+                let reasons = if state == State::Rejected { message.reasons() } else { Vec::new() };
+                Ok(Status { ids: desk.any_ids(&payment).await?, state, reasons, line: Some(line(logged)) })
+            }
+            order::State::Pending => {
+                Ok(status_of(desk.any_ids(&payment).await?, order::State::Pending, state))
+            }
+            failed => {
+                desk.gateway.catch_up().await?;
+                let now = desk.payment_of(&payment.placed.movement, Side::Payee).await?;
+                let mut status = desk.status(&now.unwrap_or(payment)).await?;
+                if status.state == State::Held {
+                    status.reasons = status_of(Ids::default(), failed, state).reasons;
+                }
+                Ok(status)
+            }
+        }
+    }
+
+    /// camt.056 and camt.029. One with an id of its own is the same in any message. Any other is known by its assignment's id.
+    pub async fn pass_on(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
+        let side = if message.kind() == Kind::Recall { Side::Payer } else { Side::Payee };
+        let payment = self.subject(&message, side).await?;
+        self.desk.check_sequel(&mut message, &payment, When::Now).await?;
+        let transfer = payment.hold.transfer;
+        let (from, to) =
+            if side == Side::Payer { (transfer.from, transfer.to) } else { (transfer.to, transfer.from) };
+        let action = Action::Message { from, to: Payee::Account(to), reference: Some(transfer.reference) };
+        let mut order = carrying(action.clone(), message.clone(), &stamp(&payment.placed))?;
+        if let Some(line) = self.passed_without_assignment(&order, &payment).await?
+            && (ids.transaction.is_some() || message.created().is_some_and(|created| created <= line.time))
+        {
+            return Ok(Status { ids, state: State::Passed, reasons: Vec::new(), line: Some(line) });
+        }
+        if let (None, Some((id, _))) = (&ids.transaction, &ids.message) {
+            order = carrying(action, message, &Stamp { id: id.clone(), time: payment.placed.time })?;
+        }
+        let outcome = self.say(&self.key_by_content(&order, &payment)?, &order).await?;
+        Ok(status_of(ids, outcome, State::Passed))
+    }
+
+    /// The line of a message that was sealed with its payment's id in place of its assignment's, under whatever key.
+    ///
+    /// Release 02233261 sealed every message so, under a key of its caller's. Only the time at which a message was made can
+    /// then tell a repetition from a new one.
+    async fn passed_without_assignment(
+        &self,
+        order: &Order,
+        payment: &Payment,
+    ) -> Result<Option<Stamp>, Error> {
+        let (desk, details) = (&self.desk, order.details.as_deref().unwrap_or_default());
+        let key = format!("iso20022/say/{}", blake3::hash(details));
+        match desk.gateway.status(&desk.caller, &key, self.wait()).await?.map(|status| status.state) {
+            Some(order::State::Done(logged)) => return Ok(Some(line(logged))),
+            Some(order::State::Pending) => return Err(Error::Unavailable("it is being sent".into())),
+            _ => {}
+        }
+        for event in desk.sent_about(payment).await? {
+            if event.movement.kind == MovementKind::Message
+                && matches!(desk.details(&event)?, Some(Ok(sent)) if sent == details)
+            {
+                return Ok(Some(stamp(&event)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives an order, and gives it again under the next key if the ledger's refusal is not the last word.
+    ///
+    /// That is so of a seal to keys that had changed, which is no fault of the bank's. It is also so of any answer that was
+    /// refused before this call, since its hold stayed open. A key is passed only once it is refused, so one at most succeeds.
+    async fn say(&self, key: &str, order: &Order) -> Result<order::State, Stop> {
+        let ledger = self.desk.gateway.ledger();
+        let (began, is_answer) = (ledger.client().seen(), !matches!(order.action, Action::Message { .. }));
+        let (mut attempt, mut seals) = (0, 0);
+        while seals < MAX_SEALS {
+            let key = if attempt == 0 { key } else { &format!("{key}/{attempt}") };
+            match self.submit(key, order).await.map_err(Stop::of_order)? {
+                order::State::Refused(logged, Refusal::WrongRecipients) => {
+                    seals += usize::from(logged.position > began);
+                    ledger.directory_through(logged.position).await?;
+                }
+                order::State::Refused(logged, _) if is_answer && logged.position <= began => {}
+                outcome => return Ok(outcome),
+            }
+            attempt += 1;
+        }
+        Err(Stop::NoAnswer("the keys in the directory keep changing".into()))
+    }
+
+    /// The payment's own details are hashed too, so that nobody but its two banks can confirm a guess of the words.
+    fn key_by_content(&self, order: &Order, payment: &Payment) -> Result<String, Error> {
+        let secret = self.desk.details(&payment.placed)?.and_then(Result::ok).unwrap_or_default();
+        let words = order.details.as_deref().unwrap_or_default();
+        let hash = blake3::keyed_hash(blake3::hash(&secret).as_bytes(), words);
+        Ok(format!("{SHARED}iso20022/say/{}/{hash}", payment.hold.id))
+    }
+}
+
+/// An order with a message about a payment. The receiver stamps the message anew, so the stamp that it is sealed with serves
+/// only to decide which transactions make the same order.
+pub fn carrying(action: Action, mut message: Transaction, stamp: &Stamp) -> Result<Order, Flaw> {
+    message.restamp(stamp);
+    Ok(Order {
+        reason: message.reason_code().map(String::from),
+        details: Some(message.pack()?),
+        ..action.into()
+    })
+}

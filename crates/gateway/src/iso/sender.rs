@@ -1,0 +1,117 @@
+//! What all the transactions that a bank sends have in common: the payment that they are about, their order, and its status.
+
+use std::time::Duration;
+
+use epochal_iso20022::{Ids, Kind, Reason, Stamp, State, Status, Transaction};
+use epochal_protocol::{AccountId, PaymentId, Refusal};
+use tokio::time::Instant;
+
+use crate::error::Error;
+use crate::iso::desk::{Desk, Stop};
+use crate::iso::history::{Payment, Side};
+use crate::iso::rejections::ORIGINAL_MESSAGE;
+use crate::order::{self, Logged, Order};
+
+/// What a call says of all its transactions.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// The account that pays, in place of the bank's settlement account.
+    pub account: Option<AccountId>,
+    /// How long the other bank has to answer.
+    pub hold_seconds: u32,
+    /// When to stop waiting for outcomes.
+    pub until: Instant,
+}
+
+#[derive(Clone)]
+pub struct Sender {
+    pub desk: Desk,
+    pub terms: Terms,
+}
+
+pub fn line(Logged { position, time, .. }: Logged) -> Stamp {
+    Stamp { id: PaymentId { position, index: 0 }.to_string(), time }
+}
+
+pub fn pending(ids: Ids, code: &str, why: &str) -> Status {
+    Status { ids, state: State::Pending, reasons: vec![Reason::new(code, why)], line: None }
+}
+
+fn reason_for(refusal: Refusal) -> Reason {
+    let code = match refusal {
+        Refusal::InsufficientFunds => "AM04",
+        Refusal::DebitsFrozen | Refusal::CreditsFrozen => "AC06",
+        Refusal::AccountClosed => "AC04",
+        Refusal::AbovePaymentCap | Refusal::AboveDailyCap => "AM14",
+        Refusal::NotOwner | Refusal::NotPayee | Refusal::NotApproved => "AG01",
+        Refusal::ReturnTooLarge => "AM09",
+        _ => "NARR",
+    };
+    Reason::new(code, &format!("the ledger refused: {refusal}"))
+}
+
+/// The status of an order, which is `done` if it was carried out.
+pub fn status_of(ids: Ids, outcome: order::State, done: State) -> Status {
+    let (state, reasons) = match outcome {
+        order::State::Pending => return pending(ids, "NARR", "no answer yet, so send the same again"),
+        order::State::Done(_) => (done, Vec::new()),
+        order::State::Refused(_, refusal) => (State::Rejected, vec![reason_for(refusal)]),
+        order::State::CalledOff(_) => (State::Rejected, vec![Reason::new("DS02", "its request was voided")]),
+    };
+    Status { ids, state, reasons, line: outcome.logged().map(line) }
+}
+
+impl Sender {
+    pub fn wait(&self) -> Duration {
+        self.terms.until.saturating_duration_since(Instant::now())
+    }
+
+    pub async fn submit(&self, key: &str, order: &Order) -> Result<order::State, Error> {
+        Ok(self.desk.gateway.submit(&self.desk.caller, key, order, self.wait()).await?.state)
+    }
+
+    /// The payments so far that have a message's UETR, and its `OrgnlMsgId` if that is the id of a delivery.
+    pub async fn candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
+        let mut payments = self.desk.payments(message.uetr().reference(), side).await?;
+        if side == Side::Payee
+            && let Some(id) = named_delivery(message)
+        {
+            payments.retain(|payment| payment.placed.id() == id);
+        }
+        Ok(payments)
+    }
+
+    /// The same, as they stand now.
+    pub async fn fresh_candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
+        self.desk.gateway.catch_up().await?;
+        self.candidates(message, side).await
+    }
+
+    pub async fn choose(&self, message: &Transaction, candidates: Vec<Payment>) -> Result<Payment, Stop> {
+        let verb = if message.kind() == Kind::Recall { "sent" } else { "received" };
+        let unknown = || {
+            message.flaw(
+                "NOOR",
+                "OrgnlUETR",
+                format_args!("this caller has {verb} no such payment under {}", message.uetr()),
+            )
+        };
+        Ok(self.desk.meant_by(message, candidates).await?.ok_or_else(unknown)?)
+    }
+
+    /// The payment that a message is about. Its state may be a moment old.
+    pub async fn subject(&self, message: &Transaction, side: Side) -> Result<Payment, Stop> {
+        // A store that is being built again may have only one of the payments that the caller was given.
+        let is_whole = self.desk.gateway.is_following();
+        let mut candidates = self.candidates(message, side).await?;
+        if candidates.is_empty() || !is_whole {
+            candidates = self.fresh_candidates(message, side).await?;
+        }
+        self.choose(message, candidates).await
+    }
+}
+
+/// The delivery that a message names by its `OrgnlMsgId`.
+pub fn named_delivery(message: &Transaction) -> Option<PaymentId> {
+    message.text(ORIGINAL_MESSAGE)?.parse().ok()
+}
