@@ -8,6 +8,7 @@ mod disaster;
 mod explore;
 mod fences;
 mod gains;
+mod gateway;
 mod halves;
 mod hearing;
 mod history;
@@ -46,6 +47,7 @@ fn main() -> ExitCode {
     check_renewal(&mut cases);
     check_hearing(&mut cases);
     check_naming(&mut cases);
+    check_gateway(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -399,6 +401,23 @@ fn check_naming(cases: &mut Cases) {
         [(BlockingAtOnce, THIRD, LED_AWAY), (EitherOfTwo, THIRD, LED_AWAY), (OnlyAQuorum, MINORITY, STALL)]
     {
         cases.check(&format!("naming/{flaw:?}"), Naming { flaw: Some(flaw), ..rules }, Some(failure));
+    }
+}
+
+fn check_gateway(cases: &mut Cases) {
+    use gateway::{Flaw::*, Gateways, TWICE};
+    cases.check("gateway, one store", Gateways { share_a_store: true, flaw: None }, None);
+    cases.check("gateway, two stores", Gateways { share_a_store: false, flaw: None }, None);
+    for (flaw, share_a_store) in [
+        (Untagged, true),
+        (NoFirstFence, true),
+        (UnseenRestore, true),
+        (SignWhileReading, true),
+        (AnyFenceWillDo, false),
+        (ShortFence, false),
+        (AnyFloorWillDo, false),
+    ] {
+        cases.check(&format!("gateway/{flaw:?}"), Gateways { share_a_store, flaw: Some(flaw) }, Some(TWICE));
     }
 }
 
