@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use epochal_protocol::{AccountId, ClientId};
+use epochal_protocol::{AccountId, ClientId, is_name};
 
 use crate::config::{CallerConfig, read_text};
+use crate::error::Error;
 
 const MIN_TOKEN_BYTES: usize = 20;
 
@@ -17,6 +18,8 @@ pub struct Caller(Arc<Grant>);
 #[derive(Debug, Default)]
 struct Grant {
     name: String,
+    id: Option<String>,
+    token_hash: [u8; 32],
     accounts: BTreeSet<AccountId>,
     clients: BTreeSet<ClientId>,
     is_read_only: bool,
@@ -31,9 +34,29 @@ impl Caller {
         Self(Arc::new(Grant { accounts, clients, is_read_only: true, reaches_all: true, ..Grant::default() }))
     }
 
-    /// Its name in the configuration, to which its idempotency keys belong.
+    /// Its name in the configuration.
     pub fn name(&self) -> &str {
         &self.0.name
+    }
+
+    /// The name to which its idempotency keys belong, which stays when it is renamed.
+    pub fn id(&self) -> &str {
+        self.0.id.as_deref().unwrap_or(self.name())
+    }
+
+    pub(crate) fn was_given_an_id(&self) -> bool {
+        self.0.id.is_some()
+    }
+
+    pub(crate) fn token_hash(&self) -> [u8; 32] {
+        self.0.token_hash
+    }
+
+    pub(crate) fn check_may_order(&self) -> Result<(), Error> {
+        match self.is_read_only() {
+            true => Err(Error::Forbidden(format!("the caller `{}` may only read", self.name()))),
+            false => Ok(()),
+        }
     }
 
     /// Whether it may give no orders.
@@ -75,14 +98,23 @@ impl Callers {
                 "{} must hold one word of at least {MIN_TOKEN_BYTES} characters; make one with `openssl rand -hex 32`",
                 config.token_file.display()
             );
+            let token_hash = blake3::hash(token.as_bytes());
             let caller = Caller(Arc::new(Grant {
                 name: config.name.clone(),
+                id: config.id.clone(),
+                token_hash: token_hash.into(),
                 accounts: config.accounts.clone(),
                 clients: config.clients.clone(),
                 is_read_only: config.read_only,
                 reaches_all: false,
             }));
-            if let Some(other) = callers.by_token.insert(blake3::hash(token.as_bytes()), caller.clone()) {
+            let id = caller.id();
+            ensure!(is_name(id), "a caller's id is 1 to 64 printable bytes");
+            ensure!(
+                callers.all.iter().all(|other| other.id() != id),
+                "two callers have the id or name `{id}`"
+            );
+            if let Some(other) = callers.by_token.insert(token_hash, caller.clone()) {
                 bail!("the callers `{}` and `{}` have the same token", other.name(), caller.name());
             }
             callers.all.push(caller);

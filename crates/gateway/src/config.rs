@@ -42,6 +42,8 @@ pub enum Place {
 #[serde(deny_unknown_fields)]
 pub struct CallerConfig {
     pub name: String,
+    /// The name that owns its idempotency keys, if it has been renamed.
+    pub id: Option<String>,
     pub token_file: PathBuf,
     #[serde(default, deserialize_with = "read_accounts")]
     pub accounts: BTreeSet<AccountId>,

@@ -1,6 +1,6 @@
 //! Decides whether a caller may give an order, and makes the operation that carries it out.
 
-use epochal_client::{reference_of, seal};
+use epochal_client::seal;
 use epochal_protocol::{
     AccountId, Currency, Details, HoldId, Operation, PaymentId, Reference, Refusal, Sender, Transfer, codec,
 };
@@ -10,9 +10,10 @@ use crate::error::Error;
 use crate::events::stream::Stream;
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::order::{Action, Kind, Money, Order, Payee, State};
-use crate::outbox::{Draft, Outbox};
-use crate::signed::{Terms, Trace};
+use crate::outbox::Outbox;
+use crate::signed::{Draft, Terms};
 use crate::store::keys::{Key, Table};
+use crate::tag::{Purpose, default_reference, random};
 
 pub fn fingerprint(order: &Order) -> [u8; 32] {
     blake3::hash(&codec::encode(order)).into()
@@ -67,22 +68,13 @@ impl Drafter<'_> {
                 sealed.await?
             }
         };
-        let trace = match order.action {
-            Action::Message { .. } => None,
-            Action::Accept { hold } | Action::Reject { hold } => Some(Trace::Answer(kind, hold)),
-            Action::Pay { reference: None, .. } | Action::Hold { reference: None, .. } if !order.is_new => {
-                Some(Trace::Key(reference))
-            }
-            _ => Some(Trace::of_terms(kind, transfer)),
-        };
-        let terms =
-            Terms { fingerprint: fingerprint(order), kind, transfer, currency, trace, is_new: order.is_new };
         if let Action::Return { payment, .. } = order.action
-            && self.outbox.stored(self.place).await?.is_none()
+            && Box::pin(self.outbox.find(self.place)).await?.is_none()
         {
-            Box::pin(self.prove(payment, Terms { trace: None, ..terms })).await?;
+            Box::pin(self.prove(payment)).await?;
         }
-        Ok(Draft { terms, operation, deadline: order.deadline })
+        let terms = Some(Terms { fingerprint: fingerprint(order), kind, transfer, currency });
+        Ok(Draft { terms, operation, purpose: Purpose::order(order.deadline), is_new: order.is_new })
     }
 
     async fn outgoing(
@@ -98,7 +90,7 @@ impl Drafter<'_> {
             Payee::Account(account) => *account,
             Payee::Bic(bic) => self.ledger.account_at(bic, currency).await?,
         };
-        let derived = || reference_of(&format!("{}\0{}\0{}", self.sender, self.caller.name(), self.key));
+        let derived = || default_reference(self.sender, self.caller.id(), self.key);
         Ok((Transfer { from, to, amount, reference: reference.unwrap_or_else(derived) }, currency))
     }
 
@@ -143,12 +135,13 @@ impl Drafter<'_> {
     }
 
     /// Proves a payment to the ledger, which moves no money. The log may outgrow the first proof, but not the second.
-    async fn prove(&self, id: PaymentId, terms: Terms) -> Result<(), Error> {
+    async fn prove(&self, id: PaymentId) -> Result<(), Error> {
         for _ in 0..2 {
             let operation = self.ledger.client().payment_proof(id, TIMEOUT).await?;
-            let key = Table::Proofs.at(getrandom::u64().expect("the operating system has randomness"));
-            let signed = self.outbox.place(key.clone(), Draft { terms, operation, deadline: None }).await?;
-            match self.outbox.settle(key, signed, TIMEOUT).await?.state {
+            let key = Table::Proofs.at(random());
+            let draft = Draft { terms: None, operation, purpose: Purpose::Order(None), is_new: false };
+            let signed = self.outbox.place(key.clone(), draft).await?;
+            match self.outbox.settle(key, signed, false, TIMEOUT).await?.state {
                 State::Done(_) => return Ok(()),
                 State::Refused(_, why) if why != Refusal::NotProved => {
                     return Err(Error::Invalid(format!("{id} cannot be returned: {why}")));

@@ -20,12 +20,12 @@ pub enum Error {
     /// The idempotency key belongs to another order.
     #[error("the idempotency key was already used for another order; this one was not sent")]
     KeyReused,
-    /// The order is like a request that the log has and the store did not sign.
-    #[error(
-        "this was not sent, since it may repeat {0}. The gateway's store has no record of signing that. If this is another order, \
-         give it in JSON with `?new=true`, and under a new key if it had that already"
-    )]
+    /// The order may repeat an earlier one, and the log does not say whether it does.
+    #[error("{0}")]
     InDoubt(String),
+    /// The key was [ended](crate::Gateway::end) with this code.
+    #[error("the idempotency key was ended for good, with code {0}; this order was not sent")]
+    Ended(u8),
     /// The ledger, the store or the signing key did not answer. An order may have been stored, and would then be carried out.
     #[error("no answer yet, so repeat the same call, with the same idempotency key if it has one ({0})")]
     Unavailable(String),

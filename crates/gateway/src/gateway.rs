@@ -9,36 +9,30 @@ use epochal_client::{
     AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
 };
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, Mark, MemberId, Position, Receipt, Reference, Sender,
-    Time,
+    Account, AccountId, AccountStatement, ClientId, Mark, MemberId, Position, Receipt, Reference, Request,
+    Sender, Time,
 };
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::caller::{Caller, Callers};
 use crate::config::Config;
-use crate::drafting::{Drafter, fingerprint};
 use crate::error::Error;
 use crate::events::copier::Copier;
 use crate::events::stream::{Stream, too_few_answers};
 use crate::events::{Cursor, Event, Events};
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::metrics::Metrics;
-use crate::order::{Order, State, Status};
+use crate::order::Status;
 use crate::outbox::Outbox;
-use crate::signed::{Signed, Terms};
-use crate::store::keys::{Key, Table};
 use crate::store::probe::Probe;
 use crate::store::records::Records;
 use crate::store::transactions::Store;
 
 /// A key that begins with this belongs to all the callers. No HTTP header can hold it.
 pub(crate) const SHARED: char = '\0';
-const MAX_KEY_BYTES: usize = 255;
-/// How long an order's caller is still kept waiting once the gateway is stopping.
-const LAST_WAIT: Duration = Duration::from_secs(2);
 const SEARCH_PAGE: usize = 1000;
 
 /// In whose name a gateway acts.
@@ -98,7 +92,8 @@ impl Gateway {
         let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
         let store = Store::open(&config.store, client.network().id(), id).await?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
-        let outbox = Outbox::start(store.clone(), client, (sender, key), metrics.clone(), tasks);
+        let outbox =
+            Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.client().clone()));
         let copier = Copier {
             stream: stream.clone(),
@@ -168,6 +163,14 @@ impl Gateway {
         self.0.records.space(space)
     }
 
+    pub(crate) fn outbox(&self) -> &Arc<Outbox> {
+        &self.0.outbox
+    }
+
+    pub(crate) fn stream(&self) -> &Stream {
+        &self.0.stream
+    }
+
     pub(crate) fn metrics(&self) -> &Metrics {
         &self.0.metrics
     }
@@ -179,85 +182,6 @@ impl Gateway {
     /// Returns once the gateway has been told to stop.
     pub async fn stopping(&self) {
         _ = self.0.is_stopping.subscribe().wait_for(|&is_stopping| is_stopping).await;
-    }
-
-    /// Has the order carried out once, however often it is given under this key, and at whichever gateway of the store.
-    ///
-    /// It waits so long for the outcome, and then says that it is pending. The gateway goes on sending it.
-    pub async fn submit(
-        &self,
-        caller: &Caller,
-        key: &str,
-        order: &Order,
-        wait: Duration,
-    ) -> Result<Status, Error> {
-        let (Parts { ledger, stream, outbox, sender, .. }, place) = (&*self.0, place_of(caller, key)?);
-        let draft = match caller.is_read_only() {
-            true => Err(Error::Forbidden(format!("the caller `{}` may only read", caller.name()))),
-            false => {
-                Drafter { ledger, stream, outbox, sender: *sender, caller, key, place: &place }
-                    .draft(order)
-                    .await
-            }
-        };
-        let signed = match draft {
-            Ok(draft) => outbox.place(place.clone(), draft).await?,
-            // The order may have been sound when it was first given, and an error would then say that it was never sent.
-            Err(error) => self.stored(caller, key, &place).await?.ok_or(error)?,
-        };
-        if signed.terms.fingerprint != fingerprint(order) {
-            return Err(Error::KeyReused);
-        }
-        self.await_outcome(key, place, signed, wait).await
-    }
-
-    /// How the order with this key stands, if one has been stored. It waits as [`Self::submit`] does.
-    pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
-        let place = place_of(caller, key)?;
-        let Some(signed) = self.stored(caller, key, &place).await? else { return Ok(None) };
-        self.await_outcome(key, place, signed, wait).await.map(Some)
-    }
-
-    /// An order under a shared key is shown only to those who reach the account that it pays from.
-    async fn stored(&self, caller: &Caller, key: &str, place: &Key) -> Result<Option<Signed>, Error> {
-        let Some(signed) = self.0.outbox.stored(place).await? else { return Ok(None) };
-        let from = signed.terms.transfer.from;
-        let is_shown = !key.starts_with(SHARED)
-            || self.ledger().account(from).await?.is_some_and(|(owner, _)| caller.reaches(from, owner));
-        Ok(is_shown.then_some(signed))
-    }
-
-    async fn await_outcome(
-        &self,
-        key: &str,
-        place: Key,
-        mut signed: Signed,
-        wait: Duration,
-    ) -> Result<Status, Error> {
-        let mut delay = None;
-        if signed.state == State::Pending {
-            // A task of its own sends it at once even if the caller does not wait.
-            let (outbox, pending) = (self.0.outbox.clone(), signed.clone());
-            let sending = tokio::spawn(async move { outbox.settle(place, pending, wait.max(TIMEOUT)).await });
-            tokio::select! {
-                biased;
-                Ok(sent) = sending => match sent {
-                    Ok(settled) => signed = settled,
-                    Err(Error::Unavailable(why)) => delay = Some(why),
-                    // No wait would end this, since the order stays as it is.
-                    Err(doubt @ Error::InDoubt(_)) if signed.terms.is_new => return Err(doubt),
-                    Err(other) => delay = Some(other.to_string()),
-                },
-                () = sleep(wait) => {}
-                () = async { self.stopping().await; sleep(LAST_WAIT).await } => {}
-            }
-        }
-        let Signed { terms: Terms { kind, transfer, currency, .. }, request, state } = signed;
-        // Another gateway may have verified it. No balance that this one gives from now on may be older.
-        if let Some(logged) = state.logged() {
-            self.ledger().client().has_seen(logged.position);
-        }
-        Ok(Status { key: key.into(), kind, transfer, currency, request: request.id(), state, delay })
     }
 
     /// The receipt of an order that has an outcome, under the present committee's certificate.
@@ -349,13 +273,14 @@ impl Gateway {
 
     /// Opens an event's details, if it has any.
     pub fn details(&self, event: &Event) -> Option<Result<Vec<u8>, SealError>> {
-        let (request, network) = (event.sealed.as_ref()?, self.ledger().client().network().id());
+        Some(self.open(event.sealed.as_ref()?))
+    }
+
+    /// Opens the details that are sealed in a request.
+    pub(crate) fn open(&self, request: &Request) -> Result<Vec<u8>, SealError> {
+        let network = self.ledger().client().network().id();
         let mut tries = self.0.decryption_keys.iter().map(|key| key.open(network, request));
-        Some(
-            tries
-                .find(|opened| *opened != Err(SealError::NotARecipient))
-                .unwrap_or(Err(SealError::NotARecipient)),
-        )
+        tries.find(|opened| *opened != Err(SealError::NotARecipient)).unwrap_or(Err(SealError::NotARecipient))
     }
 
     /// All the caller's events with this reference that are final now.
@@ -462,13 +387,4 @@ impl Gateway {
         self.ledger().own_account(caller, id).await?;
         Ok(self.ledger().client().limits(id, TIMEOUT).await?)
     }
-}
-
-/// Where the order with a caller's idempotency key is stored. No name has a zero byte, so only a shared key has one place for two callers.
-fn place_of(caller: &Caller, key: &str) -> Result<Key, Error> {
-    if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
-        return Err(Error::Invalid(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
-    }
-    let owner = if key.starts_with(SHARED) { "" } else { caller.name() };
-    Ok(Table::Orders.key(&[owner.as_bytes(), &[0], key.as_bytes()]))
 }

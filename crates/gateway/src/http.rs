@@ -80,7 +80,9 @@ impl IntoResponse for Error {
             }
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, ProblemCode::Forbidden, None),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, ProblemCode::NotFound, None),
-            Self::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, ProblemCode::KeyReused, None),
+            Self::KeyReused | Self::Ended(_) => {
+                (StatusCode::UNPROCESSABLE_ENTITY, ProblemCode::KeyReused, None)
+            }
             Self::InDoubt(_) => (StatusCode::CONFLICT, ProblemCode::InDoubt, None),
             Self::Unavailable(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, ProblemCode::Unavailable, Some((RETRY_AFTER, "1")))

@@ -5,34 +5,45 @@
 //! |---|---|
 //! | `store` | ordered keys and values, in a folder or in PostgreSQL |
 //! | `outbox` | idempotency keys and sequences: each order is signed, stored, and only then sent |
-//! | `recovery` | the requests that the ledger has and the store did not sign, which may be orders that it forgot |
+//! | `tag`, `owners` | the hash by which the log shows each request's key, and the callers that own keys |
+//! | `recovery`, `counter`, `strays`, `trace` | fences, and the requests that the log has and the store did not sign |
+//! | `history`, `logged_order` | what those requests say of a key, and of its order |
 //! | `events` | the durable stream, copied from proved feeds |
 //! | `ledger` | proved facts that are kept in memory |
 //! | `drafting` | what a caller may order, and the operation that carries it out |
-//! | `gateway` | the core that every interface calls |
+//! | `gateway`, `intake` | the core that every interface calls |
 //! | `json`, `iso`, `page`, `webhooks`, `server` | the interfaces, and the listeners |
 
 #![warn(missing_docs)]
 
 mod caller;
 mod config;
+mod counter;
 mod drafting;
 mod error;
 mod events;
 mod gateway;
+mod history;
 mod http;
+mod intake;
 mod iso;
 mod json;
 mod ledger;
+mod logged_order;
 mod metrics;
 mod order;
 mod outbox;
+mod owners;
 mod page;
 mod recovery;
 mod server;
 mod signed;
+mod signer;
 mod store;
+mod strays;
+mod tag;
 mod timer;
+mod trace;
 mod webhooks;
 
 pub use caller::Caller;
@@ -42,6 +53,6 @@ pub use events::{Cursor, Event, Events};
 pub use gateway::{Balance, Gateway, Identity};
 pub use json::openapi;
 pub use ledger::Ledger;
-pub use order::{Action, Kind, Logged, Money, Order, Payee, State, Status};
+pub use order::{Action, Ending, Kind, Logged, Money, Order, Payee, State, Status};
 pub use server::Server;
 pub use store::records::Records;

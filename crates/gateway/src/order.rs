@@ -52,7 +52,7 @@ pub struct Order {
     pub details: Option<Vec<u8>>,
     /// From this time on, the ledger can only refuse it.
     pub deadline: Option<Time>,
-    /// The caller's word that it repeats nothing which the store has forgotten. This alone is no part of what the key stands for.
+    /// The caller's word that it repeats none of the requests that it was told of. This alone is no part of what the key stands for.
     #[borsh(skip)]
     pub is_new: bool,
 }
@@ -98,6 +98,15 @@ pub struct Status {
     pub delay: Option<String>,
 }
 
+/// What came of trying to end a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The key has this order, which stands.
+    Ordered(Status),
+    /// The log has the key's end, with this code. No order is ever carried out under it.
+    Ended(u8),
+}
+
 /// What came of an order. All but `Pending` are certified, and final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum State {
@@ -107,7 +116,7 @@ pub enum State {
     Done(Logged),
     /// The ledger refused it.
     Refused(Logged, Refusal),
-    /// A void got its sequence.
+    /// A void got its sequence, and the log has since recorded that under its key.
     CalledOff(Logged),
 }
 

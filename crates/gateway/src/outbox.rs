@@ -5,7 +5,8 @@
 //!
 //! - An order is looked up, signed and stored under one lock, and a request is sent only once the store has it.
 //! - A stored request is replaced only when a receipt shows that another request got its sequence, or that a fence voided it.
-//! - Nothing is signed while the store may have forgotten an order, as [`Recovery`] tells.
+//! - Nothing is signed while the log may have a request that the store lacks, as [`Recovery`] tells.
+//! - Nothing is signed for a key whose [`Tag`] is on such a request, as [`History`] tells.
 //!
 //! The sequences come from the store, in the same transaction, so a crash leaves no gap. Whichever gateway is up sends what is pending.
 
@@ -13,22 +14,27 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::{Client, SignError, Signer, SigningKey};
-use epochal_protocol::{
-    Operation, Position, PublicKey, Request, RequestId, Sender, Sequence, Signature, Time, codec,
-};
+use epochal_client::{Client, Code, SigningKey};
+use epochal_protocol::{PublicKey, Request, Sender, Signature, Time, codec};
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::caller::Caller;
+use crate::counter::Counter;
 use crate::error::Error;
+use crate::history::{Finding, History, Query};
 use crate::metrics::Metrics;
 use crate::order::State;
-use crate::recovery::{Recovery, Stray};
-use crate::signed::{Signed, Terms, Trace, logged, state_of};
-use crate::store::keys::{Key, Lock, Table, Value, Writes, count};
-use crate::store::transactions::Store;
+use crate::owners::Owners;
+use crate::recovery::Recovery;
+use crate::signed::{Draft, Signed, state_of};
+use crate::signer::Signer;
+use crate::store::keys::{Key, Lock, Table, Value, Writes};
+use crate::store::transactions::{Store, Transaction};
+use crate::tag::{Purpose, Tag, parts_of, whole_operation};
 
 /// The most orders in one commit.
 const MAX_BATCH: usize = 1024;
@@ -44,70 +50,97 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 const MAX_SWEPT: usize = 4096;
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// An order that is ready to be signed.
-pub struct Draft {
-    pub terms: Terms,
-    pub operation: Operation,
-    pub deadline: Option<Time>,
-}
-
 struct Placing {
     key: Key,
-    draft: Draft,
-    /// The request that has lost its sequence, and the position at which it did.
-    lost: Option<(Request, Position)>,
+    /// Without one, the key is only looked up.
+    draft: Option<Draft>,
+    /// The request that has lost its sequence.
+    lost: Option<Box<Signed>>,
 }
 
 type Placed = Result<Signed, Error>;
+type Found = Result<Option<Signed>, Error>;
 
 pub struct Outbox {
     store: Store,
     client: Client,
-    sender: Sender,
-    signer: Arc<Signer>,
+    signer: Signer,
+    owners: Owners,
     metrics: Arc<Metrics>,
-    placings: mpsc::Sender<(Placing, oneshot::Sender<Placed>)>,
+    placings: mpsc::Sender<(Placing, oneshot::Sender<Found>)>,
     outcomes: mpsc::Sender<(Key, Signed)>,
     recovery: Recovery,
+    /// Why no order can be taken. The sweep keeps trying, so this ends even if no caller comes.
+    hindrance: Mutex<Option<String>>,
 }
 
 impl Outbox {
-    pub fn start(
+    pub async fn start(
         store: Store,
         client: Client,
         (sender, key): (Sender, SigningKey),
+        callers: &[Caller],
         metrics: Arc<Metrics>,
         tasks: &mut JoinSet<()>,
-    ) -> Arc<Self> {
+    ) -> anyhow::Result<Arc<Self>> {
+        Counter::migrate(&store).await?;
+        let (owners, hindrance) = (Owners::enrol(&store, callers).await?, Mutex::default());
         let ((placings, unsigned), (outcomes, unwritten)) =
             (mpsc::channel(MAX_BATCH), mpsc::channel(64 * MAX_BATCH));
         let limit = if matches!(key, SigningKey::Local(_)) { MAX_BATCH } else { MAX_BATCH_IN_MODULE };
-        let signer = Arc::new(Signer::new(client.network().id(), key, sender, Sequence(0)));
-        let recovery = Recovery::new(store.clone(), client.clone(), sender, signer.clone(), metrics.clone());
-        let outbox = Arc::new(Self { store, client, sender, signer, metrics, placings, outcomes, recovery });
+        let signer = Signer { network: client.network().id(), sender, key };
+        let recovery = Recovery::new(store.clone(), client.clone(), signer.clone(), metrics.clone());
+        let outbox = Arc::new(Self {
+            store,
+            client,
+            signer,
+            owners,
+            metrics,
+            placings,
+            outcomes,
+            recovery,
+            hindrance,
+        });
         tasks.spawn(outbox.clone().sign_in_groups(unsigned, limit));
         tasks.spawn(outbox.clone().write_outcomes(unwritten));
         tasks.spawn(outbox.clone().sweep());
-        outbox
+        Ok(outbox)
     }
 
-    pub async fn stored(&self, key: &Key) -> Result<Option<Signed>, Error> {
+    pub fn sender(&self) -> Sender {
+        self.signer.sender
+    }
+
+    pub fn hindrance(&self) -> Option<String> {
+        self.hindrance.lock().clone()
+    }
+
+    pub async fn stored(&self, key: &Key) -> Found {
         Ok(self.store.get(key.clone()).await?.map(|bytes| codec::decode(&bytes)).transpose()?)
     }
 
-    /// What is stored under the key. If nothing is, the draft is signed and stored first.
-    pub async fn place(&self, key: Key, draft: Draft) -> Placed {
-        // One that cannot be signed must not fail the rest of its group.
-        let body = Request::body_of(
-            RequestId { sender: self.sender, sequence: Sequence(0) },
-            &draft.operation,
-            draft.deadline,
-        );
-        Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).map_err(|flaw| Error::Invalid(flaw.0))?;
-        self.enqueue(Placing { key, draft, lost: None }).await
+    /// The key's request, unless neither the store nor the log has one.
+    pub async fn find(&self, key: &Key) -> Found {
+        if let Some(signed) = self.stored(key).await? {
+            return Ok(Some(signed));
+        }
+        self.recovery.check_floor().await?;
+        self.enqueue(Placing { key: key.clone(), draft: None, lost: None }).await
     }
 
-    async fn enqueue(&self, placing: Placing) -> Placed {
+    /// The key's request. If it has none, the draft is signed and stored first.
+    pub async fn place(&self, key: Key, draft: Draft) -> Placed {
+        // One that cannot be signed must not fail the rest of its group.
+        let body = Request::body_with_nonce(self.signer.id(0), &draft.operation, Time(0), [0; _]);
+        Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).map_err(|flaw| Error::Invalid(flaw.0))?;
+        self.place_over(key, draft, None).await
+    }
+
+    async fn place_over(&self, key: Key, draft: Draft, lost: Option<Box<Signed>>) -> Placed {
+        Ok(self.enqueue(Placing { key, draft: Some(draft), lost }).await?.expect("a draft gets a request"))
+    }
+
+    async fn enqueue(&self, placing: Placing) -> Found {
         let ((reply, answer), began) = (oneshot::channel(), Instant::now());
         _ = self.placings.send((placing, reply)).await;
         let placed =
@@ -116,47 +149,73 @@ impl Outbox {
         placed
     }
 
-    /// Sends a stored order until it has an outcome.
-    pub async fn settle(&self, key: Key, mut signed: Signed, timeout: Duration) -> Placed {
+    /// Sends a stored request until its key has an outcome. `is_new` is that of the [`Draft`] with which it would be signed again.
+    pub async fn settle(&self, key: Key, mut signed: Signed, is_new: bool, timeout: Duration) -> Placed {
         let began = Instant::now();
         while signed.state == State::Pending {
-            signed.state =
+            let is_voided =
                 match self.client.submit(&signed.request, timeout.saturating_sub(began.elapsed())).await {
-                    Ok(receipt) => state_of(&receipt),
-                    Err(epochal_client::Error::CalledOff(void)) => State::CalledOff(logged(&void)),
+                    Ok(receipt) => {
+                        signed.state = state_of(&receipt);
+                        self.metrics.settling.observe(began.elapsed().as_secs_f64());
+                        // If there is no room, a sweep finds the outcome again.
+                        _ = self.outcomes.try_send((key, signed.clone()));
+                        break;
+                    }
+                    Err(epochal_client::Error::CalledOff(_)) => true,
                     Err(epochal_client::Error::SequenceTaken(taker)) => {
                         Box::pin(self.recovery.on_taken(&taker)).await?;
-                        signed = Box::pin(self.sign_again(key.clone(), signed, taker.entry.position)).await?;
-                        continue;
+                        false
                     }
-                    Err(error) => return Err(error.into()),
+                    Err(error) => return Err(self.on_unsent(&signed, error)),
                 };
-            self.metrics.settling.observe(began.elapsed().as_secs_f64());
-            // If there is no room, a sweep finds the outcome again.
-            _ = self.outcomes.try_send((key.clone(), signed.clone()));
+            signed = Box::pin(self.sign_again(key.clone(), signed, is_voided, is_new)).await?;
         }
         Ok(signed)
     }
 
-    async fn sign_again(&self, key: Key, Signed { terms, request, .. }: Signed, at: Position) -> Placed {
-        let operation = match request.details() {
-            Some(details) => request.operation().with(*details),
-            None => request.operation(),
+    /// A request whose signing key has been replaced can get no entry, and only a fence frees its order to be signed again.
+    /// The validators may be wrong, which costs a fence.
+    fn on_unsent(&self, signed: &Signed, error: epochal_client::Error) -> Error {
+        use epochal_client::Error::{Declined, Unknown};
+        if matches!(error, Declined { code: Code::WrongKey, .. } | Unknown { code: Some(Code::WrongKey), .. })
+        {
+            if signed.request.key() == self.signer.key.public() {
+                self.recovery.distrust();
+                *self.hindrance.lock() = Some(error.to_string());
+            } else {
+                self.recovery.fence_off(signed.sequence());
+            }
+        }
+        error.into()
+    }
+
+    /// A void has no tag, so the order that it calls off has no outcome until the log has a request that says so.
+    async fn sign_again(&self, key: Key, lost: Signed, is_voided: bool, is_new: bool) -> Placed {
+        let tagged = Tag::at(self.sender(), &key).and_then(|tag| tag.purpose_of(&lost.request));
+        let purpose = match tagged.unwrap_or(Purpose::order(lost.request.deadline())) {
+            Purpose::Order(_) if is_voided => Purpose::CallOff,
+            purpose => purpose,
         };
-        let draft = Draft { terms, operation, deadline: request.deadline() };
-        self.enqueue(Placing { key, draft, lost: Some((request, at)) }).await
+        let draft = Draft { terms: lost.terms, operation: whole_operation(&lost.request), purpose, is_new };
+        self.place_over(key, draft, Some(Box::new(lost))).await
     }
 
     /// The orders that arrive during one commit share the next.
     async fn sign_in_groups(
         self: Arc<Self>,
-        mut queue: mpsc::Receiver<(Placing, oneshot::Sender<Placed>)>,
+        mut queue: mpsc::Receiver<(Placing, oneshot::Sender<Found>)>,
         limit: usize,
     ) {
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, limit).await > 0 {
             let (placings, replies): (_, Vec<_>) = batch.drain(..).unzip();
-            let placed = self.sign_and_store(placings).await.unwrap_or_else(|error| {
+            let placed = self.place_group(placings).await;
+            *self.hindrance.lock() = placed.as_ref().err().map(|error| match error {
+                Error::Unavailable(why) => why.clone(),
+                other => other.to_string(),
+            });
+            let placed = placed.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot store orders");
                 vec![Err(error); replies.len()]
             });
@@ -166,80 +225,124 @@ impl Outbox {
         }
     }
 
-    async fn sign_and_store(&self, placings: Vec<Placing>) -> Result<Vec<Placed>, Error> {
-        let (keys, counter) =
-            (Vec::from_iter(placings.iter().map(|it| it.key.clone())), Table::NextSequence.key(&[]));
-        let traces = Vec::from_iter(placings.iter().filter_map(|it| it.draft.terms.trace.map(Trace::key)));
-        let (transaction, mut stored, first) = loop {
-            let transaction = self.store.begin(Lock::Signing).await?;
-            let mut stored =
-                transaction.get_many(keys.iter().chain(&traces).chain([&counter]).cloned().collect()).await?;
-            let first = count(stored.pop().flatten())?;
-            self.recovery.on_counter(first);
-            if self.recovery.allows(first..first + keys.len() as u64) {
-                break (transaction, stored, first);
+    async fn place_group(&self, placings: Vec<Placing>) -> Result<Vec<Found>, Error> {
+        // A store that has failed may come back older, and only a fence shows that a key which has failed signs again.
+        let distrust = |_: &Error| self.recovery.distrust();
+        loop {
+            let (transaction, counter, stored) = self.lock(&placings).await.inspect_err(distrust)?;
+            self.recovery.on_counter(counter);
+            if self.recovery.allows(counter, placings.len() as u64) {
+                return self
+                    .sign_and_store(transaction, counter, placings, stored)
+                    .await
+                    .inspect_err(distrust);
             }
             // The other gateways must not wait while this one asks the ledger.
             drop(transaction);
-            self.recovery.catch_up(keys.len() as u64).await?;
-        };
-        let mut strays = stored.split_off(keys.len()).into_iter();
+            self.recovery.catch_up(placings.len() as u64).await?;
+        }
+    }
 
-        let (mut placed, mut unsigned, mut writes) = (HashMap::new(), Vec::new(), Writes::new());
-        for (Placing { key, draft, lost }, stored) in placings.into_iter().zip(stored) {
-            let is_lost = |earlier: &Signed| lost.as_ref().is_some_and(|(lost, _)| *lost == earlier.request);
-            let stray = draft.terms.trace.and_then(|_| strays.next().flatten());
+    /// Takes the signing lock, and reads the counter and what each key has.
+    async fn lock(&self, placings: &[Placing]) -> Result<(Transaction, Counter, Vec<Option<Value>>), Error> {
+        let keys = placings.iter().map(|it| it.key.clone()).chain([Counter::key()]).collect();
+        let transaction = self.store.begin(Lock::Signing).await?;
+        let mut stored = transaction.get_many(keys).await?;
+        Ok((transaction, Counter::decode(stored.pop().flatten())?, stored))
+    }
+
+    async fn sign_and_store(
+        &self,
+        transaction: Transaction,
+        mut counter: Counter,
+        placings: Vec<Placing>,
+        stored: Vec<Option<Value>>,
+    ) -> Result<Vec<Found>, Error> {
+        let keys = Vec::from_iter(placings.iter().map(|it| it.key.clone()));
+        let (mut placed, mut open, mut writes) = (HashMap::<Key, Placed>::new(), Vec::new(), Writes::new());
+        for (placing, stored) in placings.into_iter().zip(stored) {
+            let is_lost = |it: &Signed| placing.lost.as_ref().is_some_and(|lost| lost.request == it.request);
             match stored.map(|bytes| codec::decode(&bytes).map_err(Error::from)) {
                 Some(earlier) if !earlier.as_ref().is_ok_and(is_lost) => {
-                    _ = placed.entry(key).or_insert(earlier)
+                    _ = placed.insert(placing.key, earlier)
                 }
+                _ => open.push(placing),
+            }
+        }
+
+        let mut findings = self.consult_history(&transaction, counter, &open, &mut writes).await?.into_iter();
+        let mut unsigned = Vec::new();
+        for Placing { key, draft, lost } in open {
+            let finding = parts_of(&key).and_then(|_| findings.next()).unwrap_or(Finding::Nothing);
+            writes.extend(lost.iter().map(|lost| (Table::Pending.at(lost.sequence()), None)));
+            match (finding, draft) {
                 // The same key may come several times in one group.
                 _ if writes.contains_key(&key) => {}
-                _ => {
-                    writes
-                        .extend(lost.iter().map(|(lost, _)| (Table::Pending.at(lost.id().sequence.0), None)));
-                    let lost_at = lost.map(|(_, at)| at);
-                    let adopted =
-                        stray.and_then(|bytes| Stray::adopt(&bytes, draft.terms, lost_at).transpose());
-                    // An order in doubt frees its key, unless it is marked as new. A mere repetition would then pay again.
-                    if !(draft.terms.is_new && matches!(adopted, Some(Err(_)))) {
-                        writes.insert(key.clone(), adopted.iter().flatten().next().map(codec::encode));
+                (Finding::Nothing, None) => {}
+                (Finding::Nothing, Some(draft)) => {
+                    writes.insert(key.clone(), None);
+                    unsigned.push((key, counter.next + unsigned.len() as u64, draft));
+                }
+                (Finding::Logged(signed), _) => {
+                    writes.insert(key.clone(), Some(codec::encode(&signed)));
+                    placed.insert(key, Ok(signed));
+                }
+                (Finding::InDoubt(doubt), _) => {
+                    if let (Some(_), Some((caller, key))) = (lost, parts_of(&key)) {
+                        tracing::warn!(caller, key, %doubt, "a stored order waits for its caller's word");
                     }
-                    match adopted {
-                        Some(adopted) => _ = placed.insert(key, adopted),
-                        None => unsigned.push((key, Sequence(first + unsigned.len() as u64), draft)),
-                    }
+                    placed.insert(key, Err(doubt));
                 }
             }
         }
         let count = unsigned.len() as u64;
         for (key, signed) in self.sign(unsigned).await? {
-            writes.insert(Table::Pending.at(signed.request.id().sequence.0), Some(key.clone()));
+            writes.insert(Table::Pending.at(signed.sequence()), Some(key.clone()));
             writes.insert(key.clone(), Some(codec::encode(&signed)));
             placed.insert(key, Ok(signed));
         }
-        writes.insert(counter, Some(codec::encode(&(first + count))));
+        counter.next += count;
+        if count > 0 {
+            writes.extend([counter.write()]);
+        }
         transaction.commit(writes).await?;
-        self.recovery.on_counter(first + count);
+        self.recovery.on_counter(counter);
         self.metrics.commits.inc();
         self.metrics.signed.inc_by(count);
-        Ok(keys.iter().map(|key| placed[key].clone()).collect())
+        Ok(keys.iter().map(|key| placed.get(key).cloned().transpose()).collect())
+    }
+
+    /// A finding for each placing but those of proofs.
+    async fn consult_history(
+        &self,
+        transaction: &Transaction,
+        Counter { has_strays, .. }: Counter,
+        placings: &[Placing],
+        writes: &mut Writes,
+    ) -> Result<Vec<Finding>, Error> {
+        let queries = Vec::from_iter(placings.iter().filter_map(|it| {
+            let (owner, key) = parts_of(&it.key)?;
+            Some(Query { owner, key, draft: it.draft.as_ref(), lost: it.lost.as_deref() })
+        }));
+        History { transaction, sender: self.sender(), owners: &self.owners, has_strays }
+            .find(&queries, writes)
+            .await
     }
 
     /// Signs all of them or none, so as to leave no gap. The lock is held meanwhile, so several threads share the work.
-    async fn sign(&self, mut unsigned: Vec<(Key, Sequence, Draft)>) -> Result<Vec<(Key, Signed)>, Error> {
+    async fn sign(&self, mut unsigned: Vec<(Key, u64, Draft)>) -> Result<Vec<(Key, Signed)>, Error> {
         let (share, mut threads) = (unsigned.len().div_ceil(SIGNING_THREADS).max(MIN_SHARE), JoinSet::new());
         while !unsigned.is_empty() {
             let (own, signer) =
                 (unsigned.split_off(unsigned.len().saturating_sub(share)), self.signer.clone());
-            let sign = move |(key, sequence, Draft { terms, operation, deadline })| {
-                let request = signer.sign_under(sequence, &operation, deadline)?;
-                Ok::<_, SignError>((key, Signed { terms, request, state: State::Pending }))
+            let sign = move |(key, sequence, Draft { terms, operation, purpose, .. }): (Key, _, _)| {
+                let trailer = Tag::at(signer.sender, &key).map(|tag| tag.trailer(purpose));
+                let request = signer.sign(sequence, &operation, trailer)?;
+                Ok((key, Signed { terms, request, state: State::Pending }))
             };
             threads.spawn_blocking(|| Vec::from_iter(own.into_iter().map(sign)));
         }
-        let signed: Result<_, _> = threads.join_all().await.into_iter().flatten().collect();
-        signed.map_err(|error| Error::Unavailable(error.to_string()))
+        threads.join_all().await.into_iter().flatten().collect()
     }
 
     async fn write_outcomes(self: Arc<Self>, mut queue: mpsc::Receiver<(Key, Signed)>) {
@@ -261,9 +364,9 @@ impl Outbox {
 
     /// Sends whatever has been pending since the sweep before. Its caller may have gone, or its gateway.
     async fn sweep(self: Arc<Self>) {
-        let mut due = 0..0;
+        let (mut due, mut past_fence) = (0..0, 0);
         loop {
-            match self.send_overdue(&mut due).await {
+            match self.send_overdue(&mut due, &mut past_fence).await {
                 Ok(MAX_SWEPT) => continue,
                 Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "orders may be pending"),
@@ -273,8 +376,16 @@ impl Outbox {
     }
 
     /// Sends the first of the pending orders with these sequences, says how many they were, and moves the range on.
-    async fn send_overdue(&self, due: &mut std::ops::Range<u64>) -> Result<usize, Error> {
-        let next = count(self.store.get(Table::NextSequence.key(&[])).await?)?;
+    async fn send_overdue(
+        &self,
+        due: &mut std::ops::Range<u64>,
+        past_fence: &mut u64,
+    ) -> Result<usize, Error> {
+        let counter @ Counter { next, .. } = Counter::read(&self.store).await?;
+        // A store that went back has orders pending that an earlier sweep passed.
+        if std::mem::replace(past_fence, counter.past_fence) != counter.past_fence || next < due.end {
+            due.start = 0;
+        }
         let rows =
             self.store.scan(Table::Pending.at(due.start)..Table::Pending.at(due.end), MAX_SWEPT).await?;
         let lowest = rows.first().and_then(|(key, _)| key.last_chunk().copied()).map(u64::from_be_bytes);
@@ -284,11 +395,15 @@ impl Outbox {
         let keys = Vec::from_iter(rows.into_iter().map(|(_, key)| key));
         let stored = self.store.get_many(keys.clone()).await?;
         let send = |(key, stored): (Key, Option<Value>)| async {
-            self.settle(key, codec::decode(&stored.unwrap_or_default())?, SWEEP_TIMEOUT).await
+            self.settle(key, codec::decode(&stored.unwrap_or_default())?, false, SWEEP_TIMEOUT).await
         };
         let sending = join_all(keys.into_iter().zip(stored).map(send));
         // If the floor cannot be read, the order that finds no room says so.
-        let (sent, _) = tokio::join!(sending, self.recovery.follow_floor(next));
+        let (sent, _) = tokio::join!(sending, self.recovery.follow_floor(counter));
+        if self.recovery.owes_a_fence(counter) || self.hindrance().is_some() {
+            // Looking up any key takes all the steps that an order would.
+            self.enqueue(Placing { key: Table::Proofs.key(&[]), draft: None, lost: None }).await?;
+        }
         sent.into_iter().try_fold(0, |count, sent| sent.map(|_| count + 1))
     }
 }

@@ -1,211 +1,212 @@
-//! Learns from the ledger what a store has forgotten, so that one which is lost or goes back pays no key again.
+//! Makes sure that the store knows all that the log has, or can ever get, of its client's requests before anything is signed.
 //!
-//! A forgotten request may still be on its way. So whenever the store may have gone back, a gateway commits a *fence* before it signs
-//! any order. No gateway signs a [`FENCE_STEP`] or more above a proved floor, and the fence is that far above the floor that it finds.
-//! Every earlier request then has its entry, or never will.
+//! A request that this store has forgotten, or that another store signed, may still be on its way. `spec/handover/src/gateway.rs`
+//! models the rules that stop it:
 //!
-//! The store's counter passes a sequence in only three ways: a gateway signs under it, a fence has voided it, or this module has recorded
-//! the request that the ledger has there. Such a request is a *stray*. It may be a forgotten order or another signer's, and the ledger
-//! does not say which. So before an order is signed, the outbox looks for a stray with its [`Trace`].
+//! - No gateway signs a [`FENCE_STEP`] or more above a proved floor. So after a *fence* that is that far above the floor which it
+//!   finds, every earlier request has its entry, or never will.
+//! - A gateway commits such a fence before it first signs, and again whenever its store may have gone back.
+//! - A store goes on only above a fence that it signed itself, and no floor above its [`Counter`] counts. So another store's fence
+//!   voids all that this one can sign, until this one has fenced in its turn.
+//! - Nothing is signed until every request below the fence that the store did not sign is among the [strays](crate::strays).
 
-use std::ops::Range;
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_client::{Client, Signer, VerifiedReceipt};
+use epochal_client::{Client, VerifiedReceipt};
 use epochal_protocol::limits::FENCE_STEP;
-use epochal_protocol::{
-    Fenced, Operation, Outcome, PaymentId, Position, Refusal, Request, RequestId, Sender, Sequence, Transfer,
-    codec,
-};
+use epochal_protocol::{Fenced, Operation, Outcome, Sequence, codec};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::counter::Counter;
 use crate::error::Error;
 use crate::ledger::TIMEOUT;
 use crate::metrics::Metrics;
-use crate::order::{Kind, State};
-use crate::signed::{Signed, Terms, Trace, state_of};
-use crate::store::keys::{Lock, Table, Writes, count};
+use crate::order::State;
+use crate::signed::{Signed, request_of};
+use crate::signer::Signer;
+use crate::store::keys::{Key, Lock, Table, under};
 use crate::store::transactions::Store;
+use crate::{strays, tag};
 
 /// The most receipts that are fetched at once, and recorded in one commit.
 const BATCH: usize = 256;
-
-/// A request of the gateway's client that is in the log, and that this store did not sign.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Stray {
-    request: Request,
-    state: State,
-}
-
-impl Stray {
-    fn payment(&self) -> Option<(Kind, Transfer)> {
-        match self.request.operation() {
-            Operation::Transfers { transfers, .. } if transfers.len() == 1 => Some((Kind::Pay, transfers[0])),
-            Operation::Hold { transfer, .. } => Some((Kind::Hold, transfer)),
-            Operation::Return { transfer, .. } => Some((Kind::Return, transfer)),
-            _ => None,
-        }
-    }
-
-    fn traces(&self) -> Vec<Trace> {
-        match (self.payment(), self.request.operation()) {
-            (Some((kind, paid)), _) => vec![Trace::Key(paid.reference), Trace::of_terms(kind, paid)],
-            (_, Operation::Accept { hold, .. }) => vec![Trace::Answer(Kind::Accept, hold)],
-            (_, Operation::Reject { hold }) => vec![Trace::Answer(Kind::Reject, hold)],
-            _ => Vec::new(),
-        }
-    }
-
-    /// Gives an order with its trace its outcome, if it is that order, or the same answer to a hold that has ended.
-    ///
-    /// The caller's word that an order is new holds only for strays before the order lost a sequence. A later one may be the
-    /// order itself, signed again and then forgotten.
-    pub fn adopt(stored: &[u8], terms: Terms, lost_at: Option<Position>) -> Result<Option<Signed>, Error> {
-        let stray: Self = codec::decode(stored)?;
-        let position = stray.state.logged().expect("a stray has an entry").position;
-        if terms.is_new && lost_at.is_none_or(|lost_at| position <= lost_at) {
-            return Ok(None);
-        }
-        let is_certain = match (terms.trace, stray.state) {
-            (Some(Trace::Key(_)), _) => stray.payment() == Some((terms.kind, terms.transfer)),
-            (Some(Trace::Answer(..)), State::Done(_)) => true,
-            (Some(Trace::Answer(..)), State::Refused(_, why)) => {
-                matches!(why, Refusal::HoldResolved | Refusal::HoldExpired)
-            }
-            _ => false,
-        };
-        if is_certain {
-            return Ok(Some(Signed { terms, request: stray.request, state: stray.state }));
-        }
-        let id = PaymentId { position, index: 0 };
-        Err(Error::InDoubt(match stray.state {
-            State::Refused(_, why) => format!("{id}, which the ledger refused ({why})"),
-            _ => format!("{id}, which was carried out"),
-        }))
-    }
-}
+const SCAN_PAGE: usize = 4096;
+/// Two stores that fence each other out each wait for a random part of this, so that one gets its orders through.
+const MAX_BACKOFF_MILLIS: u64 = 500;
 
 pub struct Recovery {
     store: Store,
     client: Client,
-    sender: Sender,
-    signer: Arc<Signer>,
+    signer: Signer,
     metrics: Arc<Metrics>,
     known: Mutex<Known>,
+    migrated: tokio::sync::Mutex<Migrated>,
 }
 
 /// What this process knows. The store keeps none of it, since a backup would bring it back.
 #[derive(Default)]
 struct Known {
-    /// The store's incarnation when this process began its last fence, unless there has since been a sign that it went back.
+    /// The store's incarnation when this process began its last fence, unless there has since been cause for another.
     fenced_in: Option<u64>,
-    /// One above the highest fence, which may be another gateway's. The counter must get there before anything is signed.
-    past_fence: u64,
+    /// The store needs a fence of its own at or above this sequence, which another signer has used or which can get no entry.
+    to_fence: Option<u64>,
     /// The counter, as this process last read or wrote it under the lock.
     counter: u64,
-    /// The highest floor that has been proved.
+    /// The highest floor that has been proved, and was not above the counter.
     floor: u64,
 }
 
+/// The sequences of the orders that a migrated store has, as far as they have been scanned. Those are no strays.
+#[derive(Default)]
+struct Migrated {
+    sequences: HashSet<u64>,
+    after: Option<Key>,
+}
+
 impl Known {
-    fn allows(&self, incarnation: u64, sequences: Range<u64>) -> bool {
+    fn unfenced(&self, counter: Counter) -> Option<u64> {
+        self.to_fence.filter(|&sequence| sequence >= counter.past_fence)
+    }
+
+    fn allows(&self, incarnation: u64, counter: Counter, orders: u64) -> bool {
         self.fenced_in == Some(incarnation)
-            && sequences.start >= self.past_fence
-            && sequences.end <= self.floor + FENCE_STEP
+            && self.unfenced(counter).is_none()
+            && counter.unread_from.is_none()
+            && counter.next + orders <= self.floor + FENCE_STEP
     }
 }
 
 impl Recovery {
-    pub fn new(
-        store: Store,
-        client: Client,
-        sender: Sender,
-        signer: Arc<Signer>,
-        metrics: Arc<Metrics>,
-    ) -> Self {
-        Self { store, client, sender, signer, metrics, known: Mutex::default() }
+    pub fn new(store: Store, client: Client, signer: Signer, metrics: Arc<Metrics>) -> Self {
+        Self { store, client, signer, metrics, known: Mutex::default(), migrated: Default::default() }
     }
 
     /// Takes note of the counter, which never falls unless the store has gone back.
-    pub fn on_counter(&self, counter: u64) {
+    pub fn on_counter(&self, counter: Counter) {
         let mut known = self.known.lock();
-        if counter < std::mem::replace(&mut known.counter, counter) {
+        if counter.next < std::mem::replace(&mut known.counter, counter.next) {
             known.fenced_in = None;
         }
     }
 
-    /// Whether orders may be signed under these sequences, which begin at the store's counter.
-    pub fn allows(&self, sequences: Range<u64>) -> bool {
-        self.known.lock().allows(self.store.incarnation(), sequences)
+    /// Whether so many orders may be signed, from the counter on.
+    pub fn allows(&self, counter: Counter, orders: u64) -> bool {
+        self.known.lock().allows(self.store.incarnation(), counter, orders)
     }
 
-    /// Takes note of what got the sequence of a stored order.
+    /// Has this process commit a fence before it signs again.
+    pub fn distrust(&self) {
+        self.known.lock().fenced_in = None;
+    }
+
+    /// Has some gateway of the store commit a fence at or above this sequence before this one signs again.
+    pub fn fence_off(&self, sequence: u64) {
+        let mut known = self.known.lock();
+        known.to_fence = known.to_fence.max(Some(sequence));
+    }
+
+    /// Whether a sequence waits to be [fenced off](Self::fence_off).
+    pub fn owes_a_fence(&self, counter: Counter) -> bool {
+        self.known.lock().unfenced(counter).is_some()
+    }
+
+    /// Takes note of what got the sequence of a stored request.
     pub async fn on_taken(&self, taker: &VerifiedReceipt) -> Result<(), Error> {
-        // If one fence called for another, two sites would never stop.
+        self.fence_off(sequence_of(taker));
         if let Outcome::Fenced(_) = taker.outcome() {
-            self.on_fence(taker);
             return Ok(());
         }
-        self.record(0..0, std::slice::from_ref(taker)).await?;
-        let mut known = self.known.lock();
-        if sequence_of(taker) >= known.past_fence {
-            known.fenced_in = None;
+        let (transaction, counter) = Counter::lock(&self.store).await?;
+        let stray = (Signed::read_from(taker), sequence_of(taker) < counter.migrated_at);
+        let mut writes = strays::add(&transaction, &[stray]).await?;
+        writes.extend([Counter { has_strays: counter.has_strays || !writes.is_empty(), ..counter }.write()]);
+        transaction.commit(writes).await.inspect(|()| _ = self.metrics.strays.inc())
+    }
+
+    /// Reads the floor again once half of the room above it is used, so that no order need wait for that.
+    pub async fn follow_floor(&self, counter: Counter) -> Result<(), Error> {
+        if counter.next > self.known.lock().floor + FENCE_STEP / 2 {
+            self.check_floor().await?;
         }
         Ok(())
     }
 
-    fn on_fence(&self, fence: &VerifiedReceipt) {
-        let mut known = self.known.lock();
-        known.past_fence = known.past_fence.max(sequence_of(fence) + 1);
-        known.floor = known.floor.max(known.past_fence);
+    /// Holds the floor against the counter, which must be read second. A higher floor shows that someone else has signed.
+    pub async fn check_floor(&self) -> Result<(), Error> {
+        let Sequence(floor) = self.read_floor().await?;
+        if floor > Counter::read(&self.store).await?.next {
+            self.fence_off(floor - 1);
+        } else {
+            self.raise_floor(floor);
+        }
+        Ok(())
     }
 
-    /// Reads the floor again once half of the room above it is used, so that no order need wait for that. Returns what room is left.
-    pub async fn follow_floor(&self, counter: u64) -> Result<u64, Error> {
-        if counter > self.known.lock().floor + FENCE_STEP / 2 {
-            self.read_floor().await?;
-        }
-        Ok((self.known.lock().floor + FENCE_STEP).saturating_sub(counter))
+    fn raise_floor(&self, floor: u64) {
+        let mut known = self.known.lock();
+        known.floor = known.floor.max(floor);
     }
 
     async fn read_floor(&self) -> Result<Sequence, Error> {
-        let floor = self.client.sequences(self.sender, TIMEOUT).await?.floor;
-        let mut known = self.known.lock();
-        known.floor = known.floor.max(floor.0);
-        Ok(floor)
+        Ok(self.client.sequences(self.signer.sender, TIMEOUT).await?.floor)
     }
 
     /// Does what it takes for so many orders to be [allowed](Self::allows). If time runs out, the next call goes on from there.
     pub async fn catch_up(&self, orders: u64) -> Result<(), Error> {
         let work = async {
-            let incarnation = Some(self.store.incarnation());
-            if self.known.lock().fenced_in != incarnation {
-                self.fence().await?;
-                self.known.lock().fenced_in = incarnation;
-            }
             loop {
-                // In this order, since a store that has forgotten nothing has each of its requests that ran before the fence.
-                let goal = self.known.lock().past_fence;
-                let counter = count(self.store.get(Table::NextSequence.key(&[])).await?)?;
-                if counter < goal {
-                    self.read_strays(counter..goal).await?;
-                } else if self.follow_floor(counter).await? >= orders {
-                    return Ok(());
+                let (incarnation, counter) =
+                    (Some(self.store.incarnation()), Counter::read(&self.store).await?);
+                let unfenced = self.known.lock().unfenced(counter);
+                if self.known.lock().fenced_in != incarnation {
+                    self.fence().await?;
+                    self.known.lock().fenced_in = incarnation;
+                } else if let Some(sequence) = unfenced {
+                    self.get_past(sequence).await?;
+                } else if let Some(from) = counter.unread_from {
+                    self.read_strays(from, counter).await?;
                 } else {
-                    let floor = self.known.lock().floor;
-                    let why = format!(
-                        "{FENCE_STEP} orders have been signed since sequence {floor}, which has no entry"
-                    );
-                    return Err(Error::Unavailable(why));
+                    return self.find_room(counter, orders).await;
                 }
             }
         };
         let late =
             |_| Err(Error::Unavailable("the ledger has yet to tell all that this client has sent".into()));
         timeout(2 * TIMEOUT, Box::pin(work)).await.unwrap_or_else(late)
+    }
+
+    /// Fails if the floor is too low for so many more orders.
+    async fn find_room(&self, counter: Counter, orders: u64) -> Result<(), Error> {
+        let end = counter.next + orders;
+        if end > self.known.lock().floor + FENCE_STEP {
+            self.check_floor().await?;
+        }
+        let floor = self.known.lock().floor;
+        if end > floor + FENCE_STEP && !self.owes_a_fence(counter) {
+            let why =
+                format!("{FENCE_STEP} orders have been signed since sequence {floor}, which has no entry");
+            return Err(Error::Unavailable(why));
+        }
+        Ok(())
+    }
+
+    /// A fence that another gateway of this store put at this sequence will do. If each called for another, they would never stop.
+    async fn get_past(&self, sequence: u64) -> Result<(), Error> {
+        if let Some(fence) = self.client.receipt(self.signer.id(sequence), TIMEOUT).await?
+            && stops_all(&fence)
+        {
+            let own = self.store.get(Table::Fences.at(sequence_of(&fence))).await?;
+            if own.is_some_and(|own| own == request_of(&fence).bytes()[..]) {
+                return self.pass(sequence_of(&fence)).await;
+            }
+            tracing::warn!("a signer that does not share this store has fenced this client's requests");
+            sleep(Duration::from_millis(tag::random() % MAX_BACKOFF_MILLIS)).await;
+        }
+        self.fence().await
     }
 
     /// Commits a fence above all that any gateway has signed so far. Only a receipt for these very bytes shows that it is not an old one.
@@ -219,26 +220,25 @@ impl Recovery {
             let blocked =
                 || Error::Unavailable(format!("another signer has left a gap; void sequence {floor}"));
             let sequence = free.ok_or_else(blocked)?;
-            // The floor that was read may be stale, so only the one that the fence found counts.
-            if let Some(receipt) = self.send_fence(Sequence(sequence)).await?
-                && matches!(receipt.outcome(), Outcome::Fenced(found) if found.floor.0 + FENCE_STEP <= sequence)
-            {
-                self.on_fence(&receipt);
-                return Ok(());
+            if self.send_fence(sequence).await?.is_some_and(|receipt| stops_all(&receipt)) {
+                return self.pass(sequence).await;
             }
             taken.push(sequence);
         }
     }
 
     /// Signs a new fence, and returns its receipt unless its sequence went to another request.
-    async fn send_fence(&self, sequence: Sequence) -> Result<Option<VerifiedReceipt>, Error> {
+    async fn send_fence(&self, sequence: u64) -> Result<Option<VerifiedReceipt>, Error> {
         use epochal_client::Error::{CalledOff, SequenceTaken, Unknown};
         let failed =
             |why: String| Error::Unavailable(format!("the gateway must first commit a fence: {why}"));
         let signer = self.signer.clone();
-        let sign = move || signer.sign_under(sequence, &Operation::Fence, None);
-        let fence = tokio::task::spawn_blocking(sign).await.expect("signing does not panic");
-        match self.client.submit(&fence.map_err(|why| failed(why.to_string()))?, TIMEOUT).await {
+        let sign = move || signer.sign(sequence, &Operation::Fence, Some(tag::fence_trailer()));
+        let fence = tokio::task::spawn_blocking(sign).await.expect("signing does not panic")?;
+        // If this replaces another gateway's which then gets the sequence, that costs one more fence.
+        let own = (Table::Fences.at(sequence), Some(fence.bytes().to_vec()));
+        self.store.begin(Lock::Signing).await?.commit([own].into()).await?;
+        match self.client.submit(&fence, TIMEOUT).await {
             Ok(receipt) => Ok(Some(receipt)),
             Err(CalledOff(_) | SequenceTaken(_)) => Ok(None),
             Err(Unknown { reason, .. }) => Err(failed(reason)),
@@ -246,71 +246,107 @@ impl Recovery {
         }
     }
 
-    /// Records the first strays among these sequences, all of which are used or voided, and moves the counter past them.
-    async fn read_strays(&self, sequences: Range<u64>) -> Result<(), Error> {
-        let id = |sequence| RequestId { sender: self.sender, sequence: Sequence(sequence) };
+    async fn pass(&self, fence: u64) -> Result<(), Error> {
+        let (transaction, mut counter) = Counter::lock(&self.store).await?;
+        self.on_counter(counter);
+        counter.pass(fence);
+        transaction.commit([counter.write()].into()).await?;
+        self.on_counter(counter);
+        self.raise_floor(fence + 1);
+        Ok(())
+    }
+
+    /// Reads the first of the unread sequences, all of which are used or voided.
+    async fn read_strays(&self, from: u64, counter: Counter) -> Result<(), Error> {
         let receipt = |sequence| async move {
             let missing =
                 || Error::Unavailable(format!("no validator has given the entry of sequence {sequence}"));
-            self.client.receipt(id(sequence), TIMEOUT).await?.ok_or_else(missing)
+            let receipt =
+                self.client.receipt(self.signer.id(sequence), TIMEOUT).await?.ok_or_else(missing)?;
+            Ok::<_, Error>((sequence, receipt))
         };
-        let first = receipt(sequences.start).await?;
-        let mut rest = sequences.clone().skip(1).filter(|&each| !first.entry.fences(id(each)));
-        let (batch, end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(sequences.end));
-        let mut strays = try_join_all(batch.into_iter().map(receipt)).await?;
-        strays.insert(0, first);
-        strays.retain(|receipt| !matches!(receipt.outcome(), Outcome::Fenced(_)));
-        if !strays.is_empty() {
-            tracing::warn!(
-                from = sequences.start,
-                count = strays.len(),
-                "read requests that this store did not sign"
-            );
+        let mut migrated = self.migrated.lock().await;
+        if from < counter.migrated_at {
+            migrated.scan(&self.store).await?;
+        } else {
+            *migrated = Migrated::default();
         }
-        self.record(sequences.start..end, &strays).await
+        let mut unread = (from..counter.next).filter(|each| !migrated.sequences.contains(each));
+        let Some(first) = unread.next() else { return self.record(from, counter.next, &[]).await };
+        let first = receipt(first).await?;
+        let mut rest = unread.filter(|&each| !first.1.entry.fences(self.signer.id(each)));
+        let (batch, end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(counter.next));
+        let read = try_join_all(batch.into_iter().map(receipt)).await?;
+        // For a voided sequence, the receipt is that of the fence.
+        let entries = [first].into_iter().chain(read).filter(|(sequence, it)| sequence_of(it) == *sequence);
+        let entries = Vec::from_iter(entries.map(|(_, receipt)| receipt));
+        self.record(from, end, &entries).await
     }
 
-    /// Stores these strays, and moves the counter to the end of `sequences` if it lies among them.
-    async fn record(&self, sequences: Range<u64>, receipts: &[VerifiedReceipt]) -> Result<(), Error> {
-        let (mut writes, mut if_absent, counter) =
-            (Writes::new(), Writes::new(), Table::NextSequence.key(&[]));
-        for receipt in receipts {
-            let (request, _) = receipt.entry.request().expect("a sequence's entry is a request");
-            let stray = Stray { request: request.clone(), state: state_of(receipt) };
-            for trace in stray.traces() {
-                // A key's request is the first with its reference. Of several attempts, a caller must hear of one that paid.
-                if matches!(stray.state, State::Done(_)) && !matches!(trace, Trace::Key(_)) {
-                    writes.insert(trace.key(), Some(codec::encode(&stray)));
-                } else {
-                    if_absent.entry(trace.key()).or_insert_with(|| Some(codec::encode(&stray)));
-                }
+    /// Stores the entries of the sequences from `from` up to `end`, which are in order, unless another gateway has.
+    async fn record(&self, from: u64, end: u64, entries: &[VerifiedReceipt]) -> Result<(), Error> {
+        let ((transaction, mut counter), mut found) = (Counter::lock(&self.store).await?, Vec::new());
+        if counter.unread_from != Some(from) {
+            return transaction.commit([].into()).await;
+        }
+        for entry in entries {
+            match entry.outcome() {
+                Outcome::Fenced(_) if !tag::promises_tags(request_of(entry)) => counter.is_untagged = true,
+                Outcome::Fenced(_) => counter.is_untagged &= !stops_all(entry),
+                _ => found.push((Signed::read_from(entry), counter.is_untagged)),
             }
         }
-        let transaction = self.store.begin(Lock::Signing).await?;
-        let mut stored = transaction.get_many(if_absent.keys().chain([&counter]).cloned().collect()).await?;
-        let has_reached = sequences.contains(&count(stored.pop().flatten())?);
-        for ((key, stray), _) in if_absent.into_iter().zip(stored).filter(|(_, earlier)| earlier.is_none()) {
-            writes.entry(key).or_insert(stray);
-        }
-        if has_reached {
-            writes.insert(counter, Some(codec::encode(&sequences.end)));
-        }
+        let mut writes = strays::add(&transaction, &found).await?;
+        counter.has_strays |= !writes.is_empty();
+        counter.unread_from = (end < counter.next).then_some(end);
+        writes.extend([counter.write()]);
         transaction.commit(writes).await?;
-        self.metrics.strays.inc_by(receipts.len() as u64);
+        if !found.is_empty() {
+            tracing::warn!(from, count = found.len(), "read requests that this store did not sign");
+        }
+        self.metrics.strays.inc_by(found.len() as u64);
         Ok(())
     }
 }
 
+impl Migrated {
+    /// Goes on from where the last call stopped.
+    async fn scan(&mut self, store: &Store) -> Result<(), Error> {
+        loop {
+            let rows = store.scan(under(Table::Orders.key(&[]), self.after.clone()), SCAN_PAGE).await?;
+            if rows.is_empty() {
+                return Ok(());
+            }
+            for (key, stored) in rows {
+                let signed: Signed = codec::decode(&stored)?;
+                // Another request may have the sequence of one that is pending.
+                if signed.state != State::Pending {
+                    self.sequences.insert(signed.sequence());
+                }
+                self.after = Some(key);
+            }
+        }
+    }
+}
+
 fn sequence_of(receipt: &VerifiedReceipt) -> u64 {
-    receipt.entry.request().expect("a sequence's entry is a request").0.id().sequence.0
+    request_of(receipt).id().sequence.0
+}
+
+/// Whether it is a fence above all that any gateway had signed. The floor that its signer read may have been stale, so only the one
+/// that it found counts.
+fn stops_all(receipt: &VerifiedReceipt) -> bool {
+    matches!(receipt.outcome(), Outcome::Fenced(found) if found.floor.0 + FENCE_STEP <= sequence_of(receipt))
 }
 
 #[test]
 fn nothing_is_signed_before_a_fence_or_where_the_next_fence_would_not_reach() {
     for floor in [1, FENCE_STEP - 1, FENCE_STEP, FENCE_STEP + 1] {
-        let known = Known { fenced_in: Some(1), past_fence: 1, counter: floor, floor };
-        assert!(known.allows(1, floor..floor + FENCE_STEP));
-        assert!(!known.allows(1, floor..Fenced::highest_over(Sequence(floor)).next().0));
-        assert!(!known.allows(2, floor..floor + 2) && !known.allows(1, 0..2));
+        let known = Known { fenced_in: Some(1), to_fence: Some(0), counter: floor, floor };
+        let counter = Counter { next: floor, past_fence: 1, ..Counter::default() };
+        assert!(known.allows(1, counter, FENCE_STEP));
+        assert!(!known.allows(1, counter, Fenced::highest_over(Sequence(floor)).next().0 - floor));
+        assert!(!known.allows(2, counter, 2) && !known.allows(1, Counter::default(), 2));
+        assert!(!known.allows(1, Counter { unread_from: Some(0), ..counter }, 2));
     }
 }

@@ -116,8 +116,9 @@ async fn count(State(gateway): State<Gateway>, response: Response) -> Response {
 async fn health(State(gateway): State<Gateway>) -> impl IntoResponse {
     let store = gateway.probe().takes_writes().await;
     let ledger = gateway.is_following();
-    let status = if store && ledger { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (status, Json(json!({ "store": store, "ledger": ledger })))
+    let orders = gateway.hindrance().is_none();
+    let status = if store && ledger && orders { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (status, Json(json!({ "store": store, "ledger": ledger, "orders": orders })))
 }
 
 async fn metrics(State(gateway): State<Gateway>) -> impl IntoResponse {

@@ -1,57 +1,88 @@
-//! An order as the store keeps it.
+//! A key's request, before it is signed and as the store keeps it.
+
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::VerifiedReceipt;
-use epochal_protocol::{AccountId, Currency, HoldId, Outcome, Reference, Refusal, Request, Transfer, codec};
+use epochal_protocol::{Currency, Operation, Outcome, Refusal, Request, Transfer};
 
 use crate::order::{Kind, Logged, State};
-use crate::store::keys::{Key, Table};
+use crate::tag::Purpose;
+use crate::trace::Trace;
 
-/// An order as it is stored.
+/// Stands for the fingerprint in a record that has no terms.
+const NO_TERMS: [u8; 32] = [0; 32];
+
+/// A request that is ready to be signed.
+pub struct Draft {
+    pub terms: Option<Terms>,
+    pub operation: Operation,
+    pub purpose: Purpose,
+    /// Whether its caller has said that it repeats nothing.
+    pub is_new: bool,
+}
+
+impl Draft {
+    pub fn ending(code: u8) -> Self {
+        Self { terms: None, operation: Operation::Void, purpose: Purpose::End(code), is_new: false }
+    }
+}
+
+/// The one request that a key has.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Signed {
-    pub terms: Terms,
+    /// An ending has none, and nor has a request that was read from the log.
+    #[borsh(serialize_with = "write_terms", deserialize_with = "read_terms")]
+    pub terms: Option<Terms>,
     pub request: Request,
     pub state: State,
 }
 
-/// What an order's status says of it, whichever request carries it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+/// What an order's status says of it, whichever request carries it. All but the fingerprint follows from the log too.
+#[derive(Clone, Copy)]
 pub struct Terms {
     /// The hash of the order as its caller gave it, since a BIC's account can change and no two seals are alike.
     pub fingerprint: [u8; 32],
     pub kind: Kind,
     pub transfer: Transfer,
     pub currency: Currency,
-    /// How to recognise it in the log, unless it may be signed whatever is there.
-    pub trace: Option<Trace>,
-    /// Whether its caller has said that it repeats nothing.
-    pub is_new: bool,
 }
 
-/// What an order leaves in the log, by which a repetition of it can be recognised.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub enum Trace {
-    /// A reference that follows from the idempotency key.
-    Key(Reference),
-    /// An answer to a hold.
-    Answer(Kind, HoldId),
-    /// The payer, the amount and the reference, which two orders may share. The payee is left out, since a BIC's account can change.
-    Terms(Kind, AccountId, u64, Reference),
-}
+/// Two fields of format 1 that nothing reads. They stay, so that no order need be written again.
+type Unused = (Option<Trace>, bool);
 
-impl Trace {
-    pub fn of_terms(kind: Kind, transfer: Transfer) -> Self {
-        Self::Terms(kind, transfer.from, transfer.amount, transfer.reference)
-    }
-
-    /// Where a stray with this trace is stored.
-    pub fn key(self) -> Key {
-        Table::Strays.key(&[&codec::encode(&self)])
+fn write_terms(terms: &Option<Terms>, writer: &mut impl Write) -> io::Result<()> {
+    match terms {
+        Some(it) => (it.fingerprint, it.kind, it.transfer, it.currency, Unused::default()).serialize(writer),
+        None => NO_TERMS.serialize(writer),
     }
 }
 
-pub fn logged(receipt: &VerifiedReceipt) -> Logged {
+fn read_terms(reader: &mut impl Read) -> io::Result<Option<Terms>> {
+    let fingerprint = <[u8; 32]>::deserialize_reader(reader)?;
+    if fingerprint == NO_TERMS {
+        return Ok(None);
+    }
+    let (kind, transfer, currency, _) = <(_, _, _, Unused)>::deserialize_reader(reader)?;
+    Ok(Some(Terms { fingerprint, kind, transfer, currency }))
+}
+
+impl Signed {
+    /// The request of an entry, and what came of it.
+    pub fn read_from(receipt: &VerifiedReceipt) -> Self {
+        Self { terms: None, request: request_of(receipt).clone(), state: state_of(receipt) }
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.request.id().sequence.0
+    }
+}
+
+pub fn request_of(receipt: &VerifiedReceipt) -> &Request {
+    receipt.entry.request().expect("a sequence's entry is a request").0
+}
+
+fn logged(receipt: &VerifiedReceipt) -> Logged {
     let hold = match receipt.outcome() {
         Outcome::Held { hold, expires } => Some((*hold, *expires)),
         Outcome::Resolved(hold) => Some((hold.id, hold.expires)),

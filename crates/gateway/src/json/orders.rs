@@ -252,7 +252,7 @@ pub struct Patience {
     wait: Option<u32>,
     /// Whether an outcome should bring its receipt.
     receipt: Option<bool>,
-    /// After `in_doubt`, your word that this order is not the earlier one that it resembles. Never set it by default.
+    /// After the same call without it got `in_doubt`, your word that this order is none of those named. Never set it by default.
     new: Option<bool>,
 }
 

@@ -16,16 +16,24 @@ pub type Writes = BTreeMap<Key, Option<Value>>;
 pub enum Table {
     /// The format, the network and the client.
     Identity = b'i',
-    /// The next sequence to sign under.
+    /// The [counter](crate::counter::Counter) of sequences.
     NextSequence = b's',
-    /// A caller's name and idempotency key, to its signed order.
+    /// A caller's id and idempotency key, to its signed order.
     Orders = b'k',
     /// A random number, to a signed proof of a payment that is to be returned.
     Proofs = b'x',
     /// A sequence that has no outcome yet, to its key in `Orders` or `Proofs`.
     Pending = b'p',
-    /// A trace, to a request with it that the log has and the store did not sign.
-    Strays = b't',
+    /// A trace, to the count of the [strays](crate::strays) with it. A trace and a number, to one of those.
+    Strays = b'b',
+    /// What format 1 kept of its strays. Only the migration asks whether there are any.
+    OldStrays = b't',
+    /// A key in `Orders`, to the hash of the suspects that its caller was last told of.
+    Doubts = b'd',
+    /// A sequence, to the last fence that this store signed under it.
+    Fences = b'g',
+    /// The hash of a token, to the id of the caller that had it last.
+    Tokens = b'n',
     /// How many events a store of format 1 numbered, and how many of those have moved to their places.
     LastNumber = b'c',
     /// A client, to the position after its last numbered event.

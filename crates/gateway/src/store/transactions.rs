@@ -12,7 +12,8 @@ use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 use crate::store::postgres::{self, Postgres, TIMEOUT};
 use crate::timer::within;
 
-const FORMAT: u32 = 1;
+/// The parts of a store of format 1 each migrate their own rows as they start.
+const FORMAT: u32 = 2;
 
 #[derive(Clone)]
 pub enum Store {
@@ -45,18 +46,21 @@ impl Store {
         };
         let (key, own) = (Table::Identity.key(&[]), codec::encode(&(FORMAT, network, client)));
         let transaction = store.begin(Lock::Records).await?;
-        let found = transaction.get_many(vec![key.clone()]).await?.pop().flatten().unwrap_or(own.clone());
+        let stored = transaction.get_many(vec![key.clone()]).await?.pop().flatten();
+        let found = stored.as_ref().unwrap_or(&own);
         ensure!(
-            found.starts_with(&codec::encode(&FORMAT)),
+            (1..=FORMAT).any(|format| found.starts_with(&codec::encode(&format))),
             "a later release wrote the store, so run that one"
         );
-        let (_, its_network, its_client): (u32, NetworkId, ClientId) = codec::decode(&found)?;
+        let (_, its_network, its_client): (u32, NetworkId, ClientId) = codec::decode(found)?;
         ensure!(
-            found == own,
+            (its_network, its_client) == (network, client),
             "the store belongs to client {its_client} of network {its_network:.16}, and the profile names client {client} \
              of network {network:.16}; give each its own store"
         );
-        transaction.commit([(key, Some(own))].into()).await?;
+        // Writing this row changes the incarnation, so that every running gateway fences.
+        let change = (stored.as_ref() != Some(&own)).then_some((key, Some(own)));
+        transaction.commit(change.into_iter().collect()).await?;
         if let Self::Postgres(store) = &store {
             in_time(store.label_table()).await?;
         }

@@ -53,11 +53,16 @@ fn a_gateway_signs_in_a_hardware_module_and_opens_details_with_an_encrypted_key(
 #[test]
 fn an_order_under_a_replaced_key_is_pending_with_its_cause_until_it_is_voided() {
     let banks = Banks::start();
-    let (gateway, run) = (banks.gateway(0), |line: &str| command::succeeds(banks.path(), line));
+    let (mut gateway, run) = (banks.gateway(0), |line: &str| command::succeeds(banks.path(), line));
     gateway.api().post(200, "/v1/payments", "before", &payment("2", "10", "1.00"));
     run(&format!("member rotate-client 0 {} --as 0 --key localnet/operator-0.key", run("keygen new.key")));
     let pending = gateway.api().post(202, "/v1/payments", "key", &payment("2", "10", "1.00"));
     assert!(text(&pending["message"]).contains("validator(s)"), "{pending}");
     run(&format!("void client:0 {} --key new.key", pending["sequence"]));
+    // Only a gateway that can sign can put the call-off into the log.
+    gateway.api().get(202, "/v1/orders/key");
+    std::fs::copy(banks.path().join("new.key"), banks.path().join("localnet/client.key")).unwrap();
+    gateway.stop();
+    gateway.start();
     assert_eq!(gateway.api().get(402, "/v1/orders/key")["status"], "called_off");
 }

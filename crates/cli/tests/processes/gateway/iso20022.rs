@@ -430,7 +430,7 @@ fn a_forgotten_return_that_settles_just_before_the_fence_is_not_reported_as_reje
         repetition.join().unwrap()
     });
     assert_eq!((&*answer, banks.balance(10)), ("ACSC", 1_000_400));
-    assert_eq!(send(&b, &pacs004("R-2", &uetr(1), "1.00")), "RJCT NARR");
+    assert_eq!(send(&b, &pacs004("R-2", &uetr(1), "1.00")), "ACSC");
 }
 
 #[test]

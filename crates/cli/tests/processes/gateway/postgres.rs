@@ -77,7 +77,7 @@ impl Postgres {
         self.start();
     }
 
-    fn psql(&self, query: &str) -> Command {
+    pub fn psql(&self, query: &str) -> Command {
         let mut psql = self.program("psql");
         psql.args([
             "-XAt",

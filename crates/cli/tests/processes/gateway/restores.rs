@@ -11,7 +11,7 @@ use super::postgres::Postgres;
 use crate::command::{self, eventually, succeeds, until};
 use crate::shell;
 
-fn run(banks: &Banks, script: &str) {
+pub fn run(banks: &Banks, script: &str) {
     shell::succeeds(shell::shell(banks.path(), script));
 }
 
@@ -41,7 +41,7 @@ fn a_key_keeps_its_outcome_when_the_store_is_restored_and_when_it_is_lost() {
         api.post(200, "/v1/payments", loss, &payment("2", "10", "1.00"));
         for (key, (status, path, body, answer)) in orders.iter().enumerate() {
             if key == 2 {
-                api.post(409, path, "2", &payment("2", "10", "5.00"));
+                api.post(422, path, "2", &payment("2", "10", "5.00"));
             }
             assert_eq!(api.post(*status, path, &key.to_string(), body), *answer);
         }
@@ -50,7 +50,7 @@ fn a_key_keeps_its_outcome_when_the_store_is_restored_and_when_it_is_lost() {
 }
 
 #[test]
-fn an_order_that_may_repeat_a_forgotten_one_waits_for_its_callers_word() {
+fn an_order_with_its_callers_reference_keeps_its_outcome_and_a_like_one_is_new() {
     let banks = Banks::start();
     let mut gateway = banks.gateway(0);
     let (api, body) = (gateway.api(), with(payment("2", "3", "9.00"), json!({ "reference": uetr(1) })));
@@ -63,8 +63,7 @@ fn an_order_that_may_repeat_a_forgotten_one_waits_for_its_callers_word() {
     gateway.start();
 
     for (path, body, first) in [("/v1/payments", &body, &paid), (&back, &part, &returned)] {
-        let problem = api.post(409, path, text(&first["key"]), body);
-        assert!(text(&problem["message"]).contains(text(&first["id"])), "{problem}");
+        assert_eq!(api.post(200, path, text(&first["key"]), body), *first);
     }
     assert_eq!(banks.balance(3), 1_000_700);
     let second = api.post(200, "/v1/payments?new=true", "another", &body);
@@ -90,15 +89,15 @@ fn a_new_order_that_a_backup_has_as_pending_is_not_paid_again_after_a_fence_move
         &payment("4", "5", "1"),
     );
     gateway.start();
-    api.post(200, "/v1/payments?new=true", "key", &body);
+    let paid = api.post(200, "/v1/payments?new=true", "key", &body);
     gateway.kill();
     run(&banks, "rm -r store-0; mv backup store-0");
     gateway.start();
 
     let call = || api.try_post("/v1/payments?new=true", "key", &body).ok();
     let status = || eventually("an answer", || call().filter(|(status, _)| ![202, 503].contains(status))).0;
-    assert_eq!((status(), status(), banks.balance(10)), (409, 409, 1_001_000));
-    api.get(409, "/v1/orders/key");
+    assert_eq!((status(), status(), banks.balance(10)), (200, 200, 1_001_000));
+    assert_eq!(api.get(200, "/v1/orders/key"), paid);
     api.post(200, "/v1/payments?new=true", "another", &body);
 }
 
@@ -109,17 +108,18 @@ fn a_forgotten_refusal_is_not_tried_again_and_hides_no_attempt_that_paid() {
         banks.gateway_with(0, &format!("store = 'store-0'\n{}", banks.caller("both", "clients = [0, 1]")));
     let (api, body) =
         (gateway.as_caller("both"), with(payment("2", "3", "15000.00"), json!({ "reference": uetr(1) })));
-    api.post(402, "/v1/payments", "first", &body);
+    let first = api.post(402, "/v1/payments", "first", &body);
     api.post(200, "/v1/payments", "funding", &payment("4", "2", "9000.00"));
-    api.post(200, "/v1/payments", "second", &body);
+    let second = api.post(200, "/v1/payments", "second", &body);
     let held = api.post(200, "/v1/holds", "hold", &with(payment("2", "10", "1"), json!({ "seconds": 600 })));
     let accept = format!("/v1/holds/{}/accept", text(&held["hold"]));
     assert_eq!(api.post(402, &accept, "accept", &json!({}))["refusal"], "not_payee");
     gateway.kill();
     fs::remove_dir_all(banks.path().join("store-0")).unwrap();
     gateway.start();
-    assert!(text(&api.post(409, &accept, "accept", &json!({}))["message"]).contains("refused"));
-    assert!(text(&api.post(409, "/v1/payments", "second", &body)["message"]).contains("carried out"));
+    assert_eq!(api.post(402, &accept, "accept", &json!({}))["refusal"], "not_payee");
+    assert_eq!(api.post(402, "/v1/payments", "first", &body), first);
+    assert_eq!(api.post(200, "/v1/payments", "second", &body), second);
 }
 
 /// Repeats an order whose first request, one sequence beyond the next, comes only afterwards. Returns the cents that were paid.

@@ -1,0 +1,138 @@
+//! What a gateway of 02233261 left behind: requests with no tags, and a store of format 1.
+
+use epochal_client::{VerifiedReceipt, reference_of};
+use epochal_gateway::{Action, Kind, Logged, Money, Order, Payee, State};
+use epochal_protocol::limits::FENCE_STEP;
+use epochal_protocol::{AccountId, ClientId, Operation, Reference, Request, Transfer, codec};
+use serde_json::{Value, json};
+
+use super::harness::{Api, Banks, payment, text, with};
+use super::outside::Outsider;
+use super::postgres::Postgres;
+use crate::command::until;
+use crate::shell;
+
+const PAY: &str = "/v1/payments";
+const PAY_NEW: &str = "/v1/payments?new=true";
+const RUN: Reference = Reference([0x11; _]);
+/// The first sequence after the first fence.
+const FIRST: u64 = FENCE_STEP + 1;
+
+fn transfer(to: u64, reference: Reference) -> Transfer {
+    Transfer { from: AccountId(2), to: AccountId(to), amount: 100, reference }
+}
+
+fn pay(to: u64, reference: Reference) -> Operation {
+    Operation::Transfers { all_or_nothing: false, transfers: vec![transfer(to, reference)] }
+}
+
+fn body(to: &str) -> Value {
+    with(payment("2", to, "1.00"), json!({ "reference": hex::encode(RUN.0) }))
+}
+
+fn id(receipt: &VerifiedReceipt) -> String {
+    format!("P{}-0", receipt.entry.position)
+}
+
+#[track_caller]
+fn assert_doubt_names(api: &Api, key: &str, body: &Value, suspects: &[VerifiedReceipt]) {
+    let problem = api.post(409, PAY, key, body);
+    let named = text(&problem["message"]).split(' ').filter(|word| word.starts_with('P'));
+    assert_eq!(Vec::from_iter(named), Vec::from_iter(suspects.iter().map(id)), "{problem}");
+}
+
+/// The rows that format 1 has for the caller's order to pay `to`.
+fn old_order(key: &str, to: u64, request: Request, state: State) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let (paid, money) = (transfer(to, RUN), Money { minor_units: 100, currency: "EUR".parse().unwrap() });
+    let order = Order::from(Action::Pay {
+        from: paid.from,
+        to: Payee::Account(paid.to),
+        money,
+        reference: Some(RUN),
+    });
+    let trace = Some((2_u8, Kind::Pay, paid.from, paid.amount, RUN));
+    let terms =
+        (*blake3::hash(&codec::encode(&order)).as_bytes(), Kind::Pay, paid, money.currency, trace, false);
+    let place = format!("kbank\0{key}").into_bytes();
+    let pending = ([&b"p"[..], &request.id().sequence.0.to_be_bytes()].concat(), place.clone());
+    let mut rows = vec![(place, codec::encode(&(terms, request, state)))];
+    rows.extend((state == State::Pending).then_some(pending));
+    rows
+}
+
+fn old_store(old: &Outsider, next: u64, mut rows: Vec<(Vec<u8>, Vec<u8>)>) -> Postgres {
+    rows.push((b"i".into(), codec::encode(&(1_u32, old.network(), ClientId(0)))));
+    rows.push((b"s".into(), codec::encode(&next)));
+    let rows =
+        rows.iter().map(|(key, value)| format!("('\\x{}', '\\x{}')", hex::encode(key), hex::encode(value)));
+    let postgres = Postgres::new();
+    shell::succeeds(postgres.psql(&format!(
+        "CREATE TABLE epochal_gateway (key bytea PRIMARY KEY, value bytea NOT NULL); \
+         INSERT INTO epochal_gateway VALUES {}",
+        Vec::from_iter(rows).join(", ")
+    )));
+    postgres
+}
+
+#[test]
+fn a_doubt_names_every_like_request_with_no_tag_and_only_a_caller_who_was_told_can_pass_them() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    let run = [3, 4].map(|to| old.send(FIRST + to, &pay(to, RUN)));
+    let plain = old.send(FIRST, &pay(5, reference_of("client:0\0bank\0plain")));
+    let gateway = banks.gateway(0);
+    let api = gateway.api();
+
+    api.post(422, PAY, "plain", &with(payment("2", "5", "1.00"), json!({ "details": "June" })));
+    assert_eq!(api.post(200, PAY_NEW, "plain", &payment("2", "5", "1.00"))["id"], id(&plain));
+    assert_doubt_names(&api, "alice", &body("3"), &run);
+    for _ in 0..2 {
+        api.post(409, PAY_NEW, "carol", &body("6"));
+    }
+    assert_doubt_names(&api, "carol", &body("6"), &run);
+    api.post(200, PAY_NEW, "carol", &body("6"));
+    assert_eq!(banks.balance(2), 999_600);
+}
+
+#[test]
+fn a_store_of_format_1_keeps_its_orders_sends_those_pending_and_reads_the_strays_that_it_dropped() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    let forgotten = [3, 4].map(|to| old.send(FIRST + to - 3, &pay(to, RUN)));
+    let done = old.send(FIRST + 2, &pay(5, RUN));
+    let state = State::Done(Logged { position: done.entry.position, time: done.entry.time, hold: None });
+    let mut rows = old_order("done", 5, old.sign(FIRST + 2, &pay(5, RUN)), state);
+    rows.extend(old_order("pending", 6, old.sign(FIRST + 3, &pay(6, Reference([1; _]))), State::Pending));
+    rows.push((b"t, and a trace".into(), Vec::new()));
+    let postgres = old_store(&old, FIRST + 4, rows);
+    let gateway = banks.gateway_with(0, &postgres.setting());
+    let api = gateway.api();
+
+    until("the pending order is paid", || banks.balance(6) == 1_000_100);
+    assert_eq!(api.post(200, PAY, "done", &body("5"))["id"], id(&done));
+    api.post(422, PAY, "done", &body("6"));
+    assert_doubt_names(&api, "alice", &body("3"), &forgotten);
+    assert_eq!(banks.balance(2), 999_600);
+}
+
+#[test]
+fn an_old_pending_order_that_may_have_been_called_off_is_kept_and_waits_for_its_callers_word() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    for fence in [FENCE_STEP, 3 * FENCE_STEP] {
+        old.send(fence, &Operation::Fence);
+    }
+    let void = old.send(3 * FENCE_STEP + 1, &Operation::Void);
+    let postgres =
+        old_store(&old, FIRST + 1, old_order("key", 3, old.sign(FIRST, &pay(3, RUN)), State::Pending));
+    let gateway = banks.gateway_with(0, &postgres.setting());
+    let api = gateway.api();
+
+    assert_doubt_names(&api, "key", &body("3"), &[void]);
+    api.get(409, "/v1/orders/key");
+    assert_eq!(banks.balance(3), 1_000_000);
+    api.post(200, PAY_NEW, "key", &body("3"));
+    assert_eq!(banks.balance(3), 1_000_100);
+}

@@ -1,0 +1,104 @@
+//! Reads an order back from its request in the log, for a key whose terms the store lacks.
+
+use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Transfer};
+
+use crate::error::Error;
+use crate::gateway::Gateway;
+use crate::ledger::long_bic;
+use crate::order::{Action, Kind, Money, Order, Payee};
+use crate::signed::Signed;
+use crate::trace::{answer_of, transfer_of};
+
+impl Gateway {
+    /// What the order's status says of it.
+    pub(crate) async fn terms_of(&self, signed: &Signed) -> Result<(Kind, Transfer, Currency), Error> {
+        if let Some(logged) = signed.state.logged() {
+            self.ledger().client().has_seen(logged.position);
+        }
+        let operation = signed.request.operation();
+        let unknown = |what: String| {
+            Error::Unavailable(format!("the key's order names {what}, which is not known here"))
+        };
+        let (kind, transfer) = match answer_of(&operation) {
+            Some((kind, id)) => {
+                if self.stream().hold(id).await?.is_none() {
+                    self.catch_up().await?;
+                }
+                (kind, self.stream().hold(id).await?.ok_or_else(|| unknown(format!("hold {id}")))?.transfer)
+            }
+            // Only a false match of a tag can be a request that carries no order.
+            None => transfer_of(&operation).ok_or(Error::KeyReused)?,
+        };
+        let account = self.ledger().account(transfer.from).await?;
+        Ok((kind, transfer, account.ok_or_else(|| unknown(transfer.from.printed()))?.1))
+    }
+
+    /// Whether the request does what the order asks, whatever its deadline. An order that names no reference has `default`.
+    pub(crate) async fn carries(
+        &self,
+        signed: &Signed,
+        order: &Order,
+        default: Reference,
+    ) -> Result<bool, Error> {
+        let ((_, transfer, currency), request) = (self.terms_of(signed).await?, &signed.request);
+        let paid = Money { minor_units: transfer.amount, currency };
+        let goes = async |from: &AccountId, to: &Payee, reference: &Option<Reference>| {
+            let is_alike = (*from, reference.unwrap_or(default)) == (transfer.from, transfer.reference);
+            Ok::<_, Error>(is_alike && self.may_be(to, transfer.to).await?)
+        };
+        let does_the_same = match (&order.action, request.operation()) {
+            (Action::Pay { from, to, money, reference }, Operation::Transfers { .. }) => {
+                *money == paid && goes(from, to, reference).await?
+            }
+            (Action::Hold { from, to, money, reference, seconds }, Operation::Hold { seconds: held, .. }) => {
+                (*money, *seconds) == (paid, held) && goes(from, to, reference).await?
+            }
+            (Action::Message { from, to, reference }, Operation::Message { .. }) => {
+                goes(from, to, reference).await?
+            }
+            (Action::Accept { hold }, Operation::Accept { hold: answered, .. })
+            | (Action::Reject { hold }, Operation::Reject { hold: answered }) => *hold == answered,
+            (Action::Return { payment, money }, Operation::Return { original, .. })
+                if *payment == original =>
+            {
+                match money {
+                    Some(money) => *money == paid,
+                    None => {
+                        let missing = || Error::Unavailable(format!("no validator has given {original}"));
+                        self.ledger().payment(original).await?.ok_or_else(missing)?.amount == transfer.amount
+                    }
+                }
+            }
+            _ => false,
+        };
+        let Details { reason, sealed } = *request.details().unwrap_or_default();
+        if !does_the_same || reason != order.reason || sealed.is_some() != order.details.is_some() {
+            return Ok(false);
+        }
+        let Some(details) = &order.details else { return Ok(true) };
+        let closed = |why| {
+            Error::InDoubt(format!(
+                "this was not sent, since the key has an order that differs at most in its details, which the gateway \
+                 cannot open ({why}). Add the bank's keys to `decryption_keys`, or get that order from /v1/orders"
+            ))
+        };
+        Ok(self.open(request).map_err(closed)? == *details)
+    }
+
+    /// The directory forgets settlement accounts, but no BIC. So a BIC stands for any account of a bank that ever had it.
+    async fn may_be(&self, payee: &Payee, account: AccountId) -> Result<bool, Error> {
+        let bic = match payee {
+            Payee::Account(named) => return Ok(*named == account),
+            Payee::Bic(bic) => long_bic(bic),
+        };
+        let ledger = self.ledger();
+        if bic.is_none() || ledger.account(account).await?.is_none() {
+            return Ok(false);
+        }
+        let (bank, seen) = (ledger.bank_of(account).await?, ledger.client().seen());
+        let directory = ledger.directory_through(seen).await?;
+        Ok(directory
+            .member(bank)
+            .is_some_and(|it| it.bic == bic || it.former_bics.iter().any(|it| it.bic == bic)))
+    }
+}
