@@ -125,16 +125,21 @@ impl Keyring {
     /// Erases every key that could sign, those offered for the next epoch included. It keeps `secret` as the standby key.
     ///
     /// `is_covered` says whether the record covers all that a key has signed, or `None` if the cosigner lacks its half.
-    /// That is so of a key that an earlier call erased.
+    /// That is so of a key that an earlier call erased, and also of one that another copy of the node has retired. So the
+    /// earlier list is kept only if it `is_current`.
+    ///
+    /// A whole key is never listed, since any copy of it may have signed under another cosigner.
     pub(crate) fn stand_down(
         &mut self,
         secret: VotingSecret,
+        is_current: bool,
         is_covered: impl Fn(VotingKey) -> Option<bool>,
     ) -> &Standby {
         self.erase_retired(..);
         let mut erased = self.standby.take().map(|standby| standby.erased).unwrap_or_default();
-        erased.retain(|&key| is_covered(key) != Some(false));
-        erased.extend(self.public_keys().filter(|&key| is_covered(key) == Some(true)));
+        erased.retain(|&key| is_current && is_covered(key) != Some(false));
+        let split = self.secrets().filter(|secret| secret.other_half().is_some());
+        erased.extend(split.map(VotingSecret::public).filter(|&key| is_covered(key) == Some(true)));
         self.keys.clear();
         self.standby.insert(Standby { secret, erased })
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::Malformed;
-use epochal_protocol::{Checkpoint, Epoch, Hash, Height, Qc, Rank, Tc, Timeout, View, VoteData, VotingKey};
+use epochal_protocol::{
+    Checkpoint, Epoch, Hash, Height, LedgerHead, Qc, Rank, Tc, Timeout, View, VoteData, VotingKey,
+};
 
 /// What a validator must remember across a crash in order not to equivocate or to forget a QC that it voted
 /// on.
@@ -96,6 +98,15 @@ impl SigningRecord {
     /// The epoch in which the record was written.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// The latest ledger head that its certificates commit.
+    pub fn committed(&self) -> Option<LedgerHead> {
+        let commits = self.certificates.iter().filter_map(|certificate| match certificate {
+            ViewCertificate::Qc(qc) => qc.vote_data.commits,
+            ViewCertificate::Tc(_) => None,
+        });
+        commits.map(|commit| commit.ledger_head).max_by_key(|head| head.position)
     }
 
     /// The digest of the checkpoint that was signed to end that epoch, if one was.

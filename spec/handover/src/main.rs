@@ -22,6 +22,7 @@ mod seating;
 mod stamps;
 mod summons;
 mod trust;
+mod witness;
 
 use std::{env, process::ExitCode, time::Instant};
 
@@ -43,6 +44,7 @@ fn main() -> ExitCode {
     check_fences(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
+    check_witness(&mut cases);
     check_trust(&mut cases);
     check_renewal(&mut cases);
     check_hearing(&mut cases);
@@ -278,6 +280,16 @@ fn check_fences(cases: &mut Cases) {
         NewLifeProposesAgain,
     ] {
         cases.check(&format!("fences/{flaw:?}"), Fences(Some(flaw)), Some(EQUIVOCATION));
+    }
+}
+
+fn check_witness(cases: &mut Cases) {
+    use witness::{FALSE_WITNESS, Flaw::*, Witness};
+    cases.check("witness, a split key", Witness { is_whole: false, flaw: None }, None);
+    cases.check("witness, a whole key", Witness { is_whole: true, flaw: None }, None);
+    for flaw in [ListOutlastsItsEpoch, ListOutlastsItsCosigner, WholeKeyWitnesses] {
+        let rules = Witness { is_whole: flaw == WholeKeyWitnesses, flaw: Some(flaw) };
+        cases.check(&format!("witness/{flaw:?}"), rules, Some(FALSE_WITNESS));
     }
 }
 

@@ -170,6 +170,9 @@ fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Re
             first.position, last.position
         ));
     }
+    if report.erased.is_empty() {
+        output.remark("This node is no witness, since it cannot show all that its validator has signed.");
+    }
     let (node, epoch, position) =
         (report.node_key, report.checkpoint.checkpoint.epoch().next(), report.position);
     output.show(

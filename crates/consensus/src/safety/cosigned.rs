@@ -269,7 +269,10 @@ impl Safety {
         let pairing = self.client.pairing().expect("it has answered").clone();
         let (network, next) = (self.committee.network(), self.committee.epoch().next());
         let kept = self.keyring.standby().map(|standby| standby.secret.clone());
-        let (secret, possession) = match kept.filter(|secret| self.is_covered(secret.public()).is_some()) {
+        // Only the cosigner that an earlier call used has the other half of that call's key.
+        let kept = kept.filter(|secret| self.is_covered(secret.public()).is_some());
+        let is_same_cosigner = kept.is_some();
+        let (secret, possession) = match kept {
             Some(whole) if whole.other_half().is_none() => {
                 (whole.clone(), whole.prove_offer(network, self.node_key))
             }
@@ -284,7 +287,9 @@ impl Safety {
             }
         };
         let mut keyring = self.keyring.clone();
-        let standby = keyring.stand_down(secret, |key| self.is_covered(key)).clone();
+        let is_behind = self.clearance.as_ref().is_some_and(|clearance| clearance.ahead.is_some());
+        let standby =
+            keyring.stand_down(secret, is_same_cosigner && !is_behind, |key| self.is_covered(key)).clone();
         (self.keyring, self.keyring_changed) = (keyring, true);
         self.settled = Settled { begins: Epoch(u64::MAX), seated: Vec::new() };
         persist(self.save()).map_err(Error::Io)?;

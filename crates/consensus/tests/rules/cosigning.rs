@@ -418,18 +418,20 @@ fn a_fence_that_is_sent_again_is_allowed_again() {
 #[test]
 fn standing_down_erases_both_halves_and_reports_what_another_copy_signed() {
     let mut stage = Stage::new();
+    let key = stage.answer(1, |_| ());
+    stage.close(1, key);
     let (backup, block) = (stage.disk.clone(), stage.first_block(1));
     let qc = stage.seen_qc(block);
     stage.time_out();
     let mut running = Copy::in_step_with(&mut stage);
 
     let mut old = Copy::from_disk(&backup);
-    let offers = [1, 2].map(|seed| {
+    let offers = [2, 3].map(|seed| {
         let rng = &mut SeededRng::seed_from_u64(seed);
         let exchange = |request: &_| stage.cosigner.exchange(request);
         let (standby, proof) =
             old.safety.stand_down(rng, exchange, |pledge| persist(&mut old.disk, pledge)).unwrap();
-        assert_eq!((standby.erased(), old.safety.high_qc()), (&[secret(0).public()][..], &qc));
+        assert_eq!((standby.erased(), old.safety.high_qc()), (&[key][..], &qc));
         assert!(standby.key().is_offered_by(&proof, NetworkId::ZERO, node_key(0).public()));
         old = Copy::from_disk(&old.disk);
         standby.key()

@@ -6,3 +6,4 @@ mod keys;
 mod pacing;
 mod safety;
 mod stage;
+mod witnesses;
