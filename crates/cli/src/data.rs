@@ -1,13 +1,13 @@
 //! `epochal verify`, `backup` and `restore`.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use epochal_node::Home;
 use epochal_protocol::{Hash, LedgerHead, Position};
-use epochal_storage::{Trusted, Verdict, verify_archive};
+use epochal_storage::{BACKUP_LIST, Trusted, Verdict, verify_archive};
 use serde_json::json;
 
 use crate::output::Output;
@@ -16,15 +16,19 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "With --home alone, checks its data; the node must be stopped. With --archive, checks that."
+    after_help = "With --home alone, checks its data; the node must be stopped. With --archive or --backup, checks that. Add --home \
+                  to hold an archive against what its node has pruned, or to look for what a backup leaves to its archives."
 )]
 pub struct VerifyArgs {
     /// A node's home
-    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR", required_unless_present = "archive")]
+    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR", required_unless_present_any = ["archive", "backup"])]
     home: Option<PathBuf>,
     /// A folder, or s3://bucket/prefix with the usual AWS_* variables [default: the home's]
     #[arg(long, value_name = "LOCATION", num_args = 0..=1)]
     archive: Option<Option<String>>,
+    /// What `epochal backup` wrote. With --archive too, its pruned segments are looked for there
+    #[arg(long, value_name = "DIR")]
+    backup: Option<PathBuf>,
     /// The digest of a checkpoint, from a source that you trust [default: the one the home trusts]
     #[arg(long, required_unless_present = "home")]
     digest: Option<Hash>,
@@ -32,17 +36,30 @@ pub struct VerifyArgs {
 
 impl VerifyArgs {
     pub fn run(self, output: Output) -> Result<()> {
-        let home = Home::at(self.home.as_deref().unwrap_or(".".as_ref()));
+        let (home, is_for_archive) = (self.home.map(Home::at), self.archive.is_some());
+        let must_have_home = || home.as_ref().context("name the node's home with --home");
         let trusted = match self.digest {
             Some(digest) => Trusted::Digest(digest),
-            None => Trusted::from(&home.trusted()?.checkpoint),
+            None => Trusted::from(&must_have_home()?.trusted()?.checkpoint),
         };
-        let archive = match self.archive {
-            None => return report(home.verify(trusted)?, output),
-            Some(None) => home.archive(&home.config()?.history)?,
-            Some(Some(location)) => Some(Home::archive_at(&location)?),
-        };
-        report(verify_archive(archive.context("the home has no archive; say where it is")?, trusted)?, output)
+        if !is_for_archive && self.backup.is_none() {
+            return report(must_have_home()?.verify(trusted)?, output);
+        }
+        let mut location = self.archive.flatten();
+        let is_backup = |location: &mut String| Path::new(location).join(BACKUP_LIST).exists();
+        let backup = self.backup.or_else(|| location.take_if(is_backup).map(PathBuf::from));
+        let mut archives = home.as_ref().map(Home::archives_to_read).transpose()?.unwrap_or_default();
+        if let Some(location) = location {
+            archives.archive = Some(Home::archive_at(&location)?);
+        }
+        if let Some(backup) = backup {
+            return report(Home::verify_backup(&backup, archives, trusted)?, output);
+        }
+        let archive = archives.archive.context("the home has no archive; say where it is")?;
+        match home {
+            Some(home) => report(home.verify_archive(archive, trusted)?, output),
+            None => report(verify_archive(archive, trusted)?, output),
+        }
     }
 }
 
@@ -67,13 +84,13 @@ fn report(verdict: Verdict, output: Output) -> Result<()> {
         state.map(|position| format!("state        matches the certified root at position {position}")),
     );
     lines.extend(problems.iter().map(|problem| format!("PROBLEM      {problem}")));
-    output.show(
+    let shown = output.show(
         json!({ "checkpoints": checkpoints, "proved": proved, "unproved": unproved, "pruned": pruned,
                 "state": state, "problems": problems }),
         lines.join("\n"),
-    )?;
+    );
     ensure!(problems.is_empty(), "found {} problem(s)", problems.len());
-    Ok(())
+    shown
 }
 
 #[derive(clap::Args)]

@@ -7,11 +7,10 @@
 //! A copy ends with a list of its files, since nothing else would show that a segment or a checkpoint has gone since. A
 //! node deletes the list when it opens the folder.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_ledger::Ledger;
-use epochal_protocol::{Epoch, LedgerHead, NetworkId, Position};
+use epochal_protocol::{LedgerHead, NetworkId};
 
 use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk::{frame, parity};
@@ -24,7 +23,7 @@ use crate::state::pages;
 use crate::state::redone_root::{MAX_EFFECTS_BYTES, redone_root};
 use crate::state::sync_effects;
 use crate::state::watermarks::Watermarks;
-use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, disk, recovery};
+use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, completeness, disk, recovery};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -85,13 +84,17 @@ fn write_list(folder: &dyn Disk) -> Result<()> {
 }
 
 /// Backs up a data folder, as [`copy_data`] does. It refuses one that lacks entries or checkpoints which its node must hold,
-/// and the copy then cannot be restored.
+/// and the copy then cannot be restored. What it has left to its `archives` must be found there.
 pub fn copy_whole_data(
     from: &dyn Disk,
     to: Arc<dyn Disk>,
+    archives: Options,
     progress: impl FnMut(u64),
 ) -> Result<LedgerHead, StoreError> {
-    copy_if(from, to, progress, check_history)
+    copy_if(from, to, archives, progress, |dir, ledger| {
+        let missing = completeness::missing(dir, ledger)?;
+        if missing.is_empty() { Ok(()) } else { Err(StoreError::Gaps(missing.join(", "))) }
+    })
 }
 
 /// Copies a data folder into an empty one, gaps and all, and returns the ledger head at which the copy stands.
@@ -101,12 +104,13 @@ pub fn copy_data(
     to: Arc<dyn Disk>,
     progress: impl FnMut(u64),
 ) -> Result<LedgerHead, StoreError> {
-    copy_if(from, to, progress, |_, _| Ok(()))
+    copy_if(from, to, Options::default(), progress, |_, _| Ok(()))
 }
 
 fn copy_if(
     from: &dyn Disk,
     to: Arc<dyn Disk>,
+    options: Options,
     mut progress: impl FnMut(u64),
     check: impl FnOnce(&DataDir, &Ledger) -> Result<()>,
 ) -> Result<LedgerHead, StoreError> {
@@ -137,7 +141,7 @@ fn copy_if(
 
     let names = to.list()?;
     let mut state = StateFile::open(&*to, &names)?;
-    let dir = DataDir::new(to.clone(), Options::default(), &names);
+    let dir = DataDir::new(to.clone(), options, &names);
     for name in names.iter().filter_map(|name| parity::protected_by(name)) {
         parity::mend(&*to, name)?;
     }
@@ -160,27 +164,6 @@ fn copy_if(
     to.sync_dir()?;
     write_list(&*to)?;
     Ok(ledger.tip().ledger_head)
-}
-
-/// Fails if the folder lacks a checkpoint that is not waived, or entries that are neither waived, pruned nor in the public archives.
-fn check_history(dir: &DataDir, ledger: &Ledger) -> Result<()> {
-    let (head, policy) = (ledger.tip().ledger_head, ledger.committed().history_policy());
-    let mut catalog = dir.catalog();
-    catalog.set_written(head.position);
-    let unarchived = |gap: Range<Position>| gap.start.max(policy.archived().next())..gap.end;
-    let gaps =
-        catalog.gaps().into_iter().map(unarchived).filter(|gap| !gap.is_empty() && !policy.waives(gap));
-    let mut missing = Vec::from_iter(gaps.map(|gap| format!("positions {} to {}", gap.start, gap.end.0 - 1)));
-    drop(catalog);
-    let mut later = head.position;
-    for epoch in (0..head.epoch.0).rev() {
-        let Some(held) = dir.checkpoints().read(Epoch(epoch))? else {
-            missing.extend((!policy.waives_checkpoints_before(later)).then(|| format!("checkpoint {epoch}")));
-            break;
-        };
-        later = held.checkpoint.ledger_head.position;
-    }
-    if missing.is_empty() { Ok(()) } else { Err(StoreError::Gaps(missing.join(", "))) }
 }
 
 /// Fails unless each segment that has an index holds all the entries that it should, or has been pruned. Recovery reads

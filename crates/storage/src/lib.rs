@@ -14,13 +14,14 @@
 //! | `archive` | uploading, pruning, scrubbing and reading back old segments |
 //! | `public` | the public archives: publishing, checking and sampling volumes, and reading them with proofs |
 //! | `signing`, `checkpoints` | the voting keys and signing record; the chain of checkpoints |
-//! | `recovery`, `verify`, `backup` | whole-folder operations: start-up, offline verification, copying |
+//! | `recovery`, `verify`, `backup`, `completeness` | whole-folder operations: start-up, offline verification, copying |
 
 #![warn(missing_docs)]
 
 mod archive;
 mod backup;
 mod checkpoints;
+mod completeness;
 mod data_dir;
 mod disk;
 mod error;
@@ -38,7 +39,8 @@ mod verify;
 
 pub use archive::archived_log::ArchivedLog;
 pub use archive::has_archived;
-pub use backup::{copy_data, copy_whole_data, network_of, restore_data};
+pub use backup::{LIST as BACKUP_LIST, copy_data, copy_whole_data, network_of, restore_data};
+pub use completeness::{missing_history, pruned_and_missing};
 pub use data_dir::{Options, PublicArchive};
 #[cfg(feature = "faulty")]
 pub use disk::faulty::FaultyDisk;
@@ -51,4 +53,4 @@ pub use task::{
     ArchiveReport, Committed, EffectsMark, EffectsRun, Lane, Recovered, RecoveredState, StateSyncResult,
     StateSyncTask, SyncBegun, SyncProgress, SyncStart, Tags, Task, TaskResult,
 };
-pub use verify::{Trusted, Verdict, verify_archive, verify_data};
+pub use verify::{Trusted, Verdict, verify_archive, verify_backup, verify_data};

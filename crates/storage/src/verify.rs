@@ -12,6 +12,7 @@ use std::sync::Arc;
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, CommitProof, Epoch, Hash, LedgerHead, Position};
 
 use crate::archive::{Mending, Remote};
+use crate::backup::LIST;
 use crate::data_dir::SegmentFile;
 use crate::disk::frame;
 use crate::disk::parity::{self, Parity};
@@ -107,7 +108,17 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
     Ok(audit.verdict)
 }
 
-/// Checks the checkpoints and segments in an archive. It needs no node and no manifest.
+/// Checks a backup as [`verify_data`] does, and that it has the list without which it cannot be restored.
+pub fn verify_backup(backup: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdict, StoreError> {
+    let mut verdict = verify_data(backup, trusted)?;
+    if backup.open(LIST)?.is_none() {
+        verdict.problems.push(StoreError::Incomplete(LIST.into()).to_string());
+    }
+    Ok(verdict)
+}
+
+/// Checks the checkpoints and segments in an archive. It needs no node and no manifest, and so cannot tell where the
+/// archive should end.
 pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) -> Result<Verdict, StoreError> {
     let sizes: BTreeMap<_, _> = archive.objects().map_err(StoreError::Archive)?.into_iter().collect();
     let open = |name: &str| -> Result<Arc<dyn DiskFile>> {
@@ -129,6 +140,13 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
             problems.push(format!("the archive lacks positions {next} to {}", range.start.0 - 1));
         }
         next = next.max(range.end);
+    }
+    let indexes = names.iter().filter_map(|name| SegmentName::parse_beside(name, INDEX));
+    if let Some(last) = indexes.map(|(_, leaves)| leaves.end).max().filter(|&last| last >= next.0) {
+        problems.push(format!("the archive lacks positions {next} to {last}"));
+    }
+    if names.iter().any(|name| name == LIST || state_file::is_state_file(name)) {
+        problems.push("this is no archive, since it holds a state; check it with --backup".into());
     }
     let mut next = Epoch(0);
     for epoch in BTreeSet::from_iter(names.iter().filter_map(|name| checkpoints::epoch_of(name))) {
@@ -181,6 +199,13 @@ impl<'a> Audit<'a> {
 
     fn history(&mut self, names: &[String]) -> Result<()> {
         self.checkpoints(names.iter().filter_map(|name| checkpoints::epoch_of(name)).collect())?;
+        // The chain from the trusted checkpoint need not reach those of an old copy.
+        if self.verdict.problems.is_empty()
+            && checkpoints::newest_where(self.open, names, |_| true)?
+                .is_some_and(|it| it.network != self.trusted.network)
+        {
+            self.verdict.problems.push("it holds the log of another network".into());
+        }
         let mut expected = BTreeMap::new();
         for name in names {
             let Some((segment, leaves)) = SegmentName::parse_beside(name, INDEX) else { continue };
@@ -366,7 +391,7 @@ fn damaged(name: &str, is_mended: bool) -> String {
 }
 
 /// Ranges of leaves, as the fewest ranges of positions.
-fn merge(leaves: impl Iterator<Item = Range<u64>>) -> Vec<Range<Position>> {
+pub(crate) fn merge(leaves: impl Iterator<Item = Range<u64>>) -> Vec<Range<Position>> {
     let mut ranges: Vec<_> = leaves.filter(|leaves| !leaves.is_empty()).collect();
     ranges.sort_by_key(|leaves| leaves.start);
     ranges.dedup_by(|next, kept| {

@@ -150,6 +150,7 @@ impl Banks {
         self.step("backup --home", &[home, ("BACKUP", "backup")]);
         self.restart_after("voting", |this| {
             this.step("verify --home", &[home]);
+            this.step("verify --backup", &[("BACKUP", "backup"), home]);
             this.run("rm -r node-1/data");
             this.step("restore --home", &[home, ("BACKUP", "backup")]);
         });

@@ -1,7 +1,7 @@
 //! What an operator does with a home's data: archive, verify, back up and restore.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -13,7 +13,8 @@ use epochal_protocol::LedgerHead;
 use epochal_replica::Trust;
 use epochal_storage::{
     Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, Verdict,
-    copy_data, copy_whole_data, restore_data, verify_data,
+    copy_data, copy_whole_data, missing_history, pruned_and_missing, restore_data, verify_archive,
+    verify_backup, verify_data,
 };
 use rand::Rng;
 
@@ -181,21 +182,64 @@ impl Home {
         Ok(Arc::new(Bucket::open(&location, s3, purpose).map_err(StoreError::Archive)?))
     }
 
-    /// Checks the stored log and state against what is trusted. The node must be stopped.
+    /// The archives that the config names, opened without beginning any.
+    pub fn archives_to_read(&self) -> Result<Options> {
+        let history = History { publish_to: Vec::new(), ..self.config()?.history };
+        let own =
+            history.archive.as_ref().map(|location| self.open_bucket(location, &history.s3, Purpose::Own));
+        Ok(Options {
+            archive: own.map(|own| own.unwrap_or_else(|error| Arc::new(Unopened(error.to_string())))),
+            public_archives: self.public_archives(&history),
+            volume_level: history.volume_level,
+            ..Options::default()
+        })
+    }
+
+    /// Checks the stored log and state against what is trusted, and that no history is missing. The node must be stopped.
     pub fn verify(&self, trusted: Trusted) -> Result<Verdict> {
-        self.config()?;
-        let _lock = self.lock_to_read()?;
-        Ok(verify_data(&existing(&self.data())?, trusted)?)
+        let (archives, _lock) = (self.archives_to_read()?, self.lock_to_read()?);
+        let data = existing(&self.data())?;
+        with_missing_history(verify_data(&data, trusted)?, data, archives)
+    }
+
+    /// Checks that a backup can be restored, and that it and these archives together hold the whole history.
+    pub fn verify_backup(backup: &Path, archives: Options, trusted: Trusted) -> Result<Verdict> {
+        let backup = existing(backup)?;
+        with_missing_history(verify_backup(&backup, trusted)?, backup, archives)
+    }
+
+    /// Checks an archive, and that it has all that this home has pruned. The node may be running.
+    pub fn verify_archive(&self, archive: Arc<dyn Archive>, trusted: Trusted) -> Result<Verdict> {
+        let mut verdict = verify_archive(archive.clone(), trusted)?;
+        if self.data().is_dir() {
+            verdict.problems.extend(
+                pruned_and_missing(&existing(&self.data())?, Some(&*archive))?.iter().map(|gap| {
+                    format!(
+                        "the node has pruned positions {} to {}, and this archive lacks their files",
+                        gap.start,
+                        gap.end.0 - 1
+                    )
+                }),
+            );
+        }
+        Ok(verdict)
     }
 
     /// Copies `data/` to an empty directory, and returns the ledger head that the copy holds. The node may be
     /// running. No key is copied. It fails if the history has gaps, unless they are allowed.
     pub fn backup(&self, to: &Path, allows_gaps: bool, progress: impl FnMut(u64)) -> Result<LedgerHead> {
-        self.config()?;
-        let from = existing(&self.data())?;
-        let to = Arc::new(FsDisk::open(to).map_err(Error::file("create", to))?);
-        let copy = if allows_gaps { copy_data } else { copy_whole_data };
-        Ok(copy(&from, to, progress)?)
+        let (archives, from) = (self.archives_to_read()?, existing(&self.data())?);
+        let copy = Arc::new(FsDisk::open(to).map_err(Error::file("create", to))?);
+        // Two backups that both found the folder empty would overwrite each other's files.
+        let lock = HomeLock(File::open(to).map_err(Error::file("open", to))?);
+        lock.0.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StoreError::NotEmpty.into(),
+            TryLockError::Error(error) => Error::file("lock", to)(error),
+        })?;
+        if allows_gaps {
+            return Ok(copy_data(&from, copy, progress)?);
+        }
+        Ok(copy_whole_data(&from, copy, archives, progress)?)
     }
 
     /// Fills an empty `data/` from a backup. The signing record in `keys/` is untouched, so old data cannot make a
@@ -216,6 +260,15 @@ impl Home {
             copied => Ok(copied?),
         }
     }
+}
+
+/// Adds what a folder lacks to its verdict. Only a sound folder can tell, since its state says what is waived.
+fn with_missing_history(mut verdict: Verdict, data: FsDisk, archives: Options) -> Result<Verdict> {
+    if verdict.problems.is_empty() {
+        let missing = missing_history(Arc::new(data), archives)?;
+        verdict.problems.extend(missing.iter().map(|part| format!("it lacks {part}")));
+    }
+    Ok(verdict)
 }
 
 /// Whether a path, which need not exist yet, leads into a folder by any name, link or mount.

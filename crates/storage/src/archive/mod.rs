@@ -17,7 +17,7 @@ mod remote;
 mod renewal;
 
 pub use archiver::{Archiver, has_archived, next_to_prune, prune};
-pub use manifest::{read_back, uncache};
+pub use manifest::{Manifest, read_back, uncache};
 pub use mending::{Mending, has_parity, upload_parity};
 pub use remote::{Remote, open};
 pub use renewal::{is_protected, renew};

@@ -11,6 +11,7 @@ pub mod faulty;
 pub mod frame;
 pub mod fs;
 pub mod meter;
+pub mod overlay;
 pub mod parity;
 pub mod sorted_table;
 

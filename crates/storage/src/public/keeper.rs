@@ -58,6 +58,13 @@ pub struct Standing {
     is_unreachable: bool,
 }
 
+impl Standing {
+    /// That of an archive of which nothing is known but whether it can be reached.
+    pub fn unchecked(is_reachable: bool) -> Self {
+        Self { checked: None, is_damaged: false, is_unreachable: !is_reachable }
+    }
+}
+
 #[derive(Default)]
 struct Seen {
     /// The first volume that neither this node nor a quorum has checked in full.

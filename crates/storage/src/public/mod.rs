@@ -23,3 +23,4 @@ pub use keeper::{Keeper, Standing, exempt, report};
 pub use order::ArchiveOrder;
 pub use reading::proved_entries;
 pub use requests::find_receipt;
+pub use volume::Layout;

@@ -1,0 +1,100 @@
+//! Works out what a data folder lacks of the history, for `backup` and `verify`.
+//!
+//! A manifest is no proof that its segment is anywhere, and the ledger's archived position is none that this node can reach
+//! the public archives. So whatever the folder does not hold counts only if an archive in the node's settings shows it now.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_ledger::{HistoryPolicy, Ledger};
+use epochal_protocol::{Epoch, Position};
+
+use crate::archive::Manifest;
+use crate::data_dir::DataDir;
+use crate::disk::overlay::Overlay;
+use crate::error::Result;
+use crate::file_names::{MANIFEST, SegmentName};
+use crate::public::{self, Layout, Standing};
+use crate::state::file::StateFile;
+use crate::{Archive, Disk, Options, StoreError, recovery};
+
+/// What the folder of a stopped node, or a backup, lacks of the history that it must hold. It writes nothing.
+pub fn missing_history(data: Arc<dyn Disk>, archives: Options) -> Result<Vec<String>, StoreError> {
+    let (names, data) = (data.list()?, Arc::new(Overlay::new(data)));
+    let mut state = StateFile::open(&*data, &names)?;
+    let marks = state.marks().ok_or(StoreError::NoState)?;
+    let dir = DataDir::new(data, archives, &names);
+    let log = recovery::read_log(&dir, &names)?;
+    missing(&dir, &recovery::read_state(&dir, &mut state, &log, marks)?.ok_or(StoreError::NoState)?)
+}
+
+/// The checkpoints and the entries that are neither in a recovered folder, nor in its archives, nor waived.
+pub(crate) fn missing(dir: &DataDir, ledger: &Ledger) -> Result<Vec<String>> {
+    let (head, policy) = (ledger.tip().ledger_head, ledger.committed().history_policy());
+    dir.catalog().set_written(head.position);
+    let mut missing = Vec::new();
+    let mut add = |gaps: Vec<Range<Position>>, why: &str| {
+        for gap in gaps {
+            let gap = gap.start.max(published_through(dir, policy, &gap).next())..gap.end;
+            if !gap.is_empty() && !policy.waives(&gap) {
+                missing.push(format!("positions {} to {}{why}", gap.start, gap.end.0 - 1));
+            }
+        }
+    };
+    let gaps = dir.catalog().gaps();
+    add(gaps, "");
+    match pruned_and_missing(dir.disk(), dir.options().archive.as_deref()) {
+        Err(error @ StoreError::Archive(_)) => {
+            add(pruned_and_missing(dir.disk(), None)?, &format!(" ({error})"))
+        }
+        gaps => add(gaps?, " (pruned, and not found in its archive)"),
+    }
+    let mut later = head.position;
+    for epoch in (0..head.epoch.0).rev() {
+        let Some(held) = dir.checkpoints().read(Epoch(epoch))? else {
+            missing.extend((!policy.waives_checkpoints_before(later)).then(|| format!("checkpoint {epoch}")));
+            break;
+        };
+        later = held.checkpoint.ledger_head.position;
+    }
+    Ok(missing)
+}
+
+/// The entries that a folder has pruned, and whose objects the archive does not list at their sizes. The node may be running.
+pub fn pruned_and_missing(
+    data: &dyn Disk,
+    archive: Option<&dyn Archive>,
+) -> Result<Vec<Range<Position>>, StoreError> {
+    let names = data.list()?;
+    let pruned = Vec::from_iter(names.iter().filter_map(|name| {
+        let (segment, leaves) = SegmentName::parse_beside(name, MANIFEST)?;
+        names.binary_search(&segment.to_string()).is_err().then_some((name, leaves))
+    }));
+    let listed = match archive {
+        Some(archive) if !pruned.is_empty() => {
+            BTreeMap::from_iter(archive.objects().map_err(StoreError::Archive)?)
+        }
+        _ => BTreeMap::new(),
+    };
+    let mut lacking = Vec::new();
+    for (name, leaves) in pruned {
+        let is_listed =
+            |Manifest(both)| both.iter().all(|object| listed.get(&object.name) == Some(&object.size));
+        if !Manifest::load(data, name)?.is_some_and(is_listed) {
+            lacking.push(leaves);
+        }
+    }
+    Ok(crate::verify::merge(lacking.into_iter()))
+}
+
+/// The position up to which the node may leave a gap to the public archives. Each counts if it shows the gap's first and last volume.
+fn published_through(dir: &DataDir, policy: &HistoryPolicy, gap: &Range<Position>) -> Position {
+    let layout = Layout { level: dir.options().volume_level };
+    let Some(newest) = (policy.archived().0 / layout.entries()).checked_sub(1) else { return Position(0) };
+    let ends = [gap.start.0 - 1, gap.end.0 - 2].map(|leaf| layout.name(newest.min(leaf / layout.entries())));
+    let standings = dir.options().public_archives.iter().map(|public| {
+        Standing::unchecked(ends.iter().all(|name| matches!(public.archive.size_of(name), Ok(Some(_)))))
+    });
+    public::exempt(dir, policy, &Vec::from_iter(standings))
+}
