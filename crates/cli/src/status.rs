@@ -1,5 +1,7 @@
 //! `epochal status`.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use epochal_ledger::{Governance, KeyChange, MemberStatus};
 use epochal_replica::{Activity, CosignerState, SeatStatus, Status};
@@ -8,6 +10,9 @@ use serde_json::Value;
 use crate::exit::NoStatus;
 use crate::output::{self, Output, date};
 use crate::profile::NetworkArgs;
+
+/// A vote that the node sees so soon after a wait began may have been cast before it.
+const VOTE_IN_FLIGHT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(
@@ -26,16 +31,17 @@ pub struct Args {
 enum Condition {
     /// The node is ready, can serve the whole history, and votes if it has a seat
     Whole,
-    /// A quorum of the other validators votes and is whole, so this node can be stopped or its disk replaced
+    /// A quorum of the other validators votes, is whole and is linked, so this node can be stopped or its disk replaced
     Spare,
 }
 
 impl Condition {
-    fn holds(self, status: &Status) -> bool {
+    /// A validator may have failed just before the wait began, so only the votes since then count.
+    fn holds(self, status: &Status, waited: Duration) -> bool {
         let is_seated = status.committee.iter().any(|seat| Some(seat.member) == status.member);
         match self {
             Self::Whole => status.ready && status.whole && (status.role.votes() || !is_seated),
-            Self::Spare => status.spare_stake().is_some(),
+            Self::Spare => status.spare_stake_within(waited).is_some(),
         }
     }
 }
@@ -45,7 +51,9 @@ impl Args {
         let profile = self.network.profile()?;
         // Failing over would show another node's health as if it were this one's.
         let endpoint = profile.endpoints()?.swap_remove(0);
+        let began = Instant::now();
         loop {
+            let waited = began.elapsed().saturating_sub(VOTE_IN_FLIGHT);
             match epochal_client::status(vec![endpoint.clone()], profile.options()?, self.network.timeout)
                 .await
             {
@@ -54,7 +62,7 @@ impl Args {
                         .and_then(|detail| Ok((serde_json::from_str::<Status>(&answer.detail)?, detail)));
                     let (status, detail) = understood
                         .context("cannot understand the node's status; is it of another version?")?;
-                    if self.wait_until.is_none_or(|condition| condition.holds(&status)) {
+                    if self.wait_until.is_none_or(|condition| condition.holds(&status, waited)) {
                         let text = describe(&status, &detail, &endpoint);
                         return output.show(detail, text);
                     }
@@ -65,7 +73,7 @@ impl Args {
                 }
                 Err(other) => return Err(other.into()),
             }
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
 }
@@ -212,6 +220,8 @@ fn margin(status: &Status) -> String {
         "the quorum needs this node's votes; do NOT stop this node".into()
     } else if let Some(spare) = status.spare_stake() {
         format!("a quorum votes without this node, with {spare} to spare")
+    } else if status.committee.iter().any(|seat| seat.unreliable) {
+        "too many of the others cannot vote, or cannot reach one another; do NOT stop this node".into()
     } else {
         "too many of the others are rebuilding, and may need this node's history; do NOT stop this node"
             .into()
@@ -236,6 +246,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_serving: bool) -> 
     }
     let mut note_if = |applies: bool, note: &str| notes.extend(applies.then(|| note.to_owned()));
     note_if(seat.is_some_and(|seat| seat.activity == Activity::Voting && !seat.whole), "rebuilding");
+    note_if(seat.is_some_and(|seat| seat.unreliable), "cannot vote now, or lacks a link to other validators");
     note_if(member.frozen != Default::default(), &format!("its accounts are {}", member.frozen));
     note_if(member.evicted, "evicted on evidence");
     note_if(member.accused, "accused with a retired key; its deposit is frozen until the governors decide");

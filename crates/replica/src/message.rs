@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, Payload, Position, Proposal,
-    ProvedEntries, Qc, QuorumSignature, Request, SeatIndex, SignatureShare, StandIn, Time, Timeout, View,
-    Vote, VoteData,
+    Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, MemberId, Payload, Position,
+    Proposal, ProvedEntries, Qc, QuorumSignature, Request, SeatIndex, SignatureShare, StandIn, Time, Timeout,
+    View, Vote, VoteData,
 };
 
 use crate::lanes::{BatchName, BatchShard, MAX_NAMES};
@@ -186,6 +186,8 @@ pub enum Message {
         /// The commit certificate, for a recipient that has not yet seen the close commit.
         commit_proof: Qc,
     },
+    /// The seated members whose validators the sender cannot reach. It replaces the sender's last such list on this link.
+    OutOfReach(Vec<MemberId>),
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -239,6 +241,7 @@ impl Message {
                 Err(Invalid::Signers)
             }
             Self::Relayers { seats, .. } if seats.len() > MAX_SEATS => Err(Invalid::Shape("too many relays")),
+            Self::OutOfReach(members) if members.len() > MAX_SEATS => Err(Invalid::Shape("too many members")),
             Self::Names { names, .. } if names.len() > MAX_NAMES => Err(Invalid::Shape("too many batches")),
             Self::Shard(Shard { audience: Audience::Outside(sites), .. })
             | Self::BatchShard(BatchShard { audience: Audience::Outside(sites), .. })

@@ -34,7 +34,7 @@ use crate::limits::fraction;
 use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
-use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, StandIns, Sweep};
+use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Sweep};
 use crate::queries::{Balances, GateKeeper, Inquiry, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
@@ -101,6 +101,7 @@ pub struct Replica {
     budgets: Budgets,
     stand_ins: StandIns,
     prober: Prober,
+    reach: Reach,
     sweep: Sweep,
     participation: Participation,
 
@@ -161,6 +162,7 @@ impl Replica {
             budgets: Budgets::default(),
             stand_ins: StandIns::default(),
             prober: Prober::default(),
+            reach: Reach::default(),
             sweep: Sweep::default(),
             participation: Participation::default(),
             limited: LimitedTime::default(),

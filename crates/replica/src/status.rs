@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use epochal_ledger::{Governance, MemberStatus, RollCall};
 use epochal_protocol::{
@@ -10,7 +11,7 @@ use epochal_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::peers::Participation;
+use crate::peers::{Participation, Peers, Reach};
 use crate::{Activity, StateSyncProgress};
 
 /// A snapshot of one node, which `epochal status`, the console and the metrics show.
@@ -116,6 +117,9 @@ pub struct SeatStatus {
     pub activity: Activity,
     /// How long ago this node last saw it vote, if it has since it started.
     pub voted_ms_ago: Option<u64>,
+    /// It has voted lately, but has since fallen silent or said that it cannot vote, or it lacks a link to other voters.
+    #[serde(default)]
+    pub unreliable: bool,
 }
 
 impl SeatStatus {
@@ -145,7 +149,19 @@ impl SeatStatus {
                 Activity::Silent
             },
             voted_ms_ago: participation.last_vote(seat.member).map(|at| (now - at).as_millis() as u64),
+            unreliable: false,
         }
+    }
+}
+
+/// Marks the other seats of the margin on which the network could not count if this node stopped.
+pub(crate) fn mark_unreliable(committee: &mut [SeatStatus], cx: &Context, peers: &Peers, reach: &Reach) {
+    let seats = committee.iter_mut().zip(cx.committee.seats());
+    let others = Vec::from_iter(seats.filter(|(status, seat)| status.is_margin() && seat.node_key != cx.me));
+    let linked = reach
+        .linked(others.iter().map(|(_, seat)| *seat).filter(|seat| peers.is_present(cx, &seat.node_key)));
+    for (status, seat) in others {
+        status.unreliable = !linked.contains(&seat.member);
     }
 }
 
@@ -176,10 +192,18 @@ impl Status {
         self.committee.iter().filter(|seat| seat.is_margin()).map(|seat| u128::from(seat.stake.0)).sum()
     }
 
-    /// By how much the other validators that vote and are whole exceed a quorum. `None` unless this node can be spared.
+    /// By how much the other validators that vote, are whole and reach one another exceed a quorum. `None` unless this
+    /// node can be spared.
     pub fn spare_stake(&self) -> Option<u128> {
-        let others =
-            self.committee.iter().filter(|seat| seat.is_margin() && Some(seat.member) != self.member);
+        self.spare_stake_within(Duration::MAX)
+    }
+
+    /// The same, of those alone that have voted within this time.
+    pub fn spare_stake_within(&self, span: Duration) -> Option<u128> {
+        let others = self.committee.iter().filter(|seat| {
+            let is_fresh = seat.voted_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < span);
+            seat.is_margin() && is_fresh && !seat.unreliable && Some(seat.member) != self.member
+        });
         let stake: u128 = others.map(|seat| u128::from(seat.stake.0)).sum();
         stake.checked_sub(self.quorum).filter(|_| self.serving)
     }

@@ -149,6 +149,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("backlog", Message::Backlog { epoch, view }),
         ("roll_call", Message::RollCall { epoch, position: Position(9) }),
         ("lagging", Message::Lagging),
+        ("out-of-reach", Message::OutOfReach(vec![epochal_protocol::MemberId(92)])),
         ("relayers", Message::Relayers { epoch, seats: vec![seat] }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),

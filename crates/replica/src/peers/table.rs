@@ -595,6 +595,11 @@ impl Peers {
         self.answering(cx, peer).is_some()
     }
 
+    /// Whether it is answering, and last said that it could vote.
+    pub fn is_present(&self, cx: &Context, peer: &PublicKey) -> bool {
+        self.present(cx, peer).is_some()
+    }
+
     /// Whether it is answering, and last said that it could lead.
     pub fn is_fit(&self, cx: &Context, peer: &PublicKey) -> bool {
         self.answering(cx, peer).is_some_and(|known| known.cannot_lead.is_none())

@@ -165,6 +165,7 @@ impl Replica {
                 }
             }
             Message::Wake => self.ordering.on_woken(),
+            Message::OutOfReach(members) => self.reach.on_out_of_reach(from, members),
 
             // The end of an epoch.
             Message::Answer(answer) => self.on_answer(from, answer)?,

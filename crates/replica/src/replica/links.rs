@@ -28,6 +28,7 @@ impl Replica {
         self.peers.on_connected(peer);
         self.pacemaker.on_connected(&self.cx, &peer);
         self.participation.set_whole(peer, false);
+        self.reach.on_link_change(peer);
         self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
         self.ping(vec![peer]);
         self.startup.challenge(&self.cx, vec![peer], &mut self.out);
@@ -39,6 +40,7 @@ impl Replica {
         self.requests.on_disconnected(&peer);
         self.trust.on_disconnected(&peer);
         self.participation.set_whole(peer, false);
+        self.reach.on_link_change(peer);
         self.catch_up.on_disconnected(self.cx.now, peer);
     }
 
@@ -118,6 +120,10 @@ impl Replica {
             self.ping_many(self.peers.connected());
         } else {
             self.ping(watched);
+        }
+        // A large committee's links come up one by one until its first commit.
+        if !self.cx.is_large() || self.safety.commit_qc().is_some() {
+            self.reach.tell(&self.cx, &self.peers, &mut self.out);
         }
         if self.prober.take_measurement(&self.cx) {
             self.pacemaker.measure(&self.cx, &self.peers);

@@ -149,13 +149,14 @@ impl Replica {
     pub(super) fn status_if(&self, is_fresh: bool) -> Status {
         let (cx, view, is_whole) = (&self.cx, self.safety.view(), self.is_whole());
         let is_serving = is_fresh && !self.is_stalled();
-        let committee = Vec::from_iter(cx.committee.seats().iter().map(|seat| {
+        let mut committee = Vec::from_iter(cx.committee.seats().iter().map(|seat| {
             let connected = seat.node_key == cx.me || self.peers.is_connected(&seat.node_key);
             let whole =
                 if seat.node_key == cx.me { is_whole } else { self.participation.is_whole(&seat.node_key) };
             let is_rival = self.trust.rivals().contains(&seat.node_key);
             SeatStatus::new(seat, connected, whole, is_rival, &self.participation, cx)
         }));
+        status::mark_unreliable(&mut committee, cx, &self.peers, &self.reach);
         let is_refilling = self.catch_up.lacks_history()
             && (cx.committee.seats().iter())
                 .any(|seat| seat.node_key == cx.me && status::may_others_be_whole(&committee, seat.member));
