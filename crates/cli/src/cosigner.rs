@@ -122,13 +122,16 @@ pub struct MigrateArgs {
     home: PathBuf,
     #[command(flatten)]
     pairing: PairingArgs,
+    /// This home was moved here after its node last ran, and no other copy of it has been or will be migrated
+    #[arg(long)]
+    moved: bool,
 }
 
 impl MigrateArgs {
     pub fn run(self, output: Output) -> Result<()> {
         let home = Home::at(self.home);
         self.pairing.read()?.pair(&home)?;
-        let migrated = home.migrate(|| home.reach_cosigner())?;
+        let migrated = home.migrate(self.moved, || home.reach_cosigner())?;
         let text = match migrated {
             true => {
                 "Migrated. The voting key is under the cosigner, and is split at the next close. Start the node."

@@ -51,8 +51,16 @@ impl Offered {
         self.replace(home)
     }
 
-    /// Pairs the home, in place of any cosigner that it has.
+    /// Pairs the home, in place of any cosigner that it has, unless the network would lose its quorum for good.
     pub fn replace(&self, home: &Home) -> Result<()> {
+        if let Some((offered, held)) = self.file.as_ref().zip(home.pairing()?) {
+            ensure!(
+                offered.cosigner_key == held.cosigner_key || !home.holds_indispensable_key()?,
+                "the cosigner at {} holds half of a key that every quorum needs, so nothing would commit again without it. \
+                 If it is lost for good, that is a disaster: move keys/ aside, run this again, and see docs/disaster.md",
+                held.address
+            );
+        }
         self.file.iter().try_for_each(|file| home.pair(file))?;
         if self.shares_machine {
             home.allow_cosigner_on_this_machine()?;

@@ -72,7 +72,7 @@ impl Folder {
                 last = free_addresses((last.ip(), last.port().saturating_add(1)).into(), 1)?[0];
                 self.pair(nth, last)?;
             }
-            has_migrated |= home.migrate(|| self.cosigner(nth).open_stopped(&home))?;
+            has_migrated |= home.migrate(true, || self.cosigner(nth).open_stopped(&home))?;
         }
         Ok(has_migrated)
     }

@@ -161,7 +161,7 @@ impl Cluster {
     /// Gives a home of the first release a new cosigner.
     pub fn migrate(&mut self, node: usize) {
         let cosigner = self.new_cosigner(node);
-        self.succeeds(&format!("migrate --home node-{node} {cosigner} --cosigner-shares-machine"));
+        self.succeeds(&format!("migrate --home node-{node} {cosigner} --cosigner-shares-machine --moved"));
     }
 
     /// Makes and starts a cosigner for a founder that is no node of this network, and returns the options that name it.

@@ -15,7 +15,7 @@ use crate::s3;
 use crate::traffic::Traffic;
 
 /// Four validators with tiny segments. Node 0 prunes all that it has archived.
-fn running() -> Cluster {
+pub fn running() -> Cluster {
     let mut cluster = Cluster::found(&[1000; 4], "");
     for node in 0..4 {
         let (archive, keep_segments) = (node == 0).then(|| ("archive".into(), 0)).unzip();
@@ -29,7 +29,7 @@ fn running() -> Cluster {
 }
 
 /// The sealed segments in a folder, oldest first.
-fn sealed(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
+pub fn sealed(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
     let files = fs::read_dir(cluster.path().join(folder)).unwrap().map(|file| file.unwrap().path());
     let indexes = files.filter(|path| path.extension().is_some_and(|extension| extension == "index"));
     let mut segments: Vec<_> = indexes.map(|index| index.with_extension("").with_extension("")).collect();
@@ -50,7 +50,7 @@ fn unsealed(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
 }
 
 /// Whether a node still has on its disk the segment that an object of its archive is a copy of.
-fn is_local(cluster: &Cluster, node: usize, object: &Path) -> bool {
+pub fn is_local(cluster: &Cluster, node: usize, object: &Path) -> bool {
     let (name, _digest) = object.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
     cluster.path().join(format!("node-{node}/data/{name}")).exists()
 }

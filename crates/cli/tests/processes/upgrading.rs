@@ -19,7 +19,7 @@ const NODES: usize = 4;
 const OPENING: u64 = 1_000_000;
 
 /// The fixture, on this test's addresses. No node is running, and there are no cosigners.
-fn unpack() -> Cluster {
+pub fn unpack() -> Cluster {
     let mut cluster = Cluster::empty();
     let tar =
         Command::new("tar").args(["--no-same-owner", "-xJf", FIXTURE, "-C"]).arg(cluster.path()).status();
@@ -79,9 +79,9 @@ fn a_network_of_the_first_release_is_migrated_and_loses_nothing() {
     cluster.succeeds("verify --home node-0");
     for node in 0..NODES {
         cluster.fails(&format!("node --home node-{node}"), 1, "epochal migrate");
-        cluster.fails(&format!("migrate --home node-{node}"), 1, "epochal cosigner init");
+        cluster.fails(&format!("migrate --moved --home node-{node}"), 1, "epochal cosigner init");
         let cosigner = cluster.new_cosigner(node);
-        let migrate = format!("migrate --home node-{node} {cosigner}");
+        let migrate = format!("migrate --moved --home node-{node} {cosigner}");
         cluster.fails(&migrate, 1, "cosigner_shares_machine");
         cluster.fails(&format!("node --home node-{node}"), 1, "epochal migrate");
         for is_first in [true, false] {
@@ -176,14 +176,14 @@ fn a_migration_that_was_cut_short_is_repeated_and_an_old_copy_cannot_be_migrated
             fs::copy(cluster.path().join("old-keys").join(file), cluster.home(0).keys().join(file)).unwrap();
         }
         cluster.fails("node --home node-0", 1, "epochal migrate");
-        assert_eq!(cluster.json("migrate --home node-0")["migrated"], true);
+        assert_eq!(cluster.json("migrate --moved --home node-0")["migrated"], true);
     }
     (1..NODES).for_each(|node| cluster.migrate(node));
     start_all(&mut cluster);
 
     cluster.kill(0);
     cluster.copy_folder("old-keys", "node-0/keys");
-    cluster.fails("migrate --home node-0", 1, "has been used already");
+    cluster.fails("migrate --moved --home node-0", 1, "has been used already");
     cluster.fails("node --home node-0", 1, "epochal migrate");
 
     // A new cosigner would take these keys, and knows nothing of what they have signed since.

@@ -1,11 +1,12 @@
 //! The cosigner's part in commands that run while the node is stopped: founding, migrating and reporting a disaster.
 
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
-use epochal_consensus::Keyring;
 use epochal_consensus::cosigning::{self, Answer, Pairing, Request, Taken};
+use epochal_consensus::{Keyring, SigningRecord};
 use epochal_protocol::{BlsKey, BlsSignature, Checkpoint, Time, VotingSecret};
-use epochal_storage::Store;
+use epochal_storage::{FsDisk, Store};
 use tokio::runtime::{Builder, Runtime};
 use zeroize::Zeroizing;
 
@@ -105,13 +106,44 @@ impl Home {
 
     /// Puts voting keys from before there were cosigners under this home's, which is reached only if there are any. It
     /// returns whether there were. The node must be stopped. After a crash it can be repeated.
-    pub fn migrate(&self, reach: impl FnOnce() -> Result<Exchange>) -> Result<bool> {
+    ///
+    /// It refuses keys that were visibly copied since their node last ran, unless the home `was_moved`.
+    pub fn migrate(&self, was_moved: bool, reach: impl FnOnce() -> Result<Exchange>) -> Result<bool> {
         self.config()?;
         let _lock = self.lock()?;
         Store::migrate_keys(&*self.disks()?.1, |signing| {
+            if !was_moved && self.has_copied_keys(signing) {
+                return Err(Error::bad_file(
+                    &self.keys(),
+                    "it was copied or restored after its node last ran, so it could sign twice and lose your stake. Migrate \
+                     the original. If you only moved this home, and nothing ran since, add --moved",
+                ));
+            }
             let mut exchange = reach()?;
             Ok(cosigning::enrol(&exchange.pairing(), signing, |request| exchange.ask(request))?)
         })
+    }
+
+    /// Whether the record's file is younger than the last entry that it knows of. A snapshot of a whole disk keeps the
+    /// file's age, and some file systems have none, so `false` proves nothing.
+    fn has_copied_keys(&self, (keyring, record): &(Keyring, SigningRecord)) -> bool {
+        let head = record.committed().unwrap_or(keyring.checkpoint().checkpoint.ledger_head);
+        let created = self.keys().join("record").metadata().and_then(|file| file.created());
+        head.position.0 > 0 && created.is_ok_and(|at| at > UNIX_EPOCH + Duration::from_micros(head.time.0))
+    }
+
+    /// Whether this home holds the voting key of a seat without which the others are no quorum.
+    pub fn holds_indispensable_key(&self) -> Result<bool> {
+        if !self.keys().is_dir() {
+            return Ok(false);
+        }
+        let keys = FsDisk::open(self.keys()).map_err(Error::file("open", &self.keys()))?.read_only();
+        let Some(keyring) = Store::read_keyring(&keys)? else { return Ok(false) };
+        let committee = keyring.checkpoint().checkpoint.next_committee().map_err(Error::Untrusted)?;
+        let others = committee
+            .indices()
+            .filter(|&seat| keyring.public_keys().all(|key| key != committee[seat].voting_key));
+        Ok(committee.weigh(others) < committee.quorum())
     }
 }
 

@@ -1,0 +1,155 @@
+//! If `backup` or `verify` exits with 0, that copy restores, with all its history.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::cluster::Cluster;
+use crate::command::{self, until};
+use crate::history::{is_local, running, sealed};
+use crate::traffic::Traffic;
+
+/// Four stopped validators with a few segments each, of which node 0 has pruned at least three.
+fn stopped() -> Cluster {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are archived", || sealed(&cluster, "node-0/archive").len() >= 4);
+    traffic.finish(&cluster);
+    cluster.close_epoch();
+    // A start brings the state file up to date, so that it needs no old segment.
+    for node in 0..2 {
+        cluster.kill(node);
+        cluster.start(node);
+        cluster.await_role(node, epochal_replica::Role::Voting);
+    }
+    until("it prunes", || !is_local(&cluster, 0, &sealed(&cluster, "node-0/archive")[2]));
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect()
+}
+
+/// Removes a segment, with its index and their parity.
+fn remove(segment: &Path) {
+    let name = segment.file_name().unwrap().to_str().unwrap();
+    let own =
+        files(segment.parent().unwrap()).into_iter().filter(|file| file.to_str().unwrap().contains(name));
+    own.for_each(|file| fs::remove_file(file).unwrap());
+}
+
+#[test]
+fn an_archive_that_ends_before_what_its_node_has_pruned_passes_no_check() {
+    let cluster = stopped();
+    let checks = [
+        "verify --home node-0",
+        "verify --home node-0 --archive",
+        "verify --home node-0 --archive node-0/archive",
+    ];
+    checks.iter().for_each(|check| _ = cluster.succeeds(check));
+    sealed(&cluster, "node-0/archive")[2..].iter().for_each(|segment| remove(segment));
+    checks.iter().for_each(|check| cluster.fails(check, 1, "lacks"));
+}
+
+#[test]
+fn a_node_whose_archive_is_gone_gives_no_backup_and_its_last_one_no_longer_passes() {
+    let cluster = stopped();
+    cluster.succeeds("backup --home node-0 --to earlier");
+    fs::rename(cluster.path().join("node-0/archive"), cluster.path().join("unmounted")).unwrap();
+    cluster.fails("backup --home node-0 --to later", 1, "the node lacks positions 1 to");
+    cluster.fails("verify --home node-0 --backup earlier", 1, "it lacks positions 1 to");
+    cluster.succeeds("verify --home node-0 --backup earlier --archive unmounted");
+}
+
+#[test]
+fn a_home_that_lacks_a_segment_and_its_index_does_not_pass() {
+    let cluster = stopped();
+    remove(&sealed(&cluster, "node-1/data")[1]);
+    cluster.fails("verify --home node-1", 1, "it lacks positions");
+}
+
+/// A stopped validator with one payment, and its backup.
+fn backed_up() -> Cluster {
+    let mut cluster = Cluster::running(&[1000], "");
+    cluster.close_epoch();
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+    cluster.kill(0);
+    cluster.succeeds("backup --home node-0 --to backup");
+    cluster
+}
+
+#[test]
+fn whichever_file_of_a_backup_rots_or_goes_it_passes_only_if_it_restores() {
+    let cluster = backed_up();
+    let verify = format!("verify --archive copy --digest {}", cluster.genesis);
+    cluster.copy_folder("backup", "copy");
+    cluster.succeeds(&verify);
+    for file in files(&cluster.path().join("copy")) {
+        let sound = fs::read(&file).unwrap();
+        let mut rotten = sound.clone();
+        rotten.iter_mut().skip(40).take(1).for_each(|byte| *byte ^= 1);
+        for content in [Some(rotten), None] {
+            content.map_or_else(|| fs::remove_file(&file), |bytes| fs::write(&file, bytes)).unwrap();
+            if command::run(cluster.path(), &verify).0 == 0 {
+                fs::remove_dir_all(cluster.home(0).data()).unwrap();
+                cluster.succeeds("restore --home node-0 --from copy");
+            }
+        }
+        fs::write(&file, sound).unwrap();
+    }
+}
+
+#[test]
+fn verify_fails_on_damage_although_nobody_reads_its_output() {
+    let cluster = backed_up();
+    fs::write(cluster.home(0).data().join("accounts.pages"), [1; 4096]).unwrap();
+    let (_, closed) = std::io::pipe().unwrap();
+    let status = command::epochal(cluster.path(), "verify --home node-0").stdout(closed).status();
+    assert_eq!(status.unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_backup_refuses_a_folder_that_another_has_taken_and_not_yet_written_to() {
+    let cluster = backed_up();
+    fs::create_dir(cluster.path().join("taken")).unwrap();
+    let other = fs::File::open(cluster.path().join("taken")).unwrap();
+    other.lock().unwrap();
+    cluster.fails("backup --home node-0 --to taken", 1, "already in use");
+    other.unlock().unwrap();
+    cluster.succeeds("backup --home node-0 --to taken");
+}
+
+#[test]
+fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_two_public_archives() {
+    let mut cluster = Cluster::found(&[1000], "");
+    let mut config = cluster.home(0).config().unwrap();
+    let archives = vec!["../first".to_owned(), "../second".to_owned()];
+    (config.history.segment_kib, config.history.volume_level) = (32, 4);
+    (config.history.public_archives, config.history.publish_to) = (archives.clone(), archives.clone());
+    cluster.home(0).set_config(&config).unwrap();
+    cluster.start(0);
+    until("it has started", || cluster.status(0).serving);
+    archives.iter().for_each(|archive| _ = cluster.resolve(&format!("add-archive {archive}")));
+    let traffic = Traffic::start(&cluster, 1);
+    until("segments are sealed", || sealed(&cluster, "node-0/data").len() >= 2);
+    let beyond = cluster.status(0).position.0 + 16;
+    until("their last volume is full", || cluster.status(0).position.0 > beyond + 16);
+    traffic.finish(&cluster);
+    until("the archived position has passed them", || {
+        cluster.close_epoch();
+        cluster.status(0).history.archived.0 >= beyond
+    });
+    cluster.kill(0);
+    cluster.start(0);
+    until("it has started", || cluster.status(0).serving);
+    cluster.kill(0);
+
+    remove(&sealed(&cluster, "node-0/data")[0]);
+    cluster.succeeds("backup --home node-0 --to relying");
+    fs::rename(cluster.path().join("second"), cluster.path().join("away")).unwrap();
+    cluster.fails("backup --home node-0 --to one-away", 1, "the node lacks positions 1 to");
+    fs::rename(cluster.path().join("away"), cluster.path().join("second")).unwrap();
+    (config.history.public_archives, config.history.publish_to) = (Vec::new(), Vec::new());
+    cluster.home(0).set_config(&config).unwrap();
+    cluster.fails("backup --home node-0 --to none-listed", 1, "the node lacks positions 1 to");
+}

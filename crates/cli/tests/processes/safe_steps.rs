@@ -1,0 +1,94 @@
+//! A runbook's step keeps the quorum and the bank's stake, or its command refuses.
+
+use std::fs;
+
+use epochal_replica::Role;
+use rustix::process::Signal;
+use tokio::net::TcpListener;
+
+use crate::cluster::Cluster;
+use crate::command::{self, Child, eventually, until};
+use crate::cut_off::relay;
+use crate::upgrading;
+
+#[test]
+fn a_node_is_not_spare_while_it_alone_links_the_others() {
+    let mut cluster = Cluster::found(&[1000; 4], "");
+    let mut relays = Vec::new();
+    for (node, other) in [(1, 2), (1, 3), (2, 1), (3, 1)] {
+        let listener = cluster.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let mut config = cluster.home(node).config().unwrap();
+        config.routes.insert(cluster.address(other), listener.local_addr().unwrap().to_string());
+        cluster.home(node).set_config(&config).unwrap();
+        relays.push(cluster.runtime.spawn(relay(listener, cluster.address(other))));
+    }
+    (0..4).for_each(|node| cluster.start(node));
+    until("node 0 is spare", || cluster.status(0).spare_stake().is_some());
+    relays.iter().for_each(|relay| relay.abort());
+    until("node 0 sees all four vote, and is needed even so", || {
+        let status = cluster.status(0);
+        status.serving && status.whole_stake() == 4000 && status.spare_stake().is_none()
+    });
+}
+
+#[test]
+fn the_wait_for_spare_counts_no_vote_from_before_it_began() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    let wait = format!("status --wait-until spare --endpoint {}", cluster.endpoint(0));
+    cluster.succeeds(&wait);
+    cluster.signal_cosigner(1, Signal::STOP);
+    let mut waiting =
+        Child(command::epochal(cluster.path(), &wait).stdout(std::process::Stdio::null()).spawn().unwrap());
+    until("its last vote is old", || cluster.status(0).voting_stake() == 3000);
+    assert_eq!(waiting.0.try_wait().unwrap(), None, "the wait ended while a validator could not vote");
+
+    cluster.signal_cosigner(1, Signal::CONT);
+    assert!(eventually("the wait ends", || waiting.0.try_wait().unwrap()).success());
+    cluster.kill(0);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+}
+
+#[test]
+fn a_bank_with_a_third_of_the_stake_retires_stolen_keys_and_keeps_the_quorum() {
+    let mut cluster = Cluster::running(&[1000; 3], "");
+    let seated_key = |cluster: &Cluster| cluster.json("trust show")["committee"][2]["voting_key"].take();
+    let (stolen, scratch) = (seated_key(&cluster), cluster.new_cosigner(9));
+    cluster.close_epoch();
+    assert_ne!(seated_key(&cluster), stolen);
+
+    cluster.kill(2);
+    cluster.fails(&format!("cosigner pair --home node-2 {scratch} --replace"), 1, "every quorum needs");
+    for (setting, from, to) in [
+        ("node_link_key", "cosigner-9/cosigner.toml", "cosigner-2/cosigner.toml"),
+        ("link_secret", "cosigner-9.pairing", "node-2/cosigner.pairing"),
+    ] {
+        let [new, old] = [from, to].map(|file| fs::read_to_string(cluster.path().join(file)).unwrap());
+        let [new_line, old_line] =
+            [&new, &old].map(|text| text.lines().find(|line| line.starts_with(setting)).unwrap());
+        fs::write(cluster.path().join(to), old.replace(old_line, new_line)).unwrap();
+    }
+    cluster.kill_cosigner(2);
+    cluster.start_cosigner(2);
+    cluster.start(2);
+    cluster.await_role(2, Role::Voting);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+}
+
+#[test]
+fn a_home_of_the_first_release_that_was_restored_from_a_backup_is_not_migrated() {
+    let mut cluster = upgrading::unpack();
+    let cosigner = cluster.founders_cosigner(0);
+    cluster.fails(&format!("migrate --home node-0 {cosigner}"), 1, "copied or restored");
+    cluster.fails("node --home node-0", 1, "epochal migrate");
+}
+
+/// `--moved` stands in for a snapshot of a whole disk, which keeps the age of its files.
+#[test]
+#[epochal_known_bug::known_bug("K208", fails_with = "two homes can sign with one key")]
+fn only_one_of_two_identical_homes_of_the_first_release_is_migrated() {
+    let mut cluster = upgrading::unpack();
+    cluster.copy_folder("node-0", "twin");
+    cluster.migrate(0);
+    let migrate = format!("migrate --moved --home twin {}", cluster.founders_cosigner(0));
+    assert_ne!(command::run(cluster.path(), &migrate).0, 0, "two homes can sign with one key");
+}
