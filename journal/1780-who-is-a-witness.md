@@ -17,4 +17,4 @@ Its first draft passed without the second, because it let a report tell of an ep
 It can still sign twice ([K208](bugs/K208-a-migrated-copy-signs-twice.md)). Two snapshots of one disk are the same bytes, each has a new cosigner, and the network is stopped. Whatever lets one vote lets the other,
 and one must vote, since the close that splits the keys needs a quorum. Asking the peers does not help while they are all stopped. Only an agreement among the banks could choose,
 such as a recovery checkpoint that seats split keys. That would make every client renew its trust for an upgrade, and would need the witnesses that whole keys cannot be. It was not built.
-The age of the record's file catches copies of files, and is no part of any safety argument.
+The age of `keys/` catches copies of files, and is no part of any safety argument.

@@ -106,7 +106,7 @@ impl SigningRecord {
             ViewCertificate::Qc(qc) => qc.vote_data.commits,
             ViewCertificate::Tc(_) => None,
         });
-        commits.map(|commit| commit.ledger_head).max_by_key(|head| head.position)
+        commits.map(|commit| commit.ledger_head).max_by_key(|head| head.time)
     }
 
     /// The digest of the checkpoint that was signed to end that epoch, if one was.

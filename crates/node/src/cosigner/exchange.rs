@@ -1,7 +1,7 @@
 //! The cosigner's part in commands that run while the node is stopped: founding, migrating and reporting a disaster.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
 use epochal_consensus::cosigning::{self, Answer, Pairing, Request, Taken};
 use epochal_consensus::{Keyring, SigningRecord};
@@ -116,7 +116,7 @@ impl Home {
                 return Err(Error::bad_file(
                     &self.keys(),
                     "it was copied or restored after its node last ran, so it could sign twice and lose your stake. Migrate \
-                     the original. If you only moved this home, and nothing ran since, add --moved",
+                     the original. If this is the only copy, and was just moved or given a new owner, add --moved",
                 ));
             }
             let mut exchange = reach()?;
@@ -124,12 +124,13 @@ impl Home {
         })
     }
 
-    /// Whether the record's file is younger than the last entry that it knows of. A snapshot of a whole disk keeps the
-    /// file's age, and some file systems have none, so `false` proves nothing.
+    /// Whether the folder `keys/` has changed since the last commit that its record knows of. A node only writes within its
+    /// files, and no copy can keep a folder's change time. A snapshot of a whole disk does, so `false` proves nothing.
     fn has_copied_keys(&self, (keyring, record): &(Keyring, SigningRecord)) -> bool {
         let head = record.committed().unwrap_or(keyring.checkpoint().checkpoint.ledger_head);
-        let created = self.keys().join("record").metadata().and_then(|file| file.created());
-        head.position.0 > 0 && created.is_ok_and(|at| at > UNIX_EPOCH + Duration::from_micros(head.time.0))
+        let changed =
+            self.keys().metadata().map(|folder| folder.ctime() * 1_000_000 + folder.ctime_nsec() / 1000);
+        head.epoch.0 > 0 && changed.is_ok_and(|micros| micros > head.time.0 as i64)
     }
 
     /// Whether this home holds the voting key of a seat without which the others are no quorum.
