@@ -11,7 +11,7 @@ use epochal_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::peers::{Participation, Peers, Reach};
+use crate::peers::Participation;
 use crate::{Activity, StateSyncProgress};
 
 /// A snapshot of one node, which `epochal status`, the console and the metrics show.
@@ -151,17 +151,6 @@ impl SeatStatus {
             voted_ms_ago: participation.last_vote(seat.member).map(|at| (now - at).as_millis() as u64),
             unreliable: false,
         }
-    }
-}
-
-/// Marks the other seats of the margin on which the network could not count if this node stopped.
-pub(crate) fn mark_unreliable(committee: &mut [SeatStatus], cx: &Context, peers: &Peers, reach: &Reach) {
-    let seats = committee.iter_mut().zip(cx.committee.seats());
-    let others = Vec::from_iter(seats.filter(|(status, seat)| status.is_margin() && seat.node_key != cx.me));
-    let linked = reach
-        .linked(others.iter().map(|(_, seat)| *seat).filter(|seat| peers.is_present(cx, &seat.node_key)));
-    for (status, seat) in others {
-        status.unreliable = !linked.contains(&seat.member);
     }
 }
 

@@ -85,7 +85,7 @@ pub fn pruned_and_missing(
             lacking.push(leaves);
         }
     }
-    Ok(crate::verify::merge(lacking.into_iter()))
+    Ok(merge(lacking.into_iter()))
 }
 
 /// The position up to which the node may leave a gap to the public archives. Each counts if it shows the gap's first and last volume.
@@ -97,4 +97,16 @@ fn published_through(dir: &DataDir, policy: &HistoryPolicy, gap: &Range<Position
         Standing::unchecked(ends.iter().all(|name| matches!(public.archive.size_of(name), Ok(Some(_)))))
     });
     public::exempt(dir, policy, &Vec::from_iter(standings))
+}
+
+/// Ranges of leaves, as the fewest ranges of positions.
+pub(crate) fn merge(leaves: impl Iterator<Item = Range<u64>>) -> Vec<Range<Position>> {
+    let mut ranges: Vec<_> = leaves.filter(|leaves| !leaves.is_empty()).collect();
+    ranges.sort_by_key(|leaves| leaves.start);
+    ranges.dedup_by(|next, kept| {
+        let joined = next.start <= kept.end;
+        kept.end = if joined { kept.end.max(next.end) } else { kept.end };
+        joined
+    });
+    ranges.into_iter().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1)).collect()
 }

@@ -13,6 +13,7 @@ use epochal_protocol::{CertifiedCheckpoint, Checkpoint, CommitProof, Epoch, Hash
 
 use crate::archive::{Mending, Remote};
 use crate::backup::LIST;
+use crate::completeness::merge;
 use crate::data_dir::SegmentFile;
 use crate::disk::frame;
 use crate::disk::parity::{self, Parity};
@@ -388,16 +389,4 @@ impl<'a> Audit<'a> {
 
 fn damaged(name: &str, is_mended: bool) -> String {
     format!("{name} is damaged{}", if is_mended { ", but its parity mends it" } else { "" })
-}
-
-/// Ranges of leaves, as the fewest ranges of positions.
-pub(crate) fn merge(leaves: impl Iterator<Item = Range<u64>>) -> Vec<Range<Position>> {
-    let mut ranges: Vec<_> = leaves.filter(|leaves| !leaves.is_empty()).collect();
-    ranges.sort_by_key(|leaves| leaves.start);
-    ranges.dedup_by(|next, kept| {
-        let joined = next.start <= kept.end;
-        kept.end = if joined { kept.end.max(next.end) } else { kept.end };
-        joined
-    });
-    ranges.into_iter().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1)).collect()
 }

@@ -6,9 +6,11 @@ use epochal_ledger::Contact;
 use epochal_protocol::{Checkpoint, TrustError};
 
 use super::Replica;
+use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::mempool::{Leader, Route};
 use crate::ordering;
+use crate::peers::{Peers, Reach};
 use crate::queries::{Gate, GateInputs};
 use crate::sync::Readiness;
 use crate::trust::{self, OwnClose};
@@ -156,7 +158,7 @@ impl Replica {
             let is_rival = self.trust.rivals().contains(&seat.node_key);
             SeatStatus::new(seat, connected, whole, is_rival, &self.participation, cx)
         }));
-        status::mark_unreliable(&mut committee, cx, &self.peers, &self.reach);
+        mark_unreliable(&mut committee, cx, &self.peers, &self.reach);
         let is_refilling = self.catch_up.lacks_history()
             && (cx.committee.seats().iter())
                 .any(|seat| seat.node_key == cx.me && status::may_others_be_whole(&committee, seat.member));
@@ -217,5 +219,16 @@ impl Replica {
             _ if self.is_whole() => Role::Voting,
             _ => Role::Rebuilding,
         }
+    }
+}
+
+/// Marks the other seats of the margin on which the network could not count if this node stopped.
+fn mark_unreliable(committee: &mut [SeatStatus], cx: &Context, peers: &Peers, reach: &Reach) {
+    let seats = committee.iter_mut().zip(cx.committee.seats());
+    let others = Vec::from_iter(seats.filter(|(status, seat)| status.is_margin() && seat.node_key != cx.me));
+    let linked = reach
+        .linked(others.iter().map(|(_, seat)| *seat).filter(|seat| peers.is_present(cx, &seat.node_key)));
+    for (status, seat) in others {
+        status.unreliable = !linked.contains(&seat.member);
     }
 }
