@@ -1,13 +1,26 @@
 //! The failures that a script must tell apart, and their exit statuses.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use epochal_client::{Error, OutboxError, Rejection, SignError, StatementError};
 use epochal_protocol::TrustError;
 
 /// The exit status of a command line that cannot be parsed.
 pub const BAD_USAGE: u8 = 2;
+
+/// The reason of a failure after which the outbox cannot tell what became of an idempotency key.
+pub const KEY_IN_DOUBT: &str = "idempotency_key_in_doubt";
+
+/// The options by which this command was told its network. Advice that left them out could lead to another.
+pub static NETWORK_OPTIONS: OnceLock<String> = OnceLock::new();
+
+/// The command that sends the request in this file again.
+pub fn resend_command(file: &Path) -> String {
+    let options = NETWORK_OPTIONS.get().map_or("", String::as_str);
+    format!("epochal submit {}{options}", crate::output::quoted(&file.to_string_lossy()))
+}
 
 /// A request that was sent, and was not carried out in full as far as is known.
 #[derive(Debug, thiserror::Error)]
@@ -18,8 +31,8 @@ pub enum Unsettled {
     /// There is no receipt, whatever validators may have said. The request is kept in this file.
     #[error(
         "there is no receipt, so it may yet settle; do not repeat the command, but send the same request again with \
-         `epochal submit {}`",
-        .0.display()
+         `{}`",
+        resend_command(.0)
     )]
     Unknown(PathBuf),
     /// The command failed without a receipt, and a request is stored under its idempotency key.
@@ -27,16 +40,20 @@ pub enum Unsettled {
         "a request is stored under this idempotency key, and may have settled or may yet; run the same command again"
     )]
     Stored,
+    /// The outbox may be damaged or behind, and the log has not made up for that.
+    #[error("what an earlier run sent is not known; it is safe to run the same command again")]
+    KeyInDoubt,
+    /// A command of several requests has sent some. It is safe to repeat.
+    #[error("part of this command was sent, and it is not finished; run the same command again")]
+    Incomplete,
     /// A file's request has lost its sequence. That is final for its bytes, and not for its idempotency key.
     #[error(
         "this request will never settle, but its idempotency key may have paid under another sequence, or may yet; do not \
          pay anew, but run the command that made it again, with that key and without --sign-to"
     )]
     KeyIsLive,
-    /// The command has an idempotency key, and no profile with one outbox in which to look for it.
-    #[error(
-        "there is no profile with an outbox, so what an earlier run sent under this idempotency key is not known"
-    )]
+    /// The command has an idempotency key or a batch, and no profile with one outbox in which to look for it.
+    #[error("there is no profile with an outbox, so what an earlier run sent is not known")]
     NoOutbox,
     /// A payroll was begun, and not every row has a receipt.
     #[error(
@@ -74,6 +91,8 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
         Some(
             Unsettled::Unknown(_)
             | Unsettled::Stored
+            | Unsettled::KeyInDoubt
+            | Unsettled::Incomplete
             | Unsettled::KeyIsLive
             | Unsettled::NoOutbox
             | Unsettled::Unfinished,
@@ -106,6 +125,7 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
             Some(match error {
                 OutboxError::Call(error) => reason_of_call(error),
                 OutboxError::KeyReused(_) => "idempotency_key_reused".into(),
+                OutboxError::InDoubt(_) => KEY_IN_DOUBT.into(),
                 OutboxError::Malformed(_) => "malformed".into(),
                 OutboxError::Sign(error) => reason_of_signing(error).into(),
                 OutboxError::Disk(_) => "file".into(),

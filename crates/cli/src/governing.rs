@@ -16,6 +16,7 @@ use crate::directory::{OverseerArgs, parse_bic};
 use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
+use crate::rerun::Unstated;
 use crate::sending::SigningArgs;
 use crate::session::Session;
 
@@ -256,7 +257,8 @@ impl Command {
             Self::Evict { member, signing } => (Motion::Evict { member }, signing),
             Self::Acquit { member, signing } => (Motion::Acquit { member }, signing),
             Self::Close { call: Some(call), signing } => (Motion::EarlyClose { call }, signing),
-            Self::Close { call: None, signing } => {
+            Self::Close { call: None, mut signing } => {
+                signing.unstated = Some(Unstated::Call);
                 let epoch = async |session: &Session| {
                     session.client.refresh(session.timeout).await?;
                     Ok(session.client.network().light_client().committee().epoch())

@@ -37,9 +37,11 @@ mod publishing;
 mod queueing;
 mod reading;
 mod receipt;
+mod rerun;
 mod returnable;
 mod returning;
 mod sending;
+mod sent;
 mod session;
 mod signed_file;
 mod spending;
@@ -216,25 +218,30 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let output = Output { json };
-    match act_as_owner(&matches).and_then(|()| run(command, output)) {
+    let mut matches = &matches;
+    while let Some((_, inner)) = matches.subcommand() {
+        matches = inner;
+    }
+    match prepare(matches).and_then(|()| run(command, output)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            let error = sending::doubt_if_key_is_used(error, Cli::command());
+            let error = sent::judge(error, matches);
             output.fail(&error);
             ExitCode::from(exit::status(&error).0)
         }
     }
 }
 
-/// Finds the home and the profile that the command uses, for [`owner::assume`].
-fn act_as_owner(mut matches: &ArgMatches) -> Result<()> {
-    while let Some((_, inner)) = matches.subcommand() {
-        matches = inner;
-    }
+/// Applies the options that hold for the whole process, and finds its home and its profile for [`owner::assume`].
+fn prepare(matches: &ArgMatches) -> Result<()> {
     let home = matches.try_get_one::<PathBuf>("home").ok().flatten().cloned();
     // Only the commands that take `NetworkArgs` have a timeout, which is always set.
     let has_profile = matches.try_contains_id("timeout").is_ok_and(|is_set| is_set);
     let network = has_profile.then(|| NetworkArgs::from_arg_matches(matches)).transpose()?;
+    if let Some(network) = &network {
+        epochal_client::set_lock_timeout(network.timeout);
+        exit::NETWORK_OPTIONS.get_or_init(|| network.as_given());
+    }
     owner::assume(home, network.and_then(|network| network.profile_path()))
 }
 

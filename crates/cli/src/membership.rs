@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use epochal_protocol::{
-    AccountId, ClientId, EncryptionKey, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake, Time,
+    AccountId, ClientId, EncryptionKey, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake,
 };
 
 use crate::credentials::RoleArgs;
 use crate::output::Output;
+use crate::rerun::Unstated;
 use crate::sending::SigningArgs;
-use crate::values::parse_deadline;
+use crate::values::Expiry;
 use crate::{enrolling, keygen, publishing};
 
 /// Signed with the member's operator key, unless a command says otherwise.
@@ -59,8 +60,8 @@ pub enum MemberCommand {
         #[command(flatten)]
         role: RoleArgs,
         /// From when it is refused: a duration such as 90days, or a date
-        #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
-        expires: Option<Time>,
+        #[arg(long, value_name = "WHEN", value_parser = Expiry::parse)]
+        expires: Option<Expiry>,
         #[command(flatten)]
         signing: SigningArgs,
     },
@@ -117,10 +118,13 @@ impl MemberCommand {
             Self::SetSettlementAccounts { accounts, signing } => {
                 (Operation::SetSettlementAccounts { accounts }, signing)
             }
-            Self::AddCredential { credential, role, expires, signing } => (
-                publishing::set_credential(publishing::credential_key(&credential)?, role.client()?, expires),
-                signing,
-            ),
+            Self::AddCredential { credential, role, expires, mut signing } => {
+                if expires.is_some_and(|it| it.is_from_now) {
+                    signing.unstated = Some(Unstated::Expiry);
+                }
+                let key = publishing::credential_key(&credential)?;
+                (publishing::set_credential(key, role.client()?, expires.map(|it| it.time)), signing)
+            }
             Self::RevokeCredential { credential, signing } => {
                 (Operation::RevokeCredential { key: publishing::credential_key(&credential)? }, signing)
             }

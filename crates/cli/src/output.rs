@@ -65,6 +65,11 @@ pub fn has_reader() -> bool {
     !IS_UNREAD.load(Relaxed)
 }
 
+/// One word of a command that the user is told to run.
+pub fn quoted(word: &str) -> String {
+    shlex::try_quote(word).expect("no argument or path holds a zero byte").into()
+}
+
 pub fn date(time: Time) -> String {
     const END_OF_YEAR_9999: u64 = 253_402_300_799_000_000;
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(time.0.min(END_OF_YEAR_9999)))
@@ -112,8 +117,13 @@ pub fn entry_line(entry: &Entry) -> String {
 
 pub fn summary(request: &Request) -> String {
     let details = request.details().as_deref().map(details).unwrap_or_default();
-    let deadline =
-        request.deadline().map(|deadline| format!(", before {}", date(deadline))).unwrap_or_default();
+    // One in the year 9000 or later stands for none.
+    const FAR: Time = Time(221_845_392_000_000_000);
+    let deadline = request
+        .deadline()
+        .filter(|deadline| *deadline < FAR)
+        .map(|deadline| format!(", before {}", date(deadline)))
+        .unwrap_or_default();
     format!(
         "{} #{} {}{details}{deadline}",
         request.id().sender,

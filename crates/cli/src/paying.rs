@@ -53,24 +53,24 @@ pub struct TransferArgs {
 
 impl TransferArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let Self { all_or_nothing, signing, .. } = self;
+        let Self { all_or_nothing, mut signing, .. } = self;
         let transfers = match (&self.batch, self.from, self.to, self.amount) {
             (Some(path), ..) => {
-                let batch =
-                    Batch::read(path, self.total).map_err(|error| payroll::doubt(error, path, &signing))?;
+                let batch = Batch::read(path, self.total)?;
                 let is_long = batch.rows.len() > MAX_TRANSFERS;
                 ensure!(!(is_long && all_or_nothing), "--all-or-nothing is for up to {MAX_TRANSFERS} rows");
+                signing = signing.of_client()?;
                 if self.dry_run {
                     return payroll::preview(&batch, signing, output).await;
                 }
                 if is_long || self.results.is_some() {
                     let results = self.results.unwrap_or_else(|| path.with_extension("results.csv"));
-                    return Payroll { batch, results, all_or_nothing, signing: signing.of_client()? }
-                        .pay(output)
-                        .await;
+                    return Payroll { batch, results, all_or_nothing, signing }.pay(output).await;
                 }
                 payroll::check_is_not_begun(path, &signing)?;
-                batch.transfers(&signing, output).await?
+                let transfers = batch.transfers(&signing, output).await?;
+                payroll::check_is_no_part_of_another(&batch, &transfers, &signing)?;
+                transfers
             }
             (None, Some(from), Some(to), Some(amount)) => {
                 let amount = signing.network.minor_units(from, amount).await?;

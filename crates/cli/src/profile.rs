@@ -10,6 +10,7 @@ use epochal_keys::Location;
 use epochal_protocol::{ClientId, Hash};
 use serde::{Deserialize, Serialize};
 
+use crate::output::quoted;
 use crate::{files, owner};
 
 pub const FILE_NAME: &str = "epochal.toml";
@@ -79,6 +80,23 @@ impl NetworkArgs {
     pub fn or_home(mut self, home: &Path) -> Self {
         self.profile = self.profile.or_else(|| Some(home.join(FILE_NAME)).filter(|path| is_there(path)));
         self
+    }
+
+    /// The options that name the network, each after a space, as a shell takes them.
+    pub fn as_given(&self) -> String {
+        let file = |path: &Option<PathBuf>| path.as_ref().map(|path| path.display().to_string());
+        let options = [
+            ("profile", file(&self.profile)),
+            ("endpoint", (!self.endpoints.is_empty()).then(|| self.endpoints.join(","))),
+            ("digest", self.digest.map(|digest| digest.to_string())),
+            ("trust-file", file(&self.trust_file)),
+            ("token-file", file(&self.token_file)),
+            ("ca-file", file(&self.ca_file)),
+        ];
+        options
+            .into_iter()
+            .filter_map(|(name, value)| Some(format!(" --{name} {}", quoted(&value?))))
+            .collect()
     }
 
     /// The profile that is used, if there is one.

@@ -10,6 +10,7 @@ use crate::exit::{Repeated, Unsettled};
 use crate::output::{Output, money};
 use crate::returnable::Returnable;
 use crate::sending::{Draft, SigningArgs};
+use crate::sent;
 use crate::session::Session;
 use crate::values::parse_payment;
 
@@ -101,8 +102,8 @@ async fn prove(id: PaymentId, signing: &SigningArgs, session: &Session) -> Resul
         let proof = session.client.payment_proof(id, session.timeout).await?;
         // A proof that is in doubt must not pass for a return that is, or sending it again would seem to complete that.
         let settled = Draft::new(sender, key.clone(), proof).settle(session).await;
-        let settled = settled
-            .map_err(|error| anyhow!("nothing was returned, so run this again; {}", error.root_cause()))?;
+        let settled = settled.inspect_err(|_| _ = sent::record(Some(Unsettled::Incomplete)));
+        let settled = settled.context("nothing was returned, so run this again")?;
         anyhow::Ok(settled.finish().outcome().clone())
     };
     let outcome = match send().await? {

@@ -6,8 +6,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::FromArgMatches;
-use epochal_client::{Error, Outbox, Pick, Sequences, Signer, SigningKey, VerifiedReceipt};
+use epochal_client::{Error, Outbox, OutboxError, Pick, Sequences, Signer, SigningKey, VerifiedReceipt};
 use epochal_keys::Location;
 use epochal_protocol::{
     ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, Sender, Sequence, Time,
@@ -15,13 +14,14 @@ use epochal_protocol::{
 use rand::Rng;
 use serde_json::{Value, json};
 
-use crate::exit::{self, Repeated, Unsettled};
+use crate::exit::{self, Unsettled};
 use crate::output::{self, Output};
 use crate::profile::{self, NetworkArgs};
+use crate::rerun::Unstated;
 use crate::returnable::Returnable;
 use crate::session::{Session, saved_light_client};
 use crate::values::parse_deadline;
-use crate::{files, keygen, receipt, signed_file};
+use crate::{files, keygen, receipt, sent, signed_file};
 
 /// How often a sequence may be lost to other commands of the same sender before this one gives up.
 const MAX_RACES: usize = 16;
@@ -63,6 +63,8 @@ pub struct SigningArgs {
     /// For a return: what must still be true of its payment when it is signed.
     #[arg(skip)]
     pub returnable: Option<Rc<Returnable>>,
+    #[arg(skip)]
+    pub unstated: Option<Unstated>,
     /// The key once it is open, so that a passphrase is asked for once.
     #[arg(skip)]
     opened: OnceCell<SigningKey>,
@@ -124,6 +126,7 @@ impl SigningArgs {
             deadline: self.deadline,
             idempotency_key: self.idempotency_key.clone(),
             returnable: self.returnable.clone(),
+            unstated: self.unstated,
             ..Draft::new(sender, key, operation)
         };
         if let (Some(returnable), Some(sequence)) = (&self.returnable, self.sequence) {
@@ -141,7 +144,7 @@ impl SigningArgs {
         let Some(path) = &self.sign_to else {
             let settle = async |session: &Session| match self.sequence {
                 Some(sequence) => {
-                    keep_and_submit(session, &draft.sign(session.client.network().id(), sequence)?, false)
+                    keep_and_submit(session, &draft.sign(session.client.network().id(), sequence)?, None)
                         .await
                 }
                 None => draft.settle(session).await,
@@ -166,7 +169,7 @@ impl SigningArgs {
         output.show(json!({ "file": path, "signed": request }), text)
     }
 
-    fn known_network(&self) -> Result<Option<NetworkId>> {
+    pub fn known_network(&self) -> Result<Option<NetworkId>> {
         match self.network_id {
             Some(id) => Ok(Some(id)),
             // A session holds it against the trust file, and can fetch its checkpoint.
@@ -174,28 +177,6 @@ impl SigningArgs {
             None => Ok(saved_light_client(&self.network.profile()?)?
                 .map(|light_client| light_client.latest().network)),
         }
-    }
-}
-
-/// Status 1 tells a script that it may pay again. But a command with an idempotency key can fail long before it looks at
-/// what an earlier run sent. So this judges the failure of the whole command line.
-pub fn doubt_if_key_is_used(error: anyhow::Error, command: clap::Command) -> anyhow::Error {
-    let is_decided = error.is::<Unsettled>()
-        || error.is::<Repeated>()
-        || matches!(exit::reason(&error).as_deref(), Some("called_off" | "idempotency_key_reused"));
-    let doubt = || {
-        let matches = command.try_get_matches().ok()?;
-        let leaf = std::iter::successors(Some(&matches), |matches| Some(matches.subcommand()?.1)).last()?;
-        let key = leaf.try_get_one::<String>("idempotency_key").ok()??;
-        let profile = NetworkArgs::from_arg_matches(leaf).ok()?.profile_path();
-        match profile.as_deref().map(profile::outbox_beside) {
-            Some(Ok(outbox)) => Outbox::may_have_used(&outbox, key).then_some(Unsettled::Stored),
-            _ => Some(Unsettled::NoOutbox),
-        }
-    };
-    match doubt().filter(|_| !is_decided) {
-        Some(doubt) => error.context(doubt),
-        None => error,
     }
 }
 
@@ -222,11 +203,20 @@ pub struct Draft {
     deadline: Option<Time>,
     idempotency_key: Option<String>,
     returnable: Option<Rc<Returnable>>,
+    unstated: Option<Unstated>,
 }
 
 impl Draft {
     pub fn new(sender: Sender, key: SigningKey, operation: Operation) -> Self {
-        Self { sender, key, operation, deadline: None, idempotency_key: None, returnable: None }
+        Self {
+            sender,
+            key,
+            operation,
+            deadline: None,
+            idempotency_key: None,
+            returnable: None,
+            unstated: None,
+        }
     }
 
     /// The same, to be executed once however often it is settled under this name.
@@ -236,10 +226,11 @@ impl Draft {
 
     /// Signs again only when a receipt shows that the sequence went to something else, and not to a void.
     pub async fn settle(&self, session: &Session) -> Result<Settled> {
-        let (mut lost, mut races) = (None, 0);
+        let (outbox, mut lost, mut races) = (self.outbox(session)?, None, 0);
+        let keyed = self.idempotency_key.as_deref().map(|key| (&outbox, key));
         loop {
-            let request = self.sign_next(session, lost.as_ref()).await?;
-            match keep_and_submit(session, &request, self.idempotency_key.is_some()).await {
+            let request = self.sign_next(session, &outbox, lost.as_ref()).await?;
+            match keep_and_submit(session, &request, keyed).await {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::SequenceTaken(_))) => {
                     (lost, races) = (Some(request), races + 1);
                     if races == MAX_RACES {
@@ -249,23 +240,30 @@ impl Draft {
                         )));
                     }
                 }
-                result => return result,
+                result => return result.inspect(|settled| outbox.note(&settled.saved)),
             }
         }
     }
 
     /// Signs under a sequence that nodes say is unused, and that is above that of the `lost` request. They may be lying,
     /// so it takes a [`Signer`], whose requests cannot be mistaken for earlier ones.
-    async fn sign_next(&self, session: &Session, lost: Option<&Request>) -> Result<Request> {
+    async fn sign_next(&self, session: &Session, outbox: &Outbox, lost: Option<&Request>) -> Result<Request> {
         let Self { operation, deadline, .. } = self;
-        let outbox = self.outbox(session)?;
         if let Some(returnable) = &self.returnable {
-            return self.sign_return(session, &outbox, returnable, lost).await;
+            return self.sign_return(session, outbox, returnable, lost).await;
         }
         if let Some(key) = &self.idempotency_key {
-            return Ok(outbox
-                .request(&session.client, key, operation, *deadline, lost, session.timeout)
-                .await?);
+            let request = async |operation| {
+                outbox.request(&session.client, key, &operation, *deadline, lost, session.timeout).await
+            };
+            return Ok(match (request(operation.clone()).await, self.unstated) {
+                (Err(OutboxError::KeyReused(first)), Some(unstated))
+                    if unstated.explains(&first.operation(), operation) =>
+                {
+                    request(first.operation()).await?
+                }
+                (result, _) => result?,
+            });
         }
         let lowest = lost.map_or(Sequence(0), |lost| lost.id().sequence.next());
         let used = self.used_sequences(session).await?;
@@ -289,11 +287,15 @@ impl Draft {
             let signer = Signer::new(session.client.network().id(), self.key.clone(), self.sender, floor);
             return Ok(signer.sign_until(operation, *deadline)?);
         };
-        if let Some(stored) = outbox.stored(key, operation)?.filter(|stored| Some(stored) != lost) {
-            return Ok(stored);
+        let find = || outbox.find(&session.client, key, operation, lost, session.timeout);
+        if let Some(found) = find().await? {
+            return Ok(found);
         }
-        let used = self.floor_for_return(session, outbox, returnable).await?;
-        Ok(outbox.request_given(key, operation, *deadline, lost, used, Pick::Floor)?)
+        match self.floor_for_return(session, outbox, returnable).await {
+            Ok(used) => Ok(outbox.request_given(key, operation, *deadline, lost, used, Pick::Floor)?),
+            // What stands in its way may be this key's own return, which another run has made meanwhile.
+            Err(error) => find().await?.ok_or(error),
+        }
     }
 
     /// Waits until no request of the outbox is after the lowest unused sequence.
@@ -322,10 +324,10 @@ impl Draft {
 
     /// Signs under a sequence that later commands in this folder leave alone.
     async fn sign_for_later(&self, session: &Session) -> Result<Request> {
-        if self.idempotency_key.is_some() {
-            return self.sign_next(session, None).await;
-        }
         let outbox = self.outbox(session)?;
+        if self.idempotency_key.is_some() {
+            return self.sign_next(session, &outbox, None).await;
+        }
         let (used, pick) = match &self.returnable {
             Some(returnable) => (self.floor_for_return(session, &outbox, returnable).await?, Pick::Floor),
             None => (self.used_sequences(session).await?, Pick::FirstFree),
@@ -374,22 +376,19 @@ impl NetworkArgs {
             Ok(settled) => settled,
             Err(error) => return session.close(Err(error)),
         };
-        let unknown = || Unsettled::Unknown(settled.kept_at.clone());
         let saved = session.save_progress();
         // The receipt may be of either history.
-        session.stop_on_conflict().with_context(unknown)?;
+        session.stop_on_conflict()?;
         if let Err(error) = saved {
             // Whoever learned of the receipt could otherwise go on to read from before it.
-            session.leave_note_of_position().with_context(unknown)?;
+            session.leave_note_of_position()?;
             output.remark(format_args!("{error:#}"));
         }
         match receipt::show(&settled.saved.receipt(), output) {
             Ok(()) => verdict(&settled.finish(), output),
             Err(error) => {
-                let file = settled.kept_at.display();
-                output.remark(format_args!(
-                    "The receipt was not shown ({error}). `epochal submit {file}` gives it."
-                ));
+                let resend = exit::resend_command(&settled.kept_at);
+                output.remark(format_args!("The receipt was not shown ({error}). `{resend}` gives it."));
                 verdict(&settled.saved, output)
             }
         }
@@ -402,6 +401,8 @@ pub struct Settled {
     kept_at: PathBuf,
     /// Whether this command wrote the file, and not the user.
     is_temporary: bool,
+    /// What was on [record](sent::record) before it was sent.
+    before: Option<Unsettled>,
 }
 
 impl Settled {
@@ -410,30 +411,36 @@ impl Settled {
             // A leftover is harmless: sending it again changes nothing.
             let _ = std::fs::remove_file(&self.kept_at);
         }
+        sent::record(if self.saved.is_done() { Some(Unsettled::Incomplete) } else { self.before });
         self.saved
     }
 }
 
 /// The request is on disk until its outcome has been shown, even if this process is killed or the power fails.
-async fn keep_and_submit(session: &Session, request: &Request, is_keyed: bool) -> Result<Settled> {
+async fn keep_and_submit(
+    session: &Session,
+    request: &Request,
+    keyed: Option<(&Outbox, &str)>,
+) -> Result<Settled> {
     // Neither a sequence nor a process id tells two commands apart.
     let RequestId { sender, sequence } = request.id();
     let name = format!("unsettled-{sender}-{sequence}-{:016x}.json", epochal_node::rng().next_u64());
     let kept_at = session.folder().join(name.replace(':', ""));
-    files::create_json(&kept_at, &request_file(request, is_keyed)).context("nothing was sent")?;
-    let result = submit(session, request, &kept_at).await;
-    if result.as_ref().is_err_and(|error| exit::kept_request(error).is_none()) {
-        let _ = std::fs::remove_file(&kept_at);
-    }
-    Ok(Settled { saved: result?, kept_at, is_temporary: true })
-}
-
-/// Only a receipt ends the doubt. A validator that declines a request has its bytes, and may have passed them on.
-async fn submit(session: &Session, request: &Request, kept_at: &Path) -> Result<VerifiedReceipt> {
-    match session.client.submit(request, session.timeout).await {
-        Ok(saved) => Ok(saved),
-        Err(taken @ (Error::SequenceTaken(_) | Error::CalledOff(_))) => Err(taken.into()),
-        Err(error) => Err(error).context(Unsettled::Unknown(kept_at.into())),
+    files::create_json(&kept_at, &request_file(request, keyed.is_some())).context("nothing was sent")?;
+    let before = sent::record(Some(Unsettled::Unknown(kept_at.clone())));
+    let Session { client, timeout, .. } = session;
+    let result = match keyed {
+        Some((outbox, key)) => outbox.send(client, key, request, *timeout).await,
+        None => client.submit(request, *timeout).await,
+    };
+    match result {
+        // Only a receipt ends the doubt. A validator that declines a request has its bytes, and may have passed them on.
+        Err(taken @ (Error::SequenceTaken(_) | Error::CalledOff(_))) => {
+            sent::record(before);
+            let _ = std::fs::remove_file(&kept_at);
+            Err(taken.into())
+        }
+        result => Ok(Settled { saved: result?, kept_at, is_temporary: true, before }),
     }
 }
 
@@ -487,19 +494,20 @@ pub struct SubmitArgs {
 impl SubmitArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let (request, is_keyed) = read_request(&self.file)?;
-        let resend = async |session: &Session| {
-            let saved = submit(session, &request, &self.file).await?;
-            Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false })
-        };
         // It may have been sent before, so a failure even to connect leaves it in doubt.
-        self.network.settle(output, resend).await.map_err(|error| {
-            match error.downcast_ref() {
-                _ if error.is::<Unsettled>() => error,
-                // The SDK's own words say to sign again.
-                Some(Error::SequenceTaken(_)) if is_keyed => Unsettled::KeyIsLive.into(),
-                Some(Error::SequenceTaken(_) | Error::CalledOff(_)) => error,
-                _ => error.context(Unsettled::Unknown(self.file.clone())),
+        sent::record(Some(Unsettled::Unknown(self.file.clone())));
+        let resend = async |session: &Session| {
+            let saved = session.client.submit(&request, session.timeout).await?;
+            Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false, before: None })
+        };
+        self.network.settle(output, resend).await.map_err(|error| match error.downcast_ref() {
+            // The SDK's own words say to sign again.
+            Some(Error::SequenceTaken(_)) if is_keyed => Unsettled::KeyIsLive.into(),
+            Some(Error::SequenceTaken(_) | Error::CalledOff(_)) => {
+                sent::record(None);
+                error
             }
+            _ => error,
         })
     }
 }
@@ -520,7 +528,7 @@ impl VoidArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let draft = Draft::new(self.sender, keygen::open(&self.key)?, Operation::Void);
         let void = async |session: &Session| {
-            keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?, false).await
+            keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?, None).await
         };
         self.network.settle(output, void).await
     }

@@ -11,7 +11,6 @@ use epochal_protocol::{Epoch, Hash, LightClient, PublicKey, Time, TrustError};
 use epochal_replica::Status;
 
 use crate::evidence;
-use crate::exit::{self, Unsettled};
 use crate::profile::{NetworkArgs, Profile};
 
 /// How long to wait for a node that is behind, before asking for its status again.
@@ -134,15 +133,6 @@ impl Session {
 
     /// Keeps what was learned, whatever came of the work.
     pub fn close<T>(self, result: Result<T>) -> Result<T> {
-        let kept_request = result.as_ref().err().and_then(exit::kept_request).cloned();
-        // A failure of trust takes the place of the work's own error, but a request that was sent stays in doubt.
-        self.keep_and_check_trust(result).map_err(|error| match kept_request {
-            Some(path) if !error.is::<Unsettled>() => error.context(Unsettled::Unknown(path)),
-            _ => error,
-        })
-    }
-
-    fn keep_and_check_trust<T>(self, result: Result<T>) -> Result<T> {
         let kept = self.save_progress();
         self.stop_on_conflict()?;
         match self.client.network().light_client().check(epochal_client::now()) {

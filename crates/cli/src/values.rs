@@ -82,6 +82,19 @@ pub fn parse_deadline(text: &str) -> Result<Time, String> {
     humantime::parse_duration(text).map(|span| epochal_client::now() + span).or_else(|_| parse_time(text))
 }
 
+/// When something expires, and whether that was given as a duration.
+#[derive(Clone, Copy)]
+pub struct Expiry {
+    pub time: Time,
+    pub is_from_now: bool,
+}
+
+impl Expiry {
+    pub fn parse(text: &str) -> Result<Self, String> {
+        Ok(Self { time: parse_deadline(text)?, is_from_now: humantime::parse_duration(text).is_ok() })
+    }
+}
+
 /// Reads a payment's id, or a position alone.
 pub fn parse_payment(text: &str) -> Result<(Position, Option<u32>), String> {
     match text.parse() {

@@ -296,6 +296,11 @@ impl Client {
         let saved = self.release(verified_at, saved).map_err(Error::of_submission)?;
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
+            // Nodes answer for a used sequence before they check anything. The request that was meant may have settled.
+            _ if !request.is_signed(self.network().id()) => {
+                let message = "the request is damaged, or was signed for another network".into();
+                Err(Error::Declined { code: Code::BadSignature, message, validators: 0 }.of_submission())
+            }
             Some((logged, _))
                 if logged.operation() == Operation::Void && request.operation() != Operation::Void =>
             {

@@ -94,6 +94,7 @@ pub use {
     follower::Follower,
     notes::{AccountLimits, Allowance},
     outbox::{Outbox, OutboxError, Pick, reference_of},
+    record_lock::set_lock_timeout,
     sealing::{DecryptionKey, SealError, seal},
     signer::Signer,
     signing_key::{ExternalKey, SignError, SigningKey},

@@ -76,6 +76,20 @@ impl Signer {
         })
     }
 
+    /// As [`Self::sign_under`], with this nonce. A nonce follows a deadline, so a request with none gets a far one.
+    pub(crate) fn sign_tagged(
+        &self,
+        sequence: Sequence,
+        operation: &Operation,
+        deadline: Option<Time>,
+        nonce: [u8; 8],
+    ) -> Result<Request, SignError> {
+        let id = RequestId { sender: self.sender, sequence };
+        let body =
+            Request::body_with_nonce(id, operation, deadline.unwrap_or(Time(FAR_DEADLINES.start)), nonce);
+        self.key.sign_body(self.network, &body)
+    }
+
     /// Signs a request with one transfer.
     pub fn transfer(&self, transfer: Transfer) -> Result<Request, SignError> {
         self.sign(&Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] })

@@ -233,6 +233,12 @@ impl Request {
             .map(|time| Time(u64::from_le_bytes(*time)))
     }
 
+    /// The [nonce](Self::body_with_nonce), if it has one.
+    pub fn nonce(&self) -> Option<[u8; NONCE]> {
+        let has_nonce = usize::from(self.trailer_len) == DEADLINE + NONCE;
+        has_nonce.then(|| *self.body().last_chunk().expect("parsed"))
+    }
+
     /// Whether it is a fence that would be carried out at this time, and not refused as late.
     #[inline]
     pub fn fences_at(&self, time: Time) -> bool {

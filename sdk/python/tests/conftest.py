@@ -3,13 +3,10 @@
 import contextlib
 import json
 import os
-import random
 import re
 import signal
-import socket
 import subprocess
 import threading
-import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -18,6 +15,8 @@ from typing import Any
 
 import httpx
 import pytest
+from machine import free_ports as free_ports
+from machine import wait_until as wait_until
 
 import epochal
 
@@ -57,28 +56,6 @@ def serve() -> Iterator[Serve]:
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """The longest test begins first, so that the others run beside it."""
     items.sort(key=lambda item: item.path.name != "test_stalls.py")
-
-
-def free_ports() -> int:
-    """The first of twenty, below those that the system hands out.
-
-    This process keeps the UDP port of that number, so no other worker or run takes the same.
-    """
-    while True:
-        port = random.SystemRandom().randrange(10_000, 30_000, 20)
-        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as claim:
-            claim.bind(("127.0.0.1", port))
-            for each in range(port, port + 20):
-                socket.create_server(("127.0.0.1", each)).close()
-            claim.detach()
-            return port
-
-
-def wait_until(condition: Callable[[], object], what: str) -> None:
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline, f"gave up waiting for {what}"
-        time.sleep(0.05)
 
 
 @dataclass

@@ -186,5 +186,7 @@ async fn first_transfer(folder: &Folder) -> Result<VerifiedReceipt> {
     );
     let session = Session::open(profile, START_TIMEOUT).await?;
     let saved = draft.settle(&session).await.map(Settled::finish);
+    // Nobody ordered this transfer, so it has no say in the exit status.
+    crate::sent::record(None);
     session.close(saved)
 }

@@ -6,7 +6,7 @@
 mod register;
 mod results;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,17 +16,19 @@ use epochal_protocol::{AccountId, ClientId, Operation, Sender, Transfer};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
-use self::register::{Name, Register};
+use self::register::{Name, Record, Register};
 use self::results::Results;
 use crate::batch::{self, Batch, Payers, Totals};
-use crate::exit::Unsettled;
+use crate::exit::{Repeated, Unsettled};
 use crate::output::{Output, money};
-use crate::profile;
 use crate::sending::{SigningArgs, nth_reference};
 use crate::session::Session;
+use crate::{profile, sent};
 
 /// How many parts are signed together, and are then in flight together.
 const PARTS_AT_ONCE: usize = 32;
+const IN_THE_LOG: &str = "nothing was signed; the log has these rows from a file of this name, as a payroll which is \
+                          finished; to pay them as a new payroll, give a new --idempotency-key";
 
 pub struct Payroll {
     pub batch: Batch,
@@ -37,8 +39,7 @@ pub struct Payroll {
 
 impl Payroll {
     pub async fn pay(self, output: Output) -> Result<()> {
-        let paid = self.signing.network.session(async |session| self.run(session, output).await).await;
-        paid.map_err(|error| doubt(error, &self.batch.path, &self.signing))?
+        self.signing.network.session(async |session| self.run(session, output).await).await?
     }
 
     /// The inner result is the verdict, once every row has its receipt.
@@ -53,7 +54,7 @@ impl Payroll {
             profile.context("a payroll is remembered beside the profile, so give one with --profile")?;
         let (folder, client, network) =
             (profile::outbox_beside(profile)?, signing.client()?, session.client.network().id());
-        let name = Name::of(&batch.path, signing);
+        let name = Name::of(&batch.path, signing.idempotency_key.as_deref());
         let (key, payers) = (name.key(), batch.payers(session).await?);
         let transfers =
             batch.transfers_of(&payers, |given, nth| given.unwrap_or_else(|| nth_reference(&key, nth)))?;
@@ -68,29 +69,56 @@ impl Payroll {
                 if nth == 0 { key.clone() } else { nth_reference(&format!("{key}\0part"), nth).to_string() };
             (key, Operation::Transfers { all_or_nothing: self.all_or_nothing, transfers: transfers.to_vec() })
         }));
-        let register = Register::in_outbox(&folder);
-        let check_new = || match outbox.stored(&parts[0].0, &parts[0].1)? {
-            Some(_) => Ok(()),
-            None => check_payers(&transfers, &payers, client).context(batch::unusable(&batch.path)),
+        let register = Register::in_outbox(&folder, session.timeout);
+        if !register.has(&name, (network, client))? {
+            // The outbox may have been lost, or be another host's.
+            let Session { client: calls, timeout, .. } = session;
+            outbox
+                .catch_up(calls, calls.sequences(Sender::Client(client), *timeout).await?, *timeout)
+                .await?;
+            for (key, operation) in &parts {
+                outbox.recall(calls, key, operation, *timeout).await?;
+            }
+        }
+        let is_signed =
+            |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
+        let check_new = || {
+            if !is_signed(&parts[0])? {
+                return check_payers(&transfers, &payers, client).context(batch::unusable(&batch.path));
+            }
+            let are_all_signed =
+                parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))?;
+            ensure!(
+                signing.idempotency_key.is_some() || !are_all_signed,
+                Repeated::Payroll(IN_THE_LOG.into())
+            );
+            Ok(())
         };
-        let record = register.begin(name, (network, client), batch, &transfers, check_new)?;
+        let new = Record::new(name, (network, client), batch, &transfers);
+        let record = register.begin(new, check_new, output)?;
+        sent::record(Some(Unsettled::Unfinished));
 
         // Requests that are in flight together commit in any order, which matters if one brings what another pays out.
         let at_once = if transfers.iter().any(|it| payers.contains_key(&it.to)) { 1 } else { PARTS_AT_ONCE };
-        let sent = self.send(session, &outbox, &parts, at_once, &mut results, output).await;
+        let ended = self.send(session, &outbox, &parts, at_once, &mut results, output).await;
         session.save_progress()?;
         session.stop_on_conflict()?;
-        results.write()?;
-        sent?;
+        register.update(&record, |record| results.write(record))?;
+        ended?;
 
         let (paid, count, file) = (results.paid(), totals.count, self.results.display());
         let mut value = totals_json(&totals);
         (value["paid"], value["results"]) = (json!(paid), json!(self.results));
         // As for one request, the receipts alone decide the exit status.
         let shown = output.show(value, format!("Paid {paid} of {totals}. Each row's result is in {file}"));
-        if let Err(error) = shown.and_then(|()| register.finish(record)) {
+        if let Err(error) = shown {
             output.remark(format_args!("{error:#}"));
         }
+        // If this fails, the user must run it again, or next month's like file would only resume this one.
+        register.update(&record, |record| {
+            record.is_finished = true;
+            Ok(())
+        })?;
         Ok(match paid {
             0 => Err(Unsettled::Refused(results.first_refusal()).into()),
             made if made < count => Err(Unsettled::PartlyPaid { made, total: count }.into()),
@@ -111,7 +139,9 @@ impl Payroll {
         let (sender, until) = (Sender::Client(self.signing.client()?), self.signing.deadline);
         for (first, group) in (0..).step_by(at_once).zip(parts.chunks(at_once)) {
             let used = client.sequences(sender, *timeout).await?;
+            outbox.catch_up(client, used, *timeout).await?;
             for (key, operation) in group {
+                outbox.recall(client, key, operation, *timeout).await?;
                 outbox.request_given(key, operation, until, None, used, Pick::FirstFree)?;
             }
             let submits =
@@ -140,7 +170,6 @@ impl Payroll {
 
 /// Makes the checks that come before a first run, and shows the totals.
 pub async fn preview(batch: &Batch, signing: SigningArgs, output: Output) -> Result<()> {
-    let signing = signing.of_client()?;
     let payers = signing.network.session(async |session| batch.payers(session).await).await?;
     let transfers = batch.transfers_of(&payers, |given, nth| signing.reference(given, nth))?;
     let totals = batch.add_up(&transfers, &payers)?;
@@ -153,40 +182,61 @@ fn totals_json(totals: &Totals) -> Value {
     json!({ "transfers": totals.count, "totals": serde_json::to_value(sums).ok() })
 }
 
-/// Refuses a payroll that would stop halfway, as far as the credential can tell. What a payer gets from the file itself is not counted out.
+/// Refuses a payroll that would stop halfway, as far as the credential can tell. The rows are paid in their order, so a
+/// payer can spend what earlier rows have brought it.
 fn check_payers(transfers: &[Transfer], payers: &Payers, client: ClientId) -> Result<()> {
-    let (mut debits, mut credited) = (BTreeMap::<AccountId, i128>::new(), BTreeSet::new());
-    for transfer in transfers {
-        *debits.entry(transfer.from).or_default() += i128::from(transfer.amount);
-        credited.extend(payers.get_key_value(&transfer.to).map(|(id, _)| *id));
-    }
-    for (id, (account, currency)) in payers {
+    let mut balances = BTreeMap::<AccountId, i128>::new();
+    for (id, (account, _)) in payers {
         let Some(account) = account else { continue };
         ensure!(account.owner == client, "account {id} belongs to client {}, not {client}", account.owner);
-        if debits[id] > account.balance.into() && !credited.contains(id) {
-            let (asked, held) = (money(debits[id], currency), money(account.balance.into(), currency));
-            bail!("it pays {asked} from account {id}, which holds {held}");
+        balances.insert(*id, account.balance.into());
+    }
+    let opening = balances.clone();
+    for Transfer { from, to, amount, .. } in transfers {
+        balances.entry(*from).and_modify(|balance| *balance -= i128::from(*amount));
+        if balances.get(from).is_some_and(|balance| *balance < 0) {
+            let asked = transfers.iter().filter(|it| it.from == *from).map(|it| i128::from(it.amount)).sum();
+            let [asked, held] = [asked, opening[from]].map(|sum| money(sum, &payers[from].1));
+            let is_credited = transfers.iter().any(|it| it.to == *from);
+            let credits = if is_credited { ", and earlier rows bring it too little" } else { "" };
+            bail!("it pays {asked} from account {from}, which holds {held}{credits}");
+        }
+        balances.entry(*to).and_modify(|balance| *balance += i128::from(*amount));
+    }
+    Ok(())
+}
+
+/// Refuses a short batch that is what an edit has left of an unfinished payroll.
+pub fn check_is_not_begun(path: &Path, signing: &SigningArgs) -> Result<()> {
+    let key = signing.idempotency_key.as_deref();
+    let is_begun = outbox_of(signing).is_some_and(|outbox| is_unfinished(&outbox, path, key));
+    ensure!(!is_begun, "the file or the options have changed since");
+    Ok(())
+}
+
+/// Refuses a short batch that may be rows of an unfinished payroll, under another name.
+pub fn check_is_no_part_of_another(
+    batch: &Batch,
+    transfers: &[Transfer],
+    signing: &SigningArgs,
+) -> Result<()> {
+    let Some(outbox) = outbox_of(signing) else { return Ok(()) };
+    let name = Name::of(&batch.path, signing.idempotency_key.as_deref());
+    for old in Register::unfinished_in(&outbox)? {
+        let (network, client) = old.payer;
+        if client == signing.client()? && signing.known_network()?.is_none_or(|known| known == network) {
+            Record::new(name.clone(), old.payer, batch, transfers).check_after(&old)?;
         }
     }
     Ok(())
 }
 
-/// Status 1 tells a script that nothing was paid, which is untrue of any failure once a payroll has been begun.
-pub fn doubt(error: anyhow::Error, path: &Path, signing: &SigningArgs) -> anyhow::Error {
-    if is_unfinished(path, signing) { error.context(Unsettled::Unfinished) } else { error }
+/// A register that cannot be read may hold the payroll.
+pub fn is_unfinished(outbox: &Path, batch: &Path, idempotency_key: Option<&str>) -> bool {
+    let name = Name::of(batch, idempotency_key);
+    Register::unfinished_in(outbox).map_or(true, |records| records.iter().any(|it| it.name == name))
 }
 
-/// Refuses a short batch that is what an edit has left of an unfinished payroll.
-pub fn check_is_not_begun(path: &Path, signing: &SigningArgs) -> Result<()> {
-    if is_unfinished(path, signing) {
-        return Err(
-            anyhow::anyhow!("the file or the options have changed since").context(Unsettled::Unfinished)
-        );
-    }
-    Ok(())
-}
-
-fn is_unfinished(path: &Path, signing: &SigningArgs) -> bool {
-    let folder = signing.network.profile_path().and_then(|profile| profile::outbox_beside(&profile).ok());
-    folder.is_some_and(|folder| Register::in_outbox(&folder).has_unfinished(&Name::of(path, signing)))
+fn outbox_of(signing: &SigningArgs) -> Option<PathBuf> {
+    profile::outbox_beside(&signing.network.profile_path()?).ok()
 }

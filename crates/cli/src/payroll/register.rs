@@ -1,9 +1,11 @@
 //! The payrolls that were begun from one outbox. Each has a file there, written before its first part is signed.
 
-use std::fmt;
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail};
 use epochal_client::reference_of;
@@ -13,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::batch::Batch;
 use crate::exit::Repeated;
 use crate::files;
-use crate::output::date;
-use crate::sending::SigningArgs;
+use crate::output::{Output, date};
+
+const LOCK_RETRY: Duration = Duration::from_millis(5);
 
 /// What tells one payroll from the next.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,9 +29,9 @@ pub enum Name {
 }
 
 impl Name {
-    pub fn of(path: &Path, signing: &SigningArgs) -> Self {
-        match &signing.idempotency_key {
-            Some(key) => Self::IdempotencyKey(key.clone()),
+    pub fn of(path: &Path, idempotency_key: Option<&str>) -> Self {
+        match idempotency_key {
+            Some(key) => Self::IdempotencyKey(key.into()),
             None => Self::File(path.file_name().unwrap_or_default().to_string_lossy().into()),
         }
     }
@@ -53,72 +56,88 @@ impl fmt::Display for Name {
 
 #[derive(Serialize, Deserialize)]
 pub struct Record {
-    name: Name,
-    payer: (NetworkId, ClientId),
+    pub name: Name,
+    pub payer: (NetworkId, ClientId),
     /// Of the transfers and not of the file's bytes, so saving it in another way changes nothing.
     digest: String,
     begun: Time,
     /// Whether a run has reported every row's result.
-    is_finished: bool,
+    pub is_finished: bool,
+    /// The digest of each file of results that a run has written, since last month's may have the same name and rows.
+    #[serde(default)]
+    pub results: BTreeSet<String>,
 }
 
-pub struct Register(PathBuf);
+pub struct Register {
+    folder: PathBuf,
+    /// How long to wait for its lock.
+    timeout: Duration,
+}
 
 impl Register {
-    pub fn in_outbox(outbox: &Path) -> Self {
-        Self(outbox.join("payrolls"))
+    pub fn in_outbox(outbox: &Path, timeout: Duration) -> Self {
+        Self { folder: outbox.join("payrolls"), timeout }
     }
 
-    /// The record of the payroll with this name, which is made if there is none and `check_new` passes.
+    pub fn unfinished_in(outbox: &Path) -> Result<Vec<Record>> {
+        let records = Self::in_outbox(outbox, Duration::ZERO).read()?;
+        Ok(records.into_iter().filter(|record| !record.is_finished).collect())
+    }
+
+    pub fn has(&self, name: &Name, payer: (NetworkId, ClientId)) -> Result<bool> {
+        Ok(self.read()?.iter().any(|record| record.name == *name && record.payer == payer))
+    }
+
+    /// The record of the payroll with this one's name. If there is none, it is this one, provided that `check_new` passes.
     pub fn begin(
         &self,
-        name: Name,
-        payer: (NetworkId, ClientId),
-        batch: &Batch,
-        transfers: &[Transfer],
+        new: Record,
         check_new: impl FnOnce() -> Result<()>,
+        output: Output,
     ) -> Result<Record> {
-        let mut hasher = blake3::Hasher::new();
-        for (row, Transfer { from, to, amount, .. }) in batch.rows.iter().zip(transfers) {
-            hasher.update(&codec::encode(&(from, to, amount, row.reference)));
-        }
-        let digest = hasher.finalize().to_string();
-        let new = Record { name, payer, digest, begun: epochal_client::now(), is_finished: false };
-        let _lock = self.lock().with_context(|| format!("cannot use {}", self.0.display()))?;
+        let _lock = self.lock()?;
         let mut records = self.read()?;
-        records.retain(|old| old.payer == payer);
-        let resumed = records.iter().position(|old| old.name == new.name).map(|at| records.swap_remove(at));
-        let rivals = if resumed.is_some() { resumed.as_slice() } else { &records };
-        if let Some(why) = rivals.iter().find_map(|old| new.objection(old)) {
-            bail!(Repeated::Payroll(format!("nothing was signed; {why}")));
+        records.retain(|old| old.payer == new.payer);
+        if let Some(at) = records.iter().position(|old| old.name == new.name) {
+            let old = records.swap_remove(at);
+            new.check_after(&old)?;
+            output.remark(format_args!("This is {old}. No row of it is paid twice."));
+            return Ok(old);
         }
-        match resumed {
-            Some(record) => Ok(record),
-            None => check_new().and_then(|()| self.write(&new)).map(|()| new),
-        }
+        records.iter().try_for_each(|old| new.check_after(old))?;
+        check_new().and_then(|()| self.write(&new)).map(|()| new)
     }
 
-    pub fn finish(&self, record: Record) -> Result<()> {
-        self.write(&Record { is_finished: true, ..record })
+    /// Changes the payroll's record as it stands now. Runs that overlap take turns at this.
+    pub fn update(&self, begun: &Record, change: impl FnOnce(&mut Record) -> Result<()>) -> Result<()> {
+        let _lock = self.lock()?;
+        let mut record = files::read_json(&self.path_of(begun))?;
+        change(&mut record)?;
+        self.write(&record)
     }
 
-    /// A register that cannot be read may hold one.
-    pub fn has_unfinished(&self, name: &Name) -> bool {
-        self.read().map_or(true, |records| records.iter().any(|it| it.name == *name && !it.is_finished))
-    }
-
-    fn lock(&self) -> std::io::Result<File> {
-        fs::create_dir_all(&self.0)?;
-        // The folder and the outbox may both be new, and must outlive a power loss.
-        for above in self.0.canonicalize()?.ancestors().skip(1).take(2) {
-            File::open(above)?.sync_all()?;
-        }
-        let folder = File::open(&self.0)?;
-        folder.lock().map(|()| folder)
+    fn lock(&self) -> Result<File> {
+        let lock = || {
+            fs::create_dir_all(&self.folder)?;
+            // The folder and the outbox may both be new, and must outlive a power loss.
+            for above in self.folder.canonicalize()?.ancestors().skip(1).take(2) {
+                File::open(above)?.sync_all()?;
+            }
+            let (folder, began) = (File::open(&self.folder)?, Instant::now());
+            loop {
+                match folder.try_lock() {
+                    Err(TryLockError::WouldBlock) if began.elapsed() < self.timeout => {
+                        thread::sleep(LOCK_RETRY)
+                    }
+                    locked => return locked.map(|()| folder).map_err(io::Error::from),
+                }
+            }
+        };
+        lock().with_context(|| format!("cannot use {}", self.folder.display()))
     }
 
     fn read(&self) -> Result<Vec<Record>> {
-        let entries = match fs::read_dir(&self.0) {
+        let entries = match fs::read_dir(&self.folder) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Ok(Vec::new());
             }
@@ -130,16 +149,41 @@ impl Register {
     }
 
     fn write(&self, record: &Record) -> Result<()> {
-        let (network, client) = record.payer;
-        let name = format!("{network:.16}-client-{client}-{}.json", reference_of(&record.name.key()));
-        files::write_text(&self.0.join(name), &serde_json::to_string_pretty(record)?)
+        files::write_text(&self.path_of(record), &serde_json::to_string_pretty(record)?)
+    }
+
+    fn path_of(&self, Record { name, payer: (network, client), .. }: &Record) -> PathBuf {
+        self.folder.join(format!("{network:.16}-client-{client}-{}.json", reference_of(&name.key())))
+    }
+}
+
+impl fmt::Display for Record {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the payroll that was begun {} at {}", self.name, date(self.begun))
     }
 }
 
 impl Record {
+    pub fn new(name: Name, payer: (NetworkId, ClientId), batch: &Batch, transfers: &[Transfer]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for (row, Transfer { from, to, amount, .. }) in batch.rows.iter().zip(transfers) {
+            hasher.update(&codec::encode(&(from, to, amount, row.reference)));
+        }
+        let (digest, begun) = (hasher.finalize().to_string(), epochal_client::now());
+        Self { name, payer, digest, begun, is_finished: false, results: BTreeSet::new() }
+    }
+
+    /// Fails if this payroll must not run, given an earlier one.
+    pub fn check_after(&self, old: &Self) -> Result<()> {
+        match self.objection(old) {
+            Some(why) => bail!(Repeated::Payroll(format!("nothing was signed; {why}"))),
+            None => Ok(()),
+        }
+    }
+
     /// Why this payroll must not run, given an earlier one. Without a key, the user has not said that it is another.
     fn objection(&self, old: &Self) -> Option<String> {
-        let earlier = format!("the payroll that was begun {} at {}", old.name, date(old.begun));
+        let earlier = old.to_string();
         let (has_name, has_rows) = (old.name == self.name, old.digest == self.digest);
         let has_key = matches!(self.name, Name::IdempotencyKey(_));
         let anew = "to pay it as a new payroll, give a new --idempotency-key";

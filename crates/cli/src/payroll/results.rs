@@ -9,8 +9,9 @@ use epochal_node::outcome_name;
 use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_protocol::{Outcome, PaymentId, Refusal, Transfer};
 
+use super::register::Record;
 use crate::batch::{Batch, Payers};
-use crate::files::Draft;
+use crate::files::{self, Draft};
 use crate::output::reference_cell;
 
 /// It also marks the file as one that a later run may replace.
@@ -94,18 +95,42 @@ impl<'a> Results<'a> {
         self.fates.iter().find(|fate| matches!(fate, Fate::Refused(_))).unwrap_or(&Fate::CalledOff).name()
     }
 
-    /// No cell can hold a comma or a quote, or begin a formula.
-    pub fn write(&self) -> Result<()> {
-        let mut file = Draft::new(self.path, HEADER)?;
-        for ((row, transfer), fate) in self.batch.rows.iter().zip(self.transfers).zip(&self.fates) {
-            let (line, currency, result) = (row.line, self.payers[&transfer.from].1, fate.name());
-            let (from, to, code) = (transfer.from.printed(), transfer.to.printed(), currency.currency);
-            let (amount, reference) =
-                (currency.format(transfer.amount.into()), reference_cell(transfer.reference));
-            let id = if let Fate::Paid(id) = fate { id.to_string() } else { String::new() };
-            writeln!(file, "{line},{from},{to},{amount},{code},{reference},{result},{id}")
+    /// Writes the file, and enters it in the record. No result that another run has written there gives way to `unknown`.
+    pub fn write(&self, record: &mut Record) -> Result<()> {
+        let has_unknown = self.fates.iter().any(|fate| matches!(fate, Fate::Unknown));
+        let mut earlier =
+            if has_unknown && self.path.is_file() { files::read(self.path)? } else { Vec::new() };
+        if !record.results.contains(&blake3::hash(&earlier).to_string()) {
+            if has_unknown && record.is_finished {
+                return Ok(());
+            }
+            earlier.clear();
+        }
+        let mut earlier = str::from_utf8(&earlier)?.split_inclusive('\n').skip(1);
+        let (mut file, mut hasher) = (Draft::new(self.path, HEADER)?, blake3::Hasher::new());
+        hasher.update(HEADER);
+        for (nth, fate) in self.fates.iter().enumerate() {
+            let line = match (fate, earlier.next()) {
+                (Fate::Unknown, Some(line)) => line.into(),
+                _ => self.line(nth),
+            };
+            hasher.update(line.as_bytes());
+            file.write_all(line.as_bytes())
                 .with_context(|| format!("cannot write {}", self.path.display()))?;
         }
+        record.results.insert(hasher.finalize().to_string());
         file.finish()
+    }
+
+    /// No cell can hold a comma or a quote, or begin a formula.
+    fn line(&self, nth: usize) -> String {
+        let (transfer, fate) = (self.transfers[nth], self.fates[nth]);
+        let (line, currency, result) =
+            (self.batch.rows[nth].line, self.payers[&transfer.from].1, fate.name());
+        let (from, to, code) = (transfer.from.printed(), transfer.to.printed(), currency.currency);
+        let (amount, reference) =
+            (currency.format(transfer.amount.into()), reference_cell(transfer.reference));
+        let id = if let Fate::Paid(id) = fate { id.to_string() } else { String::new() };
+        format!("{line},{from},{to},{amount},{code},{reference},{result},{id}\n")
     }
 }

@@ -86,7 +86,7 @@ fn a_return_that_was_signed_for_later_cannot_follow_another() {
     let cluster = Cluster::running(&[1000], "");
     let line = format!("return {}", pay(&cluster));
     cluster.succeeds(&format!("{line} --sign-to later.json"));
-    cluster.fails(&format!("{line} --timeout 3s"), 1, "submit that or void the sequence");
+    cluster.fails(&format!("{line} --timeout 3s"), 4, "submit that or void the sequence");
     command::succeeds(fresh_host(&cluster).path(), &line);
     cluster.fails("submit later.json", 1, "the sequence went to another request");
     assert_eq!(cluster.json("balance 1")["balance"], json!(1_000_000));

@@ -8,7 +8,7 @@ use epochal_protocol::{Hash, SavedTrust, codec};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 
 use crate::durable::{folder_of, sync_folder_of};
-use crate::record_lock::lock_exclusively;
+use crate::record_lock::{lock_exclusively, lock_timeout};
 
 pub const MAGIC: &[u8] = b"epochal trust 1\n";
 
@@ -63,7 +63,7 @@ pub fn lock(path: &Path) -> io::Result<(File, ReentrantMutexGuard<'static, ()>)>
     static TURN: ReentrantMutex<()> = ReentrantMutex::new(());
     let turn = TURN.lock();
     let file = File::options().append(true).create(true).open(path.with_added_extension("lock"))?;
-    lock_exclusively(&file)?;
+    lock_exclusively(&file, lock_timeout())?;
     Ok((file, turn))
 }
 

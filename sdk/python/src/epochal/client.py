@@ -6,6 +6,7 @@ import functools
 import inspect
 import os
 import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
@@ -25,10 +26,10 @@ from .entry import Entry
 from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .fence import Fence
 from .flow import Flow
+from .keyed import KeyedCall
 from .limits import (
     DEADLINE,
     MAX_LISTED_ACCOUNTS,
-    MAX_RACES,
     MIN_TIMEOUT,
     PAGE_ENTRIES,
     POLL_TIMEOUT,
@@ -118,6 +119,7 @@ class AsyncClient:
         self._verified_epoch = self._verified = 0
         self._flow = Flow(len(endpoints))
         self._readers = Readers(endpoints)
+        self._catching_up = defaultdict[Sender, asyncio.Lock](asyncio.Lock)
         retry_loop = functools.partial(self._retry_loop, flow=self._flow)
         self._submitting = Submitting(retry_loop, self._verify_log, self._has_verified)
         self._submissions = Batcher[Request, Receipt](lambda: self._submitting, SUBMIT_WINDOW)
@@ -185,6 +187,9 @@ class AsyncClient:
         logged = receipt.entry.request
         if logged == request:
             return receipt
+        # Nodes answer for a used sequence before any check. The request that was meant may have settled.
+        if not request.is_signed(self.light_client.network):
+            raise Declined("BAD_SIGNATURE", "the request is damaged, or was signed for another network")
         if logged is not None and logged.operation == Void() != request.operation:
             raise CalledOff(receipt)
         raise SequenceTaken(receipt)
@@ -205,19 +210,8 @@ class AsyncClient:
 
         `until` is the request's own deadline, of which the first call's counts.
         """
-        request, races = await asyncio.to_thread(outbox.stored, idempotency_key, operation), 0
-        while True:
-            if request is None or races > 0:
-                used = await self.sequences(outbox.sender, deadline)
-                arguments = idempotency_key, operation, until, (used.floor, used.next), request
-                request = await asyncio.to_thread(outbox.sign, *arguments)
-            try:
-                return await self.submit(request, deadline)
-            except SequenceTaken:
-                races += 1
-            # That is final for these bytes, but another caller may sign again under the same key.
-            if races > MAX_RACES:
-                raise OutcomeUnknown("it lost every race for a sequence; call again with the same key")
+        call = KeyedCall(self, self._catching_up[outbox.sender], outbox, idempotency_key, operation, deadline)
+        return await call.submit(until)
 
     @_fenced
     async def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:

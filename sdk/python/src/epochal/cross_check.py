@@ -4,6 +4,7 @@ a close that the others hide, or a fork."""
 import asyncio
 import contextlib
 import itertools
+import logging
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -39,6 +40,7 @@ class CrossCheck:
         self._poll: asyncio.Task[None] | None = None
         self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
         self._due, self._began = -math.inf, 0.0
+        self._is_saved = True
         self._heard_since = -math.inf
         """When the last poll that found enough began, by the system's clock, which runs in a suspension."""
         self._has_failed = False
@@ -288,10 +290,19 @@ class CrossCheck:
             if changed:
                 # A checkpoint that one validator gave is held against the others' at once.
                 self._due = -math.inf
-                if self._fence:
-                    # If the record of renewals cannot be read, every call says so.
-                    with contextlib.suppress(OutcomeUnknown):
-                        self.light_client.merge(self._fence.trust_file, self._fence)
+                self._is_saved = False
+            self._save()
+
+    def _save(self) -> None:
+        """What fails is tried again at the next poll. Calls meet a full disk as they save their position."""
+        if self._fence and not self._is_saved:
+            try:
+                self.light_client.merge(self._fence.trust_file, self._fence, limits.LOCK_TIMEOUT)
+                self._is_saved = True
+            except OutcomeUnknown:
+                pass  # The record of renewals cannot be read, and every call says so.
+            except OSError as error:
+                logging.getLogger("epochal").error("cannot write %s: %s", self._fence.trust_file, error)
 
 
 async def _await_caught_up(

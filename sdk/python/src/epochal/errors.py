@@ -38,7 +38,7 @@ class Renewed(TrustError):
 
 
 class KeyReused(EpochalError):
-    """An idempotency key was used before, for another operation. Nothing was sent."""
+    """An idempotency key was used before, for another operation. Nothing was sent, but that one stands."""
 
 
 class KeyUnusable(EpochalError):

@@ -66,3 +66,6 @@ MAX_RACES = 16
 """How often a request may lose its sequence to others of the same sender before `submit_once` gives up."""
 READS_AT_ONCE = 8
 """How many pages of records, or entries, are read at once for one list."""
+
+LOCK_TIMEOUT = 1.0
+"""How long a write that will be tried again waits for a file's lock, which a paused program may hold."""

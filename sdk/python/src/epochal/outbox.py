@@ -5,48 +5,51 @@ key is used again. `docs/formats.md` gives the files, which the command and the 
 """
 
 import contextlib
-import hashlib
 import itertools
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from os import PathLike
 from pathlib import Path
 
-from .codec import require
-from .errors import KeyReused
-from .operations import Operation, bare
-from .record_lock import Turn, lock_exclusively
-from .request import Request, Sender, Signer, SigningKey
+from .codec import encode, require
+from .errors import KeyReused, Malformed, OutcomeUnknown
+from .limits import DEADLINE
+from .operations import Detailed, Details, Operation, bare
+from .record_lock import Turn
+from .request import Request, SecretKey, Sender, Signer, SigningKey, sign_tagged
+from .sealing import TEXT_DIGESTS
+from .used import Used, checked_line, sound_lines, tag_of_key, tag_of_operation
 
 MAX_KEY_BYTES = 100
 
 _TURN = Turn()
 
 
-def reference_of(idempotency_key: str) -> bytes:
-    """A reference that follows from an idempotency key, so that a rerun builds the same operation."""
-    return hashlib.sha512(idempotency_key.encode()).digest()[:16]
+def in_doubt(why: str) -> OutcomeUnknown:
+    return OutcomeUnknown(f"the idempotency key may have paid, so do not use a new one: {why}")
 
 
 class Outbox:
     """One sender's stored requests, for `Client.submit_once`. Threads and processes may share the folder.
 
-    The folder is what remembers the keys, so it must be as durable as your own records. A request's file may
-    be deleted once its key will never be used again.
+    Only the folder knows the requests that have no entry yet, so it should be as durable as your own records.
+    A request's files may be deleted once its key will never be used again.
     """
 
     def __init__(self, folder: str | PathLike[str], network: bytes, key: SigningKey, sender: Sender) -> None:
-        self._folder = Path(folder).resolve() / f"{network.hex()[:16]}-{sender.role}-{sender.number}"
-        self._network, self._key, self.sender = network, key, sender
-        self._folder.mkdir(parents=True, exist_ok=True)
+        own = Path(folder).absolute() / f"{network.hex()[:16]}-{sender.role}-{sender.number}"
+        # This comes first, so that it fails on a link to a volume that is not mounted.
+        own.mkdir(parents=True, exist_ok=True)
+        self._folder, self._network, self._key, self.sender = own.resolve(), network, key, sender
+        self.used = Used(self._folder / "used")
         for above in self._folder.parents[:2]:
             sync_folder(above)
 
-    def stored(self, idempotency_key: str, operation: Operation) -> Request | None:
-        """The request under that key, if any. Raises `KeyReused` if it is for another operation."""
-        with self._locked():
-            return self._read(idempotency_key, operation)
+    def stored(self, idempotency_key: str, operation: Operation, timeout: float = DEADLINE) -> Request | None:
+        """The folder's request under that key, if any. Raises `KeyReused` if it is for another operation."""
+        with self._locked(timeout):
+            return self._read(self._path_of(idempotency_key), operation)
 
     def sign(
         self,
@@ -55,37 +58,102 @@ class Outbox:
         until: int | None,
         used: tuple[int, int],
         lost: Request | None,
+        timeout: float = DEADLINE,
     ) -> Request:
         """Signs and stores a request, unless one other than `lost` is stored. `used` is (floor, next).
 
-        One that takes the place of `lost` keeps its deadline.
+        One that takes the place of `lost` keeps its deadline. Unlike `submit_once`, this reads no log.
         """
-        until = until if lost is None else lost.deadline
-        with self._locked():
-            request = self._read(idempotency_key, operation)
+        path, until = self._path_of(idempotency_key), until if lost is None else lost.deadline
+        with self._locked(timeout):
+            request = self._read(path, operation)
             if request is not None and request != lost:
                 return request
-            path, floor = self._folder / "reserved", used[0]
-            lines = path.read_text().split() if path.exists() else []
-            reserved = {int(line) for line in lines if int(line) >= floor}
-            candidates = itertools.chain([floor], itertools.count(max(used)))
+            reserved = {each for each in self._numbers_in("reserved") if each >= used[0]}
+            candidates = itertools.chain(used[:1], itertools.count(max(used)))
             sequence = next(each for each in candidates if each not in reserved)
-            request = Signer(self._network, self._key, self.sender, sequence).sign(operation, until)
+            request = self._sign(idempotency_key, sequence, operation, until)
+            self._keep_digest(path, operation)
             # In the other order, a crash between the two would leave a gap that nothing fills.
-            self._write(self._path_of(idempotency_key), bytes(request))
-            self._write(path, "".join(f"{each}\n" for each in sorted({*reserved, sequence})).encode())
+            self._write(path, bytes(request))
+            self._reserve({*reserved, sequence})
             return request
 
-    def _read(self, idempotency_key: str, operation: Operation) -> Request | None:
-        try:
-            request = Request(self._path_of(idempotency_key).read_bytes())
-        except FileNotFoundError:  # `exists` takes other errors for this one too.
+    def adopt(
+        self,
+        idempotency_key: str,
+        operation: Operation,
+        logged: Request,
+        lost: Request | None,
+        timeout: float,
+    ) -> None:
+        """Stores a request that the log has under the key, unless the folder's own may have an entry."""
+        path = self._path_of(idempotency_key)
+        with self._locked(timeout):
+            own, is_same = self._read(path, operation), _is_same(logged, operation, path)
+            live = None if own == lost else own
+            if live and (self.used.knows(live.sequence) or is_same is False):
+                return
+            if is_same is False:
+                raise _reused(logged)
+            if is_same is None and (own is None or own.details != logged.details):
+                raise _unsure_of(logged)
+            if live:
+                # The next request takes its sequence, which would otherwise stay a gap.
+                self._reserve(self._numbers_in("reserved") - {live.sequence})
+            self._write(path, bytes(logged))
+
+    def twin(self, idempotency_key: str, request: Request) -> Request | None:
+        """The same under the present signing key, if that is another. Only one of the two can settle."""
+        if request.key == self._key.public:
             return None
-        if request.operation != bare(operation):
-            raise KeyReused(f"the idempotency key was already used, for {request}; nothing was sent")
+        operation = Detailed(request.details, request.operation) if request.details else request.operation
+        return self._sign(idempotency_key, request.sequence, operation, request.deadline)
+
+    def since(self) -> int:
+        """The first sequence at which the log is searched for keys."""
+        return min(self._numbers_in("since"), default=0)
+
+    def _sign(self, idempotency_key: str, sequence: int, operation: Operation, until: int | None) -> Request:
+        """It needs no nonce if its reference has the tag, unless an external key would draw a random one."""
+        tag = tag_of_key(idempotency_key)
+        if isinstance(self._key, SecretKey) and tag_of_operation(operation) == tag:
+            return Signer(self._network, self._key, self.sender, sequence).sign(operation, until)
+        return sign_tagged(self._key, self._network, self.sender, sequence, operation, until, tag)
+
+    def _read(self, path: Path, operation: Operation) -> Request | None:
+        if (data := _bytes_of(path)) is None:
+            return None
+        try:
+            request = Request(data)
+            require(request.sender == self.sender and request.is_signed(self._network), "it is not as signed")
+        except Malformed as error:
+            raise in_doubt(f"{path} is damaged; put it back from a backup") from error
+        is_same = _is_same(request, operation, path)
+        if is_same is False:
+            raise _reused(request)
+        # Earlier releases kept no digests, and their keys must still give their receipts.
+        if is_same is None and os.path.lexists(path.with_suffix(".details")):
+            raise _unsure_of(request)
         # Its writer may have been killed before it synced the folder, and a power loss would forget the key.
         sync_folder(self._folder)
         return request
+
+    def _keep_digest(self, path: Path, operation: Operation) -> None:
+        """Earlier lines stay, since a crash may leave the earlier request in place."""
+        if isinstance(operation, Detailed) and (sealed := operation.details.sealed):
+            path, digest = path.with_suffix(".details"), TEXT_DIGESTS.get(sealed)
+            line = checked_line(f"{sealed.commitment.hex()} {digest.hex()}") if digest else b""
+            self._write(path, (_bytes_of(path) or b"") + line)
+
+    def _numbers_in(self, name: str) -> set[int]:
+        try:
+            return set(map(int, (_bytes_of(self._folder / name) or b"").split()))
+        except ValueError as error:
+            raise in_doubt(f"{self._folder / name} is damaged") from error
+
+    def _reserve(self, sequences: Iterable[int]) -> None:
+        self._write(self._folder / "reserved", "".join(f"{each}\n" for each in sorted(sequences)).encode())
 
     def _path_of(self, idempotency_key: str) -> Path:
         encoded = idempotency_key.encode()
@@ -93,10 +161,12 @@ class Outbox:
         return self._folder / f"{encoded.hex()}.request"
 
     @contextlib.contextmanager
-    def _locked(self) -> Iterator[None]:
-        with _TURN, (self._folder / "lock").open("w") as lock:
-            lock_exclusively(lock)
-            yield
+    def _locked(self, timeout: float) -> Iterator[None]:
+        try:
+            with _TURN.locking(self._folder / "lock", timeout):
+                yield
+        except TimeoutError as error:
+            raise in_doubt(f"cannot use {self._folder}: {error}") from error
 
     def _write(self, path: Path, data: bytes) -> None:
         with tempfile.NamedTemporaryFile(dir=self._folder, delete=False) as file:
@@ -105,6 +175,54 @@ class Outbox:
             os.fsync(file.fileno())
         Path(file.name).replace(path)
         sync_folder(self._folder)
+
+
+def _is_same(request: Request, operation: Operation, path: Path) -> bool | None:
+    """Whether the request asks for that operation. It is None if their sealed texts cannot be compared.
+
+    No two seals are alike, and a sender may be unable to open its own. So each text's digest is kept beside
+    the request's file, which is at `path`.
+    """
+    had = request.details or Details()
+    asked = operation.details if isinstance(operation, Detailed) else Details()
+    # The caller's may have a list where a decoded one has a tuple.
+    if (
+        encode(request.operation, Operation) != encode(bare(operation), Operation)
+        or had.reason != asked.reason
+    ):
+        return False
+    if had.sealed is None or asked.sealed is None:
+        return had.sealed is asked.sealed
+    if len(had.sealed.ciphertext) != len(asked.sealed.ciphertext):
+        return False
+    if encode(had.sealed) == encode(asked.sealed):
+        return True
+    digest = TEXT_DIGESTS.get(asked.sealed)
+    for commitment, kept in sound_lines(_bytes_of(path.with_suffix(".details")) or b""):
+        if digest and commitment == had.sealed.commitment.hex():
+            return kept == digest.hex()
+    return None
+
+
+def _reused(request: Request) -> KeyReused:
+    return KeyReused(
+        f"the idempotency key was already used, for {request}; nothing was sent, but that request stands, "
+        "so use a new key only for another payment"
+    )
+
+
+def _unsure_of(request: Request) -> OutcomeUnknown:
+    return in_doubt(
+        f"it was used for this operation as {request.sender}#{request.sequence}, "
+        "but the outbox cannot compare the sealed details; read that receipt"
+    )
+
+
+def _bytes_of(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:  # `exists` takes other errors for this one too.
+        return None
 
 
 def sync_folder(folder: Path) -> None:

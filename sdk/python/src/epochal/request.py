@@ -113,10 +113,20 @@ class Request:
             require(is_in_step, "a fence's sequence is a multiple of 2^17, below 2^52")
         self.deadline = body.deadline
         """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
+        self.nonce = body.nonce
         self.key = self._data[:_KEY_BYTES]
         self.sender, self.sequence, self.operation = body.sender, body.sequence, bare(body.operation)
         self.details = body.operation.details if isinstance(body.operation, Detailed) else None
         """The reason code and the sealed details, which `operation` leaves out."""
+
+    def is_signed(self, network: bytes) -> bool:
+        """Whether its signature holds for that network, under its own `key`."""
+        message = frame(network, "request", self._data[_KEY_BYTES:-_SIGNATURE_BYTES])
+        try:
+            VerifyKey(self.key).verify(message, self._data[-_SIGNATURE_BYTES:])
+        except CryptoError:
+            return False
+        return True
 
     def __bytes__(self) -> bytes:
         return self._data
@@ -199,6 +209,20 @@ def _sign(key: SigningKey, network: bytes, body: _Body) -> Request:
     except CryptoError:
         raise KeyUnusable("the key's signature does not verify under its public key") from None
     return Request._of(key.public + encoded + signature, body)
+
+
+def sign_tagged(
+    key: SigningKey,
+    network: bytes,
+    sender: Sender,
+    sequence: int,
+    operation: Operation,
+    deadline: int | None,
+    tag: bytes,
+) -> Request:
+    """Signs with the tag as the nonce. A nonce follows a deadline, so a request with none gets a far one."""
+    deadline = _FAR_DEADLINES.start if deadline is None else deadline
+    return _sign(key, network, _Body(sender, sequence, operation, deadline, int.from_bytes(tag, "little")))
 
 
 class Signer:

@@ -1,6 +1,8 @@
 """Seals a payment's details to the two banks and the overseer, and opens them. See `docs/formats.md`."""
 
+import hashlib
 import secrets
+import weakref
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
@@ -17,6 +19,9 @@ _SUITE = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEAD
 _PURPOSE = b"epochal/details"
 _NONCE = bytes(12)
 """Each content key encrypts one text."""
+
+TEXT_DIGESTS = weakref.WeakKeyDictionary[Sealed, bytes]()
+"""For each seal that was made here and is still in use. An outbox tells by it whether two hold the same."""
 
 
 def seal(
@@ -46,6 +51,7 @@ def seal(
     recipients = tuple(_wrap(content_key, key, binding) for key in sorted(keys))
     ciphertext = ChaCha20Poly1305(content_key).encrypt(_NONCE, text, binding)
     sealed = Sealed(recipients, hash_as("content key", content_key), ciphertext)
+    TEXT_DIGESTS[sealed] = hashlib.sha512(text).digest()[:32]
     return Detailed(Details(reason, sealed), operation)
 
 

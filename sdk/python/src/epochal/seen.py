@@ -10,8 +10,9 @@ from typing import NamedTuple
 from .endpoint import Problem
 from .errors import OutcomeUnknown
 from .fence import Fence
+from .limits import LOCK_TIMEOUT
 from .outbox import sync_folder
-from .record_lock import Turn, lock_exclusively
+from .record_lock import Turn
 from .trust import LightClient
 
 _TURN = Turn()
@@ -73,8 +74,7 @@ class SeenFile:
         raise ValueError("it holds no position")
 
     def _raise(self, seen: Seen) -> None:
-        with _TURN, self._path.with_suffix(".seen.lock").open("a") as lock:
-            lock_exclusively(lock)
+        with _TURN.locking(self._path.with_suffix(".seen.lock"), LOCK_TIMEOUT):
             self._fence.check(self._trust)
             saved, notes = self._read_with_notes()
             if seen <= saved:

@@ -5,7 +5,6 @@ import os
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,8 +14,9 @@ from .domains import hash_as
 from .errors import Invalid, Malformed, Renewed
 from .errors import TrustError as TrustError
 from .fence import Fence, Renewal, record_beside, resolve
+from .limits import DEADLINE
 from .proofs import CommitProof, Receipt
-from .record_lock import Turn, lock_exclusively
+from .record_lock import Turn
 
 _MAGIC = b"epochal trust 1\n"
 _REMEMBERED_QCS = 512
@@ -92,11 +92,8 @@ def _replace(path: Path, content: bytes) -> None:
         os.close(folder)
 
 
-@contextlib.contextmanager
-def _locked(path: Path) -> Iterator[None]:
-    with _FILE_TURN, path.with_name(path.name + ".lock").open("ab") as file:
-        lock_exclusively(file)
-        yield
+def _locked(path: Path, timeout: float = DEADLINE) -> contextlib.AbstractContextManager[None]:
+    return _FILE_TURN.locking(path.with_name(path.name + ".lock"), timeout)
 
 
 def _clock(now: int | None) -> int:
@@ -232,13 +229,15 @@ class LightClient:
             # A program that starts accepts the renewal that it finds, so it must then find this trust too.
             _replace(record_beside(path), bytes(Renewal.to(self)))
 
-    def merge(self, path: str | os.PathLike[str], fence: Fence | None = None) -> None:
+    def merge(
+        self, path: str | os.PathLike[str], fence: Fence | None = None, timeout: float = DEADLINE
+    ) -> None:
         """Saves to a file that others share, and takes in what they have saved: a renewal, or a conflict.
 
         A client gives its `fence`, and then nothing happens unless it has matched the latest renewal.
         """
         path = resolve(path)
-        with self._lock, _locked(path):
+        with self._lock, _locked(path, timeout):
             try:
                 _ = fence and fence.check(self)
             except Renewed:

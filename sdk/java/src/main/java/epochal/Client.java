@@ -80,6 +80,7 @@ public final class Client implements AutoCloseable {
     private final List<Endpoint> endpoints;
     private final Bytes network;
     final Verifier verifier;
+    final Duration timeout;
     private final Reads reads;
     private final Balances balances;
     private final Readers readers = new Readers();
@@ -90,6 +91,7 @@ public final class Client implements AutoCloseable {
 
     Client(List<Endpoint> given, AddressBook book, LightClient lightClient, Fence fence, Duration timeout) {
         this.book = book;
+        this.timeout = timeout;
         endpoints = book == null ? given : book.inUse();
         network = lightClient.pinned().network();
         verifier = new Verifier(lightClient, given, fence, book);

@@ -13,9 +13,13 @@ import epochal.ledger.Sender;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
@@ -32,6 +36,8 @@ import org.bouncycastle.crypto.hpke.HPKE;
 public record Sealer(Bytes network, Sender sender, Directory directory) {
     static final Bytes PURPOSE = Bytes.of("epochal/details".getBytes(StandardCharsets.US_ASCII));
     private static final SecureRandom RANDOM = new SecureRandom();
+    /** The digest of each text that was sealed here, by its seal's commitment, for as long as that is in use. */
+    static final Map<Bytes, Bytes> TEXT_DIGESTS = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** The associated data. It leaves out the sequence, so that a request which lost its own can be signed again. */
     record Binding(@Fixed(32) Bytes network, Sender sender, Optional<String> reason, Operation operation) {}
@@ -53,6 +59,7 @@ public record Sealer(Bytes network, Sender sender, Directory directory) {
             Bytes ciphertext =
                     Bytes.of(cipher(Cipher.ENCRYPT_MODE, contentKey, binding).doFinal(text));
             var sealed = new Details.Sealed(recipients, commitment(contentKey), ciphertext);
+            TEXT_DIGESTS.put(sealed.commitment(), Bytes.of(Arrays.copyOf(SecretKey.sha512(text), 32)));
             return new Operation.Detailed(new Details(reason, Optional.of(sealed)), operation);
         } catch (GeneralSecurityException e) {
             throw new SealException("this JDK cannot encrypt with ChaCha20-Poly1305: " + e);

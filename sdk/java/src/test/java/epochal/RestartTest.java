@@ -93,10 +93,11 @@ class RestartTest {
                 Client unlucky = net.through(overtaken.url).connect()) {
             unlucky.hasSeen(other.seen());
             Outbox outbox = unlucky.outbox(folder, net.key, PAYER);
-            var error = assertThrows(OutcomeUnknownException.class, () -> outbox.transfer("a", 0, 6, 1));
+            var error = assertThrows(OutcomeUnknownException.class, () -> outbox.transfer("overtaken", 0, 6, 1));
             assertTrue(error.getMessage().contains("same key"), error.getMessage());
-            assertTrue(
-                    other.outbox(folder, net.key, PAYER).transfer("a", 0, 6, 1).isDone());
+            assertTrue(other.outbox(folder, net.key, PAYER)
+                    .transfer("overtaken", 0, 6, 1)
+                    .isDone());
         }
     }
 

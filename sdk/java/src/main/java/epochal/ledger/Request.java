@@ -4,11 +4,13 @@ import static epochal.MalformedException.require;
 
 import epochal.codec.Borsh;
 import epochal.codec.Bytes;
+import epochal.codec.Domains;
 import epochal.codec.Embedded;
 import epochal.codec.Trailing;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** A signed request. Store {@link #toBytes} before you send it, and the constructor brings it back after a crash. */
 public final class Request implements Embedded {
@@ -16,7 +18,7 @@ public final class Request implements Embedded {
     private static final int SIGNATURE_BYTES = 64;
     private static final int MAX_BYTES = 48 << 10;
 
-    /** The part of a request that is signed. A nonce means nothing, and only keys in hardware modules need one. */
+    /** The part of a request that is signed. A nonce means nothing to the ledger. */
     public record Body(
             Sender sender,
             long sequence,
@@ -82,6 +84,18 @@ public final class Request implements Embedded {
     /** Returns the time from which the ledger can only refuse it, as {@link Refusal#LATE}. */
     public Optional<Instant> deadline() {
         return body.deadline();
+    }
+
+    /** Returns its nonce, in which an outbox puts the tag of an idempotency key. */
+    public Optional<Long> nonce() {
+        return body.nonce();
+    }
+
+    /** Returns whether its signature holds for that network, under its own {@link #key}. */
+    public boolean isSigned(Bytes network) {
+        int end = bytes.length - SIGNATURE_BYTES;
+        byte[] message = Domains.frame(network, "request", Arrays.copyOfRange(bytes, KEY_BYTES, end));
+        return Ed25519.verify(bytes, end, bytes, 0, message, 0, message.length);
     }
 
     /** Returns the number of its bytes. */

@@ -2,34 +2,31 @@ package epochal.transport;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** POSIX record locks, which every SDK and the command take on the files that they share. */
 public final class RecordLocks {
+    /** For the writes that are tried again, or whose failure makes a call unknown. */
+    private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(5);
+
     private RecordLocks() {}
 
-    /**
-     * Waits for the lock, which lasts until the channel is closed.
-     *
-     * <p>The kernel looks for deadlocks among processes, not threads. It sees one if each of two processes has a thread
-     * that holds one lock and another that wants a second. Locks come in one order, so that wait will end.
-     */
+    /** Takes the lock with the usual timeout. */
     public static void lock(FileChannel channel) throws IOException {
-        while (true) {
-            try {
-                channel.lock();
-                return;
-            } catch (IOException e) {
-                if (!channel.isOpen()) {
-                    throw e;
-                }
+        lock(channel, USUAL_TIMEOUT);
+    }
+
+    /** Takes the lock, which lasts until the channel is closed. It polls, since the kernel's own wait has no timeout. */
+    public static void lock(FileChannel channel, Duration timeout) throws IOException {
+        long began = Scheduling.now();
+        while (channel.tryLock() == null) {
+            if (Scheduling.now() - began >= timeout.toMillis()
+                    || Thread.currentThread().isInterrupted()) {
+                throw new IOException("another program holds its lock, and may be paused");
             }
-            // Java does not say which error it was. This meets any other again, and never a deadlock.
-            if (channel.tryLock() != null) {
-                return;
-            }
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
     }
 }

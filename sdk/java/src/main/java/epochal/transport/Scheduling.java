@@ -6,7 +6,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** The transport's clock and threads. */
-final class Scheduling {
+public final class Scheduling {
     private static final long START = System.nanoTime();
 
     /** Makes daemon threads, so that a client which was not closed does not keep the program running. */
@@ -17,7 +17,7 @@ final class Scheduling {
     };
 
     /** Runs whatever blocks on a validator. No attempt is interrupted, and its threads end when they are idle. */
-    static final Executor WORKERS = Executors.newCachedThreadPool(DAEMONS);
+    public static final Executor WORKERS = Executors.newCachedThreadPool(DAEMONS);
 
     private Scheduling() {}
 

@@ -158,6 +158,10 @@ public final class Submissions implements AutoCloseable {
                         future.completeExceptionally(new OutcomeUnknownException(SeenFile.reasonOf(unsaved)));
                     } else if (receipt.request().equals(sent)) {
                         future.complete(receipt);
+                    } else if (!sent.isSigned(verifier.network())) {
+                        // Nodes answer for a used sequence before any check. What was meant may have settled.
+                        future.completeExceptionally(new DeclinedException(
+                                "BAD_SIGNATURE", "the request is damaged, or was signed for another network"));
                     } else if (receipt.request().operation() instanceof Operation.Void
                             && !(sent.operation() instanceof Operation.Void)) {
                         future.completeExceptionally(new CalledOffException(receipt));

@@ -6,6 +6,7 @@ import epochal.EpochalException;
 import epochal.OutcomeUnknownException;
 import epochal.VerificationException;
 import epochal.VerificationException.Reason;
+import epochal.codec.Bytes;
 import epochal.trust.CertifiedCheckpoint;
 import epochal.trust.CommitProof;
 import epochal.trust.LedgerHead;
@@ -496,5 +497,9 @@ public final class Verifier {
         } catch (IOException e) {
             LOG.log(System.Logger.Level.ERROR, "cannot save the light client to " + fence.trustFile(), e);
         }
+    }
+
+    Bytes network() {
+        return lightClient.pinned().network();
     }
 }

@@ -3,21 +3,31 @@
 //! The ledger runs each sequence once. An outbox ties your key to a sequence: it stores the signed request before
 //! sending it, and sends those same bytes whenever the key is used again. `docs/formats.md` gives the files, which
 //! the command and the other SDKs share.
+//!
+//! Each request also carries a tag of its key into the log. Before it gives out a request that has no entry, an outbox
+//! reads all that the sender has had executed, so a folder that has forgotten a key does not pay it again.
+
+mod likeness;
+mod lines;
+mod recall;
+mod used;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{NetworkId, Operation, Reference, Request, Sender, Sequence, Time};
 use parking_lot::Mutex;
 
+use self::likeness::Likeness;
+use self::used::{Tag, Used};
 use crate::durable::replace_privately;
-use crate::record_lock::lock_exclusively;
-use crate::{Client, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
+use crate::record_lock::{lock_exclusively, lock_timeout, still_locked};
+use crate::{Client, Code, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
 
 /// The longest idempotency key, which must fit a file's name in hexadecimal.
 const MAX_KEY_BYTES: usize = 100;
@@ -31,9 +41,15 @@ pub enum OutboxError {
     #[error(transparent)]
     Call(#[from] Error),
     /// The key was used before, for this other request. Nothing was sent.
-    #[error("the idempotency key was already used for another operation, as {0:?}; nothing was sent")]
+    #[error(
+        "the idempotency key was already used for another operation, as {0:?}; nothing was sent, but that request \
+         stands, so use a new key only for another payment"
+    )]
     KeyReused(Request),
-    /// The idempotency key cannot be used, or a stored request is damaged.
+    /// The outbox cannot tell what became of the key, for this reason. Nothing was signed, and a new key could pay twice.
+    #[error("the idempotency key may have paid, so do not use a new one: {0}")]
+    InDoubt(String),
+    /// The idempotency key cannot be used.
     #[error(transparent)]
     Malformed(#[from] Malformed),
     /// The operation is malformed, or the signing key failed.
@@ -42,6 +58,15 @@ pub enum OutboxError {
     /// The folder cannot be read or written.
     #[error("cannot use the outbox: {0}")]
     Disk(#[from] io::Error),
+}
+
+impl OutboxError {
+    fn unsure_of(request: &Request) -> Self {
+        Self::InDoubt(format!(
+            "it was used for this operation as {request:?}, but the outbox cannot compare the sealed details; read that \
+             receipt"
+        ))
+    }
 }
 
 /// A reference that follows from an idempotency key, so that a rerun builds the same operation.
@@ -59,23 +84,33 @@ pub enum Pick {
     Floor,
 }
 
+enum Lookup {
+    Found(Request),
+    /// No request under these sequences has the key.
+    Unused(Sequences),
+}
+
 /// One sender's stored requests. Any number of tasks and processes may share the folder.
 ///
-/// The folder is what remembers the keys, so it must be as durable as your own records. A request's file may be deleted
-/// once its key will never be used again.
+/// Only the folder knows the requests that have no entry yet, so it should be as durable as your own records. A request's
+/// files may be deleted once its key will never be used again.
 #[derive(Debug)]
 pub struct Outbox {
     folder: PathBuf,
     network: NetworkId,
     key: SigningKey,
     sender: Sender,
+    used: Mutex<Used>,
+    /// Held while receipts are read, so that concurrent calls fetch each only once.
+    catching_up: tokio::sync::Mutex<()>,
 }
 
 impl Outbox {
     /// The sender's outbox under `folder`, which is created when it is first written.
     pub fn new(folder: &Path, network: NetworkId, key: impl Into<SigningKey>, sender: Sender) -> Self {
         let folder = folder.join(format!("{network:.16}-{sender}").replace(':', "-"));
-        Self { folder, network, key: key.into(), sender }
+        let used = Used::new(folder.join("used")).into();
+        Self { folder, network, key: key.into(), sender, used, catching_up: Default::default() }
     }
 
     /// Whether some sender's outbox under `folder` has a request under the key, or cannot be read. If not, nothing has
@@ -93,8 +128,8 @@ impl Outbox {
     /// Has the operation executed once, however often this is called with the same key, and returns its receipt.
     ///
     /// A refusal by the ledger is as final as a payment, and so is [`Error::CalledOff`]: to try again, use a new key.
-    /// `until` is the request's [deadline](Signer::sign_until), of which the first call's counts. So do the first call's
-    /// details, since no two seals are alike. `timeout` applies to each call that this makes.
+    /// `until` is the request's [deadline](Signer::sign_until), of which the first call's counts. `timeout` applies to
+    /// each call that this makes.
     pub async fn submit(
         &self,
         client: &Client,
@@ -107,7 +142,7 @@ impl Outbox {
         loop {
             let request =
                 self.request(client, idempotency_key, operation, until, lost.as_ref(), timeout).await?;
-            match client.submit(&request, timeout).await {
+            match self.send(client, idempotency_key, &request, timeout).await {
                 Err(Error::SequenceTaken(_)) if races < MAX_RACES => {
                     (lost, races) = (Some(request), races + 1)
                 }
@@ -121,7 +156,40 @@ impl Outbox {
         }
     }
 
-    /// The request that is stored under the key. If there is none, it is signed and stored first.
+    /// Submits the key's request, as [`Client::submit`] does.
+    ///
+    /// If the sender's key has been replaced since it was signed, a twin under the present key is given its sequence. Only one
+    /// of the two can settle, and after [`Error::SequenceTaken`] the twin is found by its tag.
+    pub async fn send(
+        &self,
+        client: &Client,
+        idempotency_key: &str,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<VerifiedReceipt, Error> {
+        let mut result = client.submit(request, timeout).await;
+        if matches!(result, Err(Error::Declined { code: Code::WrongKey, .. }))
+            && request.key() != self.key.public()
+        {
+            let operation =
+                request.details().into_iter().fold(request.operation(), |bare, it| bare.with(*it));
+            let twin =
+                self.sign(Some(idempotency_key), request.id().sequence, &operation, request.deadline());
+            let twin = twin.map_err(|error| Error::Usage(error.to_string()))?;
+            result = match client.submit(&twin, timeout).await {
+                Ok(_) | Err(Error::SequenceTaken(_)) => client.submit(request, timeout).await,
+                failed => failed,
+            };
+        }
+        match &result {
+            Ok(saved) => self.note(saved),
+            Err(Error::SequenceTaken(saved) | Error::CalledOff(saved)) => self.note(saved),
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// The request that the folder or the log has under the key. If there is none, it is signed and stored first.
     ///
     /// So it is if the stored one is `lost`, whose deadline then stays. Pass a request there only after
     /// [`Error::SequenceTaken`].
@@ -134,14 +202,57 @@ impl Outbox {
         lost: Option<&Request>,
         timeout: Duration,
     ) -> Result<Request, OutboxError> {
-        if let Some(request) = self.stored(idempotency_key, operation)?.filter(|it| Some(it) != lost) {
-            return Ok(request);
+        match self.look_up(client, idempotency_key, operation, lost, timeout).await? {
+            Lookup::Found(request) => Ok(request),
+            Lookup::Unused(used) => {
+                self.request_given(idempotency_key, operation, until, lost, used, Pick::FirstFree)
+            }
         }
-        let used = client.sequences(self.sender, timeout).await?;
-        self.request_given(idempotency_key, operation, until, lost, used, Pick::FirstFree)
     }
 
-    /// As [`Self::request`], for a caller that has read the sender's sequences itself.
+    /// As [`Self::request`], except that it signs nothing.
+    pub async fn find(
+        &self,
+        client: &Client,
+        idempotency_key: &str,
+        operation: &Operation,
+        lost: Option<&Request>,
+        timeout: Duration,
+    ) -> Result<Option<Request>, OutboxError> {
+        Ok(match self.look_up(client, idempotency_key, operation, lost, timeout).await? {
+            Lookup::Found(request) => Some(request),
+            Lookup::Unused(_) => None,
+        })
+    }
+
+    async fn look_up(
+        &self,
+        client: &Client,
+        idempotency_key: &str,
+        operation: &Operation,
+        lost: Option<&Request>,
+        timeout: Duration,
+    ) -> Result<Lookup, OutboxError> {
+        let path = self.path_of(idempotency_key)?;
+        let live = || {
+            self.locked(timeout, || Ok(self.read_request(&path, operation)?.filter(|it| Some(it) != lost)))
+        };
+        // Under a sequence that is used, a request can only fetch a receipt.
+        let mut stored = live()?;
+        if let Some(request) = stored.take_if(|it| self.used.lock().load().knows(it.id().sequence)) {
+            return Ok(Lookup::Found(request));
+        }
+        let used = client.sequences(self.sender, timeout).await?;
+        if let Some(request) = stored.take_if(|it| it.id().sequence < used.floor) {
+            return Ok(Lookup::Found(request));
+        }
+        self.catch_up(client, used, timeout).await?;
+        self.recall_after(client, idempotency_key, operation, lost, timeout).await?;
+        Ok(live()?.map_or(Lookup::Unused(used), Lookup::Found))
+    }
+
+    /// As [`Self::request`], for a caller that has read the sender's sequences itself. It looks only in the folder, so call
+    /// [`Self::catch_up`] with them and then [`Self::recall`] first.
     pub fn request_given(
         &self,
         idempotency_key: &str,
@@ -152,10 +263,14 @@ impl Outbox {
         pick: Pick,
     ) -> Result<Request, OutboxError> {
         let (path, until) = (self.path_of(idempotency_key)?, lost.map_or(until, Request::deadline));
-        self.locked(|| match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
-            Some(request) => Ok(request),
-            None => {
-                self.sign_and_reserve(operation, until, used, pick, |it| replace_privately(&path, it.bytes()))
+        let keep = |request: &Request| {
+            likeness::keep_digest(operation, &path)?;
+            replace_privately(&path, request.bytes())
+        };
+        self.locked(lock_timeout(), || {
+            match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
+                Some(request) => Ok(request),
+                None => self.sign_and_reserve(Some(idempotency_key), operation, until, used, pick, keep),
             }
         })
     }
@@ -167,14 +282,26 @@ impl Outbox {
         operation: &Operation,
     ) -> Result<Option<Request>, OutboxError> {
         let path = self.path_of(idempotency_key)?;
-        self.locked(|| self.read_request(&path, operation))
+        self.locked(lock_timeout(), || self.read_request(&path, operation))
     }
 
     fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
         let Some(bytes) = read(path)? else { return Ok(None) };
-        let request = Request::parse(bytes.into())?;
-        if request.operation() != *operation.bare() {
-            return Err(OutboxError::KeyReused(request));
+        let is_sound =
+            |request: &Request| request.id().sender == self.sender && request.is_signed(self.network);
+        let Some(request) = Request::parse(bytes.into()).ok().filter(is_sound) else {
+            return Err(OutboxError::InDoubt(format!(
+                "{} is damaged; put it back from a backup",
+                path.display()
+            )));
+        };
+        match Likeness::of(&request, operation, path)? {
+            Likeness::Other => return Err(OutboxError::KeyReused(request)),
+            Likeness::Unsure if !is_absent(&likeness::digests_beside(path)) => {
+                return Err(OutboxError::unsure_of(&request));
+            }
+            // Earlier releases kept no digests, and their keys must still give their receipts.
+            Likeness::Same | Likeness::Unsure => {}
         }
         // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
         File::open(&self.folder)?.sync_all()?;
@@ -199,7 +326,7 @@ impl Outbox {
         used: Sequences,
         pick: Pick,
     ) -> Result<Request, OutboxError> {
-        self.locked(|| self.sign_and_reserve(operation, until, used, pick, |_| Ok(())))
+        self.locked(lock_timeout(), || self.sign_and_reserve(None, operation, until, used, pick, |_| Ok(())))
     }
 
     /// A sequence that is not used, as far as `used` tells, and that no request of this outbox waits for.
@@ -211,6 +338,7 @@ impl Outbox {
     /// sequence, and this one is signed again. The other order would leave a gap that nothing fills.
     fn sign_and_reserve(
         &self,
+        idempotency_key: Option<&str>,
         operation: &Operation,
         until: Option<Time>,
         used: Sequences,
@@ -222,13 +350,34 @@ impl Outbox {
             Pick::FirstFree => first_free(&reserved, used),
             Pick::Floor => used.floor,
         };
-        let request = Signer::new(self.network, self.key.clone(), self.sender, sequence)
-            .sign_until(operation, until)?;
+        let request = self.sign(idempotency_key, sequence, operation, until)?;
         keep(&request)?;
         reserved.insert(sequence);
-        let lines: String = reserved.iter().map(|sequence| format!("{sequence}\n")).collect();
-        replace_privately(&self.folder.join("reserved"), lines.as_bytes())?;
+        self.write_reserved(reserved.iter())?;
         Ok(request)
+    }
+
+    /// A request needs no nonce if its reference has the key's tag, unless an external key would give it a random one.
+    fn sign(
+        &self,
+        idempotency_key: Option<&str>,
+        sequence: Sequence,
+        operation: &Operation,
+        until: Option<Time>,
+    ) -> Result<Request, SignError> {
+        let signer = Signer::new(self.network, self.key.clone(), self.sender, sequence);
+        let is_external = matches!(self.key, SigningKey::External(_));
+        match idempotency_key.map(Tag::of_key) {
+            Some(tag) if is_external || Tag::of_operation(operation) != Some(tag) => {
+                signer.sign_tagged(sequence, operation, until, tag.0)
+            }
+            _ => signer.sign_until(operation, until),
+        }
+    }
+
+    fn write_reserved<'a>(&self, reserved: impl Iterator<Item = &'a Sequence>) -> io::Result<()> {
+        let lines: String = reserved.map(|sequence| format!("{sequence}\n")).collect();
+        replace_privately(&self.folder.join("reserved"), lines.as_bytes())
     }
 
     fn reserved(&self) -> io::Result<BTreeSet<Sequence>> {
@@ -240,21 +389,30 @@ impl Outbox {
         Ok(self.folder.join(file_name(idempotency_key)?))
     }
 
-    fn locked<T>(&self, work: impl FnOnce() -> Result<T, OutboxError>) -> Result<T, OutboxError> {
-        let lock = self.folder.join("lock");
-        if !lock.exists() {
+    fn create(&self) -> io::Result<()> {
+        if !self.folder.join("lock").exists() {
             fs::create_dir_all(&self.folder)?;
             // The folder and its parent may both be new, and must outlive a power loss as the requests do.
             for above in fs::canonicalize(&self.folder)?.ancestors().skip(1).take(2) {
                 File::open(above)?.sync_all()?;
             }
         }
+        Ok(())
+    }
+
+    fn locked<T>(
+        &self,
+        timeout: Duration,
+        work: impl FnOnce() -> Result<T, OutboxError>,
+    ) -> Result<T, OutboxError> {
+        self.create()?;
+        let began = Instant::now();
         // It is a POSIX record lock, the only kind that Java can take. Such a lock belongs to the whole process, and
         // closing any copy of the file releases it, so threads take turns before they open the file.
         static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.lock();
-        let lock = File::create(lock)?;
-        lock_exclusively(&lock)?;
+        let _turn = TURN.try_lock_for(timeout).ok_or_else(still_locked)?;
+        let lock = File::create(self.folder.join("lock"))?;
+        lock_exclusively(&lock, timeout.saturating_sub(began.elapsed()))?;
         work()
     }
 }

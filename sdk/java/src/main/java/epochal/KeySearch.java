@@ -1,0 +1,93 @@
+package epochal;
+
+import epochal.ledger.Request;
+import epochal.ledger.Sender;
+import epochal.transport.Scheduling;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Finds in the log the keys that an outbox's folder lacks, because it is new, behind, or another host's. */
+final class KeySearch {
+    private static final int RECEIPTS_AT_ONCE = 64;
+
+    private final Client client;
+    private final Sender sender;
+    private final UsedSequences used;
+    /** Held while receipts are read, so that concurrent calls fetch each only once. */
+    private final Lock turn = new ReentrantLock();
+
+    KeySearch(Client client, Sender sender, UsedSequences used) {
+        this.client = client;
+        this.sender = sender;
+        this.used = used;
+    }
+
+    /** Returns the request with this tag. If time runs out, the next call goes on from where this one got. */
+    Optional<Request> find(String tag, long since, Sequences window) {
+        try {
+            catchUp(since, window);
+        } catch (ExecutionException e) {
+            throw (RuntimeException) e.getCause();
+        } catch (TimeoutException e) {
+            throw behind("time ran out");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw behind("the thread was interrupted");
+        }
+        // The tag may have come from a history that a renewal of trust has given up.
+        return used.find(tag)
+                .flatMap(sequence -> logged(sequence, true))
+                .filter(request -> UsedSequences.tagOf(request).equals(tag));
+    }
+
+    private void catchUp(long since, Sequences window)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        long due = System.nanoTime() + client.timeout.toNanos();
+        if (!turn.tryLock(client.timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+            throw new TimeoutException();
+        }
+        try {
+            List<Long> batch = used.unknown(since, Math.max(window.floor(), window.next()), RECEIPTS_AT_ONCE);
+            while (!batch.isEmpty()) {
+                var reads = batch.stream()
+                        .map(each -> CompletableFuture.supplyAsync(
+                                () -> logged(each, each < window.floor()), Scheduling.WORKERS))
+                        .toList();
+                boolean hasFound = false;
+                for (var read : reads) {
+                    hasFound |= read.get(due - System.nanoTime(), TimeUnit.NANOSECONDS)
+                            .isPresent();
+                }
+                // A gap may be half a million sequences wide, and no proof says where it ends.
+                batch = used.unknown(since, hasFound ? batch.get(batch.size() - 1) : window.floor(), RECEIPTS_AT_ONCE);
+            }
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private Optional<Request> logged(long sequence, boolean isUsed) {
+        Optional<Receipt> receipt;
+        try {
+            receipt = client.receipt(sender, sequence);
+        } catch (OutcomeUnknownException | DeclinedException e) {
+            throw behind(e.getMessage());
+        }
+        if (isUsed && receipt.isEmpty()) {
+            throw behind("no node gave the receipt of sequence " + sequence);
+        }
+        receipt.ifPresent(used::note);
+        return receipt.map(Receipt::request);
+    }
+
+    private OutcomeUnknownException behind(String why) {
+        return Outbox.inDoubt("the outbox has yet to read all that " + sender
+                + " has sent; try again with the same key, and it reads on (" + why + ")");
+    }
+}

@@ -1,0 +1,120 @@
+"""What the log has shown of a sender's used sequences, and so of its idempotency keys.
+
+Each line of the file repeats a verified receipt. So any part of the file is true, and what it lacks is read
+from the log again. It therefore needs neither a lock nor a sync.
+"""
+
+import contextlib
+import hashlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from .entry import Entry, Fenced
+from .operations import Hold, Issue, Operation, Queue, Redeem, Transfers, bare
+from .record_lock import Turn
+from .request import Request
+
+_TAG_BYTES = 8
+_TURN = Turn()
+
+
+def reference_of(idempotency_key: str) -> bytes:
+    """A reference that follows from an idempotency key, so that a rerun builds the same operation."""
+    return hashlib.sha512(idempotency_key.encode()).digest()[:16]
+
+
+def tag_of_key(idempotency_key: str) -> bytes:
+    """What the log shows of a key. A request carries it as its nonce or, if it has none, in its reference."""
+    return reference_of(idempotency_key)[:_TAG_BYTES]
+
+
+def tag_of_request(request: Request) -> bytes | None:
+    if request.nonce is None:
+        return tag_of_operation(request.operation)
+    return request.nonce.to_bytes(_TAG_BYTES, "little")
+
+
+def tag_of_operation(operation: Operation) -> bytes | None:
+    """Only a payment's own reference counts. That of a return or a message may be another payment's."""
+    match bare(operation):
+        case Transfers(transfers=[transfer, *_]) | Hold(transfer=transfer) | Queue(transfer=transfer):
+            return transfer.reference[:_TAG_BYTES]
+        case Issue(reference=reference) | Redeem(reference=reference):
+            return reference[:_TAG_BYTES]
+    return None
+
+
+def checked_line(text: str) -> bytes:
+    """It ends in a checksum, so that damage costs only the lines that it touches."""
+    return f"{text} {reference_of(text)[:4].hex()}\n".encode()
+
+
+def sound_lines(data: bytes) -> Iterator[list[str]]:
+    """The words of each line that is sound."""
+    for line in data.split(b"\n"):
+        text = line.rpartition(b" ")[0].decode(errors="replace")
+        if checked_line(text) == line + b"\n":
+            yield text.split()
+
+
+class Used:
+    def __init__(self, path: Path) -> None:
+        self._path, self._loaded = path, 0
+        self._known: list[range] = []
+        """The runs of sequences whose fate is known, in order. No two touch."""
+        self._tags: dict[str, int] = {}
+        """The lowest sequence with each tag."""
+
+    def load(self) -> None:
+        """Takes in what has been appended to the file, if that can be read."""
+        with _TURN, contextlib.suppress(OSError), self._path.open("rb") as file:
+            file.seek(self._loaded)
+            data = file.read()
+            self._loaded += data.rfind(b"\n") + 1
+            self._learn(data)
+
+    def note(self, entry: Entry) -> None:
+        """Takes in a verified entry of the sender's."""
+        assert entry.request is not None
+        own, tag, runs = entry.request.sequence, tag_of_request(entry.request), []
+        if isinstance(found := entry.outcome, Fenced):
+            bits = (64 * word.index + bit for word in found.used for bit in range(64) if word.bits >> bit & 1)
+            used = [found.floor + bit for bit in bits if found.floor + bit < own]
+            starts = [found.floor, *(each + 1 for each in used)]
+            runs = [(run, "-") for run in map(range, starts, [*used, own])]
+        runs.append((range(own, own + 1), tag.hex() if tag else "-"))
+        data = b"".join(
+            checked_line(f"{run.start} {run.stop} {word}") for run, word in runs if self.unknown(run, 1)
+        )
+        if data:
+            with _TURN, contextlib.suppress(OSError):
+                self._learn(data)
+                with open(self._path, "ab", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+                    file.write(data)
+
+    def _learn(self, data: bytes) -> None:
+        runs, merged = list(self._known), list[range]()
+        for start, stop, tag in sound_lines(data):
+            runs.append(run := range(int(start), int(stop)))
+            self._tags[tag] = min(run.start, self._tags.get(tag, run.start))
+        for run in sorted(runs, key=lambda run: run.start):
+            if merged and run.start <= merged[-1].stop:
+                merged[-1] = range(merged[-1].start, max(run.stop, merged[-1].stop))
+            else:
+                merged.append(run)
+        self._known = merged
+
+    def knows(self, sequence: int) -> bool:
+        return any(sequence in run for run in self._known)
+
+    def find(self, tag: bytes) -> int | None:
+        return self._tags.get(tag.hex())
+
+    def unknown(self, among: range, most: int) -> list[int]:
+        """The highest of those sequences whose fate is not known, from the highest down."""
+        found, end = list[int](), among.stop
+        for run in [*reversed(self._known), range(0)]:
+            found += range(max(run.stop, among.start), end)[::-1][: most - len(found)]
+            end = min(end, run.start)
+        return found
