@@ -12,7 +12,7 @@ PURE_CRATES := protocol ledger consensus flow replica checker tidy
 
 # Each of these folders has a script, `check`, that prepares what it needs and then checks the folder.
 COMPUTED_FOLDERS := spec testing/sim fuzz bench
-LOCALNET_FOLDERS := sdk/python sdk/java sdk/gateway proto deploy crates/node/console crates/gateway/page
+LOCALNET_FOLDERS := sdk/python sdk/java sdk/faults sdk/gateway proto deploy crates/node/console crates/gateway/page
 
 # Cargo would otherwise look for make's job server, and warn that it is closed.
 RUN := env -u MAKEFLAGS -u MFLAGS

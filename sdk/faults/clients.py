@@ -1,0 +1,108 @@
+"""The three clients behind one interface. Each call is a process of its own."""
+
+import abc
+import json
+import shlex
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from network import EPOCHAL, PAYEE, PAYER
+
+HERE = Path(__file__).parent
+JAVA = HERE / "target/sdk/java/target"
+SDKS = {
+    "python": [sys.executable, str(HERE / "driver.py")],
+    "java": [
+        "java",
+        "-XX:TieredStopAtLevel=1",
+        "-cp",
+        f"{JAVA}/classes:{JAVA}/dependency/*",
+        "epochal.FaultDriver",
+    ],
+}
+TIMEOUT = 30
+
+Verdict = Literal["done", "refused", "partly_paid", "unknown", "reused", "failed", "hung"]
+"""What a caller makes of an answer. After `reused` or `failed`, it may pay anew."""
+
+
+@dataclass(frozen=True)
+class Answer:
+    verdict: Verdict
+    position: int | None = None
+    said: str = ""
+    reason: str | None = None
+    """The command's `reason`, or the name of an SDK's exception."""
+
+
+@dataclass(frozen=True)
+class Client(abc.ABC):
+    profile: Path
+
+    @property
+    def outbox(self) -> Path:
+        return self.profile.with_name("outbox")
+
+    def pay(self, key: str, amount: int = 100, timeout: int = TIMEOUT, **more: str) -> Answer:
+        """Pays the payee under that key. `more` may give a `reference`, a `reason` and `details` to seal."""
+        return self._call("pay", timeout, {"key": key, "from": PAYER, "to": PAYEE, "amount": amount, **more})
+
+    def submit(self, file: Path, timeout: int = TIMEOUT) -> Answer:
+        """Sends a file that `--sign-to` wrote."""
+        return self._call("submit", timeout, {"file": file})
+
+    @abc.abstractmethod
+    def _call(self, verb: str, timeout: int, fields: dict[str, object]) -> Answer: ...
+
+
+@dataclass(frozen=True)
+class Sdk(Client):
+    driver: list[str]
+
+    def _call(self, verb: str, timeout: int, fields: dict[str, object]) -> Answer:
+        fields = {"verb": verb, "profile": self.profile, "timeout": timeout, **fields}
+        words = [f"{name}={value}" for name, value in fields.items()]
+        try:
+            printed = subprocess.check_output([*self.driver, *words], text=True, timeout=timeout + 60)
+        except subprocess.TimeoutExpired:
+            return Answer("hung")
+        name, _, rest = printed.strip().partition(" ")
+        if name in ("done", "refused"):
+            return Answer("done" if name == "done" else "refused", int(rest))
+        return Answer(_OF_EXCEPTION.get(name, "failed"), None, rest, name)
+
+
+_OF_EXCEPTION: dict[str, Verdict] = {
+    "OutcomeUnknown": "unknown",
+    "Declined": "unknown",
+    "Disk": "unknown",
+    "KeyReused": "reused",
+}
+_OF_STATUS: dict[int, Verdict] = {0: "done", 3: "refused", 4: "unknown", 5: "partly_paid"}
+
+
+class Command(Client):
+    def _call(self, verb: str, timeout: int, fields: dict[str, object]) -> Answer:
+        if verb == "submit":
+            return self.run(f"submit {fields['file']}", timeout)
+        fields |= {"idempotency-key": fields.pop("key"), "amount": f"{fields['amount']}minor"}
+        if "details" in fields:
+            (file := self.profile.with_name("details.txt")).write_text(str(fields["details"]))
+            fields["details"] = file
+        return self.run(shlex.join(["transfer", *(f"--{name}={it}" for name, it in fields.items())]), timeout)
+
+    def run(self, line: str, timeout: int = TIMEOUT) -> Answer:
+        """Runs any command in the profile's folder."""
+        words = [EPOCHAL, "--json", *shlex.split(line), f"--timeout={timeout}s"]
+        try:
+            ended = subprocess.run(words, cwd=self.profile.parent, capture_output=True, timeout=timeout + 60)
+        except subprocess.TimeoutExpired:
+            return Answer("hung")
+        shown, error = (json.loads([b"{}", *it.splitlines()][-1]) for it in (ended.stdout, ended.stderr))
+        verdict = _OF_STATUS.get(ended.returncode, "failed")
+        if (verdict, error.get("reason")) == ("failed", "idempotency_key_reused"):
+            verdict = "reused"
+        return Answer(verdict, shown.get("position"), error.get("error", ""), error.get("reason"))

@@ -1,0 +1,44 @@
+"""Makes one call with the Python SDK, and prints how it ended. Each argument is like `name=value`."""
+
+import base64
+import json
+import sys
+from pathlib import Path
+
+import epochal
+
+
+def pay(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) -> epochal.Receipt:
+    network, sender = client.light_client.network, epochal.Sender.client(0)
+    reference = bytes.fromhex(call.get("reference", "")) or epochal.reference_of(call["key"])
+    transfer = epochal.Transfer(int(call["from"]), int(call["to"]), int(call["amount"]), reference)
+    # Programs without a type checker pass a list, which signing accepts.
+    operation: epochal.Operation = epochal.Transfers(False, [transfer])  # type: ignore[arg-type]
+    if "details" in call:
+        text, reason = call["details"].encode(), call.get("reason")
+        operation = epochal.seal(network, sender, operation, text, client.directory(), (0, 0), reason)
+    elif "reason" in call:
+        operation = epochal.Detailed(epochal.Details(call["reason"]), operation)
+    outbox = epochal.Outbox(Path(call["profile"]).with_name("outbox"), network, profile.open_key(), sender)
+    return client.submit_once(outbox, call["key"], operation, deadline=int(call["timeout"]))
+
+
+def submit(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) -> epochal.Receipt:
+    signed = base64.b64decode(json.loads(Path(call["file"]).read_text())["request"])
+    return client.submit(epochal.Request(signed), int(call["timeout"]))
+
+
+def main(call: dict[str, str]) -> None:
+    try:
+        profile = epochal.Profile.read(call["profile"])
+        with epochal.Client(profile) as client:
+            entry = {"pay": pay, "submit": submit}[call["verb"]](client, profile, call).entry
+        print("done" if entry.outcome == epochal.Done() else "refused", entry.position)
+    except epochal.EpochalError as error:
+        print(type(error).__name__, error)
+    except OSError as error:
+        print("Disk", error)
+
+
+if __name__ == "__main__":
+    main(dict(word.split("=", 1) for word in sys.argv[1:]))

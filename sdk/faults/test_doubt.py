@@ -1,0 +1,108 @@
+"""No failure is called final while something that was sent has settled, or can."""
+
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import epochal
+from epochal import reference_of
+from machine import wait_until
+
+from clients import Client, Command
+from network import EPOCHAL, PAYEE, PAYER, Net
+
+TRANSFER = f"transfer --from {PAYER} --to {PAYEE} --amount 100minor"
+REFERENCE = reference_of("rent")
+
+
+def public_key_of_client(net: Net) -> bytes:
+    """Each of its requests begins with this."""
+    return epochal.SecretKey.read(net.home / "client.key").public
+
+
+def close_the_epoch(net: Net, options: str = "") -> None:
+    epoch = net.run("balance 0")["epoch"]
+    net.run(f"governor close --as 0 --key governor.key {options}")
+    wait_until(lambda: net.run("balance 0")["epoch"] > epoch, "the close")
+
+
+def test_a_request_of_another_network_is_not_said_to_have_lost_its_sequence(net: Net, payer: Client) -> None:
+    """S209."""
+    net.run(f"{TRANSFER} --sequence 0 --network {'ab' * 32} --sign-to foreign.json")
+    assert payer.submit(net.home / "foreign.json").verdict == "unknown"
+
+
+def test_the_advice_to_resend_works_as_it_is_printed(net: Net, tmp_path: Path) -> None:
+    """S209."""
+    (tmp_path / "elsewhere").mkdir()
+    elsewhere, profile = Command(tmp_path / "elsewhere/none.toml"), net.profile("head office")
+    with net.losing_answers_after(REFERENCE):
+        answer = elsewhere.run(f"{TRANSFER} --reference {REFERENCE.hex()} --profile '{profile}'", timeout=3)
+    [advice] = re.findall("`epochal (submit .*)`", answer.said)
+    assert (elsewhere.run(advice).verdict, net.paid()) == ("done", 100)
+
+
+def test_a_payment_is_done_or_unknown_if_a_close_cannot_be_saved(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S213. A folder in the lock's place stands for a full disk."""
+    assert command.run(f"{TRANSFER} --sign-to rent.json").verdict == "done"
+    close_the_epoch(net)
+    (lock := payer.profile.with_name("epochal.trust.lock")).unlink()
+    lock.mkdir()
+    answer = payer.submit(payer.profile.with_name("rent.json"))
+    assert answer.verdict == "done" or answer.reason == "OutcomeUnknown", answer
+
+
+def test_a_return_whose_proof_is_in_flight_is_unknown_and_can_be_run_again(
+    net: Net, command: Command
+) -> None:
+    """A208."""
+    line = f"return {command.pay('rent').position}"
+    with net.losing_answers_after(public_key_of_client(net)):
+        answer = command.run(line, timeout=3)
+    assert (answer.verdict, answer.reason) == ("unknown", "timed_out")
+    assert "run the same command again" in answer.said
+    assert (command.run(line).verdict, net.paid()) == ("done", 0)
+
+
+def test_every_run_of_one_keyed_return_gets_its_receipt(net: Net, command: Command) -> None:
+    """E213. The second run makes the return after the first has looked in the outbox."""
+    line = f"return {command.pay('rent').position} --amount 40minor"
+    assert command.run(line).verdict == "done"
+    line += " --already-returned 40minor --idempotency-key refund"
+    [proxy] = net.proxies
+    with ThreadPoolExecutor() as pool, net.holding_answers_after(b"client:0"):
+        first = pool.submit(command.run, line)
+        wait_until(lambda: proxy.is_mute, "the first run's read of its sequences")
+        second = command.run(f"{line} --endpoint {net.urls[0]}")
+    assert (first.result(), second.verdict, net.paid()) == (second, "done", 20)
+
+
+def test_a_resolver_that_has_moved_money_does_not_fail(net: Net, command: Command) -> None:
+    """A205. Its receipt cannot be printed."""
+    net.run(f"queue add --from {PAYER} --to {PAYEE} --amount 2000100minor")
+    net.run(f"queue add --from {PAYEE} --to {PAYER} --amount 2000000minor")
+    with open("/dev/full", "w") as full:
+        ended = subprocess.run([EPOCHAL, "queue", "resolve"], cwd=net.home, stdout=full, timeout=120)
+    assert (ended.returncode, net.paid()) == (4, 100)
+
+
+def test_a_keyed_command_with_a_duration_gets_its_first_receipt(net: Net) -> None:
+    """E211."""
+    net.run("credential service --out service.token")
+    line = "member add-credential service.token --client 0 --as 0 --key operator-0.key --idempotency-key a"
+    operator = Command(net.home / "epochal.toml")
+    first, again = (operator.run(f"{line} --expires 90days") for _ in range(2))
+    assert (first.verdict, again) == ("done", first)
+    assert operator.run(f"{line} --expires 2099-01-01T00:00:00Z").verdict == "reused"
+
+
+def test_a_keyed_motion_to_close_gets_its_first_receipt_in_the_next_epoch(net: Net) -> None:
+    """E211."""
+    close_the_epoch(net, "--idempotency-key a")
+    again = Command(net.home / "epochal.toml").run(
+        "governor close --as 0 --key governor.key --idempotency-key a"
+    )
+    assert again.position == net.run("receipt get governor:0 0")["position"]

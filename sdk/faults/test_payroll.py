@@ -1,0 +1,90 @@
+"""A payroll, which only the command has, is checked whole, pays each row once, and keeps what it knows."""
+
+import csv
+import shutil
+import signal
+import subprocess
+
+import pytest
+from machine import wait_until
+
+from clients import Command
+from network import EPOCHAL, OPENING_BALANCE, PAYEE, PAYER, Net
+
+PAY = "transfer --batch march.csv --results results.csv"
+REFERENCE = b"\xab" * 16
+WAGE = PAYER, PAYEE, 100
+
+
+def write(command: Command, name: str, *rows: tuple[int, int, int]) -> None:
+    lines = [f"{payer},{payee},{amount},{REFERENCE.hex()}\n" for payer, payee, amount in rows]
+    command.profile.with_name(name).write_text("from,to,amount_minor,reference\n" + "".join(lines))
+
+
+def results(command: Command) -> list[str]:
+    with command.profile.with_name("results.csv").open() as file:
+        return [row["result"] for row in csv.DictReader(file)]
+
+
+@pytest.fixture
+def unfinished(net: Net, command: Command) -> None:
+    """Two rows are paid, and their receipt is lost."""
+    write(command, "march.csv", WAGE, WAGE)
+    with net.losing_answers_after(REFERENCE):
+        assert command.run(PAY, timeout=3).verdict == "unknown"
+
+
+@pytest.mark.usefixtures("unfinished")
+def test_the_rest_of_an_unfinished_payroll_is_not_paid_under_a_new_name(net: Net, command: Command) -> None:
+    """K203."""
+    write(command, "rest.csv", WAGE)
+    assert command.run("transfer --batch rest.csv").reason == "already_begun"
+    assert (command.run(PAY).verdict, net.paid()) == ("done", 200)
+
+
+@pytest.mark.usefixtures("unfinished")
+def test_an_unfinished_payroll_stays_unknown_while_its_profile_cannot_be_read(command: Command) -> None:
+    """E212."""
+    assert command.run(f"{PAY} --profile unmounted/epochal.toml").verdict == "unknown"
+    command.profile.write_text('endpoints = ["')
+    assert command.run(PAY).verdict == "unknown"
+
+
+def test_a_run_that_hears_nothing_leaves_the_results_of_one_that_finished(net: Net, command: Command) -> None:
+    """S202."""
+    write(command, "march.csv", WAGE, WAGE)
+    words = [EPOCHAL, *PAY.split(), "--timeout=5s"]
+    with net.losing_answers_after(REFERENCE), subprocess.Popen(words, cwd=command.profile.parent) as first:
+        wait_until(net.paid, "the first run's payments")
+        first.send_signal(signal.SIGSTOP)
+        second = command.run(f"{PAY} --endpoint {net.urls[0]}")
+        first.send_signal(signal.SIGCONT)
+    assert (first.returncode, second.verdict, results(command), net.paid()) == (4, "done", ["paid"] * 2, 200)
+
+
+def test_the_results_of_last_month_do_not_pass_for_those_of_this(net: Net, command: Command) -> None:
+    write(command, "march.csv", WAGE)
+    assert command.run(f"{PAY} --idempotency-key february").verdict == "done"
+    with net.losing_answers_after(REFERENCE):
+        assert command.run(f"{PAY} --idempotency-key march", timeout=3).verdict == "unknown"
+    assert results(command) == ["unknown"]
+
+
+def test_a_payroll_whose_outbox_is_lost_is_neither_paid_again_nor_taken_for_a_new_one(
+    net: Net, command: Command
+) -> None:
+    """K209."""
+    write(command, "march.csv", *[WAGE] * 1500)
+    assert command.run(PAY).verdict == "done"
+    shutil.rmtree(command.outbox)
+    assert (command.run(PAY).reason, net.paid()) == ("already_begun", 150_000)
+
+
+def test_a_payer_can_spend_only_what_earlier_rows_have_brought_it(net: Net, command: Command) -> None:
+    """S203."""
+    credit, debit = (5, PAYER, 1), (PAYER, PAYEE, OPENING_BALANCE + 1)
+    for rows in (credit, debit, WAGE), (debit, credit):
+        write(command, "march.csv", *rows)
+        assert (command.run(PAY).verdict, net.paid()) == ("failed", 0)
+    write(command, "march.csv", credit, debit)
+    assert command.run(PAY).verdict == "done"
