@@ -12,6 +12,7 @@ mod data;
 mod details;
 mod directory;
 mod disaster;
+mod doubt;
 mod enrolling;
 mod evidence;
 mod exit;
@@ -225,7 +226,7 @@ fn main() -> ExitCode {
     match prepare(matches).and_then(|()| run(command, output)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            let error = sent::judge(error, matches);
+            let error = doubt::judge(error, matches);
             output.fail(&error);
             ExitCode::from(exit::status(&error).0)
         }

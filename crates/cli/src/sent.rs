@@ -1,17 +1,8 @@
-//! What has been sent, which alone decides whether a failure may have status 1.
-//!
-//! That status tells a script that it may pay again. So no error earns it by its kind or by the place where it arose:
-//! [`judge`] holds each against this run's record, and against what earlier runs have left in the outbox.
+//! The record of what this run has sent, by which its failure is judged.
 
-use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 
-use clap::{ArgMatches, FromArgMatches};
-use epochal_client::Outbox;
-
-use crate::exit::{self, Repeated, Unsettled};
-use crate::payroll;
-use crate::profile::{self, NetworkArgs};
+use crate::exit::Unsettled;
 
 /// What a failure would mean now. It is empty while nothing that this run has sent can settle, or has.
 static RECORD: Mutex<Option<Unsettled>> = Mutex::new(None);
@@ -19,44 +10,4 @@ static RECORD: Mutex<Option<Unsettled>> = Mutex::new(None);
 /// Call it before anything leaves. It returns what was on record until now.
 pub fn record(state: Option<Unsettled>) -> Option<Unsettled> {
     std::mem::replace(&mut RECORD.lock().unwrap_or_else(PoisonError::into_inner), state)
-}
-
-/// Adds to a command's failure whatever is in doubt. `matches` are those of the innermost subcommand.
-pub fn judge(error: anyhow::Error, matches: &ArgMatches) -> anyhow::Error {
-    if error.is::<Unsettled>() {
-        return error;
-    }
-    match doubt(&error, matches) {
-        Some(doubt) => error.context(doubt),
-        None => error,
-    }
-}
-
-fn doubt(error: &anyhow::Error, matches: &ArgMatches) -> Option<Unsettled> {
-    let key = matches.try_get_one::<String>("idempotency_key").ok().flatten().map(String::as_str);
-    let batch = matches.try_get_one::<PathBuf>("batch").ok().flatten();
-    let reason = exit::reason(error);
-    // These say for good that the order itself is not carried out, whatever step went before it.
-    let is_decided = error.is::<Repeated>()
-        || (key.is_some() && matches!(reason.as_deref(), Some("called_off" | "idempotency_key_reused")));
-    match record(None) {
-        Some(Unsettled::Incomplete) if is_decided => return None,
-        None if key.is_some() || batch.is_some() => {}
-        own => return own,
-    }
-    let profile = NetworkArgs::from_arg_matches(matches).ok()?.profile_path();
-    let Some(Ok(outbox)) = profile.as_deref().map(profile::outbox_beside) else {
-        let is_missing = profile.is_some_and(|profile| !profile.exists());
-        return (key.is_some() || is_missing).then_some(Unsettled::NoOutbox);
-    };
-    if batch.is_some_and(|batch| payroll::is_unfinished(&outbox, batch, key)) {
-        Some(Unsettled::Unfinished)
-    } else if reason.as_deref() == Some(exit::KEY_IN_DOUBT) {
-        Some(Unsettled::KeyInDoubt)
-    } else if !is_decided && Outbox::may_have_used(&outbox, key?) {
-        Some(Unsettled::Stored)
-    } else {
-        // The outbox may have forgotten the key, and the log could not be asked.
-        matches!(reason.as_deref(), Some("timed_out" | "unknown_digest")).then_some(Unsettled::KeyInDoubt)
-    }
 }

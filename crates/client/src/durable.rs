@@ -1,7 +1,7 @@
 //! Writes the SDK's files so that they outlive a power loss. The SDK is packaged by itself, so it shares none of this with the node.
 
 use std::fs::File;
-use std::io::{Result, Write};
+use std::io::{ErrorKind, Result, Write};
 use std::path::Path;
 
 pub fn folder_of(path: &Path) -> &Path {
@@ -19,4 +19,12 @@ pub fn replace_privately(path: &Path, bytes: &[u8]) -> Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     sync_folder_of(path)
+}
+
+/// Only a file that is not there gives `None`. Any other failure is an error.
+pub fn read_if_any(path: &Path) -> Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use epochal_protocol::{Details, Operation, Request, Sealed};
 
-use super::{lines, read};
-use crate::durable::replace_privately;
+use super::lines;
+use crate::durable::{read_if_any, replace_privately};
 
 pub enum Likeness {
     Same,
@@ -33,7 +33,7 @@ impl Likeness {
             return Ok(Self::Same);
         };
         let (bytes, prefix) =
-            (read(&digests_beside(path))?.unwrap_or_default(), format!("{} ", had.commitment));
+            (read_if_any(&digests_beside(path))?.unwrap_or_default(), format!("{} ", had.commitment));
         let kept = lines::sound(&bytes).find_map(|line| line.strip_prefix(&prefix));
         Ok(match kept.zip(asked.text_digest.0) {
             Some((kept, asked)) if kept == asked.to_string() => Self::Same,
@@ -52,7 +52,10 @@ pub fn keep_digest(operation: &Operation, path: &Path) -> io::Result<()> {
     let Some(Sealed { commitment, text_digest, .. }) = details_of(operation).sealed else { return Ok(()) };
     let line = text_digest.0.map(|digest| lines::checked(&format!("{commitment} {digest}")));
     let path = digests_beside(path);
-    replace_privately(&path, &[read(&path)?.unwrap_or_default(), line.unwrap_or_default().into()].concat())
+    replace_privately(
+        &path,
+        &[read_if_any(&path)?.unwrap_or_default(), line.unwrap_or_default().into()].concat(),
+    )
 }
 
 fn details_of(operation: &Operation) -> Details {

@@ -10,6 +10,7 @@
 mod likeness;
 mod lines;
 mod recall;
+mod tag;
 mod used;
 
 use std::collections::BTreeSet;
@@ -18,14 +19,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::codec::Malformed;
-use epochal_protocol::{NetworkId, Operation, Reference, Request, Sender, Sequence, Time};
+use epochal_protocol::{NetworkId, Operation, Request, Sender, Sequence, Time};
 use parking_lot::Mutex;
 
 use self::likeness::Likeness;
-use self::used::{Tag, Used};
-use crate::durable::replace_privately;
+use self::tag::Tag;
+pub use self::tag::reference_of;
+use self::used::Used;
+use crate::durable::{read_if_any, replace_privately};
 use crate::record_lock::{lock_exclusively, lock_timeout, still_locked};
 use crate::{Client, Code, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
 
@@ -67,11 +69,6 @@ impl OutboxError {
              receipt"
         ))
     }
-}
-
-/// A reference that follows from an idempotency key, so that a rerun builds the same operation.
-pub fn reference_of(idempotency_key: &str) -> Reference {
-    Reference(*Sha512::digest(idempotency_key).first_chunk().expect("a digest has 64 bytes"))
 }
 
 /// Which sequence a new request gets.
@@ -286,7 +283,7 @@ impl Outbox {
     }
 
     fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
-        let Some(bytes) = read(path)? else { return Ok(None) };
+        let Some(bytes) = read_if_any(path)? else { return Ok(None) };
         let is_sound =
             |request: &Request| request.id().sender == self.sender && request.is_signed(self.network);
         let Some(request) = Request::parse(bytes.into()).ok().filter(is_sound) else {
@@ -381,7 +378,7 @@ impl Outbox {
     }
 
     fn reserved(&self) -> io::Result<BTreeSet<Sequence>> {
-        let bytes = read(&self.folder.join("reserved"))?.unwrap_or_default();
+        let bytes = read_if_any(&self.folder.join("reserved"))?.unwrap_or_default();
         String::from_utf8_lossy(&bytes).lines().map(|line| line.parse().map_err(io::Error::other)).collect()
     }
 
@@ -432,13 +429,6 @@ fn first_free(reserved: &BTreeSet<Sequence>, used: Sequences) -> Sequence {
         .chain(above)
         .find(|sequence| !reserved.contains(sequence))
         .unwrap_or(used.floor)
-}
-
-fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 /// A link to a volume that is not mounted is not absent.

@@ -6,9 +6,9 @@ use std::time::Duration;
 use epochal_protocol::{Operation, Request, RequestId, Sequence};
 use futures_util::future::join_all;
 
-use super::used::Tag;
-use super::{Likeness, Outbox, OutboxError, read};
-use crate::durable::replace_privately;
+use super::tag::Tag;
+use super::{Likeness, Outbox, OutboxError};
+use crate::durable::{read_if_any, replace_privately};
 use crate::{Client, Error, Sequences, VerifiedReceipt};
 
 const RECEIPTS_AT_ONCE: usize = 64;
@@ -22,7 +22,7 @@ impl Outbox {
         used: Sequences,
         timeout: Duration,
     ) -> Result<(), OutboxError> {
-        let since = read(&self.folder.join("since"))?.map_or(Ok(0), |bytes| {
+        let since = read_if_any(&self.folder.join("since"))?.map_or(Ok(0), |bytes| {
             String::from_utf8_lossy(&bytes)
                 .trim()
                 .parse()

@@ -1,0 +1,53 @@
+//! The one place that decides whether a failure may have status 1.
+//!
+//! That status tells a script that it may pay again. So each error is held against the record of what this run has sent,
+//! and against what earlier runs have left in the outbox.
+
+use std::path::PathBuf;
+
+use clap::{ArgMatches, FromArgMatches};
+use epochal_client::Outbox;
+
+use crate::exit::{self, Repeated, Unsettled};
+use crate::profile::{self, NetworkArgs};
+use crate::{payroll, sent};
+
+/// Adds to a command's failure whatever is in doubt. `matches` are those of the innermost subcommand.
+pub fn judge(error: anyhow::Error, matches: &ArgMatches) -> anyhow::Error {
+    if error.is::<Unsettled>() {
+        return error;
+    }
+    match doubt(&error, matches) {
+        Some(doubt) => error.context(doubt),
+        None => error,
+    }
+}
+
+fn doubt(error: &anyhow::Error, matches: &ArgMatches) -> Option<Unsettled> {
+    let key = matches.try_get_one::<String>("idempotency_key").ok().flatten().map(String::as_str);
+    let batch = matches.try_get_one::<PathBuf>("batch").ok().flatten();
+    let reason = exit::reason(error);
+    // These say for good that the order itself is not carried out, whatever step went before it.
+    let is_decided = error.is::<Repeated>()
+        || (key.is_some() && matches!(reason.as_deref(), Some("called_off" | "idempotency_key_reused")));
+    match sent::record(None) {
+        Some(Unsettled::Incomplete) if is_decided => return None,
+        None if key.is_some() || batch.is_some() => {}
+        own => return own,
+    }
+    let profile = NetworkArgs::from_arg_matches(matches).ok()?.profile_path();
+    let Some(Ok(outbox)) = profile.as_deref().map(profile::outbox_beside) else {
+        let is_missing = profile.is_some_and(|profile| !profile.exists());
+        return (key.is_some() || is_missing).then_some(Unsettled::NoOutbox);
+    };
+    if batch.is_some_and(|batch| payroll::is_unfinished(&outbox, batch, key)) {
+        Some(Unsettled::Unfinished)
+    } else if reason.as_deref() == Some(exit::KEY_IN_DOUBT) {
+        Some(Unsettled::KeyInDoubt)
+    } else if !is_decided && Outbox::may_have_used(&outbox, key?) {
+        Some(Unsettled::Stored)
+    } else {
+        // The outbox may have forgotten the key, and the log could not be asked.
+        matches!(reason.as_deref(), Some("timed_out" | "unknown_digest")).then_some(Unsettled::KeyInDoubt)
+    }
+}
