@@ -164,8 +164,7 @@ class Deal:
         self.deliver(self.payer, "camt.029", uetr)
 
     def conclude(self, uetr: str, cents: int) -> None:
-        # A store that has forgotten a recall sends it again.
-        if self.dice.random() < 0.15 and not self.may_forget:
+        if self.dice.random() < 0.15:
             self.recall(uetr)
         self.answer(lambda verdict: self.send(self.payee, lambda: iso.pacs002(uetr, verdict)))
         self.send(self.payer, lambda: iso.pacs028(uetr))

@@ -20,6 +20,7 @@ use crate::error::Error;
 use crate::events::Event;
 use crate::gateway::Gateway;
 use crate::iso::history::{Histories, History, Payment, Side};
+use crate::iso::rejections::{StoredRejections, rejected_before};
 
 /// About 30 MB, and half a minute of payments at full speed.
 const MAX_REMEMBERED: usize = 100_000;
@@ -61,6 +62,7 @@ impl Stop {
             Error::Invalid(_) | Error::NotFound(_) | Error::KeyReused | Error::InDoubt(_) => {
                 Self::Flaw(flaw(error.to_string()))
             }
+            Error::Ended(number) => Self::Flaw(rejected_before(number)),
             other => other.into(),
         }
     }
@@ -116,6 +118,7 @@ pub struct Desk {
     pub whole_bank: Caller,
     pub checked: Checked,
     pub histories: Histories,
+    pub rejections: StoredRejections,
 }
 
 impl Desk {
@@ -145,9 +148,10 @@ impl Desk {
         self.histories.read(&self.gateway, &self.caller, reference, look).await
     }
 
-    /// What the caller has sent to a payment's other account under its UETR, apart from holds.
+    /// What the bank has sent to a payment's other account under its UETR, apart from holds.
     pub async fn sent_about(&self, payment: &Payment) -> Result<Vec<Event>, Error> {
-        let mut events = self.gateway.search_so_far(&self.caller, payment.hold.transfer.reference).await?;
+        let mut events =
+            self.gateway.search_so_far(&self.whole_bank, payment.hold.transfer.reference).await?;
         events.retain(|event| {
             let is_own = event.account == payment.placed.account && !event.is_incoming();
             is_own && event.movement.hold.is_none() && payment.concerns(event)
@@ -155,20 +159,29 @@ impl Desk {
         Ok(events)
     }
 
-    /// The same desk, with a view of all the accounts that the gateway follows. It can give no order.
-    pub fn of_whole_bank(&self) -> Self {
-        Self { caller: self.whole_bank.clone(), ..self.clone() }
+    /// The payments with a UETR at any account of the bank's, since a UETR is used up for all its callers.
+    pub async fn banks_payments(&self, uetr: Uetr, side: Side) -> Result<Vec<Payment>, Error> {
+        let (gateway, mut own) = (&self.gateway, Vec::new());
+        for payment in
+            self.histories.read(gateway, &self.whole_bank, uetr.reference(), |it| it.payments(side)).await?
+        {
+            if self.reaches(&payment)
+                || gateway.ledger().bank_of(payment.placed.account).await? == gateway.bank().await?
+            {
+                own.push(payment);
+            }
+        }
+        Ok(own)
     }
 
-    /// The payment that the caller sent under a UETR, as far as the stream has come.
+    /// The payment that the bank sent under a UETR, as far as the stream has come.
     pub async fn sent_so_far(&self, uetr: Uetr) -> Result<Option<Payment>, Error> {
-        Ok(self.payments(uetr.reference(), Side::Payer).await?.into_iter().next())
+        Ok(self.banks_payments(uetr, Side::Payer).await?.into_iter().next())
     }
 
-    /// The same, as it stands now.
-    pub async fn sent(&self, uetr: Uetr) -> Result<Option<Payment>, Error> {
-        self.gateway.catch_up().await?;
-        self.sent_so_far(uetr).await
+    /// Whether a payment is of one of the caller's accounts.
+    pub fn reaches(&self, payment: &Payment) -> bool {
+        self.caller.reaches(payment.placed.account, payment.placed.owner)
     }
 
     /// The payment of whose hold this movement is a step.
@@ -314,22 +327,22 @@ impl Desk {
         for payment in payments {
             if self.fits_agents(message, &payment).await? {
                 match self.ids(&payment).await? {
-                    Some((ids, None)) => delivered.push((payment, ids)),
+                    Some((_, None)) => delivered.push(payment),
                     _ => _ = undelivered.get_or_insert(payment),
                 }
             }
         }
         if delivered.len() < 2 {
-            return Ok(delivered.pop().map(|(payment, _)| payment).or(undelivered));
+            return Ok(delivered.pop().or(undelivered));
         }
         let mut possible = Vec::new();
-        for (payment, ids) in delivered {
+        for payment in delivered {
             if !self.contradicts(message, &payment).await? {
-                possible.push((payment, ids));
+                possible.push(payment);
             }
         }
         match <[_; 1]>::try_from(possible) {
-            Ok([(payment, ids)]) if message.names_only(&ids) => Ok(Some(payment)),
+            Ok([payment]) if self.has_all_of(message, &payment).await? => Ok(Some(payment)),
             _ => {
                 let problem =
                     "several banks have sent a payment with it, so name one by InstdAgt or OrgnlMsgId";
@@ -345,6 +358,13 @@ impl Desk {
             if message.names_only(&Ids::default()) { Ids::default() } else { self.any_ids(payment).await? };
         let unit = self.unit(payment.placed.currency).await?;
         Ok(message.check_original(&ids, unit, payment.hold.transfer.amount).is_err())
+    }
+
+    /// Whether a payment has each id that a message gives, and its amount.
+    pub async fn has_all_of(&self, message: &Transaction, payment: &Payment) -> Result<bool, Error> {
+        let has_ids =
+            message.names_only(&Ids::default()) || message.names_only(&self.any_ids(payment).await?);
+        Ok(has_ids && !self.contradicts(message, payment).await?)
     }
 
     /// Whether a message of the caller's names no other banks than this payment's.
@@ -461,4 +481,12 @@ fn proved_status(payment: &Payment) -> Status {
         _ => (State::Held, None),
     };
     Status { ids: payment.bare_ids(), state, reasons: Vec::from_iter(reason), line: Some(stamp(last)) }
+}
+
+#[test]
+fn no_error_is_a_verdict_by_itself() {
+    for error in [Error::Invalid, Error::NotFound, Error::Forbidden, Error::InDoubt] {
+        let stop = Stop::from(error("there is no account 11".into()));
+        assert!(matches!(Stop::verdict::<()>(Err(stop)), Err(Error::Unavailable(_))));
+    }
 }

@@ -4,9 +4,11 @@
 //! is worked out from the stream of events. So it survives whatever the core survives.
 
 mod desk;
+mod enquiring;
 mod history;
 mod inbox;
 mod rejections;
+mod returning;
 mod routes;
 mod saying;
 mod sender;

@@ -1,42 +1,89 @@
-//! Keeps a rejection final when the ledger has no record of it.
+//! The one key of each payment and each return, and the rejections that end such a key.
 //!
 //! A bank that gets `RJCT` pays in another way. A duplicate that comes later must then move no money, even if the cause has gone.
+//! So a key has either an order or a rejection, and the log holds both. Of a rejection it holds only the reason's code.
 
-use epochal_iso20022::{Flaw, Transaction};
-use epochal_protocol::{AccountId, codec};
+use std::collections::HashMap;
+use std::sync::Arc;
 
-use crate::iso::desk::{Desk, Stop};
-use crate::store::records::Records;
+use epochal_iso20022::{Flaw, Uetr};
+use epochal_protocol::{AccountId, Currency, Reference, codec};
+use tokio::sync::OnceCell;
 
-/// Where a transaction names the message of the payment that it is about.
-pub const ORIGINAL_MESSAGE: &str = "OrgnlGrpInf/OrgnlMsgId";
+use crate::error::Error;
+use crate::gateway::{Gateway, SHARED};
 
-/// One caller's payment or return. A correction of its amount, its currency or the bank that it is for makes another.
-pub struct Attempt {
-    rejections: Records,
-    key: Vec<u8>,
+/// The log has each code as its index here, so add new ones at the end.
+const CODES: [&str; 11] =
+    ["NARR", "FF01", "AG01", "RC01", "CNOR", "NOOR", "AM01", "AM03", "AM05", "AM09", "AM12"];
+const PAGE: usize = 10_000;
+
+pub fn payment_key(uetr: Uetr) -> String {
+    format!("{SHARED}iso20022/pay/{uetr}")
 }
 
-impl Attempt {
-    pub fn new(desk: &Desk, message: &Transaction, account: Option<AccountId>) -> Self {
-        let texts = ["RtrId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", ORIGINAL_MESSAGE]
-            .map(|path| message.text(path));
-        let payee = message.next_agent().ok().map(|(bic, _)| bic.to_string());
-        let key = (desk.caller.name(), message.uetr().reference(), account, texts, message.currency(), payee);
-        Self { rejections: desk.gateway.records("rejections"), key: codec::encode(&key) }
-    }
+pub fn return_key(uetr: Uetr, id: Option<&str>) -> String {
+    format!("{SHARED}iso20022/return/{uetr}/{}", id.unwrap_or_default())
+}
 
-    /// Fails if it was rejected before.
-    pub async fn check(&self) -> Result<(), Stop> {
-        let Some(why) = self.rejections.get(&self.key).await? else { return Ok(()) };
-        let why = String::from_utf8_lossy(&why);
-        Err(Flaw::new("", format_args!("it was rejected before, and stays so: {why}")).coded("NARR").into())
-    }
+/// The number with which a flaw ends a key.
+pub fn number_of(code: &str) -> u8 {
+    CODES.iter().position(|known| *known == code).unwrap_or(0) as u8
+}
 
-    /// Passes a result on, once any rejection in it is stored.
-    pub async fn record<T>(&self, result: Result<T, Stop>) -> Result<T, Stop> {
-        let Err(Stop::Flaw(flaw) | Stop::Ambiguous(flaw)) = result else { return result };
-        self.rejections.swap(&self.key, None, Some(format!("{} {flaw}", flaw.code).into())).await?;
-        Err(flaw.into())
+/// The flaw of any transaction whose key was ended with this number.
+pub fn rejected_before(number: u8) -> Flaw {
+    let code = CODES.get(usize::from(number)).unwrap_or(&CODES[0]);
+    Flaw::new("", "it was rejected before, and stays so; a new attempt takes a new UETR or RtrId").coded(code)
+}
+
+/// The rejections that release 02233261 kept in the store alone, by the key that each ends. None is added, so they are read once.
+#[derive(Clone, Default)]
+pub struct StoredRejections(Arc<OnceCell<HashMap<String, u8>>>);
+
+/// The caller, the UETR, the account, four texts, the currency and the payee's BIC.
+type StoredAttempt =
+    (String, Reference, Option<AccountId>, [Option<String>; 4], Option<Currency>, Option<String>);
+
+impl StoredRejections {
+    pub async fn of(&self, gateway: &Gateway, key: &str) -> Result<Option<Flaw>, Error> {
+        let all = self.0.get_or_try_init(|| Box::pin(read_all(gateway))).await?;
+        Ok(all.get(key).copied().map(rejected_before))
     }
+}
+
+async fn read_all(gateway: &Gateway) -> Result<HashMap<String, u8>, Error> {
+    let (records, mut all, mut after) = (gateway.records("rejections"), HashMap::new(), None);
+    loop {
+        let mut rows = records.list(&[], after.as_deref(), PAGE).await?;
+        for (attempt, why) in &rows {
+            all.extend(read_one(attempt, why)?);
+        }
+        let Some((last, _)) = rows.pop() else { return Ok(all) };
+        after = Some(last);
+    }
+}
+
+fn read_one(attempt: &[u8], why: &[u8]) -> Result<Option<(String, u8)>, Error> {
+    let (_, reference, _, [return_id, _, returned, _], ..): StoredAttempt = codec::decode(attempt)?;
+    let Some(uetr) = Uetr::of(reference) else { return Ok(None) };
+    let key = if returned.is_some() { return_key(uetr, return_id.as_deref()) } else { payment_key(uetr) };
+    Ok(Some((key, number_of(String::from_utf8_lossy(why).split(' ').next().unwrap_or_default()))))
+}
+
+#[test]
+fn a_rejection_that_the_earlier_release_stored_ends_the_key_of_its_payment_or_return() {
+    let reference = epochal_input::parse_reference(&epochal_iso20022::samples::uetr(1)).unwrap();
+    let (uetr, euro) = (Uetr::of(reference).unwrap(), "EUR".parse::<Currency>().ok());
+    let read = |texts: [Option<&str>; 4], why: &str| {
+        let attempt =
+            codec::encode(&("core", reference, None::<AccountId>, texts, euro, Some("BANKDEFFXXX")));
+        let (key, number) = read_one(&attempt, why.as_bytes()).unwrap().unwrap();
+        (key, rejected_before(number).code)
+    };
+    assert_eq!(read([None, Some("10.50"), None, None], "CNOR no bank"), (payment_key(uetr), "CNOR"));
+    assert_eq!(
+        read([Some("R"), None, Some("1"), None], "NOOR too early"),
+        (return_key(uetr, Some("R")), "NOOR")
+    );
 }

@@ -106,22 +106,24 @@ impl Sender {
         Ok(None)
     }
 
-    /// Gives an order, and gives it again under the next key if the ledger's refusal is not the last word.
+    /// Gives an order, and gives it again under the next key if it was sealed to keys that had changed.
     ///
-    /// That is so of a seal to keys that had changed, which is no fault of the bank's. It is also so of any answer that was
-    /// refused before this call, since its hold stayed open. A key is passed only once it is refused, so one at most succeeds.
+    /// A key is passed only once the ledger has refused its order, so one at most succeeds.
     async fn say(&self, key: &str, order: &Order) -> Result<order::State, Stop> {
         let ledger = self.desk.gateway.ledger();
-        let (began, is_answer) = (ledger.client().seen(), !matches!(order.action, Action::Message { .. }));
+        let began = ledger.client().seen();
         let (mut attempt, mut seals) = (0, 0);
         while seals < MAX_SEALS {
             let key = if attempt == 0 { key } else { &format!("{key}/{attempt}") };
-            match self.submit(key, order).await.map_err(Stop::of_order)? {
+            let outcome = match self.submit(key, order).await {
+                Err(doubt @ Error::InDoubt(_)) => return Err(doubt.into()),
+                outcome => outcome.map_err(Stop::of_order)?,
+            };
+            match outcome {
                 order::State::Refused(logged, Refusal::WrongRecipients) => {
                     seals += usize::from(logged.position > began);
                     ledger.directory_through(logged.position).await?;
                 }
-                order::State::Refused(logged, _) if is_answer && logged.position <= began => {}
                 outcome => return Ok(outcome),
             }
             attempt += 1;

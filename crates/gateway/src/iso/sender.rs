@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
-use epochal_iso20022::{Ids, Kind, Reason, Stamp, State, Status, Transaction};
+use epochal_iso20022::{Flaw, Ids, Kind, Reason, Stamp, State, Status, Transaction};
 use epochal_protocol::{AccountId, PaymentId, Refusal};
 use tokio::time::Instant;
 
 use crate::error::Error;
 use crate::iso::desk::{Desk, Stop};
 use crate::iso::history::{Payment, Side};
-use crate::iso::rejections::ORIGINAL_MESSAGE;
-use crate::order::{self, Logged, Order};
+use crate::iso::rejections::{number_of, rejected_before};
+use crate::order::{self, Ending, Logged, Order};
+
+/// Where a transaction names the message of the payment that it is about.
+pub const ORIGINAL_MESSAGE: &str = "OrgnlGrpInf/OrgnlMsgId";
 
 /// What a call says of all its transactions.
 #[derive(Clone, Copy)]
@@ -61,7 +64,45 @@ pub fn status_of(ids: Ids, outcome: order::State, done: State) -> Status {
     Status { ids, state, reasons, line: outcome.logged().map(line) }
 }
 
+/// What stands under the key of a payment or a return.
+pub enum Fate {
+    /// The log has its rejection, so no order is ever carried out under it.
+    Rejected(Flaw),
+    /// It has an order, which may be for another transaction.
+    Ordered(order::State),
+}
+
+impl Fate {
+    /// The status of a transaction that is not among the events. If its order was done, only they could tell which one that was.
+    pub fn status_unless_done(self, ids: Ids) -> Result<Status, Stop> {
+        match self {
+            Self::Rejected(flaw) => Ok(Status { ids: ids.clone(), ..Status::refused(ids, &flaw) }),
+            Self::Ordered(order::State::Done(_)) => Err(Stop::NoAnswer(
+                "an account that no caller has any longer has paid under this UETR".into(),
+            )),
+            Self::Ordered(outcome) => Ok(status_of(ids, outcome, State::Pending)),
+        }
+    }
+}
+
 impl Sender {
+    /// Rejects whatever has this key for good, unless it has an order. A caller that may only read can decide nothing.
+    pub async fn reject(&self, key: &str, flaw: Flaw) -> Result<Fate, Stop> {
+        let (Desk { gateway, caller, .. }, number) = (&self.desk, number_of(flaw.code));
+        match Box::pin(gateway.end(caller, key, number, self.wait())).await {
+            Ok(Ending::Ended(first)) if first == number => Ok(Fate::Rejected(flaw)),
+            Ok(Ending::Ended(first)) => Ok(Fate::Rejected(rejected_before(first))),
+            Ok(Ending::Ordered(status)) => Ok(Fate::Ordered(status.state)),
+            Err(forbidden @ Error::Forbidden(_)) => Err(Stop::of_order(forbidden)),
+            Err(other) => Err(other.into()),
+        }
+    }
+
+    /// Fails if only the store has a rejection for this key.
+    pub async fn check_not_rejected(&self, key: &str) -> Result<(), Stop> {
+        self.desk.rejections.of(&self.desk.gateway, key).await?.map_or(Ok(()), |flaw| Err(flaw.into()))
+    }
+
     pub fn wait(&self) -> Duration {
         self.terms.until.saturating_duration_since(Instant::now())
     }
@@ -82,7 +123,7 @@ impl Sender {
     }
 
     /// The same, as they stand now.
-    pub async fn fresh_candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
+    async fn fresh_candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
         self.desk.gateway.catch_up().await?;
         self.candidates(message, side).await
     }

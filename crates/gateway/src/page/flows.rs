@@ -10,7 +10,7 @@ use axum::Json;
 use axum::extract::State;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_iso20022::held_change;
-use epochal_protocol::{Currency, codec};
+use epochal_protocol::{Currency, Time, codec};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -55,12 +55,20 @@ impl Count {
         {
             return Ok(());
         }
-        let slot = event.time.0 / 1_000_000 / SLOT_SECONDS * SLOT_SECONDS;
-        let flow = self.slots.entry((slot, event.currency)).or_default();
+        self.book(event.time, event.currency, change);
+        Ok(())
+    }
+
+    /// Only the ledger's time makes a slot too old. The gateway's clock may be wrong, and what is dropped is never counted again.
+    fn book(&mut self, time: Time, currency: Currency, change: i128) {
+        let slot = time.0 / 1_000_000 / SLOT_SECONDS * SLOT_SECONDS;
+        while let Some(oldest) = self.slots.first_entry().filter(|it| it.key().0 + KEPT_SECONDS < slot) {
+            oldest.remove();
+        }
+        let flow = self.slots.entry((slot, currency)).or_default();
         flow.received += change.max(0);
         flow.sent -= change.min(0);
         flow.payments += 1;
-        Ok(())
     }
 }
 
@@ -82,17 +90,15 @@ pub async fn flows(
     let mut count: Count = stored.map(|bytes| codec::decode(&bytes)).transpose()?.unwrap_or_default();
     gateway.catch_up().await?;
     let (from, goal, began) = (count.through, gateway.horizon(&caller).await?, Instant::now());
-    let oldest = epochal_client::now().0 / 1_000_000 - KEPT_SECONDS;
     while count.through < goal && began.elapsed() < PATIENCE {
         let page = gateway.events(&caller, count.through, PAGE, Duration::ZERO).await?;
-        for event in page.events.iter().filter(|event| event.time.0 / 1_000_000 >= oldest) {
+        for event in &page.events {
             count.add(&gateway, &caller, event).await?;
         }
         count.through = page.next;
         tokio::task::yield_now().await;
     }
     if count.through > from {
-        count.slots.retain(|(slot, _), _| *slot >= oldest);
         records.put(key.as_bytes(), codec::encode(&count)).await?;
     }
 
@@ -119,4 +125,14 @@ pub async fn flows(
     Ok(Json(
         json!({ "is_complete": count.through >= goal, "slot_seconds": SLOT_SECONDS, "currencies": currencies }),
     ))
+}
+
+#[test]
+fn a_slot_is_kept_until_the_ledger_is_over_a_day_past_it_whatever_the_clock_says() {
+    let (mut count, euro) = (Count::default(), "EUR".parse().unwrap());
+    let mut book = |hour: u64, change| {
+        count.book(Time(hour * 3_600_000_000), euro, change);
+        count.slots.values().map(|flow| flow.received).sum::<i128>()
+    };
+    assert_eq!([book(1, 100), book(26, 20), book(28, 3)], [100, 120, 23]);
 }

@@ -165,7 +165,7 @@ fn a_uetr_pays_once_in_any_message_and_after_the_store_is_lost() {
     for (other, expected) in
         [(message.replace("Anne", "Eve"), "RJCT AM05"), (message.replace("SLEV", "?"), "RJCT FF01")]
     {
-        let refusal = post(&a, "", &other);
+        let refusal = post(&a, "wait=60", &other);
         assert_eq!((&*statuses(&refusal), all(&refusal, "OrgnlUETR")), (expected, vec![]));
     }
     assert_eq!(column(&inbox(&b), "type"), ["pacs.008", "pacs.002"]);
@@ -204,11 +204,11 @@ fn a_rejected_transaction_stays_so_when_a_duplicate_comes_after_the_cause_has_go
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
     assert_eq!([send(&b, &early_return), send(&a, &misrouted)], ["RJCT NOOR", "RJCT CNOR"]);
     assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
-    assert_eq!(send(&b, &early_return), "RJCT NARR");
+    assert_eq!(send(&b, &early_return), "RJCT NOOR");
     assert_eq!(send(&b, &pacs004("R-2", &uetr(1), "1.00")), "ACSC");
     succeeds(banks.path(), "governor set-bic 1 OTHRDEFF --as 0 --key localnet/governor.key");
     let again = post(&a, "", &misrouted.replace("M-1", "M-2"));
-    assert!(statuses(&again) == "RJCT NARR" && again.contains("CNOR"), "{again}");
+    assert!(statuses(&again) == "RJCT CNOR" && again.contains("rejected before"), "{again}");
     assert_eq!(banks.balance(2), 999_600);
 }
 
@@ -367,7 +367,8 @@ fn of_two_banks_payments_under_one_uetr_an_answer_reaches_only_the_one_that_it_n
 
     assert_eq!(send(&a, &camt056(&uetr(1), A, B)), "ACTC");
     assert_eq!(send(&b, &camt029(&uetr(1), B, A)), "ACTC");
-    assert_eq!(send(&b, &about(&offers[1], &pay_back)), "ACSC");
+    assert_eq!(send(&b, &about(&offers[1], &pay_back)), "RJCT RC01");
+    assert_eq!(send(&b, &about(&offers[1], &pay_back.replace(">R-1", ">R-2"))), "ACSC");
     assert_eq!(column(&inbox(&a), "type"), ["pacs.002", "camt.029", "pacs.004"]);
     assert_eq!([2, 10, 11].map(|account| banks.balance(account)), [999_501, 1_000_499, 1]);
     assert_eq!(all(&report(&b, 10, "camt.054"), "EndToEndId"), ["E2E-9e3779b9"; 2]);
@@ -552,10 +553,11 @@ fn a_bad_message_or_a_caller_without_the_right_moves_nothing_and_is_told_why() {
             (400, vec!["RJCT"], vec![named])
         );
     }
-    let refusal = post(&api, "", &message.replace(B, "BANKITMM"));
+    let refusal = post(&api, "wait=60", &one(3, "1.00").replace(B, "BANKITMM"));
     assert_eq!(all(&refusal, "AddtlInf"), ["CdtTrfTxInf/CdtrAgt: no bank has the BIC BANKITMMXXX"]);
-    assert_eq!(send(&api, &message.replace("EUR", "XXX")), "RJCT AM03");
-    assert_eq!(["reader", "other"].map(|name| send(&gateway.as_caller(name), &message)), ["RJCT AG01"; 2]);
+    assert_eq!(send(&api, &one(4, "1.00").replace("EUR", "XXX")), "RJCT AM03");
+    assert_eq!(send(&gateway.as_caller("reader"), &message), "RJCT AG01");
+    assert_eq!(send(&gateway.as_caller("other"), &one(5, "1.00")), "RJCT AG01");
     assert_eq!(gateway.as_caller("nobody").send(MESSAGES, &[], Some(&message)).unwrap().0, 401);
     assert_eq!(banks.balance(0), before);
 

@@ -1,0 +1,104 @@
+//! pacs.028. The ledger knows all that the other bank could say, so that is not asked.
+//!
+//! A bank that passes a payment on has two legs under one UETR, and the status of one must never be given for the other.
+
+use epochal_iso20022::{Flaw, Ids, State, Status, Transaction};
+use epochal_protocol::AccountId;
+
+use crate::error::Error;
+use crate::iso::desk::Stop;
+use crate::iso::history::{Payment, Side};
+use crate::iso::rejections::{payment_key, rejected_before};
+use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, named_delivery, pending, status_of};
+use crate::order;
+
+/// How far the leg has come that the caller sent.
+enum Onward {
+    Rejected(Flaw),
+    Ordered(Box<order::Status>),
+    Placed(Box<Payment>),
+}
+
+impl Onward {
+    fn payee(&self) -> Option<AccountId> {
+        match self {
+            Self::Rejected(_) => None,
+            Self::Ordered(order) => Some(order.transfer.to),
+            Self::Placed(payment) => Some(payment.hold.transfer.to),
+        }
+    }
+}
+
+impl Sender {
+    pub async fn enquire(&self, message: Transaction) -> Result<Status, Stop> {
+        let (desk, ids) = (&self.desk, Ids { uetr: Some(message.uetr()), ..Ids::default() });
+        let onward = self.onward(&message).await?;
+        if let Some(payment) = self.received(&message, onward.as_ref()).await? {
+            return Ok(desk.status(&payment).await?);
+        }
+        match onward {
+            Some(Onward::Placed(payment)) => Ok(desk.status(&payment).await?),
+            Some(Onward::Ordered(order)) => Ok(status_of(ids, order.state, State::Held)),
+            Some(Onward::Rejected(flaw)) => Fate::Rejected(flaw).status_unless_done(ids),
+            // It may be on its way here, so this is no rejection.
+            None => Ok(pending(ids, "NOOR", "the caller's accounts have no such payment, so send it again")),
+        }
+    }
+
+    /// The leg that the caller sent, unless the enquiry gives another's ids.
+    async fn onward(&self, message: &Transaction) -> Result<Option<Onward>, Error> {
+        let (desk, key) = (&self.desk, payment_key(message.uetr()));
+        let under_key = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
+            Ok(Some(order)) => Some(Onward::Ordered(order.into())),
+            Ok(None) => desk.rejections.of(&desk.gateway, &key).await?.map(Onward::Rejected),
+            Err(Error::Ended(number)) => Some(Onward::Rejected(rejected_before(number))),
+            Err(error) => return Err(error),
+        };
+        desk.gateway.catch_up().await?;
+        let Some(payment) = desk.sent_so_far(message.uetr()).await? else { return Ok(under_key) };
+        let is_meant = desk.reaches(&payment) && !desk.contradicts(message, &payment).await?;
+        Ok(is_meant.then(|| Onward::Placed(payment.into())))
+    }
+
+    /// The received payment that an enquiry is about. Nothing checks an enquiry later, so even a lone payment must fit it.
+    async fn received(
+        &self,
+        message: &Transaction,
+        onward: Option<&Onward>,
+    ) -> Result<Option<Payment>, Stop> {
+        let (desk, mut fitting) = (&self.desk, Vec::new());
+        for payment in self.candidates(message, Side::Payee).await? {
+            if !self.means_onward(message, onward, &payment).await?
+                && desk.fits_agents(message, &payment).await?
+                && desk.has_all_of(message, &payment).await?
+            {
+                fitting.push(payment);
+            }
+        }
+        desk.meant_by(message, fitting).await
+    }
+
+    /// An enquiry means the onward leg, unless it names a delivery or another bank.
+    async fn means_onward(
+        &self,
+        message: &Transaction,
+        onward: Option<&Onward>,
+        received: &Payment,
+    ) -> Result<bool, Error> {
+        if named_delivery(message).is_some() {
+            return Ok(false);
+        }
+        // Any message that is no delivery is one of the caller's own, which may have yet to come.
+        let names_own_message = message.given_id(ORIGINAL_MESSAGE).is_some();
+        if message.next_agent().is_err() {
+            return Ok(onward.is_some() || names_own_message);
+        }
+        let ledger = self.desk.gateway.ledger();
+        Ok(match onward.and_then(Onward::payee) {
+            Some(payee) => {
+                ledger.bank_of(payee).await? == ledger.bank_of(received.hold.transfer.from).await?
+            }
+            None => onward.is_some() && names_own_message,
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! pacs.004, which is known by its UETR and its `RtrId`.
+
+use epochal_iso20022::{Ids, State, Status, Transaction};
+use epochal_protocol::MovementKind;
+
+use crate::error::Error;
+use crate::iso::desk::{Stop, When, stamp};
+use crate::iso::history::Side;
+use crate::iso::rejections::return_key;
+use crate::iso::saying::carrying;
+use crate::iso::sender::{Sender, named_delivery, status_of};
+use crate::order::{self, Action, Money};
+
+impl Sender {
+    pub async fn pay_back(&self, message: Transaction, ids: Ids) -> Result<Status, Stop> {
+        let key = return_key(message.uetr(), message.text("RtrId"));
+        // This waits for the fence, so a return that another signer had under way is in the log when that is searched.
+        if let Err(error @ Error::Unavailable(_)) =
+            self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await
+        {
+            return Err(error.into());
+        }
+        // This comes before the choice of a payment, so that a later one with the same UETR cannot hide a settled return.
+        if let Some(status) = self.settled_return(&message, &ids).await? {
+            return Ok(status);
+        }
+        let fate = match Stop::verdict(self.order_return(&key, &message).await)? {
+            Ok(outcome) => return Ok(status_of(ids, outcome, State::Settled)),
+            Err(flaw) => self.reject(&key, flaw).await?,
+        };
+        // Another attempt can have settled since the search above.
+        match self.settled_return(&message, &ids).await? {
+            Some(status) => Ok(status),
+            None => fate.status_unless_done(ids),
+        }
+    }
+
+    async fn order_return(&self, key: &str, message: &Transaction) -> Result<order::State, Stop> {
+        let desk = &self.desk;
+        self.check_not_rejected(key).await?;
+        let payment = self.choose(message, self.candidates(message, Side::Payee).await?).await?;
+        let Some(settled) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Accept)
+        else {
+            return Err(message
+                .flaw("NOOR", "OrgnlUETR", "that payment has not settled, so it cannot be returned")
+                .into());
+        };
+        let mut addressed = message.clone();
+        desk.check_sequel(&mut addressed, &payment, When::Now).await?;
+        let minor_units = message.minor_units(desk.unit(settled.currency).await?)?;
+        if message.text("RtrId").is_none() && minor_units != payment.hold.transfer.amount {
+            return Err(message
+                .flaw("FF01", "RtrId", "a partial return needs one, which tells it from the next")
+                .into());
+        }
+        let money = Some(Money { minor_units, currency: settled.currency });
+        let order =
+            carrying(Action::Return { payment: settled.id(), money }, addressed, &stamp(&payment.placed))?;
+        self.submit(key, &order).await.map_err(Stop::of_order)
+    }
+
+    /// The status of a return, if the log now has one of the bank's with its UETR and its `RtrId`.
+    async fn settled_return(&self, message: &Transaction, ids: &Ids) -> Result<Option<Status>, Stop> {
+        let desk = &self.desk;
+        desk.gateway.catch_up().await?;
+        for payment in desk.banks_payments(message.uetr(), Side::Payee).await? {
+            let Some(end) = &payment.end else { continue };
+            for event in &desk.sent_about(&payment).await? {
+                if event.movement.original == Some(end.id())
+                    && let Some(Ok(sent)) = desk.sealed_in(event)?
+                    && sent.text("RtrId") == message.text("RtrId")
+                {
+                    let mut referring = message.clone();
+                    referring.refer_to(&desk.any_ids(&payment).await?);
+                    if !referring.repeats(&sent)
+                        || named_delivery(message).is_some_and(|id| id != payment.placed.id())
+                    {
+                        let problem = "another return under this UETR has it, and stands as it was";
+                        return Err(message.flaw("AM05", "RtrId", problem).into());
+                    }
+                    let (ids, line) = (ids.clone(), Some(stamp(event)));
+                    return Ok(Some(Status { ids, state: State::Settled, reasons: Vec::new(), line }));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
