@@ -80,7 +80,7 @@ func (s *script) credentialsOf(member int, nodes []*cluster.Node) (admitted func
 	digest := s.n.Run("credential", "configured", "--out", "configured.token")["digest"]
 	conns := map[string]*api.Conn{}
 	for _, n := range nodes {
-		s.n.Run("credential", "configured", "--read-all", "--digest", digest, "--home", n.Home)
+		s.n.Run("credential", "configured", "--own", "--read-all", "--digest", digest, "--home", n.Home)
 		s.n.Run("credential", "configured", "--member", member, "--home", n.Home)
 		for _, file := range []string{"listed.token", "configured.token"} {
 			e := n.Endpoint

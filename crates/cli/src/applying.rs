@@ -93,7 +93,7 @@ impl ApplyArgs {
 
 #[derive(clap::Args)]
 pub struct InviteArgs {
-    /// From `epochal apply`. Its token can read the whole ledger at this node, until the governors remove the bank
+    /// From `epochal apply`. Its token can read the whole ledger at this node, until the bank lists its own credentials or is removed
     application: PathBuf,
     /// Your node's folder
     #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
@@ -111,10 +111,11 @@ impl InviteArgs {
         let home = Home::at(&self.home);
         let latest = async |session: &Session| {
             let invitation = Invitation::of(&home, session).await?;
-            let members = session.node_status().await?.members;
-            let member =
-                members.iter().find(|member| member.node_key == node_key.key).map(|member| member.id);
-            Ok((invitation, member))
+            let mut members = session.node_status().await?.members.into_iter();
+            let member = members.find(|member| member.node_key == node_key.key).with_context(|| {
+                format!("the governors have not admitted this application of {name:?}; invite the bank once they have")
+            })?;
+            Ok((invitation, member.id))
         };
         let (invitation, member) = self.network.or_home(&self.home).session(latest).await?;
 

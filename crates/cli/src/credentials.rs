@@ -61,8 +61,11 @@ pub struct Args {
     #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
     expires: Option<Time>,
     /// Whose it is. It is refused once the governors remove that member. By itself, this ties a credential that is listed
-    #[arg(long, value_name = "NUMBER", required_unless_present_any = ["action", "client", "read_all"], conflicts_with = "revoke")]
+    #[arg(long, value_name = "NUMBER", required_unless_present_any = ["action", "client", "read_all", "own"], conflicts_with = "revoke")]
     member: Option<u32>,
+    /// Say that it is your own bank's, as one that --out makes is by default. By itself, this ties a credential that is listed
+    #[arg(long, conflicts_with_all = ["member", "revoke"])]
+    own: bool,
     #[command(flatten)]
     role: RoleArgs,
     /// Edit this node's config.toml, in place of printing the line for it. A credential with that name is replaced, and its role is kept
@@ -102,18 +105,13 @@ impl Args {
         let text = match &home {
             Some(home) => {
                 set(home, name, Some(grant), output)?;
-                if self.digest.is_some() && grant.member.is_none() {
-                    output.remark(
-                        "If it is another member's, add --member, or it will outlast that member's removal.",
-                    );
-                }
                 format!(
                     "Listed {name:?}. Other nodes can list the same credential with --member NUMBER {role} --digest {}",
                     grant.digest
                 )
             }
             None if !has_role => format!(
-                "Nothing lists it yet. To have one node list it, give --home DIR {role} --digest {}",
+                "Nothing lists it yet. To have one node list it, give --home DIR --own {role} --digest {}",
                 grant.digest
             ),
             None => {
@@ -141,6 +139,16 @@ impl Args {
             None if self.home.is_none() && self.out.is_some() => self.role.client,
             _ => self.role.client()?,
         };
+        let (member, own) = match (self.member.map(MemberId), listed) {
+            (Some(member), _) => (Some(member), false),
+            (None, _) if self.own => (None, true),
+            (None, Some(listed)) if listed.member.is_some() || listed.own => (listed.member, listed.own),
+            (None, _) => (None, self.out.is_some()),
+        };
+        ensure!(
+            member.is_some() || own || self.digest.is_none(),
+            "say whose it is, with --member NUMBER, or with --own if it is your own bank's"
+        );
         let (digest, expires) = match (&self.out, self.digest) {
             (Some(path), _) => (new_token(path)?, expires),
             (None, Some(digest)) => (digest, expires),
@@ -149,8 +157,7 @@ impl Args {
                 (listed.digest, expires.or(listed.expires))
             }
         };
-        let member = self.member.map(MemberId).or(listed.and_then(|listed| listed.member));
-        Ok(Grant { digest, expires, member, client })
+        Ok(Grant { digest, expires, member, own, client })
     }
 }
 
@@ -194,13 +201,13 @@ pub fn list_bank(
     home: &Home,
     bank: &str,
     node_key: PublicKey,
-    member: Option<MemberId>,
+    member: MemberId,
     digest: Hash,
     output: Output,
 ) -> Result<String> {
     let name = bank_credential_name(bank, node_key);
     match home.config()?.credentials.get(&name) {
-        None => set(home, &name, Some(Grant { member, ..digest.into() }), output)?,
+        None => set(home, &name, Some(Grant { member: Some(member), ..digest.into() }), output)?,
         Some(listed) => ensure!(
             listed.digest == digest,
             "{name:?} is listed with another token; if that bank confirms the change, revoke the old one first"

@@ -195,7 +195,7 @@ impl Sponsors {
                 && !config.localnet
                 && config.credentials.values().all(|grant| grant.digest != digest)
             {
-                home.set_credential("joining", Some(digest.into()))?;
+                home.set_credential(Credential::JOINING, Some(digest.into()))?;
             }
         }
         if let Some(own) = Endpoint::of(home)?.filter(|_| !is_plain) {

@@ -65,7 +65,7 @@ pub enum MemberCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
-    /// Take a credential off the ledger. A node whose config lists it too still lets it in
+    /// Take a credential off the ledger. It then ends at the nodes whose configs list it as yours, too
     RevokeCredential {
         /// Its file, or its public key
         credential: String,

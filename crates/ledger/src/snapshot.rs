@@ -76,6 +76,11 @@ impl Snapshot {
         overseers.chain(members).collect()
     }
 
+    /// The members whose credentials [that](Self::credentials) leaves out.
+    pub fn expelled(&self) -> impl Iterator<Item = MemberId> {
+        self.registry.profiles.iter().map(|(id, _)| id).filter(|id| self.registry[*id].is_expelled())
+    }
+
     /// A member's listing in the directory. A member that has listed nothing has an empty one, or none.
     pub fn listing(&self, member: MemberId) -> Option<&MemberListing> {
         self.registry.profiles.get(member).map(|profile| profile.listing())

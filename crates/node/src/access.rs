@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
-use epochal_protocol::{AccountId, ClientId, MemberId, Sender, Slot};
-use epochal_replica::{Call, CallError};
+use epochal_protocol::{AccountId, ClientId, MemberId, Operation, Request, Sender, Slot};
+use epochal_replica::{Call, CallError, Response};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use tokio::sync::mpsc::UnboundedSender;
@@ -93,6 +93,21 @@ impl Need {
     }
 }
 
+/// Keeps from a credential that only pays those receipts of its own client that hold other clients' payments.
+pub struct Screen {
+    /// Whoever submits the very request has those payments already.
+    submitted: Option<Request>,
+}
+
+impl Screen {
+    pub fn lets_through(&self, response: &Response) -> bool {
+        let Response::Receipt(receipt) = response else { return true };
+        let Some((request, _)) = receipt.entry.request() else { return true };
+        self.submitted.as_ref() == Some(request)
+            || !matches!(request.operation(), Operation::ProvePayment { .. } | Operation::SettleNet { .. })
+    }
+}
+
 /// A read on its way to the access log.
 pub struct Noted {
     pub time: SystemTime,
@@ -157,6 +172,12 @@ impl Access {
     /// Replaces its scope, and the member whose accounts it reads without a trace.
     pub fn grant(&self, scope: Scope, member: Option<MemberId>) {
         *self.rights.write() = (scope, member);
+    }
+
+    /// What the answer to this call must pass, unless the credential reads all.
+    pub fn screen(&self, call: &Call) -> Option<Box<Screen>> {
+        let submitted = || if let Call::Submit(request) = call { Some(request.clone()) } else { None };
+        (self.rights.read().0 != Scope::All).then(|| Screen { submitted: submitted() }.into())
     }
 
     /// Refuses what is beyond the scope, and notes a read that could be of another bank's affairs.

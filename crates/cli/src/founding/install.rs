@@ -122,12 +122,11 @@ fn connect(
     let (own_key, is_localnet) = (home.node_key()?.public(), home.config()?.localnet);
     let mut endpoints = Vec::from_iter(Endpoint::of(home)?);
     for file in founders.into_iter().filter(|file| file.founder.node_key != own_key) {
-        // A line in the config would keep the credential valid after its bank had revoked it on the ledger.
         let is_listed = listing_of(genesis, &file.founder).is_some_and(|it| !it.credentials.is_empty());
         if let Some(digest) = file.token_digest.filter(|_| !is_localnet && !is_listed) {
             let member =
                 genesis.founders.iter().position(|founder| founder.node_key == file.founder.node_key);
-            let member = member.map(|member| MemberId(member as u32));
+            let member = MemberId(member.context("the genesis lacks one of these founders")? as u32);
             credentials::list_bank(home, &file.founder.name, file.founder.node_key, member, digest, output)?;
         }
         endpoints.extend(file.endpoint);

@@ -32,7 +32,7 @@ fn issue_certificate(cluster: &Cluster, copy: &str) {
     fs::set_permissions(key, fs::Permissions::from_mode(0o600)).unwrap();
 }
 
-fn urls(cluster: &Cluster) -> Vec<String> {
+pub fn urls(cluster: &Cluster) -> Vec<String> {
     (0..NODES).map(|node| format!("https://{}", cluster.api_address(node))).collect()
 }
 
@@ -48,7 +48,7 @@ fn grant(cluster: &Cluster, name: &str, nodes: std::ops::Range<usize>, options: 
 }
 
 /// Validators behind TLS, and a profile with the token `first` and the certificate `first.pem`.
-fn secured() -> Cluster {
+pub fn secured() -> Cluster {
     let mut cluster = Cluster::found(&[1000; NODES], "");
     issue_certificate(&cluster, "first.pem");
     for node in 0..NODES {
@@ -56,7 +56,7 @@ fn secured() -> Cluster {
         let api_tls = Some(ApiTls { certificate: "../api.pem".into(), key: "../api.key".into() });
         home.set_config(&Config { localnet: false, api_tls, ..home.config().unwrap() }).unwrap();
     }
-    grant(&cluster, "first", 0..NODES, "");
+    grant(&cluster, "first", 0..NODES, "--own");
     let profile = format!(
         "endpoints = {:?}\ndigest = '{}'\nclient = 0\nkey = 'client-0.key'\ntoken_file = 'first.token'\nca_file = 'first.pem'",
         urls(&cluster),
@@ -147,7 +147,7 @@ fn tokens_come_and_go_without_a_restart_and_take_their_open_streams_with_them() 
     read(&cluster, &first).unwrap();
 
     // The others' rejections do not fail a call that one node would serve.
-    grant(&cluster, "second", 1..2, "");
+    grant(&cluster, "second", 1..2, "--own");
     let second = sdk(&cluster, "second");
     read(&cluster, &second).unwrap();
     cluster.succeeds(&format!("{PAY} --token-file second.token"));
@@ -155,7 +155,7 @@ fn tokens_come_and_go_without_a_restart_and_take_their_open_streams_with_them() 
     let revoked = read(&cluster, &second);
     assert!(matches!(revoked, Err(Error::Rejected { why: Rejection::Token, .. })), "{revoked:?}");
 
-    grant(&cluster, "brief", 0..1, "--expires 10s");
+    grant(&cluster, "brief", 0..1, "--own --expires 10s");
     let brief = sdk(&cluster, "brief");
     read(&cluster, &brief).unwrap();
     until("it expires", || read(&cluster, &brief).is_err());
@@ -175,17 +175,17 @@ fn a_removed_member_loses_its_access_at_every_node_with_no_edit() {
     let home = |cluster: &Cluster, node: usize| Home::at(cluster.path().join(format!("node-{node}")));
     // The first release wrote only this name, and the bank has changed its node key by the time that it is removed.
     let name = format!("Bank 3 ({:.16})", home(&cluster, 3).node_key().unwrap().public());
-    let digest =
+    let digest: epochal_protocol::Hash =
         cluster.json("credential named --out named.token")["digest"].as_str().unwrap().parse().unwrap();
     for node in 0..3 {
-        home(&cluster, node)
-            .set_credential(&name, Some(Grant { digest, expires: None, member: None, client: None }))
-            .unwrap();
+        home(&cluster, node).set_credential(&name, Some(Grant::from(digest))).unwrap();
     }
     grant(&cluster, "tied", 0..3, "--member 3");
     fs::remove_file(cluster.path().join("tied.token")).unwrap();
     grant(&cluster, "tied", 0..3, "");
-    grant(&cluster, "by-hand", 0..1, "");
+    // An earlier release let this one be listed with no member.
+    let untied = cluster.json("credential by-hand --out by-hand.token")["digest"].take();
+    home(&cluster, 0).set_credential("by-hand", Some(serde_json::from_value(untied).unwrap())).unwrap();
     grant(&cluster, "staying", 0..3, "--member 2");
 
     cluster.as_operator(3, "validator leave");
@@ -209,9 +209,13 @@ fn a_removed_member_loses_its_access_at_every_node_with_no_edit() {
             matches!(read(&cluster, client), Err(Error::Rejected { why: Rejection::Token, .. }))
         });
     }
-    let warning =
-        cluster.warnings(0).into_iter().find(|line| line.contains("may still have access")).unwrap();
+    let warning = cluster.warnings(0).into_iter().find(|line| line.contains("tied to no member")).unwrap();
     assert!(warning.contains("by-hand") && !warning.contains("staying"), "{warning}");
+    cluster.fails(
+        &format!("status --token-file by-hand.token --endpoint {}", urls(&cluster)[0]),
+        1,
+        "does not say whose",
+    );
 
     for node in 0..3 {
         cluster.kill(node);
@@ -263,7 +267,7 @@ fn a_renewed_certificate_serves_new_connections_and_old_ones_go_on() {
     // A certificate whose key has yet to arrive is not used, and does not hold up a new token.
     let early = rcgen::generate_simple_self_signed(["early".into()]).unwrap();
     fs::write(cluster.path().join("api.pem"), early.cert.pem()).unwrap();
-    grant(&cluster, "second", 0..NODES, "");
+    grant(&cluster, "second", 0..NODES, "--own");
     until("the new token works under the old certificate", || {
         works(&cluster, "status --token-file second.token")
     });
@@ -288,7 +292,7 @@ fn every_transfer_settles_once_while_tokens_and_certificates_change_and_a_node_i
     for node in 0..NODES {
         traffic.flows();
         let name = format!("passing-{node}");
-        grant(&cluster, &name, node..node + 1, "");
+        grant(&cluster, &name, node..node + 1, "--own");
         let passing = sdk(&cluster, &name);
         read(&cluster, &passing).unwrap();
         match node {
@@ -346,10 +350,10 @@ fn what_one_endpoint_is_sent_is_refused_at_every_other() {
 fn a_second_name_for_a_token_cannot_keep_it_from_expiring_or_being_revoked() {
     let cluster = Cluster::found(&[1000], "");
     let listed = || Home::at(cluster.path().join("node-0")).config().unwrap().credentials;
-    grant(&cluster, "payroll", 0..1, "--expires 1h");
+    grant(&cluster, "payroll", 0..1, "--own --expires 1h");
     let digest = listed()["payroll"].digest;
     cluster.fails(
-        &format!("credential other --read-all --digest {digest} --home node-0"),
+        &format!("credential other --own --read-all --digest {digest} --home node-0"),
         1,
         "as \"payroll\"",
     );
@@ -360,7 +364,7 @@ fn a_second_name_for_a_token_cannot_keep_it_from_expiring_or_being_revoked() {
     let mut config = home.config().unwrap();
     config.credentials.insert("other".into(), digest.into());
     home.set_config(&config).unwrap();
-    grant(&cluster, "bystander", 0..1, "");
+    grant(&cluster, "bystander", 0..1, "--own");
     cluster.succeeds("credential payroll --revoke --home node-0");
     assert_eq!(Vec::from_iter(listed().into_keys()), ["bystander"]);
 }
@@ -368,7 +372,7 @@ fn a_second_name_for_a_token_cannot_keep_it_from_expiring_or_being_revoked() {
 #[test]
 fn a_revocation_that_the_node_has_not_applied_is_no_success() {
     let cluster = Cluster::running(&[1000], "");
-    grant(&cluster, "payroll", 0..1, "");
+    grant(&cluster, "payroll", 0..1, "--own");
     cluster.signal(0, Signal::STOP);
     cluster.fails("credential payroll --revoke --home node-0", 1, "has not applied");
     cluster.signal(0, Signal::CONT);
@@ -379,9 +383,12 @@ fn a_revocation_that_the_node_has_not_applied_is_no_success() {
 fn an_application_in_another_banks_name_does_not_displace_that_banks_token() {
     let cluster = secured();
     let key = cluster.keygen("bank");
+    let node_key = cluster.keygen_for("node", &format!("applicant:{key}"));
+    cluster
+        .resolve(&format!("admit --name A --address a.example:1 --operator-key {key} --node-key {node_key}"));
     for (file, token) in [("honest.json", "one"), ("forged.json", "other")] {
         let application = json!({
-            "name": "Bank A", "address": "a.example:1", "operator_key": key, "node_key": key,
+            "name": "Bank A", "address": "a.example:1", "operator_key": key, "node_key": node_key,
             "token_digest": Credential::digest(token),
         });
         fs::write(cluster.path().join(file), application.to_string()).unwrap();

@@ -40,6 +40,7 @@ fn no_output_replaces_a_secret_key_and_each_replaces_its_own_kind() {
     check(&format!("genesis founder --home new {bank} {cosigner} --stake 1 --out OUT"));
     check(&format!("genesis assemble bank-0.json --name new --governor {key} --out OUT"));
     let application = check(&format!("apply --home new {bank} --out OUT"));
+    cluster.resolve(&format!("admit {application}"));
     check(&format!("invite {application} --home node-0 --profile epochal.toml --out OUT"));
     check("receipt get client:0 0 --out OUT");
     check("log --export OUT");

@@ -148,3 +148,49 @@ fn the_access_log_has_each_read_of_another_bank_once_and_none_of_the_readers_own
         (text(), json!([[0, "balance", 6, 1], [0, "receipt", null, 1], [0, "log", null, null]]));
     assert_eq!(Value::from_iter(text.lines().map(gist)), expected);
 }
+
+#[test]
+fn a_service_gets_no_receipt_of_its_own_client_that_holds_the_payments_of_others() {
+    let cluster = network();
+    fs::write(cluster.path().join("rows.csv"), "from,to,amount_minor\n0,4,1\n0,6,2\n").unwrap();
+    let paid = cluster.json("transfer --batch rows.csv")["position"].take();
+    cluster.succeeds(&format!("return P{paid}-0 --as 1 --key client-1.key"));
+    cluster.succeeds("queue add --from 0 --to 6 --amount 3minor");
+    cluster.succeeds("queue resolve --as 1 --key client-1.key");
+
+    let get = |sequence| format!("receipt get client:1 {sequence} --token-file service.token");
+    let (proof, its_return, set) = (0, 1, 2);
+    cluster.succeeds(&get(its_return));
+    for sequence in [proof, set] {
+        cluster.fails(&get(sequence), 1, "may only pay");
+        let (_, out, err) = command::run(
+            cluster.path(),
+            &format!("void client:1 {sequence} --key client-1.key --token-file service.token"),
+        );
+        assert!(err.contains("may only pay"), "{out}{err}");
+    }
+}
+
+#[test]
+fn a_member_that_lists_the_overseers_key_is_not_taken_for_the_overseer_in_the_access_log() {
+    let cluster = network();
+    cluster.succeeds("credential overseer --out overseer.token");
+    let token = Some(fs::read_to_string(cluster.path().join("overseer.token")).unwrap());
+    let key = Options { token, ca_pem: None }.credential().unwrap().0.public();
+    let sealing = cluster.succeeds("keygen --encryption overseer.key");
+    cluster
+        .resolve(&format!("set-overseer --overseer O --overseer-credential {key} --overseer-key {sealing}"));
+    cluster.as_operator(1, "member add-credential overseer.token --read-all");
+    cluster.succeeds("credential marker --out marker.token");
+    cluster.as_operator(1, "member add-credential marker.token --client 2");
+
+    let at_node_0 = |read: &str| format!("{read}.token --endpoint {}", cluster.endpoint(0));
+    until("the node has read those", || {
+        command::run(cluster.path(), &at_node_0("status --token-file marker")).0 == 0
+    });
+    cluster.succeeds(&at_node_0("balance 6 --token-file overseer"));
+    let text = || fs::read_to_string(cluster.home(0).access_log()).unwrap_or_default();
+    until("the read is logged", || {
+        text().lines().any(|it| it.contains(&key.to_string()) && it.contains(r#""account":6"#))
+    });
+}

@@ -1,6 +1,6 @@
 //! Who may call the API, and how much each may hold. On a localnet anyone may call; elsewhere it takes TLS and a token.
 //!
-//! The config and the ledger both list credentials, and the config decides of one that is in both.
+//! The config and the ledger both list credentials, and the config gives the role of one that is in both.
 //!
 //! The tokens and the certificate can be replaced while the node runs. A token that stays keeps its budgets and its
 //! connections. One that is revoked, has expired or is a removed member's loses its connections, so that an open stream
@@ -26,7 +26,8 @@ use tonic::Status;
 
 use super::budget::{Budget, Charge, Resource};
 use super::ledger_credentials::{self, Share};
-use super::members::{Members, Standing, Tie};
+use super::members::{Members, Standing, Tie, key_digits};
+use super::revocations::{Configured, Revocations};
 use crate::access::{Access, Noted, ReadLog};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
@@ -39,6 +40,9 @@ const UNKNOWN_CREDENTIAL: &str =
     "this node does not know that token; have your bank list the credential on the ledger";
 const UNREAD_LEDGER: &str = "this node has yet to read its ledger, which may list that token; retry";
 const UNKNOWN_MEMBER: &str = "this node has yet to find that token's member on its ledger; retry, or ask its operator to check `member` in config.toml";
+const UNTIED: &str = "a member has been removed, and this node's config does not say whose that token is; its operator can, with `epochal credential NAME --own` or `--member NUMBER`";
+const STRANGER: &str = "that token was invited under a node key that no member has; once the bank is admitted, this node's operator can tie it with `epochal credential NAME --member NUMBER`";
+const REVOKED: &str = "that token's bank has revoked it, or lists others on the ledger; it can list it with `epochal member add-credential`";
 const KEY_AS_TOKEN: &str = "that is a credential's secret key, so have it replaced; send the token that `epochal token` makes from it";
 
 /// Authenticates callers, and owns each credential's budgets.
@@ -51,6 +55,8 @@ pub struct Auth {
     connections: Resource,
     memory: Resource,
     access_log: UnboundedSender<Noted>,
+    /// What the home said at the start.
+    revocations: Revocations,
     current: RwLock<Current>,
 }
 
@@ -100,18 +106,23 @@ impl Listing {
         self.grants.iter().max_by_key(|grant| (grant.expires.is_none(), grant.expires)).expect("it is listed")
     }
 
-    /// Whose it is, unless that is unknown or several claim it.
+    /// Whose it is, unless that is unknown, or the overseer or several members claim it.
     fn member(&self, members: &Members) -> Option<MemberId> {
-        let mut named = BTreeSet::from_iter(self.grants.iter().filter_map(|grant| grant.member));
-        named.extend(self.ties.iter().filter_map(|tie| members.named_by(tie)));
-        if self.name == Credential::OWN {
-            named.extend(members.own.as_ref().map(|(own, _)| *own));
-        }
-        if named.len() == 1 { named.pop_first() } else { None }
+        let mut claimants: BTreeSet<_> = match self.share {
+            Some(_) => self.grants.iter().map(|grant| grant.member).collect(),
+            None => self.ties.iter().map(|tie| members.named_by(tie)).collect(),
+        };
+        if claimants.len() == 1 { claimants.pop_first()? } else { None }
     }
 
     fn standing(&self, members: &Members) -> Standing {
-        self.ties.iter().map(|tie| members.standing(tie)).max().unwrap_or(Standing::Untied)
+        let revoked = members.revoked.contains(&self.grant().digest).then_some(Standing::Revoked);
+        let each = self.ties.iter().map(|tie| members.standing(Some(tie))).chain(revoked);
+        match self.share {
+            // The ledger lists only the credentials of members that are welcome.
+            Some(_) => Standing::Welcome,
+            None => each.max().unwrap_or_else(|| members.standing(None)),
+        }
     }
 
     /// Why its token is refused at this time, if it is.
@@ -122,7 +133,10 @@ impl Listing {
             )));
         }
         match self.standing(members) {
-            Standing::Untied | Standing::Welcome => None,
+            Standing::Welcome => None,
+            Standing::Untied => Some(Status::unauthenticated(UNTIED)),
+            Standing::Stranger => Some(Status::unauthenticated(STRANGER)),
+            Standing::Revoked => Some(Status::unauthenticated(REVOKED)),
             Standing::Unknown => Some(Status::unavailable(UNKNOWN_MEMBER)),
             Standing::Expelled(member) => Some(Status::unauthenticated(format!(
                 "that token is member {member}'s, which was removed or evicted, and so has no access"
@@ -187,13 +201,17 @@ impl Auth {
             return Err(Error::bad_file(&home.config_file(), flaw));
         }
         let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(max_clients);
+        let revocations = Revocations::read(home.revocations_file())?;
+        let mut current = Current::default();
+        current.members.revoked = revocations.revoked();
         let auth = Self {
             started_open: config.localnet && config.credentials.is_empty(),
             audiences: config.audiences(),
             connections: Resource::new(max_clients, least_connections),
             memory: Resource::new(config.call_memory_mib << 20, limits::LEAST_CREDENTIAL_BYTES),
             access_log,
-            current: RwLock::default(),
+            revocations,
+            current: current.into(),
         };
         auth.load_certificate(home, config)?;
         auth.set_credentials(&config.credentials);
@@ -242,6 +260,13 @@ impl Auth {
             listing.ties.extend(Tie::of(name, grant));
         }
         old.into_values().for_each(Listing::revoke);
+        let untied = current.credentials.values().filter(|listing| listing.ties.is_empty());
+        if let untied @ [_, ..] = &Vec::from_iter(untied.map(|listing| &listing.name))[..] {
+            tracing::warn!(
+                "the credentials {untied:?} are tied to no member, so they are refused while any member stands removed. Say whose each \
+                 is, with `epochal credential NAME --own --home DIR` or `--member NUMBER`"
+            );
+        }
 
         if self.started_open && grants.is_empty() {
             current.anyone.get_or_insert_with(|| self.new_budgets(None, &mut current.issued));
@@ -262,19 +287,31 @@ impl Auth {
 
     /// Keeps the credentials in step with the ledger's members, for as long as the node runs.
     pub async fn follow_members(self: Arc<Self>, caller: Caller) {
-        let mut members = Members::default();
+        let (mut members, mut revocations) = (Members::default(), self.revocations.clone());
         loop {
             let ties =
                 Vec::from_iter(self.current.read().credentials.values().flat_map(|it| it.ties.clone()));
             let status = caller.own_status().await;
             if let Some(status) = &status {
                 members.learn(status, &ties, &caller).await;
+                revocations.review(&self.configured(&members), &members);
+                members.revoked = revocations.revoked();
                 self.set_members(&members);
+                revocations.save().await;
             }
             // A node that is catching up should know the members by the time that it answers.
             let is_urgent = self.anyone().is_none() && status.is_none_or(|status| !status.serving);
             tokio::time::sleep(limits::RELOAD_PERIOD / if is_urgent { 10 } else { 1 }).await;
         }
+    }
+
+    /// The config's credentials with their members. One that names none is at least not good once this node's own bank revokes it.
+    fn configured(&self, members: &Members) -> Vec<Configured> {
+        let configured = |(&digest, listing): (&Hash, &Listing)| {
+            let member = members.named_by(listing.ties.first().unwrap_or(&Tie::Own))?;
+            Some(Configured { digest, member, is_invitation: key_digits(&listing.name).is_some() })
+        };
+        self.current.read().credentials.iter().filter_map(configured).collect()
     }
 
     fn set_members(&self, members: &Members) {
@@ -293,22 +330,13 @@ impl Auth {
                 "the ledger does not list this node's `api_url`, so clients cannot find it; run `epochal validator set-endpoints`"
             );
         }
-        let names = |standing| {
-            let listings =
-                current.credentials.values().filter(|listing| listing.standing(members) == standing);
-            Vec::from_iter(listings.map(|listing| &listing.name).filter(|name| *name != Credential::OWN))
-        };
         for (id, name) in members.expelled.iter().filter(|(id, _)| !before.expelled.contains_key(id)) {
-            let (refused, untied) = (names(Standing::Expelled(*id)), names(Standing::Untied));
+            let its =
+                current.credentials.values().filter(|it| it.standing(members) == Standing::Expelled(*id));
+            let refused = Vec::from_iter(its.map(|listing| &listing.name));
             tracing::info!(
                 "member {id}, {name:?}, was removed or evicted; refusing its credentials {refused:?}"
             );
-            if !untied.is_empty() {
-                tracing::warn!(
-                    "member {id}, {name:?}, may still have access: the credentials {untied:?} are tied to no member. \
-                     Say whose each is, with `epochal credential NAME --member NUMBER --home DIR`"
-                );
-            }
         }
     }
 

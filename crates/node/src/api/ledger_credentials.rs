@@ -33,6 +33,7 @@ pub(super) fn grants(members: &Members) -> Vec<(PublicKey, Vec<Grant>, Share)> {
             digest: Credential::digest_of_key(listed.key),
             expires,
             member,
+            own: false,
             client,
         });
     }

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_ledger::MemberStatus;
-use epochal_protocol::{Audience, Epoch, ListedCredential, MemberId, PublicKey};
+use epochal_protocol::{Audience, Epoch, Hash, ListedCredential, MemberId, PublicKey};
 use epochal_replica::{Call, Response, Role, Status};
 
-use crate::Grant;
 use crate::runtime::dispatcher::Caller;
+use crate::{Credential, Grant};
 
 /// The digits of a node key that a bank's credential has in its name.
 const KEY_DIGITS: usize = 16;
@@ -23,28 +23,38 @@ pub fn bank_credential_name(bank: &str, node_key: PublicKey) -> String {
 /// What a line of the config says of its credential's member.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Tie {
+    /// The bank that runs this node.
+    Own,
     Member(MemberId),
-    /// The first digits of a node key. An applicant has no number yet, and the first release wrote none.
+    /// The first digits of a node key, where an earlier release wrote no number.
     NodeKey(String),
 }
 
 impl Tie {
     pub fn of(name: &str, grant: &Grant) -> Option<Self> {
-        let digits = name.strip_suffix(')').and_then(|name| name.rsplit_once(" (")).map(|(_, digits)| digits);
-        let digits =
-            digits.filter(|it| it.len() == KEY_DIGITS && it.bytes().all(|byte| byte.is_ascii_hexdigit()));
-        grant.member.map(Self::Member).or(digits.map(|digits| Self::NodeKey(digits.into())))
+        let is_own = grant.own || [Credential::OWN, Credential::JOINING].contains(&name);
+        let by_key = key_digits(name).map(|digits| Self::NodeKey(digits.into()));
+        grant.member.map(Self::Member).or(is_own.then_some(Self::Own)).or(by_key)
     }
 }
 
-/// What the ledger says of a credential, from the best to the worst.
+/// The digits of the node key, if this is a [`bank_credential_name`].
+pub(super) fn key_digits(name: &str) -> Option<&str> {
+    let (_, digits) = name.strip_suffix(')')?.rsplit_once(" (")?;
+    (digits.len() == KEY_DIGITS && digits.bytes().all(|byte| byte.is_ascii_hexdigit())).then_some(digits)
+}
+
+/// What the ledger says of a credential, from the best to the worst. Only the first is let in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
-    /// It is no member's, so only an edit can revoke it.
-    Untied,
     Welcome,
     /// The node cannot tell yet. It is refused meanwhile, or each restart would let a removed member in.
     Unknown,
+    /// It names no member, so it may be that of one which was expelled.
+    Untied,
+    /// It names a node key that no member has, and that never had a seat.
+    Stranger,
+    Revoked,
     Expelled(MemberId),
 }
 
@@ -59,27 +69,38 @@ pub(super) struct Members {
     pub credentials: Option<Vec<(Option<MemberId>, ListedCredential)>>,
     /// Where the directory says that this validator's member serves clients.
     pub listed_at: Vec<Audience>,
+    /// Those whose credentials the ledger leaves out, this node's own member included.
+    pub sanctioned: BTreeSet<MemberId>,
+    /// The digests of the config's credentials that their members have revoked.
+    pub revoked: BTreeSet<Hash>,
     admitted: BTreeSet<MemberId>,
     /// By the first digits of each node key that has been seen. A key keeps the member that it was first seen with.
     by_node_key: BTreeMap<String, MemberId>,
     /// The first checkpoint whose seats have not been read.
     unread: Epoch,
-    /// Whether the keys that the config named at the start have been looked for. One that is listed later is an applicant's,
-    /// which may call at once.
+    /// Whether the keys that the config named at the start have been looked for.
     has_searched: bool,
 }
 
 impl Members {
     pub fn named_by(&self, tie: &Tie) -> Option<MemberId> {
         match tie {
+            Tie::Own => self.own.as_ref().map(|(own, _)| *own),
             Tie::Member(member) => Some(*member),
             Tie::NodeKey(digits) => self.by_node_key.get(digits).copied(),
         }
     }
 
-    pub fn standing(&self, tie: &Tie) -> Standing {
+    pub fn standing(&self, tie: Option<&Tie>) -> Standing {
+        let tie = match tie {
+            Some(Tie::Own) => return Standing::Welcome,
+            Some(tie) => tie,
+            None if self.admitted.is_empty() => return Standing::Unknown,
+            None if self.expelled.is_empty() => return Standing::Welcome,
+            None => return Standing::Untied,
+        };
         let Some(member) = &self.named_by(tie) else {
-            return if self.has_searched { Standing::Untied } else { Standing::Unknown };
+            return if self.has_searched { Standing::Stranger } else { Standing::Unknown };
         };
         match (self.expelled.contains_key(member), self.admitted.contains(member)) {
             (true, _) => Standing::Expelled(*member),
@@ -97,6 +118,7 @@ impl Members {
         }
         if let Ok(Response::Snapshot(ledger)) = caller.ask(Call::Snapshot).await.answer {
             self.credentials = Some(ledger.credentials());
+            self.sanctioned = ledger.expelled().collect();
             let listed =
                 status.member.and_then(|own| ledger.listing(own)).into_iter().flat_map(|it| &it.endpoints);
             self.listed_at = listed.filter_map(|endpoint| Audience::of(&endpoint.url)).collect();

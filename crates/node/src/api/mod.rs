@@ -19,6 +19,7 @@ mod metering;
 mod methods;
 pub mod reload;
 mod responses;
+mod revocations;
 mod streams;
 
 use std::convert::Infallible;

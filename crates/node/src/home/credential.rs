@@ -20,6 +20,9 @@ impl Credential {
     /// The name under which a home lists the credential of its own profile.
     pub const OWN: &str = "own";
 
+    /// The same in a home that joined with a credential that it was given.
+    pub const JOINING: &str = "joining";
+
     /// Makes a random key.
     pub fn generate() -> Self {
         Self(AccessKey(SecretKey::generate(&mut crate::rng())).text())
@@ -45,6 +48,7 @@ impl Credential {
 }
 
 /// One line of `[credentials]`: `"DIGEST"`, or `{ digest = "DIGEST", expires = "2027-01-31T00:00:00Z", member = 2, client = 7 }`.
+/// One of the node's own bank has `own = true` in place of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// The [digest](Credential::digest) of the credential.
@@ -53,6 +57,8 @@ pub struct Grant {
     pub expires: Option<SystemTime>,
     /// The member whose removal ends it.
     pub member: Option<MemberId>,
+    /// Whether it is of the bank that runs the node, and so outlasts any removal.
+    pub own: bool,
     /// The client for which it may pay, and whose receipts are then all that it sees. Without one it may make any call.
     pub client: Option<ClientId>,
 }
@@ -63,6 +69,8 @@ struct GrantTable {
     digest: Hash,
     expires: Option<String>,
     member: Option<MemberId>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    own: bool,
     client: Option<ClientId>,
 }
 
@@ -83,29 +91,31 @@ impl Grant {
         let expires = self.expiry_text().map(|text| ("expires", text.into()));
         let member = self.member.map(|member| ("member", i64::from(member.0).into()));
         let client = self.client.map(|client| ("client", i64::from(client.0).into()));
-        if expires.is_none() && member.is_none() && client.is_none() {
+        let own = self.own.then(|| ("own", true.into()));
+        if *self == self.digest.into() {
             return digest;
         }
-        InlineTable::from_iter([("digest", digest)].into_iter().chain(expires).chain(member).chain(client))
-            .into()
+        InlineTable::from_iter(
+            [("digest", digest)].into_iter().chain(expires).chain(member).chain(own).chain(client),
+        )
+        .into()
     }
 }
 
 /// A grant that never expires, is no member's, and reads all.
 impl From<Hash> for Grant {
     fn from(digest: Hash) -> Self {
-        Self { digest, expires: None, member: None, client: None }
+        Self { digest, expires: None, member: None, own: false, client: None }
     }
 }
 
 impl Serialize for Grant {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match (self.expiry_text(), self.member, self.client) {
-            (None, None, None) => self.digest.serialize(serializer),
-            (expires, member, client) => {
-                GrantTable { digest: self.digest, expires, member, client }.serialize(serializer)
-            }
+        let Self { digest, member, own, client, .. } = *self;
+        if *self == digest.into() {
+            return digest.serialize(serializer);
         }
+        GrantTable { digest, expires: self.expiry_text(), member, own, client }.serialize(serializer)
     }
 }
 
@@ -116,12 +126,12 @@ impl<'de> Deserialize<'de> for Grant {
         if !value.is_table() {
             return Hash::deserialize(value).map(Self::from).map_err(D::Error::custom);
         }
-        let GrantTable { digest, expires, member, client } =
+        let GrantTable { digest, expires, member, own, client } =
             GrantTable::deserialize(value).map_err(D::Error::custom)?;
         let expires = expires.map(|text| humantime::parse_rfc3339(&text)).transpose();
         let expires =
             expires.map_err(|_| D::Error::custom("write `expires` like \"2027-01-31T00:00:00Z\""))?;
-        Ok(Self { digest, expires, member, client })
+        Ok(Self { digest, expires, member, own, client })
     }
 }
 

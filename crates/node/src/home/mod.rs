@@ -1,5 +1,5 @@
 //! A node's directory, called its home: `config.toml`, `node.key`, `cosigner.pairing`, `trusted.checkpoint`, `keys/`,
-//! `data/`, `access.log`, `lock` and `config.applied`.
+//! `data/`, `access.log`, `credentials.json`, `lock` and `config.applied`.
 //!
 //! This module owns the layout. Files are replaced atomically, and whatever changes `data/` or `keys/` holds the lock.
 
@@ -86,6 +86,11 @@ impl Home {
     /// The log of reads of other banks' accounts and payments.
     pub fn access_log(&self) -> PathBuf {
         self.path.join("access.log")
+    }
+
+    /// What the node has seen the ledger say of the config's credentials.
+    pub(crate) fn revocations_file(&self) -> PathBuf {
+        self.path.join("credentials.json")
     }
 
     fn key_file(&self) -> PathBuf {

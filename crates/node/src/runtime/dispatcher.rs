@@ -179,7 +179,8 @@ impl Caller {
     pub fn submit(&self, call: Call, now: Instant, reply_to: ReplyTo) {
         let (class, units) = Class::of(&call);
         let waiter =
-            Waiter::new(&call, now, self.accounts.connection, self.account(class).charge(units), reply_to);
+            Waiter::new(&call, now, self.accounts.connection, self.account(class).charge(units), reply_to)
+                .behind(self.access.as_ref().and_then(|access| access.screen(&call)));
         // It fails only when the node is stopping, and then the connection closes.
         _ = self.dispatcher.calls[self.thread].send((call, waiter));
     }

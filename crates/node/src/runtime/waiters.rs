@@ -11,6 +11,7 @@ use epochal_replica::{Call, CallError, CallId, ConnectionId, Reply, Response};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::access::Screen;
 use crate::limits;
 use crate::runtime::credit;
 use crate::runtime::inbox::{Inbox, Input};
@@ -29,6 +30,7 @@ pub struct Waiter {
     charge: CreditCharge,
     /// `None` once the caller has been told to retry.
     reply_to: Option<ReplyTo>,
+    screen: Option<Box<Screen>>,
 }
 
 /// Where a reply goes.
@@ -69,7 +71,12 @@ impl Waiter {
         reply_to: ReplyTo,
     ) -> Self {
         let has_submitted = matches!(call, Call::Submit(..));
-        Self { connection, since, has_submitted, charge, reply_to: Some(reply_to) }
+        Self { connection, since, has_submitted, charge, reply_to: Some(reply_to), screen: None }
+    }
+
+    /// The same, with a screen for its reply.
+    pub fn behind(self, screen: Option<Box<Screen>>) -> Self {
+        Self { screen, ..self }
     }
 }
 
@@ -177,11 +184,15 @@ impl Waiters {
 
     fn deliver(&mut self, (time, replies): Replies) {
         let now = Instant::now();
-        for (call_id, reply) in replies {
-            let Some(Waiter { since, has_submitted, charge, reply_to, .. }) = self.waiting.remove(&call_id)
+        for (call_id, mut reply) in replies {
+            let Some(Waiter { since, has_submitted, charge, reply_to, screen, .. }) =
+                self.waiting.remove(&call_id)
             else {
                 continue;
             };
+            if screen.is_some_and(|screen| reply.answer.as_ref().is_ok_and(|it| !screen.lets_through(it))) {
+                reply.answer = Err(CallError::Forbidden);
+            }
             if let Err(error) = reply.answer {
                 charge.account().penalise(credit::now(), error.penalty_micros());
             }

@@ -101,22 +101,3 @@ fn a_token_is_taken_for_each_name_that_the_config_gives_the_node_and_for_no_othe
         ["a.example:7200", "b.example:7200", "inside.a.example:443", "a.example:7201", "a.example:7200"];
     assert_eq!(hosts.map(status), [200, 401, 200, 401, 200]);
 }
-
-#[test]
-fn a_bank_that_is_invited_before_it_is_admitted_may_call_at_once() {
-    let mut solo =
-        Solo::founded(|config| _ = config.credentials.insert("own".into(), Credential::digest("own").into()));
-    solo.start();
-    let name = epochal_node::bank_credential_name("Applicant", crate::solo::key(9).public());
-    solo.home.set_credential(&name, Some(Credential::digest("new").into())).unwrap();
-    let status = || {
-        http_with(solo.config.api_listen, "GET /v1/get_status", "authorization: Bearer new\r\n", "")
-            .unwrap()
-            .0
-    };
-    let first = (0..60_000).map(|_| status()).find(|status| {
-        std::thread::sleep(Duration::from_millis(1));
-        *status != 401
-    });
-    assert_eq!(first, Some(200));
-}

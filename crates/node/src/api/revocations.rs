@@ -1,0 +1,93 @@
+//! Ends a credential of the config once its member has taken it off the ledger.
+//!
+//! The ledger keeps no trace of a revoked credential, so the node notes in its home which of the config's it has seen there.
+//! An invitation needs no such note: it only stands in for the ledger until its member lists any credential.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use epochal_protocol::{Hash, MemberId};
+use serde::{Deserialize, Serialize};
+
+use super::members::Members;
+use crate::{Credential, Error, Result, home};
+
+/// A credential of the config whose member is known.
+pub(super) struct Configured {
+    pub digest: Hash,
+    pub member: MemberId,
+    /// Whether `epochal invite` or `epochal genesis install` listed it.
+    pub is_invitation: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum OnLedger {
+    Listed,
+    Revoked,
+}
+
+#[derive(Clone)]
+pub(super) struct Revocations {
+    file: PathBuf,
+    known: BTreeMap<Hash, OnLedger>,
+    is_saved: bool,
+}
+
+impl Revocations {
+    pub fn read(file: PathBuf) -> Result<Self> {
+        let known = match std::fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
+            read => serde_json::from_slice(&read.map_err(Error::file("read", &file))?).map_err(|flaw| {
+                let advice = "delete it, and take each credential that was revoked out of config.toml";
+                Error::bad_file(&file, format!("{flaw}; {advice}"))
+            })?,
+        };
+        Ok(Self { file, known, is_saved: true })
+    }
+
+    pub fn revoked(&self) -> BTreeSet<Hash> {
+        self.known
+            .iter()
+            .filter(|(_, state)| **state == OnLedger::Revoked)
+            .map(|(digest, _)| *digest)
+            .collect()
+    }
+
+    /// Holds these against the ledger, if that has been read. One that its member lists again is good again.
+    pub fn review(&mut self, configured: &[Configured], members: &Members) {
+        let Some(on_ledger) = &members.credentials else { return };
+        for Configured { digest, member, is_invitation } in configured {
+            let mut own = on_ledger.iter().filter(|(lister, _)| *lister == Some(*member)).peekable();
+            let has_listed = own.peek().is_some();
+            let state = if own.any(|(_, listed)| Credential::digest_of_key(listed.key) == *digest) {
+                OnLedger::Listed
+            } else if members.sanctioned.contains(member) {
+                // The ledger does not show what such a member lists.
+                continue;
+            } else if self.known.contains_key(digest) || (*is_invitation && has_listed) {
+                OnLedger::Revoked
+            } else {
+                continue;
+            };
+            self.is_saved &= self.known.insert(*digest, state) == Some(state);
+        }
+    }
+
+    /// Writes what has changed. After a failure, the next call tries again.
+    pub async fn save(&mut self) {
+        if !self.is_saved {
+            let (file, text) =
+                (self.file.clone(), serde_json::to_vec(&self.known).expect("its keys are text"));
+            let saved = tokio::task::spawn_blocking(move || home::replace(&file, &text)).await;
+            match saved {
+                Ok(Ok(())) => self.is_saved = true,
+                Ok(Err(error)) => {
+                    tracing::error!(%error, "a revoked credential may be let in after a restart")
+                }
+                Err(_stopping) => {}
+            }
+        }
+    }
+}
