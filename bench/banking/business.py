@@ -40,8 +40,8 @@ def expect(got: object, *allowed: object) -> None:
 
 
 class Deal:
-    def __init__(self, banks: list[Bank], books: Books, seed: float, may_forget: bool) -> None:
-        self.books, self.dice, self.may_forget = books, random.Random(seed), may_forget
+    def __init__(self, banks: list[Bank], books: Books, seed: float) -> None:
+        self.books, self.dice = books, random.Random(seed)
         self.payer = self.dice.choices(banks, [6, 3, 1])[0]
         self.payee = self.dice.choices([bank for bank in banks if bank is not self.payer], [4, 1])[0]
         self.source, self.target = accounts_of(self.payer.number)[0], accounts_of(self.payee.number)[0]
@@ -84,13 +84,11 @@ class Deal:
         """Gives the order if it was carried out."""
         key = str(uuid.uuid4())
         call = bank.post(path, lambda: json.dumps(body), key)
-        doubts = [409] if self.may_forget else []
-        if call.status not in (200, 402, *doubts):
+        if call.status not in (200, 402):
             raise AssertionError(call)
         if "amount" in body and random.random() < 0.1:
-            expect(bank.call(path, json.dumps(body | {"details": "Another"}), key).status, 422, *doubts)
-        # No two orders of the day are alike, so the entry that a doubt names is this order's own.
-        return json.loads(call.got) if call.status == 200 or "was carried out" in call.got else None
+            expect(bank.call(path, json.dumps(body | {"details": "Another"}), key).status, 422)
+        return json.loads(call.got) if call.status == 200 else None
 
     def place(self, path: str, kind: str, **more: object) -> tuple[Any, int, str]:
         self.source += self.dice.choices(range(3), [6, 2, 2])[0]
@@ -98,6 +96,8 @@ class Deal:
         cents, reference = self.cents(), self.reference()
         self.books.details[reference] = self.name
         more |= {"from": str(self.source), "to": str(self.target), "reference": reference}
+        if self.dice.random() < 0.2:
+            more["deadline"] = self.dice.choices(["2200-01-01T00:00:00Z", "2020-01-01T00:00:00Z"], [9, 1])[0]
         order = self.order(
             self.payer, path, amount=iso.major(cents), currency="EUR", details=self.name, **more
         )
@@ -111,8 +111,14 @@ class Deal:
 
     def pay(self) -> None:
         event, cents, reference = self.place("/v1/payments", "transfer")
-        if event:
-            self.give_back(cents, reference, lambda part: self.return_in_json(event["id"], part))
+        if not event:
+            return
+        # Only their keys tell these messages apart.
+        message = {"from": str(self.source), "to": str(self.target), "reference": reference}
+        for _ in range(self.dice.choice([0, 0, 2])):
+            expect(bool(self.order(self.payer, "/v1/messages", **message)), True)
+            self.book("message", 0, reference)
+        self.give_back(cents, reference, lambda part: self.return_in_json(event["id"], part))
 
     def hold(self) -> None:
         event, cents, reference = self.place("/v1/holds", "hold", seconds=self.seconds)

@@ -86,6 +86,7 @@ class Network:
     def __init__(self, epochal: Path, port: int) -> None:
         self.epochal, self.port, self.hooks_port = epochal, port, port + 61
         self.processes: dict[str, Process] = {}
+        self.database = f"postgres://bank@localhost:{port + 60}/postgres?sslmode=require"
         self.gateway_ports = [[port + 50, port + 51], [port + 52], [port + 53]]
         self.tokens = [secrets.token_hex(32) for _ in BANKS]
         self.hook_secret = secrets.token_bytes(32)
@@ -157,7 +158,7 @@ class Network:
         self.processes["database"] = Process("database", server, user)
         log = Path("database.log")
         wait_for("the database", lambda: "ready to accept" in log.read_text())
-        return f"postgres://bank@localhost:{port}/postgres?sslmode=require"
+        return self.database
 
     def open_bank(self, bank: int, digest: str, store: str) -> None:
         operator = f"--as {bank} --key operator-{bank}.key"

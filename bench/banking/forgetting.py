@@ -1,0 +1,70 @@
+"""Takes the gateways' stores back during the day, and away after it. No key's answer may change."""
+
+import json
+import random
+import shutil
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from banking.callers import Bank, Call
+from banking.network import Network, accounts_of
+
+STORES = {"database": "database/data", "gateway-1a": "store-1", "gateway-2a": "store-2"}
+
+
+def go_back(name: str, dice: random.Random) -> str:
+    """Backs a stopped server's store up the first time. Every later time, it restores or loses the store."""
+    store = Path(STORES[name])
+    backup = store.with_suffix(".backup")
+    if not backup.exists():
+        subprocess.run(["cp", "-a", store, backup], check=True)
+        return f"backed up {store}"
+    shutil.rmtree(store)
+    if name != "database" and dice.random() < 0.3:
+        return f"lost {store}"
+    subprocess.run(["cp", "-a", backup, store], check=True)
+    return f"restored {store}"
+
+
+def call_off(network: Network, bank: Bank) -> Iterator[str]:
+    """Voids the sequence that the bank's next order gets. The orders are too large to move any money."""
+    account = str(accounts_of(bank.number)[0])
+    body = json.dumps({"from": account, "to": account, "amount": "1" + "0" * 12, "currency": "EUR"})
+    # A gateway that fences first passes the void by.
+    for attempt in range(5):
+        last = json.loads(bank.call("/v1/payments", body, f"before-void-{attempt}").got)["sequence"]
+        network.run(f"void client:{bank.number} {last + 1} --key client-{bank.number}.key")
+        if json.loads(bank.call("/v1/payments", body, f"voided-{attempt}").got)["status"] == "called_off":
+            return
+    yield f"bank {bank.number} could call no order off"
+
+
+def repeat_orders(bank: Bank) -> Iterator[str]:
+    def repeat(first: Call) -> list[str]:
+        calls = bank.call(f"/v1/orders/{first.key}"), bank.call(first.path, first.sent, first.key)
+        changed = (call for call in calls if (call.status, call.got) != (first.status, first.got))
+        return [f"an outcome changed from {first} to {call}" for call in changed]
+
+    outcomes = {call.key: call for call in bank.calls if call.key and call.status in (200, 402)}
+    with ThreadPoolExecutor(16) as pool:
+        for problems in pool.map(repeat, outcomes.values()):
+            yield from problems
+    print(f"bank {bank.number} repeated {len(outcomes)} orders on an empty store")
+
+
+def check(network: Network, banks: list[Bank]) -> Iterator[str]:
+    """Loses every store, and then asks about every order that had an outcome, and repeats it."""
+    for bank in banks:
+        yield from call_off(network, bank)
+    gateways = [server for name, server in network.processes.items() if name.startswith("gateway")]
+    for gateway in gateways:
+        gateway.kill()
+        if gateway.name in STORES:
+            shutil.rmtree(STORES[gateway.name])
+    subprocess.run(["psql", "-Xq", network.database, "-c", "DROP TABLE epochal_gateway"], check=True)
+    for gateway in gateways:
+        gateway.start()
+    for bank in banks:
+        yield from repeat_orders(bank)
