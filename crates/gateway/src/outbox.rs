@@ -34,7 +34,7 @@ use crate::signed::{Draft, Signed, state_of};
 use crate::signer::Signer;
 use crate::store::keys::{Key, Lock, Table, Value, Writes};
 use crate::store::transactions::{Store, Transaction};
-use crate::tag::{Purpose, Tag, parts_of, whole_operation};
+use crate::tag::{Purpose, Tag, parts_of};
 
 /// The most orders in one commit.
 const MAX_BATCH: usize = 1024;
@@ -197,7 +197,11 @@ impl Outbox {
             Purpose::Order(_) if is_voided => Purpose::CallOff,
             purpose => purpose,
         };
-        let draft = Draft { terms: lost.terms, operation: whole_operation(&lost.request), purpose, is_new };
+        let operation = match lost.request.details() {
+            Some(details) => lost.request.operation().with(*details),
+            None => lost.request.operation(),
+        };
+        let draft = Draft { terms: lost.terms, operation, purpose, is_new };
         self.place_over(key, draft, Some(Box::new(lost))).await
     }
 

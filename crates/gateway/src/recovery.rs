@@ -8,7 +8,7 @@
 //! - A gateway commits such a fence before it first signs, and again whenever its store may have gone back.
 //! - A store goes on only above a fence that it signed itself, and no floor above its [`Counter`] counts. So another store's fence
 //!   voids all that this one can sign, until this one has fenced in its turn.
-//! - Nothing is signed until every request below the fence that the store did not sign is among the [strays](crate::strays).
+//! - Nothing is signed until every request below the fence that the store did not sign is among the [strays].
 
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -11,7 +11,7 @@
 //! confirms no guess at sealed details. The request itself shows which order it carries.
 
 use epochal_client::reference_of;
-use epochal_protocol::{Operation, PublicKey, Reference, Request, Sender, Signature, Time, codec};
+use epochal_protocol::{Operation, Reference, Request, Sender, Time, codec};
 
 use crate::store::keys::{Key, Table};
 
@@ -101,7 +101,7 @@ impl Tag {
 
     /// What a request does with this key, if it has this tag.
     pub fn purpose_of(self, request: &Request) -> Option<Purpose> {
-        self.read(request, nonce_of(request)? == self.nonce, 0)
+        self.read(request, request.nonce()? == self.nonce, 0)
     }
 
     /// The same, whoever owns the key.
@@ -136,35 +136,21 @@ pub fn random() -> u64 {
 
 /// Whether a fence's signer tags all its orders.
 pub fn promises_tags(fence: &Request) -> bool {
-    nonce_of(fence) == Some(FENCE_NONCE)
+    fence.nonce() == Some(FENCE_NONCE)
 }
 
 /// The [prefix](Tag::prefix) of the tag that a request may have.
 pub fn prefix_of(request: &Request) -> Option<[u8; 4]> {
-    nonce_of(request).map(prefix)
+    request.nonce().map(prefix)
 }
 
 fn prefix([a, b, c, d, ..]: Nonce) -> [u8; 4] {
     [a, b, c, d]
 }
 
-/// A request's operation, with its details.
-pub fn whole_operation(request: &Request) -> Operation {
-    match request.details() {
-        Some(details) => request.operation().with(*details),
-        None => request.operation(),
-    }
-}
-
-fn nonce_of(request: &Request) -> Option<Nonce> {
-    let before = Request::body_of(request.id(), &whole_operation(request), request.deadline()).len();
-    let bytes = request.bytes();
-    bytes[size_of::<PublicKey>() + before..bytes.len() - size_of::<Signature>()].try_into().ok()
-}
-
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{ClientId, HoldId, RequestId, Sequence};
+    use epochal_protocol::{ClientId, HoldId, PublicKey, RequestId, Sequence, Signature};
 
     use super::*;
 
