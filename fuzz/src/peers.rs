@@ -61,6 +61,7 @@ fn start(signing: (Keyring, SigningRecord)) -> Replica {
     let commit_proof = Some(CommitProof::Checkpoint(Arc::new(genesis.ledger_head)));
     let recovered = Recovered {
         signing: Some(signing),
+        last_commit: commit_proof.clone(),
         state: Some(RecoveredState { ledger: NETWORK.ledger(), commit_proof, blocks: Vec::new() }),
         checkpoints: None,
         gaps: Vec::new(),

@@ -116,7 +116,7 @@ impl Replica {
         let Setup { node_key, trust, seeds, site, tuning, mut rng, entropy, pairing } = setup;
         let trust = trust::starting_trust(trust, &recovered)?;
         let latest = trust.latest().clone();
-        let Recovered { mut signing, state, checkpoints, gaps } = recovered;
+        let Recovered { mut signing, state, last_commit, checkpoints, gaps } = recovered;
         if let Some((keyring, _)) = &mut signing {
             trust.vouched_for().for_each(|checkpoint| keyring.retire_by(checkpoint));
         }
@@ -141,11 +141,11 @@ impl Replica {
         let (startup, requests) = (Startup::new(now, &mut rng), Requests::new(rng.next_u64()));
         let mut out = Outbox::new(cx.committee.network(), rng, logged, now);
         let (catch_up, blocks) = CatchUp::new(&cx, &safety, state, gaps, checkpoints, &mut out);
-        let last_commit = catch_up.executor().and_then(ExecutorHandle::commit_proof).cloned();
+        let executed = catch_up.executor().and_then(ExecutorHandle::commit_proof).cloned();
         let mut replica = Self {
             requests,
             lanes: Lanes::default(),
-            ordering: Orderer::new(&cx, &safety, last_commit.as_ref()),
+            ordering: Orderer::new(&cx, &safety, executed.as_ref()),
             pacemaker: Pacemaker::new(safety.view(), now),
             epoch: Reconfiguration::new(entropy),
             trust: TrustKeeper::new(trust, now),
@@ -544,8 +544,12 @@ impl Replica {
             }
             self.ping(quiet);
         }
-        let suspicion =
-            self.ordering.suspicion_of_leader(&self.cx, &self.safety, &self.pacemaker, &self.peers);
+        // If no quorum can execute blocks, the next leader can do no better, and to skip each at once would race through the views.
+        let suspicion = if self.catch_up.is_live() || self.peers.can_commit_without_us(&self.cx) {
+            self.ordering.suspicion_of_leader(&self.cx, &self.safety, &self.pacemaker, &self.peers)
+        } else {
+            None
+        };
         let Some(expiry) = self.pacemaker.poll(&self.cx, suspicion, &mut self.out) else { return };
         if expiry == Expiry::NoProgress && waiting {
             self.ordering.on_abandoned();
@@ -906,7 +910,7 @@ impl Replica {
     }
 
     fn on_state_synced(&mut self, state: Option<RecoveredState>) {
-        let Some((commit_proof, blocks)) = self.catch_up.on_state_synced(self.cx.now, state, &mut self.out)
+        let Some((commit_proof, blocks)) = self.catch_up.on_state_synced(&self.cx, state, &mut self.out)
         else {
             return;
         };

@@ -25,6 +25,7 @@ impl Tags for ReplicaTags {
     type Receipt = CallId;
     type Read = Requester;
     type Chunk = Delivery;
+    type Offer = ChunkRequest;
 }
 
 /// Who is waiting for a read.
@@ -51,4 +52,19 @@ pub struct Delivery {
     /// The frontier at that proof, if the effects are to go with both.
     pub(crate) frontier: Option<Frontier>,
     pub(crate) state_bytes: u64,
+}
+
+/// A peer's request for a chunk, while the executor drafts it, or for salvage, while the disk reads that.
+#[derive(Debug)]
+pub struct ChunkRequest {
+    pub(crate) flow: Flow,
+    pub(crate) peer: PublicKey,
+    pub(crate) id: u64,
+}
+
+impl ChunkRequest {
+    /// What goes with a chunk that was drafted under this proof, from a state of this size.
+    pub(crate) fn delivery(&self, commit_proof: CommitProof, state_bytes: u64) -> Delivery {
+        Delivery { peer: self.peer, id: self.id, flow: self.flow, commit_proof, frontier: None, state_bytes }
+    }
 }

@@ -13,7 +13,9 @@ use crate::archive::cache::ArchiveCache;
 use crate::checkpoints::Checkpoints;
 use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
-use crate::log::catalog::Catalog;
+use crate::log::bridge_file::BridgeFile;
+use crate::log::catalog::{Catalog, Segment};
+use crate::log::index::Index;
 use crate::public::ArchiveOrder;
 use crate::{Advice, Archive, Disk, DiskFile, disk};
 
@@ -90,6 +92,7 @@ pub struct DataDir {
     options: Options,
     catalog: Mutex<Catalog>,
     checkpoints: Checkpoints,
+    bridge_file: BridgeFile,
     /// The next log segment, made ahead of time so that no vote waits for the folder to be synced.
     spare: Mutex<Option<SegmentFile>>,
     /// The segment sealed last, which is left in the page cache for peers that are a little behind.
@@ -117,6 +120,7 @@ impl DataDir {
             disk,
             options,
             catalog: Mutex::default(),
+            bridge_file: BridgeFile::default(),
             spare: Mutex::default(),
             last_sealed: Mutex::default(),
             archive_cache: Arc::default(),
@@ -153,6 +157,11 @@ impl DataDir {
     /// The chain of checkpoints.
     pub fn checkpoints(&self) -> &Checkpoints {
         &self.checkpoints
+    }
+
+    /// The nodes by which proofs cross gaps.
+    pub fn bridge_file(&self) -> &BridgeFile {
+        &self.bridge_file
     }
 
     /// The order in which to try the public archives.
@@ -213,6 +222,14 @@ impl DataDir {
     /// Opens a file that ought to exist. A missing one is reported as damage.
     pub fn open(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
         disk::existing(&*self.disk, name)
+    }
+
+    /// The index of a segment that ought to be on the local disk.
+    pub fn index_of(&self, segment: &Segment) -> Result<Index> {
+        match segment.open_index() {
+            Some(index) => Ok(Index::Open(index.clone())),
+            None => Index::sealed(self.open(&segment.index_name())?),
+        }
     }
 
     /// Opens a segment that ought to be on the local disk.

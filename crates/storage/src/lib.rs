@@ -7,7 +7,7 @@
 //!
 //! | Module | Owns |
 //! |---|---|
-//! | `task`, `store` | the interface, and the routing of tasks to the parts below |
+//! | `task`, `salvage_task`, `store` | the interface, and the routing of tasks to the parts below |
 //! | `disk` | the [`Disk`] and [`Archive`] traits, and the checksummed structures that files are made of |
 //! | `log` | segments: writing, indexing, reading with proofs, repair and backfill |
 //! | `state` | the state's pages, and how much of the log they reflect |
@@ -30,6 +30,7 @@ mod log;
 mod parallel;
 mod public;
 mod recovery;
+mod salvage_task;
 mod scattered;
 mod signing;
 mod state;
@@ -47,6 +48,7 @@ pub use disk::faulty::FaultyDisk;
 pub use disk::fs::FsDisk;
 pub use disk::{Advice, Archive, Disk, DiskFile};
 pub use error::StoreError;
+pub use salvage_task::{OfferedPages, SalvageNeed, SalvageOffer, SalvageStep, SalvageWant};
 pub use signing::CosignerFolder;
 pub use store::Store;
 pub use task::{

@@ -72,6 +72,7 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 if !has(&segment.parity_name()) {
                     dir.catalog().mark_parity_due(segment.leaves.start);
                 }
+                dir.catalog().unmeasured().push(segment.clone());
                 dir.catalog().insert(segment);
             }
             stale_index => {
@@ -112,7 +113,7 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
     Ok(end)
 }
 
-/// Opens the ledger at the log's head. Gives `None` if the state must be synced from peers.
+/// Opens the ledger at the log's head. Gives `None` if the state must be synced or salvaged, and leaves its watermarks as they are.
 pub fn read_state(
     dir: &DataDir,
     state: &mut StateFile,
@@ -127,8 +128,8 @@ pub fn read_state(
         redone = run()?;
     }
     let Some((ledger, marks)) = redone else {
-        tracing::warn!("the state does not match the log, and must be copied from peers");
-        return state.set_redo_from(None).map(|()| None);
+        tracing::warn!("the state does not match the log, and must be mended with the help of peers");
+        return Ok(None);
     };
     state.resume(dir, marks)?;
     Ok(Some(ledger))

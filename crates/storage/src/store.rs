@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
-use epochal_ledger::{Genesis, HistoryPolicy, Tip};
+use epochal_ledger::{Genesis, HistoryPolicy, PageIndex, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
     Account, Block, CertifiedCheckpoint, Checkpoint, CommitProof, Fenced, Hash, Position, QuorumSignature,
@@ -35,17 +35,22 @@ use crate::log::reread::{self, Reread};
 use crate::log::scrub::Scrub;
 use crate::log::sender_ranges;
 use crate::log::writer::Log;
+use crate::log::{bridge_file, bridges};
 use crate::log::{effects_reader, maintenance};
 use crate::public::{self, Keeper, Standing};
+use crate::salvage_task::{SalvageNeed, SalvageStep};
 use crate::scattered;
 use crate::signing::SigningFolder;
 use crate::state::effects::LogSegment;
 use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
 use crate::state::redo::Redo;
+use crate::state::salvage::{Salvage, offer};
+use crate::state::scrub::{PageScrub, restore};
 use crate::state::sync::journal::Journal;
 use crate::state::sync::{Remainder, StateSync};
 use crate::state::sync_effects;
+use crate::state::watermarks::Watermarks;
 use crate::state::write_back::ChangeQueue;
 use crate::task::{
     ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
@@ -62,6 +67,9 @@ pub struct Store {
     log: Mutex<(Log, SigningFolder)>,
     background: Mutex<(StateFile, Backfill, Option<StateSync>)>,
     changes: ChangeQueue,
+    /// The state's pages, for those that only read them.
+    pages: Arc<Pages>,
+    page_scrub: Mutex<PageScrub>,
     archiver: Mutex<Option<Archiver>>,
     keepers: Vec<Mutex<Keeper>>,
     scrub: Mutex<Scrub>,
@@ -88,6 +96,8 @@ struct PublicState {
     reread_left: Option<Range<u64>>,
     /// Whether that pass has met bytes that the archive keeps refusing.
     is_reread_refused: bool,
+    /// What the scrub of the pages has found, and has yet to be reported.
+    suspect_pages: Vec<PageIndex>,
 }
 
 impl Store {
@@ -186,6 +196,7 @@ impl Store {
             data.sync_dir()?;
         }
         let names = data.list()?;
+        bridge_file::check_format(&*data)?;
         let mut state_file = StateFile::open(&*data, &names)?;
         let dir = Arc::new(DataDir::new(data, options, &names).over(strict));
         let end = recovery::read_log(&dir, &names)?;
@@ -210,6 +221,7 @@ impl Store {
         log.tidy()?;
 
         let commit_proof = end.head.and_then(|head| head.commit_proof);
+        let last_commit = commit_proof.clone();
         let state = ledger.map(|ledger| RecoveredState { ledger, commit_proof, blocks: end.blocks });
         let checkpoints = dir.checkpoints().latest_run()?;
         let keepers = (0..dir.options().public_archives.len()).map(|nth| Keeper::new(&dir, nth, &names));
@@ -219,6 +231,8 @@ impl Store {
             dir,
             log: Mutex::new((log, signing_folder)),
             changes: state_file.changes.clone(),
+            pages: state_file.pages.clone(),
+            page_scrub: Mutex::default(),
             background: Mutex::new((state_file, Backfill::default(), None)),
             archiver: Mutex::new(None),
             keepers,
@@ -230,7 +244,7 @@ impl Store {
         store.run_background::<u64>(Vec::new(), |_| ())?;
         // Nobody heard those reports.
         store.public.lock().reported = ArchiveReport::default();
-        let recovered = Recovered { signing, state, checkpoints, gaps: store.gaps() };
+        let recovered = Recovered { signing, state, last_commit, checkpoints, gaps: store.gaps() };
         Ok((store, recovered))
     }
 
@@ -299,11 +313,14 @@ impl Store {
         Ok(archiver.scrub(&self.dir, archive)? || is_busy)
     }
 
-    /// Reads a few more megabytes of the history, to find rot. Call it about once a second. It may wait on the archive, so
+    /// Reads a few more megabytes of the history, and one of the state, to find rot. Call it about once a second. It may wait on the archive, so
     /// it wants a thread of its own. The background lane repairs what it finds.
     pub fn scrub(&self) -> Result<(), StoreError> {
         let is_within_reach = self.public.lock().is_own_within_reach;
-        self.scrub.lock().step(&self.dir, is_within_reach)
+        self.scrub.lock().step(&self.dir, is_within_reach)?;
+        let suspects = self.page_scrub.lock().step(&self.pages, self.dir.options().salt)?;
+        self.public.lock().suspect_pages.extend(suspects);
+        Ok(())
     }
 
     /// Makes the parity of a few more megabytes of closed segments, and of new checkpoints. Says whether to call again at once;
@@ -363,6 +380,7 @@ impl Store {
         catalog.set_exempt(exempt);
         let exempt = if catalog.holds_exempt() { Position(0) } else { exempt };
         let is_readable = catalog.suspects().is_empty()
+            && catalog.unmeasured().is_empty()
             && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
         let (archives, gaps) = (ArchiveReport { exempt, is_readable, ..latest }, catalog.gaps());
@@ -472,6 +490,16 @@ impl Store {
                     let bytes_read = reader.bytes_read() - before;
                     TaskResult::StateSync(StateSyncResult::Effects { requester, run, bytes_read })
                 }
+                Task::StateSync(StateSyncTask::Offer(want, requester)) => {
+                    let before = reader.bytes_read();
+                    // The zeros of empty disks would outvote sound pages.
+                    let has_pages = self.pages.extents()?.iter().any(|extent| !extent.is_empty());
+                    let offer = has_pages
+                        .then(|| offer::read(&self.dir, &mut reader, &self.pages, want))
+                        .transpose()?;
+                    let bytes_read = reader.bytes_read() - before;
+                    TaskResult::StateSync(StateSyncResult::Offered { requester, offer, bytes_read })
+                }
                 _ => return Err(WRONG_LANE),
             });
         }
@@ -515,6 +543,9 @@ impl Store {
         mut report: impl FnMut(TaskResult<T>),
     ) -> Result<()> {
         let (state_file, backfill, sync) = &mut *self.background.lock();
+        if tasks.is_empty() {
+            Backfill::keep_bridge(&self.dir)?;
+        }
         for task in tasks {
             match task {
                 Task::Flush(flush) => {
@@ -526,6 +557,10 @@ impl Store {
                     let redo_from = flush.redo_from;
                     report(TaskResult::Flushed(flush.done()));
                     state_file.flushed(redo_from)?;
+                }
+                Task::RestorePages(_) if !state_file.is_in_use() => {}
+                Task::RestorePages(copies) => {
+                    copies.iter().try_for_each(|(index, content)| restore(&self.pages, *index, content))?;
                 }
                 Task::Backfill(proved) => {
                     let next = proved.entries.last().map_or(Position(0), |last| last.position.next());
@@ -553,6 +588,10 @@ impl Store {
         }
         state_file.follow_log(self.dir.disk())?;
         state_file.write_deferred()?;
+        let suspect_pages = std::mem::take(&mut self.public.lock().suspect_pages);
+        if !suspect_pages.is_empty() && state_file.is_in_use() {
+            report(TaskResult::SuspectPages(suspect_pages));
+        }
         // These are taken before the damage is looked for, and saved or reported after that, so that none which was met is left out.
         let (reread, left) = {
             let mut public = self.public.lock();
@@ -573,6 +612,8 @@ impl Store {
             maintenance::forget_exempt(&self.dir)?;
         }
         let taken_back = maintenance::take_back(&self.dir, backfill)?;
+        maintenance::measure(&self.dir)?;
+        bridges::load(&self.dir)?;
         self.report_history(repaired || taken_back, &mut report);
         self.dir.prepare_spare()?;
         self.dir.checkpoints().file()?;
@@ -596,13 +637,15 @@ impl Store {
         mut report: impl FnMut(TaskResult<T>),
     ) -> Result<()> {
         let result = match (task, under_way.as_mut()) {
-            (StateSyncTask::ReadEffects { .. }, _) => return Err(WRONG_LANE),
+            (StateSyncTask::ReadEffects { .. } | StateSyncTask::Offer(..), _) => return Err(WRONG_LANE),
             (StateSyncTask::Serve(draft, tag), _) => StateSyncResult::Served(draft.finish(), tag),
             (StateSyncTask::Begin(start), _) => {
                 let (sync, begun) = StateSync::begin(self.dir.disk(), state_file, start, self.log_end())?;
                 *under_way = Some(sync);
                 StateSyncResult::Begun(begun)
             }
+            // The sync that it ran beside has ended.
+            (StateSyncTask::Salvage(_), None) => StateSyncResult::Salvage(SalvageNeed::Retry),
             (_, None) => return Err(StoreError::Misuse("sync the state without beginning to")),
             (StateSyncTask::Hash(chunk), Some(sync)) => {
                 StateSyncResult::Hashed(chunk, sync.hash(state_file, chunk)?)
@@ -618,6 +661,25 @@ impl Store {
             (StateSyncTask::Advance { progress, budget }, Some(sync)) => {
                 sync.advance(state_file, progress, budget)?;
                 StateSyncResult::Recorded
+            }
+            (StateSyncTask::Salvage(step), Some(sync)) => {
+                let head = self.log.lock().0.head().cloned();
+                StateSyncResult::Salvage(match (step, head) {
+                    (_, None) => SalvageNeed::Retry,
+                    (SalvageStep::Begin { depth }, Some(head)) => {
+                        sync.begin_salvage(&self.dir, head.tip, depth)?
+                    }
+                    (SalvageStep::Continue(offers), _) => sync.continue_salvage(&self.dir, offers)?,
+                    (SalvageStep::Adopt, Some(head)) => match sync.take_salvaged() {
+                        None => SalvageNeed::Retry,
+                        Some(salvage) => {
+                            *under_way = None;
+                            let state = self.finish_salvage(state_file, salvage, head)?;
+                            report(TaskResult::StateSynced(state.map(Box::new)));
+                            return Ok(());
+                        }
+                    },
+                })
             }
             (StateSyncTask::Finish { tip, commit_proof }, Some(_)) => {
                 let sync = under_way.take().expect("a sync is under way");
@@ -652,6 +714,27 @@ impl Store {
         Ok(Some(RecoveredState {
             ledger,
             commit_proof: Some(commit_proof),
+            blocks: self.log.lock().0.blocks(),
+        }))
+    }
+
+    /// Ends a state sync with the state that was salvaged, which is that of the log's `head`.
+    fn finish_salvage(
+        &self,
+        state_file: &mut StateFile,
+        salvage: Salvage,
+        head: Head,
+    ) -> Result<Option<RecoveredState>> {
+        self.log.lock().0.write(true)?;
+        Journal::remove(self.dir.disk())?;
+        salvage.write(state_file)?;
+        let marks = Watermarks::all_at(head.position());
+        let redo = Redo { dir: &self.dir, segments: &[], marks, tip: &head.tip };
+        let Some((ledger, marks)) = redo.run(state_file)? else { return Ok(None) };
+        state_file.resume(&self.dir, marks)?;
+        Ok(Some(RecoveredState {
+            ledger,
+            commit_proof: head.commit_proof,
             blocks: self.log.lock().0.blocks(),
         }))
     }

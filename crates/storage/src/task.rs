@@ -11,12 +11,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
 use epochal_ledger::{
     Chunk, ChunkIndex, Damage, DraftChunk, Effects, Execution, Flush, Flushed, Held, HistoryPolicy, Ledger,
-    PageIndex, ProvedChunk, Tip,
+    Page, PageIndex, ProvedChunk, Tip,
 };
 use epochal_protocol::{
     Block, BlockId, CertifiedCheckpoint, CommitProof, Epoch, Hash, Position, ProvedEntries, Receipt,
     RequestId,
 };
+
+use crate::{SalvageNeed, SalvageOffer, SalvageStep, SalvageWant};
 
 /// The types with which a caller matches results to its tasks. The store never looks inside them.
 pub trait Tags: Debug {
@@ -26,6 +28,8 @@ pub trait Tags: Debug {
     type Read: Debug;
     /// Tags a chunk or effects that are read for a peer that is syncing the state.
     type Chunk: Debug;
+    /// Tags what is read for a peer that is salvaging its state.
+    type Offer: Debug;
 }
 
 /// Plain numbers as tags, for a caller that needs no more.
@@ -33,6 +37,7 @@ impl Tags for u64 {
     type Receipt = u64;
     type Read = u64;
     type Chunk = u64;
+    type Offer = u64;
 }
 
 /// A queue of tasks that run in order. Lanes run in parallel, so that no read or flush delays a vote.
@@ -104,6 +109,8 @@ pub enum Task<T: Tags> {
 
     /// Writes pages whose effects have been synced.
     Flush(Flush),
+    /// Gives the ledger's copies of [`TaskResult::SuspectPages`], to be written in place of any that have rotted.
+    RestorePages(Vec<(PageIndex, Box<Page>)>),
     /// Keeps verified entries that begin in a gap in the history, as far as its end.
     Backfill(ProvedEntries),
     /// Says which public archives and waived ranges the committed ledger names.
@@ -124,10 +131,13 @@ impl<T: Tags> Task<T> {
             | Self::ProveEach { .. }
             | Self::ReadEntries { .. }
             | Self::ReadCheckpoints { .. } => Lane::Read,
-            Self::StateSync(StateSyncTask::ReadEffects { .. }) => Lane::Read,
-            Self::Flush(_) | Self::Backfill(_) | Self::Policy(_) | Self::Reread(_) | Self::StateSync(_) => {
-                Lane::Background
-            }
+            Self::StateSync(StateSyncTask::ReadEffects { .. } | StateSyncTask::Offer(..)) => Lane::Read,
+            Self::Flush(_)
+            | Self::RestorePages(_)
+            | Self::Backfill(_)
+            | Self::Policy(_)
+            | Self::Reread(_)
+            | Self::StateSync(_) => Lane::Background,
         }
     }
 }
@@ -200,10 +210,10 @@ pub struct SyncBegun {
     pub is_repair: bool,
 }
 
-/// One step of a state sync. All but [`Self::ReadEffects`] share a lane with flushes, and rely on its order.
+/// One step of a state sync. All but [`Self::ReadEffects`] and [`Self::Offer`] share a lane with flushes, and rely on its order.
 #[derive(Debug)]
 pub enum StateSyncTask<T: Tags> {
-    /// Records durably that the pages are no longer a valid state.
+    /// Takes the file from its ledger. It stays a valid state until the first [`Self::Write`].
     Begin(SyncStart),
     /// Reads the chunk's pages as they are, and saves their hashes.
     Hash(ChunkIndex),
@@ -226,6 +236,10 @@ pub enum StateSyncTask<T: Tags> {
         /// The commit proof of that tip.
         commit_proof: CommitProof,
     },
+    /// Does one step of a salvage, which runs beside a sync that no peer serves.
+    Salvage(SalvageStep),
+    /// Reads what a peer wants for its salvage. The tag comes back in [`StateSyncResult::Offered`].
+    Offer(SalvageWant, T::Offer),
     /// Reads the pages that a chunk for a peer still lacks. The tag comes back in [`StateSyncResult::Served`].
     Serve(DraftChunk, T::Chunk),
     /// Reads the newest effects between two positions from the log, for a peer.
@@ -291,6 +305,8 @@ pub enum TaskResult<T: Tags> {
     },
     /// Answers [`Task::Flush`]: its pages can now be read back.
     Flushed(Flushed),
+    /// The scrub has read these pages, and they did not have their saved hashes.
+    SuspectPages(Vec<PageIndex>),
     /// The gaps in the history, ascending. It follows [`Task::Backfill`], and also comes unasked after a repair or a loss
     /// in the archive. When no gap is left, the whole history has been synced.
     Gaps(Vec<Range<Position>>),
@@ -347,6 +363,17 @@ pub enum StateSyncResult<T: Tags> {
         /// What the read cost.
         bytes_read: u64,
     },
+    /// What the salvage needs next.
+    Salvage(SalvageNeed),
+    /// What was read for a peer's salvage.
+    Offered {
+        /// The task's tag.
+        requester: T::Offer,
+        /// `None` if this node has never had a state.
+        offer: Option<SalvageOffer>,
+        /// What the read cost.
+        bytes_read: u64,
+    },
     /// A finished chunk for a peer, unless one of its pages is damaged, and the task's tag.
     Served(Result<Chunk, Damage>, T::Chunk),
 }
@@ -357,6 +384,8 @@ pub struct Recovered {
     pub signing: Option<(Keyring, SigningRecord)>,
     /// `None` if the state must first be synced from peers.
     pub state: Option<RecoveredState>,
+    /// The proof of the last commit in the log, with or without a state. No other node may have heard of it.
+    pub last_commit: Option<CommitProof>,
     /// The latest checkpoint that was kept, and the earliest from which all up to that one were.
     pub checkpoints: Option<(Arc<CertifiedCheckpoint>, Arc<CertifiedCheckpoint>)>,
     /// The gaps in the history, ascending.

@@ -55,10 +55,14 @@ pub fn is_local(cluster: &Cluster, node: usize, object: &Path) -> bool {
     cluster.path().join(format!("node-{node}/data/{name}")).exists()
 }
 
+/// Damages a file beyond repair. A short one's parity could supply all of it, so that is damaged too.
 fn spoil(file: &Path) {
-    let mut bytes = fs::read(file).unwrap();
-    bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
-    fs::write(file, bytes).unwrap();
+    let parity = file.with_file_name(format!("parity-{}", file.file_name().unwrap().display()));
+    for file in std::iter::once(file).chain(parity.exists().then_some(&*parity)) {
+        let mut bytes = fs::read(file).unwrap();
+        bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+        fs::write(file, bytes).unwrap();
+    }
 }
 
 #[test]
@@ -462,7 +466,10 @@ fn an_archive_whose_disk_is_not_mounted_is_not_made_anew_and_its_node_is_no_marg
     cluster.kill(0);
     fs::rename(&archive, &unmounted).unwrap();
     cluster.start(0);
-    cluster.await_role(0, Role::Rebuilding);
+    until("it serves, and is not ready", || {
+        let status = cluster.status(0);
+        status.serving && !status.ready && status.role == Role::Rebuilding
+    });
     until("it warns", || cluster.warnings(0).iter().any(|warning| warning.contains("mount its disk")));
     until("its peers know", || {
         cluster.status(1).voting_stake() == 4000 && cluster.status(1).spare_stake().is_none()

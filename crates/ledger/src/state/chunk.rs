@@ -93,7 +93,8 @@ impl Held {
         self.0.len() * PAGE_BYTES
     }
 
-    fn hashes(&self) -> impl Iterator<Item = Hash> {
+    /// The hash of each page of the chunk, in order.
+    pub fn hashes(&self) -> impl Iterator<Item = Hash> {
         self.0.iter().copied().chain(std::iter::repeat(zero_page_hash())).take(PAGES_PER_CHUNK)
     }
 }

@@ -254,6 +254,9 @@ impl State {
 
     /// Reads a page as it was before every speculative write.
     pub fn committed_copy(&mut self, page: PageIndex) -> Result<Box<Page>, Damage> {
+        if Hash(self.tree.committed(0, page.0)) == zero_page_hash() {
+            return Ok(Box::new([0; PAGE_BYTES]));
+        }
         let slot = self.slot_of(page.0 * RECORDS_PER_PAGE)?;
         Ok(Box::new(self.committed_page(page, slot)))
     }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use epochal_protocol::{NetworkId, Position};
-use epochal_replica::{Call, Response};
+use epochal_replica::{Call, CallError, Response};
 use futures_util::FutureExt;
 use tokio::task::spawn_blocking;
 
@@ -48,6 +48,19 @@ impl Index {
         }
     }
 
+    /// An entry that the node lacks is usually on its way. One that the governors have waived is not, so the operator must be told.
+    async fn note_if_waived(&self, position: Position, caller: &Caller) {
+        if let Ok(Response::Status(status)) = caller.ask(Call::OwnStatus).await.answer
+            && status.history.policy.waives(&(position..position.next()))
+        {
+            let why = format!(
+                "the index needs entry {position}, which was waived; stop the node, and copy statements/ from a stopped node that has it"
+            );
+            tracing::error!("no account statements: {why}");
+            *self.trouble.lock() = Some(why);
+        }
+    }
+
     async fn follow(
         self: Arc<Self>,
         network: NetworkId,
@@ -85,7 +98,11 @@ impl Index {
             }
             self.reached.send_replace(Some(indexer.position()));
             let reply = caller.ask(Call::Log { from: indexer.wanted(), limit: usize::MAX }).await;
+            if matches!(reply.answer, Err(CallError::HistoryMissing)) && self.trouble().is_none() {
+                self.note_if_waived(indexer.wanted(), caller).await;
+            }
             if let Ok(Response::Log(page)) = reply.answer {
+                self.trouble.lock().take();
                 indexer = spawn_blocking(move || indexer.take(page).map(|()| indexer)).await??;
                 if indexer.position() < reply.position {
                     continue;

@@ -15,7 +15,7 @@ use epochal_replica::{
     Audience, BatchHeader, BatchName, BatchShard, Message, PeerStatus, Shard, StateSyncAnswer,
     StateSyncMessage, Want,
 };
-use epochal_storage::{EffectsMark, EffectsRun};
+use epochal_storage::{EffectsMark, EffectsRun, SalvageOffer, SalvageWant};
 
 use crate::solo::{key, voting_key};
 
@@ -185,6 +185,15 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("not-now", answer(StateSyncAnswer::NotNow)),
         ("gone", answer(StateSyncAnswer::Gone)),
         ("older-effects", answer(StateSyncAnswer::OlderEffects(run))),
+        ("want-lost-effects", ask(Want::Salvage(SalvageWant::Effects { after: from, until: through }))),
+        ("want-pages", ask(Want::Salvage(SalvageWant::Pages(ChunkIndex::FIRST, Held::new(vec![hash(64)]))))),
+        (
+            "offer",
+            answer(StateSyncAnswer::Salvage(SalvageOffer {
+                effects: vec![(from, encoded_as(vec![65u8, 66]))],
+                pages: [(67, Box::new([68; _]))].into(),
+            })),
+        ),
     ]
 }
 

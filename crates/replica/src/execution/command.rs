@@ -6,8 +6,7 @@ use epochal_ledger::{
 };
 use epochal_protocol::{AccountId, CommitProof, Entry, Epoch, Payload, Position, Slot, Time};
 
-use crate::sync::state::ChunkRequest;
-use crate::{CallError, CallId, Delivery, Response};
+use crate::{CallError, CallId, ChunkRequest, Delivery, Response};
 
 /// What a replica asks of its executor. Commands must be delivered in the order in which they were given.
 #[derive(Debug)]
@@ -56,6 +55,8 @@ pub enum Query {
     Balances(Vec<(CallId, Subject)>),
     /// Pages that the replica's directory lacks.
     Pages(Vec<PageIndex>),
+    /// Pages that may have rotted on the disk.
+    Suspects(Vec<PageIndex>),
 }
 
 /// What an executor tells its replica. Reports must be delivered in the order in which they were made.
@@ -69,6 +70,8 @@ pub enum Report {
     Balances(Vec<(CallId, Result<Response, CallError>)>),
     /// The answer to [`Query::Pages`].
     Pages(Vec<(PageIndex, Box<Page>)>),
+    /// The answer to [`Query::Suspects`].
+    Suspects(Vec<(PageIndex, Box<Page>)>),
     /// The answer to [`Command::Draft`]. There is no draft unless some commit proof covers the ledger.
     Drafted(ChunkRequest, Option<(DraftChunk, Delivery)>),
     /// Dirty pages that are due to be written.

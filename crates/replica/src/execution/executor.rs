@@ -7,14 +7,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_ledger::{
-    ChunkIndex, DraftChunk, FetchedPages, Held, Ledger, PageFetch, PageIndex, RECORDS_PER_PAGE,
+    ChunkIndex, DraftChunk, FetchedPages, Held, Ledger, Page, PageFetch, PageIndex, RECORDS_PER_PAGE,
 };
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{Balance, CommitProof, Entry, Epoch, Payload, Request, Sender, Slot, Time};
 
 use super::command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Purpose, Query, Report};
-use crate::sync::state::ChunkRequest;
-use crate::{CallError, CallId, Delivery, Response, Subject};
+use crate::{CallError, CallId, ChunkRequest, Delivery, Response, Subject};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 /// How many fetches fill a cold cache at once.
@@ -255,10 +254,8 @@ impl Executor {
                 self.out.report(open.prove(calls, &commit_proof)?)
             }
             (Query::Balances(_), None) => refuse(&waiting.work, &mut self.out),
-            (Query::Pages(pages), _) => {
-                let copies = pages.iter().map(|&page| Ok((page, open.ledger.state().committed_copy(page)?)));
-                self.out.report(Report::Pages(copies.collect::<Result<_, Fatal>>()?));
-            }
+            (Query::Pages(pages), _) => self.out.report(Report::Pages(open.copies_of(pages)?)),
+            (Query::Suspects(pages), _) => self.out.report(Report::Suspects(open.copies_of(pages)?)),
         }
         self.queries.remove(place);
         Ok(())
@@ -364,6 +361,10 @@ impl OpenLedger {
         Ok(())
     }
 
+    fn copies_of(&mut self, pages: &[PageIndex]) -> Result<Vec<(PageIndex, Box<Page>)>, Fatal> {
+        pages.iter().map(|&page| Ok((page, self.ledger.state().committed_copy(page)?))).collect()
+    }
+
     fn fetches_for(&mut self, query: &Query) -> Vec<PageFetch> {
         let addresses: Vec<_> = match query {
             Query::Balances(calls) => calls
@@ -379,7 +380,9 @@ impl OpenLedger {
                     _ => 0..0,
                 }))
                 .collect(),
-            Query::Pages(pages) => pages.iter().map(|page| page.0 * RECORDS_PER_PAGE).collect(),
+            Query::Pages(pages) | Query::Suspects(pages) => {
+                pages.iter().map(|page| page.0 * RECORDS_PER_PAGE).collect()
+            }
         };
         self.ledger.state().plan_fetches(addresses)
     }

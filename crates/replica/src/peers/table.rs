@@ -399,6 +399,12 @@ impl Peers {
         self.known.get(peer).is_some_and(|known| known.link == Link::Up)
     }
 
+    /// Whether the connected peers that have not said that they cannot vote are a quorum.
+    pub fn can_commit_without_us(&self, cx: &Context) -> bool {
+        let voters = self.connected().into_iter().filter(|peer| !self.known[peer].cannot_vote);
+        cx.committee.weigh(voters.filter_map(|peer| cx.committee.seat_of(&peer))) >= cx.committee.quorum()
+    }
+
     pub fn connected(&self) -> Vec<PublicKey> {
         self.known.iter().filter(|(_, known)| known.link == Link::Up).map(|(peer, _)| *peer).collect()
     }

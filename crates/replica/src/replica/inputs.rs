@@ -8,8 +8,8 @@ use crate::job::Finding;
 use crate::queries::OpenCall;
 use crate::sync::HistoryRequest;
 use crate::{
-    Command, Event, JobResult, Message, Report, Requester, Response, StateSyncMessage, StateSyncResult,
-    TaskResult,
+    Command, Event, JobResult, Message, Query, Report, Requester, Response, StateSyncMessage,
+    StateSyncResult, Task, TaskResult,
 };
 
 impl Replica {
@@ -319,6 +319,7 @@ impl Replica {
                 }
             },
             TaskResult::Flushed(flushed) => self.out.command(Command::Flushed(flushed)),
+            TaskResult::SuspectPages(pages) => self.out.command(Command::Query(Query::Suspects(pages))),
             TaskResult::Gaps(gaps) => {
                 self.catch_up.backfill().on_gaps(gaps);
                 self.on_history_changed();
@@ -345,7 +346,12 @@ impl Replica {
                 server.on_effects_read(now, run, bytes_read, requester).emit(&mut self.out);
                 self.serving.on_read(now, payer, bytes_read);
             }
-            result => self.catch_up.on_state_stored(now, result),
+            StateSyncResult::Offered { requester, offer, bytes_read } => {
+                let payer = self.budgets.payer(&self.peers, &requester.peer);
+                server.on_offered(now, offer, bytes_read, requester).emit(&mut self.out);
+                self.serving.on_read(now, payer, bytes_read);
+            }
+            result => self.catch_up.on_state_stored(now, result, &mut self.out),
         }
     }
 
@@ -385,6 +391,7 @@ impl Replica {
                 pages.into_iter().for_each(|(page, content)| executor.directory().supply(page, content));
                 self.reads.mark_dirty();
             }
+            (Report::Suspects(copies), Some(_)) => self.out.store(Task::RestorePages(copies)),
             (Report::Flush(flush), Some(executor)) => executor.on_flush(flush),
             (Report::Room { is_congested, block_pages, state_bytes }, Some(executor)) => {
                 executor.on_room(is_congested, block_pages, state_bytes)

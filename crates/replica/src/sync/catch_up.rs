@@ -18,7 +18,7 @@ use epochal_storage::ArchiveReport;
 use super::backfill::{Backfill, Vouchable};
 use super::mode::{Mode, ReplayEnd};
 use super::replay::Replay;
-use super::state::{Repairs, StateSyncClient, StateSyncJobResult};
+use super::state::{Repairs, Salvager, StateSyncClient, StateSyncJobResult};
 use crate::blocks::HeldBlocks;
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, Fatal, Lag};
@@ -39,6 +39,8 @@ pub(crate) struct CatchUp {
     lag: Lag,
     backfill: Backfill,
     repairs: Repairs,
+    /// There is one while the node lacks a state, unless it gave up a sound one because that was too old.
+    salvager: Option<Salvager>,
     last_state_sync: Option<StateSyncProgress>,
     /// No block has been committed since that sync.
     has_just_synced: bool,
@@ -64,6 +66,7 @@ impl CatchUp {
             }
         }
         let catch_up = Self {
+            salvager: mode.executor().is_none().then(|| Salvager::new(cx.now)),
             mode,
             lag: Lag::default(),
             backfill: Backfill::new(gaps, checkpoints, cx.checkpoint.clone()),
@@ -219,6 +222,7 @@ impl CatchUp {
         let has_ledger = self.mode.executor().is_some();
         if has_ledger {
             self.repairs.on_damage(now, damage);
+            self.salvager = Some(Salvager::new(now));
         }
         has_ledger
     }
@@ -245,6 +249,9 @@ impl CatchUp {
             self.mode = Mode::StateSync(Some(Box::new(client)));
         }
         let (true, Some(client)) = (may_follow, self.mode.state_sync_mut()) else { return };
+        if self.salvager.as_ref().is_some_and(Salvager::is_adopting) {
+            return;
+        }
         let actions = client.advance(cx.now);
         out.wake_at(client.deadline());
         if client.wants_probe(cx.now) {
@@ -254,6 +261,10 @@ impl CatchUp {
             }
         }
         actions.into_iter().for_each(|action| action.emit(out));
+        if let Some(salvager) = &mut self.salvager {
+            let fetched = client.progress(cx.now).done_bytes;
+            salvager.poll(cx.now, !peers.can_commit_without_us(cx), fetched, peers, out);
+        }
     }
 
     /// Whether a state sync has started, so that answers to it are worth reading.
@@ -272,6 +283,9 @@ impl CatchUp {
         out: &mut Outbox,
     ) {
         let Some(client) = self.mode.state_sync_mut() else { return };
+        if let Some(salvager) = self.salvager.as_mut().filter(|salvager| salvager.has_asked(id)) {
+            return salvager.on_answer(cx.now, from, answer);
+        }
         // The sync can need a commit that only its first server had heard of. If the network is also waiting for our
         // vote, the other servers will hear of it from nobody but us. So any that refuses, or answers from before it, is told.
         if let Some(commit_proof) = answer.commit_proof() {
@@ -294,9 +308,11 @@ impl CatchUp {
         }
     }
 
-    pub fn on_state_stored(&mut self, now: Time, result: StateSyncResult) {
-        if let Some(client) = self.mode.state_sync_mut() {
-            client.stored(now, result);
+    pub fn on_state_stored(&mut self, now: Time, result: StateSyncResult, out: &mut Outbox) {
+        match (result, self.mode.state_sync_mut(), &mut self.salvager) {
+            (StateSyncResult::Salvage(need), Some(_), Some(salvager)) => salvager.on_need(now, need, out),
+            (result, Some(client), _) => client.stored(now, result),
+            (_, None, _) => {}
         }
     }
 
@@ -304,26 +320,35 @@ impl CatchUp {
     /// copied again.
     pub fn on_state_synced(
         &mut self,
-        now: Time,
+        cx: &Context,
         state: Option<RecoveredState>,
         out: &mut Outbox,
     ) -> Option<(Option<CommitProof>, Vec<Block>)> {
-        let client = self.mode.state_sync_mut()?;
+        let (now, client) = (cx.now, self.mode.state_sync_mut()?);
         let opened = state.and_then(|RecoveredState { ledger, commit_proof, blocks }| {
             Some((ExecutorHandle::open(ledger, None, now, out).ok()?, commit_proof, blocks))
         });
         let Some((executor, commit_proof, blocks)) = opened else {
             tracing::error!("the copied pages do not give the certified root; the disk may be failing");
             client.begin_pass();
+            self.salvager = Some(Salvager::new(now));
             return None;
         };
+        let is_salvaged = self.salvager.take().is_some_and(|salvager| salvager.is_adopting());
         let progress = client.progress(now).finished();
         tracing::info!("copied the state: {progress}");
         (self.last_state_sync, self.has_just_synced) = (Some(progress), true);
 
         // The network has gone on since that commit, perhaps to another epoch. A replay joins the two up.
         out.on_logged(executor.position(), executor.position());
-        self.mode = Mode::Replaying(Box::new(executor), None);
+        // A salvaged state goes on from its own commit, as at a start. Later entries may exist only as blocks.
+        let own = commit_proof.clone().filter(|proof| {
+            is_salvaged
+                && (cx.qc_in(proof).is_some()
+                    || *proof == CommitProof::Checkpoint(Arc::new(cx.initial_head())))
+        });
+        let replay = own.and_then(|own| Replay::to(cx, own, executor.position()));
+        self.mode = Mode::Replaying(Box::new(executor), replay.map(Box::new));
         Some((commit_proof, blocks))
     }
 
@@ -424,9 +449,9 @@ impl CatchUp {
         }
     }
 
-    /// Whether entries or checkpoints are missing that this node must hold.
+    /// Whether entries or checkpoints that this node must hold are missing, or cannot be read.
     pub fn lacks_history(&self) -> bool {
-        !self.backfill.is_complete()
+        !self.backfill.vouchable().history
     }
 
     pub fn history_gap(&self) -> Option<Range<Position>> {
@@ -469,10 +494,10 @@ mod tests {
         assert!(catch_up.is_fetching_state());
 
         assert!(
-            catch_up.on_state_synced(cx.now, None, out).is_none(),
+            catch_up.on_state_synced(cx, None, out).is_none(),
             "pages that give no root are copied again"
         );
-        assert!(catch_up.on_state_synced(cx.now, Some(copied), out).is_some());
+        assert!(catch_up.on_state_synced(cx, Some(copied), out).is_some());
         assert!(catch_up.executor().is_some() && !catch_up.is_live());
         let blocks = HeldBlocks { tree, pending: &Default::default(), fetcher: &Default::default() };
         let replay = catch_up.plan_replay(cx, safety, blocks, Duration::ZERO, out);
@@ -488,5 +513,14 @@ mod tests {
             catch_up.has_made_up_for_losses(&fixture.cx, &fixture.safety, Height(0))
         });
         assert_eq!(made_up, [true, false]);
+    }
+
+    #[test]
+    fn a_node_lacks_the_history_that_it_cannot_read_from_its_archive() {
+        let mut catch_up = open(&mut Fixture::new(), Vec::new());
+        for is_readable in [true, false, true] {
+            catch_up.backfill().on_archives(ArchiveReport { is_readable, ..Default::default() });
+            assert_eq!(catch_up.lacks_history(), !is_readable);
+        }
     }
 }

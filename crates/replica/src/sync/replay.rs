@@ -55,6 +55,11 @@ impl Replay {
             Some(qc) => CommitProof::Commit(Arc::new(Qc::clone(qc))),
             None => CommitProof::Checkpoint(Arc::new(cx.initial_head())),
         };
+        Self::to(cx, commit_proof, position)
+    }
+
+    /// A replay from `position` to the head that a proof of this epoch certifies, unless the ledger is already past that.
+    pub fn to(cx: &Context, commit_proof: CommitProof, position: Position) -> Option<Self> {
         let goal = *commit_proof.ledger_head().expect("a commit certificate commits");
         let width = cx.seats().clamp(*limits::REPLAY_RANGES.start(), *limits::REPLAY_RANGES.end());
         (goal.position >= position).then(|| Self {

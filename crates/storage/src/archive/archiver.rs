@@ -8,6 +8,7 @@ use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
 
 use super::cache::Renewal;
 use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest, READ_ATTEMPTS};
+use super::renewal::recover_manifest;
 use super::{Mending, Remote, is_protected, renew, upload_parity};
 use crate::data_dir::DataDir;
 use crate::disk::{frame, parity};
@@ -125,6 +126,15 @@ impl Archiver {
     /// is due.
     pub fn search(&self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
         let Some(segment) = dir.catalog().lost().next_to_search() else { return Ok(false) };
+        if Manifest::load(dir.disk(), &segment.lost_name())?.is_none()
+            && let Some(manifest) = recover_manifest(archive, &segment)?
+        {
+            tracing::warn!(
+                "the manifest of {} was damaged, and was made again from the archive",
+                segment.name
+            );
+            manifest.save(dir.disk(), &segment.lost_name())?;
+        }
         let is_back = holds(dir, &Mending(archive.clone()), &segment.lost_name(), Check::Contents)?;
         dir.catalog().lost().searched(&segment, is_back);
         Ok(true)
@@ -142,7 +152,7 @@ impl Archiver {
         if let Some(segment) = segment {
             // After an error it is this one again, whatever has been uploaded meanwhile.
             self.next_leaf = segment.leaves.start;
-            found_loss |= !check_segment(dir, &**archive, &segment, Check::Sizes)?;
+            found_loss |= !check_or_renew(dir, archive, &segment)?;
             self.next_leaf = segment.leaves.start + 1;
         }
         // The history's own scrub reads only the local copy of such a segment.
@@ -248,6 +258,19 @@ fn holds(dir: &DataDir, archive: &dyn Archive, manifest: &str, check: Check) -> 
     match Manifest::load(dir.disk(), manifest)? {
         Some(manifest) => manifest.matches(archive, check),
         None => Ok(false),
+    }
+}
+
+/// Checks a segment's sizes. A refusal may be that of one bad sector, and a renewal mends that.
+fn check_or_renew(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment) -> Result<bool> {
+    let check = || check_segment(dir, &**archive, segment, Check::Sizes);
+    match check() {
+        Err(StoreError::Archive(refusal)) => match renew(dir, archive, segment, SCRATCH) {
+            Ok(()) => check(),
+            Err(StoreError::Archive(_) | StoreError::Damaged(_)) => Err(StoreError::Archive(refusal)),
+            Err(error) => Err(error),
+        },
+        checked => checked,
     }
 }
 

@@ -144,7 +144,7 @@ impl Digest {
         Ok(())
     }
 
-    /// Like [`Self::fetch`], but it mends rotten chunks from the object's parity, and then calls `on_rot`.
+    /// Like [`Self::fetch`], but it mends rotten or unreadable chunks from the object's parity, and then calls `on_rot`.
     pub fn fetch_or_mend(
         &self,
         archive: &Arc<dyn Archive>,
@@ -152,9 +152,12 @@ impl Digest {
         chunks: u64,
         on_rot: impl FnOnce(),
     ) -> Result<Option<Vec<u8>>> {
-        match self.fetch(&**archive, start, chunks)? {
-            None => Ok(self.fetch(&Mending(archive.clone()), start, chunks)?.inspect(|_| on_rot())),
-            sound => Ok(sound),
+        let mend = || Ok(self.fetch(&Mending(archive.clone()), start, chunks)?.inspect(|_| on_rot()));
+        match self.fetch(&**archive, start, chunks) {
+            Ok(None) => mend(),
+            // A refusal may pass, so one that the parity cannot make up for is still no loss.
+            Err(refusal) => mend()?.map(Some).ok_or(refusal),
+            sound => sound,
         }
     }
 

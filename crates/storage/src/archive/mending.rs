@@ -7,6 +7,9 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
+use crate::disk::SECTOR_BYTES;
 use crate::disk::parity::{self, Parity};
 use crate::error::Result;
 use crate::file_names::UNFINISHED;
@@ -25,10 +28,16 @@ impl Archive for Mending {
             return self.0.get(name, bytes);
         };
         let Some(parity) = parity_of(&self.0, name, size)? else { return self.0.get(name, bytes) };
-        let object = Arc::new(Object { archive: self.0.clone(), name: name.into(), size });
+        let object = Object { archive: self.0.clone(), name: name.into(), size };
+        let object = Arc::new(WithBadSectors(object, Mutex::default()));
         let mut read = vec![0; (bytes.end - bytes.start) as usize];
-        parity.mended(object).read_at(bytes.start, &mut read)?;
-        Ok(read)
+        let is_sound = parity.mended(object.clone()).read_checked(bytes.start, &mut read)?;
+        // Wrong bytes would pass for a loss, which a refusal is not. And if all of several sectors are refused, the object is out of reach.
+        let Reads { refusal, has_succeeded } = std::mem::take(&mut *object.1.lock());
+        match refusal {
+            Some(refusal) if !(is_sound && (has_succeeded || size <= SECTOR_BYTES)) => Err(refusal),
+            _ => Ok(read),
+        }
     }
 
     fn put(&self, _: &str, _: &dyn DiskFile) -> io::Result<()> {
@@ -53,12 +62,12 @@ fn parity_of(archive: &Arc<dyn Archive>, object: &str, size: u64) -> io::Result<
     Ok(Some(Parity::new(Arc::new(file), object, size)))
 }
 
-/// Whether an object of this size has a parity, of which every byte can be read back.
+/// Whether an object of this size has a parity of full strength, of which every byte can be read back.
 pub fn has_parity(archive: &Arc<dyn Archive>, object: &str, size: u64) -> Result<bool> {
     archive.uncache(&parity::name_for(object));
     parity_of(archive, object, size)
         .map_err(StoreError::Archive)?
-        .map_or(Ok(false), |parity| parity.is_intact())
+        .map_or(Ok(false), |parity| Ok(parity.is_intact()? && !parity.is_thin()?))
 }
 
 /// Uploads the parity of an object whose true bytes are in `file`. It is made in a file of `disk`, which no other thread may
@@ -79,6 +88,61 @@ pub fn upload_parity(
         ))));
     }
     Ok(disk.remove(&scratch)?)
+}
+
+/// An object in which the sectors that the archive refuses read as zeros, as long as there are no more than parity could mend.
+struct WithBadSectors(Object, Mutex<Reads>);
+
+/// The last read of an object that was refused, and whether any was not.
+#[derive(Default)]
+struct Reads {
+    refusal: Option<io::Error>,
+    has_succeeded: bool,
+}
+
+impl WithBadSectors {
+    /// Halves a read that is refused, down to single sectors, and counts those in `bad`.
+    fn read_around(&self, offset: u64, into: &mut [u8], bad: &mut usize) -> io::Result<()> {
+        let Err(refusal) = self.0.read_at(offset, into) else {
+            self.1.lock().has_succeeded = true;
+            return Ok(());
+        };
+        let (first, end) = (offset / SECTOR_BYTES, (offset + into.len() as u64).div_ceil(SECTOR_BYTES));
+        if end - first <= 1 {
+            *bad += 1;
+            if *bad > parity::MAX_SHARDS {
+                return Err(refusal);
+            }
+            self.1.lock().refusal = Some(refusal);
+            return Ok(());
+        }
+        let middle = first.midpoint(end) * SECTOR_BYTES;
+        let (left, right) = into.split_at_mut((middle - offset) as usize);
+        self.read_around(offset, left, bad)?;
+        self.read_around(middle, right, bad)
+    }
+}
+
+impl DiskFile for WithBadSectors {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.read_around(offset, into, &mut 0)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.0.set_size(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
 }
 
 /// An object of which each read is one request, for just those bytes.

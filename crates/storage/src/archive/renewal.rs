@@ -1,12 +1,15 @@
-//! Replaces an archived segment's objects once they have rotted, and gives them the parity that they lack.
+//! Replaces an archived segment's objects once they have rotted, and gives them the parity that they lack. It also makes a lost
+//! manifest again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::manifest::{CHUNK_BYTES, Digest, Manifest};
-use super::mending::{has_parity, upload_parity};
+use super::mending::{Mending, has_parity, upload_parity};
+use super::remote::Remote;
 use crate::data_dir::DataDir;
 use crate::error::Result;
-use crate::file_names::UNFINISHED;
+use crate::file_names::{INDEX, SegmentName, UNFINISHED};
 use crate::log::catalog::Segment;
 use crate::{Archive, StoreError};
 
@@ -41,4 +44,23 @@ pub fn renew(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment, scrat
         }
     }
     Ok(dir.disk().remove(&name)?)
+}
+
+/// Makes a segment's manifest again from its objects. Their names hold a digest of it, so a wrong one cannot pass.
+pub fn recover_manifest(archive: &Arc<dyn Archive>, segment: &Segment) -> Result<Option<Manifest>> {
+    let sizes = BTreeMap::from_iter(archive.objects().map_err(StoreError::Archive)?);
+    let open = |name: String| {
+        let size = *sizes.get(&name)?;
+        Some(Remote::unchecked(Arc::new(Mending(archive.clone())), name, size))
+    };
+    let copies = sizes.keys().filter_map(|name| SegmentName::parse(name));
+    for copy in copies.filter(|&copy| SegmentName { digest: None, ..copy } == segment.name) {
+        if let Some((file, index)) = open(copy.to_string()).zip(open(copy.beside(&segment.leaves, INDEX))) {
+            let manifest = Manifest::of(segment, &file, &index)?;
+            if manifest.0[0].name == copy.to_string() {
+                return Ok(Some(manifest));
+            }
+        }
+    }
+    Ok(None)
 }

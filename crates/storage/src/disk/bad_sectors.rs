@@ -47,6 +47,11 @@ impl BadSectors {
     }
 }
 
+/// Whether these bytes stand for a sector that could not be read. They must never be written back, since it may be sound.
+pub fn is_unread(sector: &[u8]) -> bool {
+    sector.iter().all(|&byte| byte == WRONG_BYTE)
+}
+
 /// Whether the disk itself gives a sector. The kernel answers without it for an empty file, and for one that is cached.
 fn reads_from_disk(file: &dyn DiskFile, sector: u64) -> bool {
     file.advise(Advice::Done);

@@ -29,6 +29,8 @@ struct Machine {
     /// How many more syncs of a file with unsynced writes succeed.
     sync_fuse: Option<u64>,
     full: bool,
+    /// The files whose reads fail.
+    unreadable: Vec<Arc<Mutex<Inode>>>,
     ignores_advice: bool,
     changes: u64,
     syncs: u64,
@@ -75,6 +77,7 @@ impl FaultyDisk {
             fuse: None,
             sync_fuse: None,
             full: false,
+            unreadable: Vec::new(),
             ignores_advice: false,
             changes: 0,
             syncs: 0,
@@ -108,6 +111,13 @@ impl FaultyDisk {
     /// Makes every write fail for want of space, until [`Self::mend`].
     pub fn fill(&self) {
         self.0.lock().full = true;
+    }
+
+    /// Makes reads of just the files that are `chosen` by name fail with `EIO`. Their bytes stay sound, and writes go on.
+    pub fn fail_reads_of(&self, chosen: impl Fn(&str) -> bool) {
+        let mut machine = self.0.lock();
+        machine.unreadable =
+            machine.names.iter().filter(|(name, _)| chosen(name)).map(|(_, inode)| inode.clone()).collect();
     }
 
     /// Works again with nothing lost, as after a killed process.
@@ -394,6 +404,9 @@ fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, usize, usize
 
 impl DiskFile for FaultyFile {
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        if self.disk.0.lock().unreadable.iter().any(|inode| Arc::ptr_eq(inode, &self.inode)) {
+            return Err(io::Error::from_raw_os_error(super::EIO));
+        }
         self.disk.0.lock().bytes_moved += into.len() as u64;
         let inode = self.inode.lock();
         for (index, within, at, length) in pieces(offset, into.len()) {

@@ -213,6 +213,23 @@ pub fn scan(file: &dyn DiskFile, marker: u64, mut visit: impl FnMut(Frame) -> Re
     Ok(damaged)
 }
 
+/// Visits every intact frame of a file that was written with [`Frames::at`], whatever lies between them.
+pub fn each_intact(file: &dyn DiskFile, mut visit: impl FnMut(Frame) -> Result<()>) -> Result<()> {
+    let (size, mut offset) = (file.size()?, 0);
+    while let Some(frame) = next_frame(file, Frames::at(0).marker, offset, size)? {
+        offset = frame.end();
+        visit(frame)?;
+    }
+    Ok(())
+}
+
+/// Whether a file ends before the frame at `offset` does. It reads only that frame's length.
+pub fn is_cut_off(file: &dyn DiskFile, offset: u64) -> Result<bool> {
+    let mut length = [0; _];
+    file.read_at(offset + LENGTH.start as u64, &mut length)?;
+    Ok(file.size()? < offset + HEADER_BYTES as u64 + u64::from(u32::from_le_bytes(length)))
+}
+
 /// How much of a file its last intact frame says had been synced. It reads only the end of the file.
 pub fn synced_length(file: &dyn DiskFile, marker: u64) -> Result<u64> {
     let (size, mut tail) = (file.size()?, 64 << 10);

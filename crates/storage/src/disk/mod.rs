@@ -24,7 +24,7 @@ use crate::error::{Result, StoreError};
 use crate::file_names::UNFINISHED;
 
 /// The kernel reads whole pages, so one bad sector costs this much.
-const SECTOR_BYTES: u64 = 4096;
+pub const SECTOR_BYTES: u64 = 4096;
 /// The number of `EIO` on every Unix.
 const EIO: i32 = 5;
 

@@ -4,11 +4,14 @@
 //! For each stripe the parity holds:
 //!
 //! ```text
-//! table | recovery shards, one for every 32 sectors and at least two | table again
+//! table | 32 recovery shards, or one for each sector of a shorter stripe, and at least two | table again
 //! ```
 //!
 //! A table is a frame with the checksum of each sector and each shard. So rot is located, and any damaged sectors and shards
 //! of a stripe can be rebuilt, up to the number of its shards. A file shorter than a sector is in effect kept three times.
+//!
+//! Earlier releases gave a short stripe only one shard for every 32 sectors. A table's length tells which layout a stripe has. Such
+//! a *thin* stripe mends what it can, and is written again when it is next checked.
 //!
 //! Parity never harms a good file. A table counts only for the name and the size that it was made for, a rebuilt sector only
 //! if it has its checksum, and a file is written to only if its own frames show damage.
@@ -23,9 +26,11 @@ use super::frame::{self, Frames};
 use super::{Disk, DiskFile, SECTOR_BYTES};
 use crate::error::Result;
 
-/// The bytes of one stripe. It is part of the format, as are the next two.
+/// The bytes of one stripe. It is part of the format, as are the next three.
 pub const STRIPE_BYTES: u64 = 1024 * SECTOR_BYTES;
-const SECTORS_PER_SHARD: usize = 32;
+/// The most sectors of a stripe that can be mended.
+pub const MAX_SHARDS: usize = 32;
+const SECTORS_PER_THIN_SHARD: usize = 32;
 /// Even a short burst of damage can touch two sectors.
 const MIN_SHARDS: usize = 2;
 const PREFIX: &str = "parity-";
@@ -52,6 +57,7 @@ pub struct Parity {
 }
 
 /// The layout of one stripe.
+#[derive(Clone)]
 struct Stripe {
     /// Where it lies in the protected file.
     bytes: Range<u64>,
@@ -67,7 +73,12 @@ impl Stripe {
         let length = (bytes.end - bytes.start) as usize;
         let unit = length.next_multiple_of(2).min(SECTOR_BYTES as usize);
         let sectors = length.div_ceil(unit);
-        Self { bytes, unit, sectors, shards: sectors.div_ceil(SECTORS_PER_SHARD).max(MIN_SHARDS) }
+        Self { bytes, unit, sectors, shards: sectors.clamp(MIN_SHARDS, MAX_SHARDS) }
+    }
+
+    /// The same stripe as earlier releases laid it out.
+    fn thin(&self) -> Self {
+        Self { shards: self.sectors.div_ceil(SECTORS_PER_THIN_SHARD).max(MIN_SHARDS), ..self.clone() }
     }
 
     fn table_bytes(&self) -> u64 {
@@ -179,11 +190,27 @@ impl Parity {
     /// Whether no table or shard has rotted. It does not read the protected file.
     pub fn is_intact(&self) -> Result<bool> {
         for nth in 0..self.stripes() {
-            if self.intact_checksums(&Stripe::new(nth, self.size))?.is_none() {
+            if self.intact_checksums(&self.stored_stripe(nth)?)?.is_none() {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Whether its last stripe has fewer shards than it would be given now. No other can.
+    pub fn is_thin(&self) -> Result<bool> {
+        let Some(last) = self.stripes().checked_sub(1) else { return Ok(false) };
+        Ok(self.stored_stripe(last)?.shards < Stripe::new(last, self.size).shards)
+    }
+
+    /// A stripe, in the layout in which it was written.
+    fn stored_stripe(&self, nth: u64) -> Result<Stripe> {
+        let stripe = Stripe::new(nth, self.size);
+        let thin = stripe.thin();
+        let is_thin = thin.shards < stripe.shards
+            && self.checksums(&stripe)?.is_none()
+            && self.checksums(&thin)?.is_some();
+        Ok(if is_thin { thin } else { stripe })
     }
 
     /// A stripe's checksums, if both its tables and all its shards are intact.
@@ -237,7 +264,7 @@ impl Parity {
     }
 
     /// The protected file as the parity would mend it. Nothing is written, and what cannot be mended is read as it is.
-    pub fn mended(self, protected: Arc<dyn DiskFile>) -> impl DiskFile {
+    pub fn mended(self, protected: Arc<dyn DiskFile>) -> Mended {
         Mended { protected, parity: self }
     }
 }
@@ -252,7 +279,7 @@ pub fn mend(disk: &dyn Disk, name: &str) -> Result<bool> {
     }
     let mut sectors = 0;
     for nth in 0..parity.stripes() {
-        for (offset, sector) in parity.rebuild(&*file, &Stripe::new(nth, parity.size))? {
+        for (offset, sector) in parity.rebuild(&*file, &parity.stored_stripe(nth)?)? {
             file.write_at(offset, &sector)?;
             sectors += 1;
         }
@@ -280,19 +307,25 @@ pub fn read_or_mend<T>(
     }
 }
 
-struct Mended {
+/// A file as its parity would mend it.
+pub struct Mended {
     protected: Arc<dyn DiskFile>,
     parity: Parity,
 }
 
 impl Mended {
     /// Reads within one stripe. It reads the rest of the stripe only if one of these sectors is damaged.
-    fn read_in(&self, stripe: &Stripe, offset: u64, into: &mut [u8]) -> Result<()> {
+    fn read_in(&self, stripe: &Stripe, offset: u64, into: &mut [u8]) -> Result<bool> {
         let within = (offset - stripe.bytes.start) as usize;
         let wanted = within / stripe.unit..(within + into.len()).div_ceil(stripe.unit);
         let mut bytes = stripe.read(&*self.protected, wanted.clone())?;
         let checksums = self.parity.checksums(stripe)?;
-        if checksums.is_some_and(|all| stripe.checksums(&bytes).ne(all[wanted.clone()].iter().copied())) {
+        let is_sound = |bytes: &[u8]| {
+            checksums
+                .as_ref()
+                .is_some_and(|all| stripe.checksums(bytes).eq(all[wanted.clone()].iter().copied()))
+        };
+        if checksums.is_some() && !is_sound(&bytes) {
             for (at, sector) in self.parity.rebuild(&*self.protected, stripe)? {
                 let nth = (at - stripe.bytes.start) as usize / stripe.unit;
                 if wanted.contains(&nth) {
@@ -301,20 +334,26 @@ impl Mended {
             }
         }
         into.copy_from_slice(&bytes[within % stripe.unit..][..into.len()]);
-        Ok(())
+        Ok(is_sound(&bytes))
+    }
+
+    /// Reads, and says whether all that it gives has the checksums that the parity expects.
+    pub fn read_checked(&self, mut offset: u64, mut into: &mut [u8]) -> io::Result<bool> {
+        let mut is_sound = true;
+        while !into.is_empty() && offset < self.parity.size {
+            let stripe = self.parity.stored_stripe(offset / STRIPE_BYTES).map_err(io::Error::other)?;
+            let (part, rest) = into.split_at_mut(into.len().min((stripe.bytes.end - offset) as usize));
+            is_sound &= self.read_in(&stripe, offset, part).map_err(io::Error::other)?;
+            (offset, into) = (offset + part.len() as u64, rest);
+        }
+        into.fill(0);
+        Ok(is_sound)
     }
 }
 
 impl DiskFile for Mended {
-    fn read_at(&self, mut offset: u64, mut into: &mut [u8]) -> io::Result<()> {
-        while !into.is_empty() && offset < self.parity.size {
-            let stripe = Stripe::new(offset / STRIPE_BYTES, self.parity.size);
-            let (part, rest) = into.split_at_mut(into.len().min((stripe.bytes.end - offset) as usize));
-            self.read_in(&stripe, offset, part).map_err(io::Error::other)?;
-            (offset, into) = (offset + part.len() as u64, rest);
-        }
-        into.fill(0);
-        Ok(())
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.read_checked(offset, into).map(drop)
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -398,15 +437,42 @@ mod tests {
     #[test]
     fn the_code_is_pinned() {
         let (disk, bytes) = (FaultyDisk::new(0), Vec::from_iter((0..300_001u32).map(|n| (n % 251) as u8)));
-        let (parity, sectors) =
-            (Parity::new(disk.create(PARITY).unwrap(), "file", 300_001), Sectors::first_of(&bytes));
-        parity.write(&sectors).unwrap();
-        let stored = (
-            parity.name,
-            parity.shards(&sectors.stripe).unwrap(),
-            parity.checksums(&sectors.stripe).unwrap(),
+        let stripe = Stripe::new(0, 300_001);
+        let digests = [stripe.thin(), stripe].map(|stripe| {
+            let parity = Parity::new(disk.create(PARITY).unwrap(), "file", 300_001);
+            parity.write(&Sectors { stripe: stripe.clone(), ..Sectors::first_of(&bytes) }).unwrap();
+            let stored = (parity.name, parity.shards(&stripe).unwrap(), parity.checksums(&stripe).unwrap());
+            xxh3_64(&borsh::to_vec(&stored).unwrap())
+        });
+        assert_eq!(digests, [8_886_047_435_833_356_176, 16_998_212_383_347_603_918]);
+    }
+
+    #[test]
+    fn a_short_stripe_survives_32_bad_sectors_too() {
+        for sectors in [3, 32, 97, 1024 + 40] {
+            let disk = protected(sectors * SECTOR_BYTES, 0);
+            let sound = file_on(&disk);
+            (0..sectors).rev().take(32).for_each(|nth| assert!(disk.corrupt("file", nth * SECTOR_BYTES + 9)));
+            assert!(mend(&disk, "file").unwrap() && file_on(&disk) == sound, "{sectors}");
+        }
+    }
+
+    #[test]
+    fn thin_parity_is_intact_and_mends_but_is_due_to_be_written_again() {
+        let disk = protected(97 * SECTOR_BYTES, 0);
+        let sound = file_on(&disk);
+        let (parity, sectors) = (
+            Parity::new(disk.create(PARITY).unwrap(), "file", sound.len() as u64),
+            Sectors::first_of(&sound),
         );
-        assert_eq!(xxh3_64(&borsh::to_vec(&stored).unwrap()), 8_886_047_435_833_356_176);
+        parity.write(&Sectors { stripe: sectors.stripe.thin(), ..Sectors::first_of(&sound) }).unwrap();
+        assert!(
+            parity.is_intact().unwrap() && parity.is_thin().unwrap() && !parity.matches(&sectors).unwrap()
+        );
+        (0..4).for_each(|nth| assert!(disk.corrupt("file", nth * SECTOR_BYTES)));
+        assert!(mend(&disk, "file").unwrap() && file_on(&disk) == sound);
+        parity.write(&sectors).unwrap();
+        assert!(parity.matches(&sectors).unwrap() && !parity.is_thin().unwrap());
     }
 
     #[test]

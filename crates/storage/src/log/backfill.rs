@@ -15,6 +15,7 @@ use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk::frame::Frames;
 use crate::error::Result;
 use crate::file_names::Kind;
+use crate::log::bridges;
 use crate::log::catalog::Segment;
 use crate::log::index::OpenIndex;
 use crate::log::record::LogRecord;
@@ -88,6 +89,12 @@ impl Backfill {
             frames.write(&*segment.file)?;
             dir.catalog().insert(Segment::finished(segment.name, index));
         }
-        Ok(())
+        Self::keep_bridge(dir)
+    }
+
+    /// Keeps what the last page's proof showed of the rest of its gap, which may never be filled.
+    pub fn keep_bridge(dir: &DataDir) -> Result<()> {
+        let nodes = dir.catalog().take_unkept_bridge();
+        bridges::keep(dir, nodes)
     }
 }

@@ -12,7 +12,7 @@ use epochal_protocol::{Hash, Position};
 use parking_lot::RwLock;
 
 use crate::disk::parity;
-use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName, SenderRanges};
+use crate::file_names::{INDEX, Kind, LOST, MANIFEST, SegmentName, SenderRanges};
 use crate::log::index::OpenIndex;
 
 /// A segment, as the catalog knows it.
@@ -174,6 +174,11 @@ pub struct Catalog {
     garbage: Vec<Segment>,
     /// Subtrees that span the gap that is being filled, without which entries just below it cannot be proved.
     bridge: BTreeMap<Subtree, Hash>,
+    is_bridge_kept: bool,
+    /// The same for every gap, from the file of [bridges](super::bridges).
+    kept_bridges: BTreeMap<Subtree, Hash>,
+    /// The segments that the start took for whole by their names, and whose lengths have yet to be checked.
+    unmeasured: Vec<Segment>,
     lost: LostSegments,
 }
 
@@ -322,14 +327,39 @@ impl Catalog {
         self.garbage.extract_if(.., is_spent).collect()
     }
 
-    /// Replaces the bridge: the nodes of the log tree, from a peer's proof, that span the gap that is being filled.
-    pub fn set_bridge(&mut self, bridge: BTreeMap<Subtree, Hash>) {
-        self.bridge = bridge;
+    /// The discarded log segments that reach a position, and have yet to be deleted.
+    pub fn discarded_reaching(&self, position: Position) -> Vec<SegmentName> {
+        let reaching = self.garbage.iter().filter(|segment| segment.leaves.end >= position.0);
+        reaching.map(|segment| segment.name).filter(|name| name.kind == Kind::Log).collect()
     }
 
-    /// A node of the bridge. It may be wrong, so a proof that uses it must be verified before it is served.
+    /// Replaces the bridge: the nodes of the log tree, from a peer's proof, that span the gap that is being filled.
+    pub fn set_bridge(&mut self, bridge: BTreeMap<Subtree, Hash>) {
+        (self.bridge, self.is_bridge_kept) = (bridge, false);
+    }
+
+    /// Hands over a copy of that bridge to be kept, unless it has done so before.
+    pub fn take_unkept_bridge(&mut self) -> Vec<(Subtree, Hash)> {
+        if std::mem::replace(&mut self.is_bridge_kept, true) {
+            Vec::new()
+        } else {
+            Vec::from_iter(self.bridge.clone())
+        }
+    }
+
+    /// Replaces the nodes that were kept for the gaps.
+    pub fn set_kept_bridges(&mut self, nodes: BTreeMap<Subtree, Hash>) {
+        self.kept_bridges = nodes;
+    }
+
+    /// The segments whose lengths have yet to be checked.
+    pub fn unmeasured(&mut self) -> &mut Vec<Segment> {
+        &mut self.unmeasured
+    }
+
+    /// A node of a bridge. It may be wrong, so a proof that uses it must be verified before it is served.
     pub fn bridge_node(&self, subtree: Subtree) -> Option<Hash> {
-        self.bridge.get(&subtree).copied()
+        self.bridge.get(&subtree).or(self.kept_bridges.get(&subtree)).copied()
     }
 
     /// The oldest sealed segment that is waiting for upload and is not suspect.

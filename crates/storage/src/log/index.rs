@@ -187,6 +187,16 @@ impl Index {
         Ok(row.filter(|row| row.0 == key).map(|row| row.1))
     }
 
+    /// All the subtrees that it keeps.
+    pub fn nodes(&self) -> Result<Vec<(Subtree, Hash)>> {
+        let rows = match self {
+            Self::Open(index) => index.read().nodes.clone(),
+            Self::Sealed(index) => index.head.nodes.rows(&*index.file)?,
+        };
+        let subtree = |(end, level): NodeKey| Subtree { level: level.into(), index: (end >> level) - 1 };
+        Ok(rows.into_iter().map(|(key, hash)| (subtree(key), hash)).collect())
+    }
+
     /// The leaf of each of the ascending `ids` that is in this segment. A node's own requests all share one id, for
     /// which this gives the last.
     pub fn find(&self, ids: &[RequestId]) -> Result<BTreeMap<RequestId, u64>> {

@@ -7,16 +7,20 @@ use std::sync::Arc;
 use epochal_protocol::Position;
 use parking_lot::RwLock;
 
+use crate::StoreError;
 use crate::data_dir::{DataDir, SegmentFile};
-use crate::disk::parity;
+use crate::disk::{frame, parity};
 use crate::error::Result;
 use crate::log::backfill::Backfill;
+use crate::log::bridges;
 use crate::log::catalog::{Segment, Stage};
 use crate::log::index::OpenIndex;
 use crate::log::scan::{Scan, scan_segment};
 
 /// The archived position moves by a whole epoch at once, and flushes must not wait for all those deletions.
 const FORGOTTEN_AT_ONCE: usize = 64;
+/// Each takes three small reads, and neither a start nor a flush may wait for those of a long history.
+const MEASURED_AT_ONCE: usize = 256;
 
 /// Writes the indexes of finished segments to disk, and frees their memory.
 pub fn seal(dir: &DataDir) -> Result<()> {
@@ -75,6 +79,22 @@ pub fn adopt(dir: &DataDir, segment: &SegmentFile, until: u64) -> Result<Scan> {
     Ok(found)
 }
 
+/// Checks that some more of the segments that the start found reach the end of their last record, as a copy may not.
+pub fn measure(dir: &DataDir) -> Result<()> {
+    for segment in std::iter::from_fn(|| dir.catalog().unmeasured().pop()).take(MEASURED_AT_ONCE) {
+        let is_short = dir.index_of(&segment).and_then(|index| match index.record(u64::MAX)? {
+            Some((_, last)) => frame::is_cut_off(&*dir.open_segment(segment.name)?.file, last),
+            None => Ok(true),
+        });
+        match is_short {
+            Ok(false) => {}
+            Ok(true) | Err(StoreError::Damaged(_)) => dir.catalog().suspect_on_disk(&segment),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
 /// Rebuilds the segments in which reads met damage. Says whether there were any.
 pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
     let mut repaired = false;
@@ -91,6 +111,10 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
         let Some(segment) = segment else { continue };
         catalog.remove(start);
         drop(catalog);
+        let nodes = match dir.index_of(&segment).and_then(|index| index.nodes()) {
+            Err(StoreError::Damaged(_)) => Vec::new(),
+            nodes => nodes?,
+        };
         dir.disk().remove(&segment.index_name())?;
         match dir.disk().open(&segment.name.to_string())? {
             Some(file) => {
@@ -106,6 +130,7 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
                 set_manifest_aside(dir, &segment)?;
             }
         }
+        bridges::keep(dir, nodes)?;
         repaired = true;
     }
     Ok(repaired)

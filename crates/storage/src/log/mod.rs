@@ -19,6 +19,8 @@
 //! Inside this module entries are numbered as leaves of the log tree: position `p` is leaf `p - 1`.
 
 pub mod backfill;
+pub mod bridge_file;
+pub mod bridges;
 pub mod catalog;
 pub mod effects_reader;
 pub mod index;

@@ -7,8 +7,8 @@ use crate::disk::frame::{self, Frame};
 use crate::disk::parity::{self, Parity, STRIPE_BYTES, Sectors};
 use crate::error::Result;
 use crate::file_names::{SegmentName, UNFINISHED};
+use crate::log::bridges;
 use crate::log::catalog::{Segment, Stage};
-use crate::log::index::Index;
 use crate::{Advice, StoreError, disk};
 
 /// One reading of a segment on the disk. It checks the frames, and mends what it can. A closed segment has a durable parity
@@ -58,10 +58,7 @@ impl Walk {
     /// fails with [`StoreError::Damaged`] if the parity does not mend what it meets.
     pub fn step(&mut self, dir: &DataDir, segment: &Segment, until: u64) -> Result<bool> {
         let name = self.name.to_string();
-        let index = match segment.open_index() {
-            Some(index) => Index::Open(index.clone()),
-            None => Index::sealed(dir.open(&segment.index_name())?)?,
-        };
+        let index = dir.index_of(segment)?;
         let until = if self.parity.is_some() { segment.leaves.end } else { segment.leaves.end.min(until) };
         let (_, last) = index.record(until - 1)?.ok_or_else(|| StoreError::Damaged(name.clone()))?;
         let (mut sectors, mut is_protected) = self.read_stripe(dir)?;
@@ -143,6 +140,7 @@ impl Protector {
     fn advance(&mut self, dir: &DataDir, segment: &Segment, walk: Option<Walk>) -> Result<u64> {
         let current = dir.catalog().current(segment).cloned();
         let Some(segment) = current.filter(|it| !matches!(it.stage, Stage::Pruned)) else { return Ok(0) };
+        bridges::keep_over(dir, &segment)?;
         let mut walk = walk.map_or_else(|| Walk::begin(dir, &segment, "protect"), Ok)?;
         let before = walk.bytes_read();
         let is_done = walk.step(dir, &segment, u64::MAX)?;

@@ -171,7 +171,14 @@ impl<'a> Reader<'a> {
             }
             entries.push(entry);
         }
-        let proof = or_none(self.prove(first..first + entries.len() as u64, under.0, &entries))?;
+        let end = first + entries.len() as u64;
+        let mut proof = or_none(self.prove(first..end, under.0, &entries))?;
+        // A gap that begins inside a group can leave just that group without a proof.
+        let last_group = end - end % GROUP_LEAVES;
+        if proof.is_none() && first < last_group && last_group < end {
+            entries.truncate((last_group - first) as usize);
+            proof = or_none(self.prove(first..last_group, under.0, &entries))?;
+        }
         Ok(proof.map(|proof| ProvedEntries { entries, proof }))
     }
 

@@ -11,6 +11,7 @@ use crate::archive::cache::Renewal;
 use crate::data_dir::DataDir;
 use crate::error::Result;
 use crate::file_names::SegmentName;
+use crate::log::bridges;
 use crate::log::catalog::Stage;
 use crate::log::reader::Reader;
 use crate::{Advice, archive, checkpoints};
@@ -19,7 +20,7 @@ use crate::{Advice, archive, checkpoints};
 const STEP_BYTES: u64 = 4 << 20;
 const STEP_ENTRIES: u64 = 16_384;
 /// The steps that are left out after a start and after each pass, so that a short log is not read without pause.
-const REST_STEPS: u32 = 30;
+pub const REST_STEPS: u32 = 30;
 /// The steps that are left out after one in the archive, where reads cost money.
 const ARCHIVE_REST_STEPS: u32 = 7;
 
@@ -84,6 +85,7 @@ impl Scrub {
                     }
                 }
             }
+            bridges::keep_over(dir, &segment)?;
             Reader::new(dir).scrub(first..end, STEP_BYTES)?
         };
         if reached == Some(segment.leaves.end) && !is_pruned && !segment.is_growing() {

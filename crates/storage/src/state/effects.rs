@@ -82,7 +82,7 @@ fn from_log(
 }
 
 /// The steps of a commit. Any other frame has none.
-fn steps_in(frame: &Frame) -> Vec<Step> {
+pub fn steps_in(frame: &Frame) -> Vec<Step> {
     if !LogRecord::is_block(frame)
         && let Some(LogRecord::Commit(_, steps)) = frame.decode()
     {

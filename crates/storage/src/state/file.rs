@@ -12,6 +12,7 @@ use epochal_protocol::{Hash, Position, codec};
 
 use crate::Disk;
 use crate::data_dir::DataDir;
+use crate::disk::bad_sectors::is_unread;
 use crate::disk::double_slot::DoubleSlot;
 use crate::error::Result;
 use crate::state::dirty_words::Word;
@@ -108,15 +109,13 @@ impl StateFile {
         self.save(position.map(Watermarks::all_at))
     }
 
-    /// Marks the file as invalid and drops the dirty words, which the log still has. To write them could mean
-    /// rewriting most of the file.
-    pub fn invalidate_without_writing(&mut self) -> Result<()> {
-        self.end_write_back();
-        self.pages.dirty.clear();
-        self.save(None)
+    /// Whether a ledger is open on the file.
+    pub fn is_in_use(&self) -> bool {
+        self.write_back.is_some()
     }
 
-    fn end_write_back(&mut self) {
+    /// Takes the file from its ledger. The watermarks stay as they are, and stay true.
+    pub fn end_write_back(&mut self) {
         self.write_back = None;
         self.changes.reset(false);
         self.hash_journal.stop();
@@ -185,7 +184,17 @@ impl StateFile {
             let hashes = flush.pages.iter().map(|(index, _, hash)| (*index, *hash));
             return self.pages.write_hashes(&Vec::from_iter(hashes));
         }
-        let pages = flush.whole_pages(|shed| self.pages.scattered(shed))?;
+        let mut unread = Vec::new();
+        let mut pages = flush.whole_pages(|shed| {
+            self.pages.scattered(shed).inspect(|filed| {
+                unread.extend(
+                    shed.iter().zip(filed).filter(|(_, page)| is_unread(*page)).map(|(&index, _)| index),
+                );
+            })
+        })?;
+        // Such a page may be sound, and must not be overwritten. With its new hash it counts as damaged.
+        let unread = pages.extract_if(.., |(index, ..)| unread.contains(index));
+        self.pages.write_hashes(&Vec::from_iter(unread.map(|(index, _, hash)| (index, hash))))?;
         self.write(pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)))?;
         // The words that a start left dirty are older than these pages.
         pages.iter().for_each(|(index, ..)| self.pages.dirty.forget_page(*index));

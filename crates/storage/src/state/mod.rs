@@ -7,7 +7,8 @@
 //!
 //! 1. A watermark is saved only after the pages that it vouches for are synced.
 //! 2. A ledger is opened only if its state root equals the one in the log.
-//! 3. During state sync the file has no watermarks, so a crash cannot leave a partial copy that passes for a state.
+//! 3. Once state sync has written to the file, it has no watermarks, so a crash cannot leave a partial copy that passes for a
+//!    state. Until then it keeps them, whatever damage is found, since no peer may have a better one.
 
 mod dirty_words;
 pub mod effects;
@@ -18,6 +19,8 @@ pub mod pages;
 mod patches;
 pub mod redo;
 pub mod redone_root;
+pub mod salvage;
+pub mod scrub;
 pub mod sync;
 pub mod sync_effects;
 pub mod watermarks;

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochal_ledger::{
-    Damage, PAGE_BYTES, PAGES_PER_CHUNK, Page, PageIndex, PageSource, page_hashes, zero_page_hash,
+    ChunkIndex, Damage, PAGE_BYTES, PAGES_PER_CHUNK, Page, PageIndex, PageSource, page_hashes, zero_page_hash,
 };
 use epochal_protocol::Hash;
 
+use crate::disk::bad_sectors::is_unread;
 use crate::error::Result;
 use crate::state::dirty_words::{DirtyWords, Word};
 use crate::state::watermarks::BANDS;
@@ -87,9 +88,44 @@ impl Pages {
         let (region, nth) = self.locate(first);
         region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?;
         for (page, offset, value) in words {
-            into[(page.0 - first.0) as usize][offset..][..value.len()].copy_from_slice(&value);
+            set_word(&mut into[(page.0 - first.0) as usize], offset, value);
         }
         Ok(())
+    }
+
+    /// The pages of a chunk, and their hashes.
+    pub fn read_chunk(&self, chunk: ChunkIndex) -> Result<(Vec<Page>, Vec<Hash>)> {
+        let ChunkBuffer(mut pages) = ChunkBuffer::default();
+        self.read_run(chunk.first_page(), &mut pages)?;
+        // A file ends in the middle of a chunk, and an interrupted sync leaves large holes in it.
+        let used = pages.iter().rposition(|page| *page != [0; PAGE_BYTES]).map_or(0, |last| last + 1);
+        let mut hashes = page_hashes(&pages[..used]);
+        hashes.resize(PAGES_PER_CHUNK, zero_page_hash());
+        Ok((pages, hashes))
+    }
+
+    /// The first chunk of each region, and all others that may hold anything, ascending.
+    pub fn chunks(&self) -> Result<Vec<ChunkIndex>> {
+        let firsts = |Range { start, end }: Range<PageIndex>| {
+            (start.0..end.0.max(start.0 + 1)).step_by(PAGES_PER_CHUNK)
+        };
+        Ok(self.extents()?.into_iter().flat_map(firsts).map(|page| ChunkIndex::of(PageIndex(page))).collect())
+    }
+
+    /// The saved hashes of consecutive pages of one region.
+    pub fn saved_hashes(&self, pages: Range<PageIndex>) -> Result<Vec<Hash>> {
+        let (region, nth) = self.locate(pages.start);
+        let mut saved = vec![[0; HASH_BYTES]; (pages.end.0 - pages.start.0) as usize];
+        region.hashes.read_at(nth * HASH_BYTES as u64, saved.as_flattened_mut())?;
+        Ok(saved
+            .into_iter()
+            .map(|hash| if hash == Hash::ZERO.0 { zero_page_hash() } else { Hash(hash) })
+            .collect())
+    }
+
+    /// Has the next reads of the pages that have been synced go to the disk.
+    pub fn uncache(&self) {
+        self.regions.iter().for_each(|region| region.pages.advise(Advice::Done));
     }
 
     /// Puts all the dirty words of one chunk, ascending, into the file, and says how many pages it wrote.
@@ -111,7 +147,8 @@ impl Pages {
         })
     }
 
-    /// Rewrites each stretch of nearby pages that has words, and shows it to `written` with those words.
+    /// Rewrites each stretch of nearby pages that has words, and shows it to `written` with those words. A page that cannot be
+    /// read is left as it is: it then lacks some effects, which the log has, and nothing else.
     fn write_words(
         &self,
         words: &[Word],
@@ -122,11 +159,16 @@ impl Pages {
         for words in stretches(words) {
             let (first, pages) = (words[0].0, &mut buffer[..length(words)]);
             self.read_run(first, pages)?;
-            for (page, offset, value) in words {
-                pages[(page.0 - first.0) as usize][*offset..][..value.len()].copy_from_slice(value);
+            for &(page, offset, value) in words {
+                set_word(&mut pages[(page.0 - first.0) as usize], offset, value);
             }
-            let (region, nth) = self.locate(first);
-            region.pages.write_at(nth * PAGE_BYTES as u64, pages.as_flattened())?;
+            let (region, mut nth) = self.locate(first);
+            for readable in pages.split(|page| is_unread(page)) {
+                if !readable.is_empty() {
+                    region.pages.write_at(nth * PAGE_BYTES as u64, readable.as_flattened())?;
+                }
+                nth += readable.len() as u64 + 1;
+            }
             written(words, pages)?;
         }
         Ok(stretches(words).map(length).sum())
@@ -323,6 +365,13 @@ impl Pages {
     }
 }
 
+/// Changes a word of a page, unless the page could not be read, which must stay plain to see.
+fn set_word(page: &mut Page, offset: usize, value: [u8; 8]) {
+    if !is_unread(page) {
+        page[offset..][..value.len()].copy_from_slice(&value);
+    }
+}
+
 /// Divides ascending words into stretches of nearby pages, each of which is worth one write.
 fn stretches(words: &[Word]) -> impl Iterator<Item = &[Word]> {
     words.chunk_by(|a, b| b.0.0 - a.0.0 <= MAX_GAP + 1)
@@ -390,6 +439,18 @@ mod tests {
         fn sync(&self) -> io::Result<()> {
             Ok(())
         }
+    }
+
+    #[test]
+    fn a_page_that_cannot_be_read_for_a_while_is_not_overwritten() {
+        let faulty = crate::FaultyDisk::new(0);
+        let disk = disk::bad_sectors::BadSectors::around(Arc::new(faulty.clone()));
+        let (pages, all) = (Pages::open(|name| Ok(disk.create(name)?)).unwrap(), [0, 1, 2].map(PageIndex));
+        pages.write(all.map(|index| (index, &[1; PAGE_BYTES], Hash::ZERO))).unwrap();
+        faulty.fail_reads_of(|_| true);
+        pages.write_dirty(&[(all[0], 0, [2; 8]), (all[2], 0, [2; 8])], &mut ChunkBuffer::default()).unwrap();
+        faulty.fail_reads_of(|_| false);
+        assert!(pages.contents(&all).unwrap() == [[1; PAGE_BYTES]; 3]);
     }
 
     #[test]

@@ -69,8 +69,11 @@ fn the_pinned_format_is_what_is_written_and_can_be_read() {
     let [data, _, archive]: [Image; 3] = codec::decode(&std::fs::read(FIXTURE).unwrap()).unwrap();
     let pinned = [data, codec::decode(&std::fs::read(KEYS_FIXTURE).unwrap()).unwrap(), archive];
     for (written, pinned) in written.iter().zip(&pinned) {
-        // Parity is optional, and the fixture is from before it. `disk/parity.rs` pins its own.
-        let mut names = written.keys().chain(pinned.keys()).filter(|name| !name.starts_with("parity-"));
+        // Parity and bridges are optional, and the fixture is from before them. `disk/parity.rs` pins its own.
+        let mut names = written
+            .keys()
+            .chain(pinned.keys())
+            .filter(|name| !name.starts_with("parity-") && *name != "bridges");
         let changed = names.find(|name| written.get(*name) != pinned.get(*name));
         assert_eq!(changed, None, "the bytes on disk have changed; see the top of this file");
     }

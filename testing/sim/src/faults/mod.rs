@@ -5,4 +5,5 @@ pub(crate) mod bound;
 pub(crate) mod disaster;
 pub(crate) mod injection;
 pub(crate) mod phase;
+mod rot;
 pub(crate) mod tampering;

@@ -49,6 +49,7 @@ mod removals;
 mod reseated;
 mod retired_keys;
 mod rival_checkpoints;
+mod rot_everywhere;
 mod script;
 mod search;
 mod seeds;

@@ -1,6 +1,6 @@
 //! Wire version 7, which is today's without the messages that were added since.
 
-use epochal_replica::Message;
+use epochal_replica::{Message, StateSyncAnswer, StateSyncMessage, Want};
 
 use super::version::{CURRENT, WireVersion};
 
@@ -8,7 +8,11 @@ use super::version::{CURRENT, WireVersion};
 pub const V7: WireVersion = WireVersion {
     number: 7,
     encode: |message| match message {
-        Message::OutOfReach(_) => None,
+        Message::OutOfReach(_)
+        | Message::StateSync(
+            StateSyncMessage::Ask { want: Want::Salvage(_), .. }
+            | StateSyncMessage::Answer { answer: StateSyncAnswer::Salvage(_), .. },
+        ) => None,
         _ => (CURRENT.encode)(message),
     },
     decode: CURRENT.decode,

@@ -96,6 +96,7 @@ impl StateSyncClient {
 
     fn begin(&mut self, start: SyncStart) {
         self.pass = None;
+        self.actions.clear();
         self.sources.forget_requests();
         self.progress.passes += 1;
         self.progress.done_bytes = 0;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_ledger::{Chunk, ChunkIndex, Held};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{CommitProof, Position};
-use epochal_storage::{EffectsMark, EffectsRun};
+use epochal_storage::{EffectsMark, EffectsRun, SalvageOffer, SalvageWant};
 
 /// A request of a syncing node, or a server's answer to one.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -36,6 +36,8 @@ pub enum Want {
     Effects(Option<EffectsMark>),
     /// The newest of the effects between this mark and the request's `at_least`.
     OlderEffects(EffectsMark),
+    /// What the server's files hold, whether or not it has a ledger.
+    Salvage(SalvageWant),
 }
 
 /// A server's answer. Nothing in it is trusted until it has been verified.
@@ -65,6 +67,8 @@ pub enum StateSyncAnswer {
     Gone,
     /// Answers [`Want::OlderEffects`].
     OlderEffects(EffectsRun),
+    /// Answers [`Want::Salvage`].
+    Salvage(SalvageOffer),
 }
 
 impl StateSyncAnswer {
@@ -72,7 +76,7 @@ impl StateSyncAnswer {
     pub(crate) fn commit_proof(&self) -> Option<&CommitProof> {
         match self {
             Self::Chunk { commit_proof, .. } | Self::Effects { commit_proof, .. } => Some(commit_proof),
-            Self::NotNow | Self::Gone | Self::OlderEffects(_) => None,
+            Self::NotNow | Self::Gone | Self::OlderEffects(_) | Self::Salvage(_) => None,
         }
     }
 }

@@ -8,9 +8,10 @@
 //! A chunk carries only the pages that differ from the file's, so an empty disk, an old one and a damaged one are all
 //! the same case. Servers read effects from their logs and the store records the client's progress, so neither a
 //! pause nor a crash loses what has been fetched.
+//!
+//! If every peer is damaged too, none can prove a chunk. The [`Salvager`] then pieces the state together from what they hold.
 
 mod check;
-mod chunk_request;
 mod client;
 mod effects_tail;
 pub(super) mod limits;
@@ -19,6 +20,7 @@ mod pace;
 mod plan;
 mod progress;
 mod repairs;
+mod salvager;
 mod server;
 mod sources;
 #[cfg(test)]
@@ -26,10 +28,10 @@ mod tests;
 mod work;
 
 pub(crate) use check::{StateSyncJob, StateSyncJobResult};
-pub use chunk_request::ChunkRequest;
 pub(crate) use client::StateSyncClient;
 pub use limits::StateSyncTuning;
 pub use message::{StateSyncAnswer, StateSyncMessage, Want};
 pub use progress::StateSyncProgress;
 pub(crate) use repairs::Repairs;
+pub(crate) use salvager::Salvager;
 pub(crate) use server::StateSyncServer;

@@ -4,9 +4,8 @@
 
 use epochal_ledger::{Chunk, Damage, DraftChunk, Tip};
 use epochal_protocol::{CommitProof, Position, PublicKey, Time};
-use epochal_storage::EffectsRun;
+use epochal_storage::{EffectsRun, SalvageOffer};
 
-use super::chunk_request::ChunkRequest;
 use super::limits::{
     FULL_RATE_SEATS, LONGEST_QUEUEING, MAX_ANSWER_BYTES, MAX_RUN_BYTES, REQUESTS_PER_PEER, StateSyncTuning,
 };
@@ -14,7 +13,7 @@ use super::message::{StateSyncAnswer, StateSyncMessage, Want};
 use super::work::StateSyncAction;
 use crate::peers::Flow;
 use crate::peers::serving_queue::{READ_OVERHEAD_BYTES, ServingQueue, Turn};
-use crate::{Delivery, StateSyncTask};
+use crate::{ChunkRequest, Delivery, StateSyncTask};
 
 /// Requests of each kind that wait. One for a chunk holds up to 8 KiB of hashes.
 const MAX_WAITING: usize = 2048;
@@ -92,11 +91,15 @@ impl StateSyncServer {
         self.queue.waiting.iter_mut().flat_map(|queue| queue.expire(is_stale)).map(Request::refuse).collect()
     }
 
-    /// Takes the next request, if it is time to. Only a state whose committed head has a commit proof can be served.
+    /// Takes the next request, if it is time to. Only a state whose committed head has a commit proof can be served, but for salvage.
     pub fn advance(&mut self, now: Time, proven: Option<(&Tip, &CommitProof)>) -> Option<StateSyncAction> {
         let (turn, Request { peer, id, at_least, want, .. }) = self.queue.pop(now, self.is_free())?;
         let Turn { kind, flow } = turn;
         self.queue.charge(now, turn, READ_OVERHEAD_BYTES);
+        if let Want::Salvage(want) = want {
+            self.queue.begin_read(kind);
+            return Some(StateSyncAction::Store(StateSyncTask::Offer(want, ChunkRequest { flow, peer, id })));
+        }
         let Some((tip, commit_proof)) = proven.filter(|(tip, _)| tip.ledger_head.position >= at_least) else {
             return Some(answer(peer, id, StateSyncAnswer::NotNow));
         };
@@ -119,6 +122,7 @@ impl StateSyncServer {
                 read_effects(after, tip.ledger_head.position, Some(tip.frontier.clone()))
             }
             Want::OlderEffects(after) => read_effects(after, at_least, None),
+            Want::Salvage(_) => unreachable!("it needs no ledger, and was served above"),
             Want::Effects(_) => {
                 let (commit_proof, frontier) = (commit_proof.clone(), tip.frontier.clone());
                 return Some(answer(
@@ -169,13 +173,30 @@ impl StateSyncServer {
         self.queue.end_read(EFFECTS);
         self.queue.charge(now, Turn { kind: EFFECTS, flow }, bytes_read as usize);
         // One block can have more effects than a message holds. The client must then begin a pass that starts after it.
-        let run = run.filter(|run| borsh::object_length(run).is_ok_and(|bytes| bytes <= MAX_RUN_BYTES));
+        let run = run.filter(fits_in_a_message);
         let reply = match (run, frontier) {
             (None, _) => StateSyncAnswer::Gone,
             (Some(run), None) => StateSyncAnswer::OlderEffects(run),
             (effects, Some(frontier)) => StateSyncAnswer::Effects { effects, commit_proof, frontier },
         };
         answer(peer, id, reply)
+    }
+
+    /// Sends what the disk holds for a peer's salvage, and charges its member for it.
+    pub fn on_offered(
+        &mut self,
+        now: Time,
+        offer: Option<SalvageOffer>,
+        bytes_read: u64,
+        ChunkRequest { flow, peer, id }: ChunkRequest,
+    ) -> StateSyncAction {
+        self.queue.end_read(EFFECTS);
+        self.queue.charge(now, Turn { kind: EFFECTS, flow }, bytes_read as usize);
+        answer(
+            peer,
+            id,
+            offer.filter(fits_in_a_message).map_or(StateSyncAnswer::Gone, StateSyncAnswer::Salvage),
+        )
     }
 
     /// When [`Self::advance`] next has something to do, unless a read finishes first.
@@ -187,6 +208,10 @@ impl StateSyncServer {
         let is_drafting = self.is_drafting;
         move |kind| kind == EFFECTS || !is_drafting
     }
+}
+
+fn fits_in_a_message(content: &impl borsh::BorshSerialize) -> bool {
+    borsh::object_length(content).is_ok_and(|bytes| bytes <= MAX_RUN_BYTES)
 }
 
 fn answer(peer: PublicKey, id: u64, answer: StateSyncAnswer) -> StateSyncAction {

@@ -4,11 +4,10 @@ use epochal_ledger::{ChunkIndex, Held};
 use epochal_protocol::PublicKey;
 
 use super::check::StateSyncJob;
-use super::chunk_request::ChunkRequest;
 use super::message::StateSyncMessage;
 use crate::job::Work;
 use crate::outbox::Outbox;
-use crate::{Command, Message, StateSyncTask, Task};
+use crate::{ChunkRequest, Command, Message, StateSyncTask, Task};
 
 /// An output of the client or of the server.
 #[derive(Debug)]

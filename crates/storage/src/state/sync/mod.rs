@@ -4,7 +4,7 @@
 //! chunk is rewritten only once it has gathered enough of them to be worth one long write. Whatever still waits at
 //! the end is redone in memory, as after a crash.
 //!
-//! From the first task to the last the file is marked as invalid. The journal says how far the sync has got, so one
+//! From the first chunk that is written to the last task, the file is marked as invalid. The journal says how far the sync has got, so one
 //! that is interrupted goes on from there and hashes only the chunks that were in flight. It keeps two invariants:
 //!
 //! 1. A chunk is recorded as done, or as holding a position, only after its pages and their hashes are synced.
@@ -17,15 +17,15 @@ mod pending;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use epochal_ledger::{
-    CHUNK_DEPTH, ChunkIndex, Effects, Held, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex, ProvedChunk, page_hashes,
-    zero_page_hash,
-};
+use epochal_ledger::{CHUNK_DEPTH, ChunkIndex, Effects, Held, PAGES_PER_CHUNK, PageIndex, ProvedChunk, Tip};
 use epochal_protocol::Position;
 
+use crate::data_dir::DataDir;
 use crate::error::Result;
+use crate::salvage_task::{SalvageNeed, SalvageOffer};
 use crate::state::file::StateFile;
 use crate::state::pages::ChunkBuffer;
+use crate::state::salvage::Salvage;
 use crate::state::sync_effects;
 use crate::state::watermarks::Watermarks;
 use crate::task::{EffectsMark, SyncBegun, SyncProgress, SyncStart};
@@ -49,6 +49,11 @@ pub struct StateSync {
     spans: VecDeque<Span>,
     pending: Pending,
     buffer: ChunkBuffer,
+    /// The file's oldest watermark and the chunk that was found damaged, if this began with either.
+    filed: Option<Position>,
+    suspect: Option<ChunkIndex>,
+    /// The attempt at salvage that runs beside it. It rests on the file as it is, so a write ends it.
+    salvage: Option<Salvage>,
 }
 
 /// The effects between two certified positions.
@@ -69,14 +74,14 @@ pub struct Remainder {
 }
 
 impl StateSync {
-    /// Marks the file as invalid, and begins or resumes a sync. `log_end` is where this node's own log stands.
+    /// Takes the file from its ledger, and begins or resumes a sync. `log_end` is where this node's own log stands.
     pub fn begin(
         disk: &dyn Disk,
         state: &mut StateFile,
         start: SyncStart,
         log_end: EffectsMark,
     ) -> Result<(Self, SyncBegun)> {
-        if state.marks().is_none() {
+        if !state.is_in_use() {
             // A page that looks right is not fetched again, and no redo will rewrite one that a failed sync left in the cache.
             state.pages.sync_and_evict()?;
         }
@@ -84,7 +89,7 @@ impl StateSync {
             (SyncStart::Resume, None) => Self::resume(disk)?,
             _ => None,
         };
-        let (sync, progress) = match (resumed, start, state.marks()) {
+        let (mut sync, progress) = match (resumed, start, state.marks()) {
             (Some(sync), ..) => {
                 let progress = sync.progress.clone();
                 (sync, progress)
@@ -93,17 +98,22 @@ impl StateSync {
             (None, SyncStart::Repair(chunk), Some(marks)) if disk.open(sync_effects::FILE)?.is_none() => {
                 let mut sync = Self::new(Journal::create(disk)?);
                 (sync.repairs, sync.first) = (Some(marks), Some(log_end.position));
-                state.invalidate_without_writing()?;
+                sync.suspect = Some(chunk);
+                state.end_write_back();
+                // The log still has them, and to write them could mean rewriting most of the file.
+                state.pages.dirty.clear();
                 let (settled, newest) = (log_end.position, log_end.position);
                 (sync, Some(SyncProgress { tail: log_end, settled, newest, left: vec![(chunk, 0)] }))
             }
             (None, ..) => {
                 let sync = Self::new(Journal::create(disk)?);
-                state.set_redo_from(None)?;
+                state.end_write_back();
+                state.pages.write_all_dirty()?;
                 state.pages.forget_hashes()?;
                 (sync, None)
             }
         };
+        sync.filed = state.redo_from();
         let file = state.pages.extents()?;
         let is_repair = sync.repairs.is_some();
         let done_chunks = match is_repair {
@@ -125,7 +135,27 @@ impl StateSync {
             spans: VecDeque::new(),
             pending: Pending::default(),
             buffer: ChunkBuffer::default(),
+            filed: None,
+            suspect: None,
+            salvage: None,
         }
+    }
+
+    /// Begins an attempt to salvage the state of `tip`, where the log ends.
+    pub fn begin_salvage(&mut self, dir: &DataDir, tip: Tip, depth: u64) -> Result<SalvageNeed> {
+        let end = tip.ledger_head.position;
+        let after = Position(self.filed.map_or(end, |filed| filed.min(end)).0.saturating_sub(depth));
+        self.salvage.insert(Salvage::new(dir, tip, after, self.suspect)?).step(dir, None)
+    }
+
+    /// Takes the next step of that attempt.
+    pub fn continue_salvage(&mut self, dir: &DataDir, offers: Vec<SalvageOffer>) -> Result<SalvageNeed> {
+        self.salvage.as_mut().map_or(Ok(SalvageNeed::Retry), |salvage| salvage.step(dir, Some(offers)))
+    }
+
+    /// Hands over that attempt, if it has found the state.
+    pub fn take_salvaged(&mut self) -> Option<Salvage> {
+        self.salvage.take().filter(Salvage::has_succeeded)
     }
 
     /// Reads the journal back. All its effects are dealt again, but a chunk takes only those that it does not hold.
@@ -142,11 +172,7 @@ impl StateSync {
 
     /// Hashes a chunk's pages as they are, and saves the hashes.
     pub fn hash(&mut self, state: &StateFile, chunk: ChunkIndex) -> Result<Held> {
-        let mut pages = vec![[0; PAGE_BYTES]; PAGES_PER_CHUNK];
-        state.pages.read_run(chunk.first_page(), &mut pages)?;
-        // Chunks do not arrive in order, so an interrupted sync leaves large holes in the file.
-        let is_hole = pages.iter().all(|page| *page == [0; PAGE_BYTES]);
-        let hashes = if is_hole { vec![zero_page_hash(); PAGES_PER_CHUNK] } else { page_hashes(&pages) };
+        let (_, hashes) = state.pages.read_chunk(chunk)?;
         state.pages.save_hashes(chunk.first_page(), &hashes)?;
         Ok(Held::new(hashes))
     }
@@ -155,6 +181,10 @@ impl StateSync {
     pub fn write(&mut self, state: &mut StateFile, chunk: &ProvedChunk, position: Position) -> Result<()> {
         if self.progress.as_ref().is_some_and(|progress| position < progress.settled) {
             return Err(StoreError::Misuse("write a chunk that is older than the effects that were dealt"));
+        }
+        self.salvage = None;
+        if state.marks().is_some() {
+            state.set_redo_from(None)?;
         }
         state.write(chunk.pages())?;
         if self.repairs.is_none() {

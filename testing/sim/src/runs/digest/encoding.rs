@@ -114,6 +114,7 @@ impl Encoder {
                 let pages = Vec::from_iter(flush.pages.iter().map(|(index, _, hash)| (index, hash)));
                 self.put((8u8, pages, flush.as_of, flush.redo_from));
             }
+            Task::RestorePages(copies) => self.put((13u8, copies)),
             Task::Backfill(proved) => self.put((9u8, proved)),
             Task::Policy(policy) => self.put((11u8, policy)),
             Task::Reread(through) => self.put((12u8, through)),
@@ -146,6 +147,8 @@ impl Encoder {
             StateSyncTask::Finish { tip, commit_proof } => self.put((4u8, tip, commit_proof)),
             StateSyncTask::Advance { progress, budget } => self.put((6u8, progress, budget)),
             StateSyncTask::ReadEffects { after, until, .. } => self.put((7u8, after, until)),
+            StateSyncTask::Salvage(step) => self.put((8u8, step)),
+            StateSyncTask::Offer(want, _) => self.put((9u8, want)),
             // The chunk and its recipient are hashed when it is sent.
             StateSyncTask::Serve(..) => self.put(5u8),
         }

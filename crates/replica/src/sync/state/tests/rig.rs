@@ -317,7 +317,10 @@ impl Rig {
                 self.copied = Some((tip, commit_proof));
                 return;
             }
-            StateSyncTask::Serve(..) | StateSyncTask::ReadEffects { .. } => panic!("a client served"),
+            StateSyncTask::Serve(..) | StateSyncTask::ReadEffects { .. } | StateSyncTask::Offer(..) => {
+                panic!("a client served")
+            }
+            StateSyncTask::Salvage(_) => panic!("a client salvaged"),
         };
         self.state_sync.stored(self.now, task_result);
     }

@@ -1,0 +1,62 @@
+//! The index of statements of a node that has lost it, after the governors have waived some history.
+
+use std::fs;
+
+use epochal_node::{Config, Statements};
+use epochal_replica::Role;
+
+use crate::cluster::Cluster;
+use crate::command::{eventually, run, until};
+
+/// A lone validator whose first segment is lost and waived, and whose index has been moved to `kept/`.
+fn without_its_index() -> Cluster {
+    let mut cluster = Cluster::found(&[1000], "");
+    let statements = Some(Statements { genesis: "../genesis.json".into(), accounts_csv: None });
+    let home = cluster.home(0);
+    home.set_config(&Config { statements, ..home.config().unwrap() }).unwrap();
+    for _ in 0..3 {
+        cluster.start(0);
+        cluster.await_role(0, Role::Voting);
+        cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+        cluster.succeeds("statement 1");
+        cluster.terminate(0);
+    }
+    let files = fs::read_dir(home.path().join("data"))
+        .unwrap()
+        .map(|file| file.unwrap().file_name().into_string().unwrap());
+    let first = files
+        .filter(|name| name.starts_with("log-"))
+        .find_map(|name| Some(name.split_once(".1-")?.0.to_owned()));
+    fs::remove_file(home.path().join("data").join(first.unwrap())).unwrap();
+    fs::rename(home.path().join("statements"), home.path().join("kept")).unwrap();
+    cluster.start(0);
+    cluster.await_role(0, Role::Rebuilding);
+    let gap = eventually("it shows its gap", || cluster.status(0).history_gap);
+    cluster.close_epoch();
+    assert_eq!(cluster.resolve(&format!("waive-history 1 {}", gap.end.0 - 1)), "done");
+    cluster.await_role(0, Role::Voting);
+    cluster
+}
+
+#[test]
+fn an_index_that_needs_a_waived_entry_says_so_and_a_copy_of_another_serves() {
+    let mut cluster = without_its_index();
+    until("it says why", || {
+        cluster.succeeds("status").contains("no account statements: the index needs entry 1")
+    });
+    cluster.terminate(0);
+    let home = cluster.home(0);
+    fs::remove_dir_all(home.path().join("statements")).unwrap();
+    fs::rename(home.path().join("kept"), home.path().join("statements")).unwrap();
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    cluster.succeeds("statement 2");
+    assert!(!cluster.succeeds("status").contains("TROUBLE"));
+}
+
+#[test]
+#[epochal_known_bug::known_bug("D211", fails_with = "no statement after the waiver")]
+fn an_index_is_built_again_for_the_accounts_that_no_waived_entry_names() {
+    let (status, _, why) = run(without_its_index().path(), "statement 2 --timeout 3s");
+    assert_eq!(status, 0, "no statement after the waiver: {why}");
+}

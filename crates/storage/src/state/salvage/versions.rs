@@ -1,0 +1,144 @@
+//! Chooses among the versions that several nodes hold of each page, until together they give a state root.
+//!
+//! A root says only whether all the pages are right. So each page first gets the version that most nodes hold. If that fails,
+//! the search departs from it in one page, then in two, and so on.
+
+use std::cmp::Reverse;
+
+use epochal_ledger::{ChunkIndex, Page, PageIndex, RootBuilder, page_hash};
+use epochal_protocol::Hash;
+
+use crate::salvage_task::OfferedPages;
+
+/// How many pages may have several versions. Half of that room is kept for those in which this node is outvoted.
+const MAX_DISPUTES: usize = 1 << 15;
+/// How many versions a search tries, which takes about a second.
+const MAX_TRIES: u32 = 1 << 16;
+
+/// The versions of the pages, and the root that the chosen ones give.
+#[derive(Default)]
+pub struct Versions {
+    tree: RootBuilder,
+    disputes: Vec<Dispute>,
+}
+
+/// A page of which the nodes hold several versions.
+struct Dispute {
+    page: PageIndex,
+    /// The most widely held is first.
+    versions: Vec<Version>,
+    chosen: usize,
+}
+
+struct Version {
+    hash: Hash,
+    holders: usize,
+    /// There is none for this node's own.
+    content: Option<Box<Page>>,
+}
+
+impl Versions {
+    /// Takes the hashes of this node's own version of a chunk.
+    pub fn hold(&mut self, chunk: ChunkIndex, own: &[Hash]) {
+        self.tree.set((chunk.first_page().0..).map(PageIndex).zip(own.iter().copied()));
+    }
+
+    /// The root of the chosen versions.
+    pub fn root(&self) -> Hash {
+        self.tree.root()
+    }
+
+    /// Whether it can take another chunk's versions.
+    pub fn has_room(&self) -> bool {
+        self.disputes.len() < MAX_DISPUTES
+    }
+
+    /// Takes each peer's version of a chunk, and gives the hash that it chooses for the last page.
+    pub fn compare(&mut self, chunk: ChunkIndex, own: &[Hash], mut offers: Vec<OfferedPages>) -> Hash {
+        let mut chosen = Hash::ZERO;
+        for (nth, &own) in (0..=u8::MAX).zip(own) {
+            let mut versions = vec![Version { hash: own, holders: 1, content: None }];
+            for content in offers.iter_mut().map(|pages| pages.remove(&nth)) {
+                let hash = content.as_deref().map_or(own, page_hash);
+                match versions.iter_mut().find(|version| version.hash == hash) {
+                    Some(version) => version.holders += 1,
+                    None => versions.push(Version { hash, holders: 1, content }),
+                }
+            }
+            versions.sort_by_key(|version| Reverse(version.holders));
+            chosen = versions[0].hash;
+            if versions.len() > 1 && (chosen != own || self.disputes.len() < MAX_DISPUTES / 2) {
+                let page = PageIndex(chunk.first_page().0 + u64::from(nth));
+                self.disputes.push(Dispute { page, versions, chosen: 0 });
+                self.choose(self.disputes.len() - 1, 0);
+            }
+        }
+        chosen
+    }
+
+    /// Looks for a choice that gives this root, and keeps it.
+    pub fn search(&mut self, root: &Hash) -> bool {
+        self.disputes.sort_by_key(|dispute| dispute.versions[0].holders - dispute.versions[1].holders);
+        let mut tries = MAX_TRIES;
+        (0..=self.disputes.len()).any(|departures| self.depart(0, departures, root, &mut tries))
+    }
+
+    /// Tries each way to depart from the first version in so many of the disputes from `first` on.
+    fn depart(&mut self, first: usize, departures: usize, root: &Hash, tries: &mut u32) -> bool {
+        if departures == 0 {
+            return self.root() == *root;
+        }
+        for dispute in first..=self.disputes.len() - departures {
+            for version in 1..self.disputes[dispute].versions.len() {
+                let Some(left) = tries.checked_sub(1) else { return false };
+                *tries = left;
+                self.choose(dispute, version);
+                if self.depart(dispute + 1, departures - 1, root, tries) {
+                    return true;
+                }
+            }
+            self.choose(dispute, 0);
+        }
+        false
+    }
+
+    fn choose(&mut self, dispute: usize, version: usize) {
+        let dispute = &mut self.disputes[dispute];
+        dispute.chosen = version;
+        self.tree.set(std::iter::once((dispute.page, dispute.versions[version].hash)));
+    }
+
+    /// The chosen versions that are not this node's own.
+    pub fn taken_from_peers(&self) -> impl Iterator<Item = (PageIndex, &Page, Hash)> {
+        self.disputes.iter().filter_map(|Dispute { page, versions, chosen }| {
+            Some((*page, versions[*chosen].content.as_deref()?, versions[*chosen].hash))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_ledger::{PAGE_BYTES, state_root};
+
+    use super::*;
+
+    /// Whether the state of pages of ones is found, if each node's pages are filled with these bytes. The first is ours.
+    fn is_found(nodes: &[&[u8]]) -> bool {
+        let own = Vec::from_iter(nodes[0].iter().map(|&byte| page_hash(&[byte; PAGE_BYTES])));
+        let offer =
+            |bytes: &&[u8]| (0..).zip(bytes.iter().map(|&byte| Box::new([byte; PAGE_BYTES]))).collect();
+        let mut versions = Versions::default();
+        versions.hold(ChunkIndex::FIRST, &own);
+        versions.compare(ChunkIndex::FIRST, &own, nodes[1..].iter().map(offer).collect());
+        versions.search(&state_root(
+            (0..own.len() as u64).map(|nth| (PageIndex(nth), page_hash(&[1; PAGE_BYTES]))),
+        ))
+    }
+
+    #[test]
+    fn one_sound_copy_of_each_page_is_enough_even_if_it_is_outvoted() {
+        assert!(is_found(&[&[1, 2, 1, 2, 1, 2, 1, 2], &[3, 1, 3, 1, 3, 1, 3, 1]]));
+        assert!(is_found(&[&[2, 2, 1], &[2, 2, 0], &[2, 1, 0], &[1, 2, 0]]));
+        assert!(!is_found(&[&[2, 1], &[3, 1], &[2, 1]]));
+    }
+}

@@ -1,0 +1,101 @@
+//! What a node says of a history that has lost a part, and what it can still prove of the rest.
+
+use epochal_protocol::Position;
+use epochal_storage::{Disk, FaultyDisk, Lane, Task};
+
+use crate::archive::indexes;
+use crate::chain::{BLOCKS, CHAIN};
+use crate::node::{Node, finished};
+
+/// A disk whose state needs no segment, and whose segments have all been protected. Also their names, oldest first.
+fn settled() -> (FaultyDisk, Vec<String>) {
+    let disk = finished();
+    let node = Node::open(&disk).unwrap();
+    while node.store.protect().unwrap() {}
+    let segments = indexes(&disk).iter().map(|index| index.split('.').next().unwrap().to_owned()).collect();
+    (disk, segments)
+}
+
+/// The positions outside the node's gaps for which it gives no proof under the head.
+fn unproved(node: &mut Node) -> Vec<u64> {
+    let (head, gaps) = (CHAIN.ledger_head(BLOCKS), node.store.gaps());
+    let held = (1..=head.position.0).filter(|&at| !gaps.iter().any(|gap| gap.contains(&Position(at))));
+    held.filter(|&at| node.read(at, head.position, 1).is_none_or(|page| page.verify(&head).is_err()))
+        .collect()
+}
+
+#[test]
+fn lost_segments_take_no_other_entrys_proof_with_them() {
+    let (start, segments) = settled();
+    for lost in (1..=3).flat_map(|count| segments[..segments.len() - 1].windows(count)) {
+        let disk = start.copy(0);
+        lost.iter().for_each(|name| disk.remove(name).unwrap());
+        let mut node = Node::open(&disk).unwrap();
+        assert!(node.gap.is_some());
+        assert_eq!(unproved(&mut node), [0; 0], "without {:?}", node.gap);
+    }
+}
+
+#[test]
+fn entries_that_were_fetched_up_to_a_gap_can_be_proved_after_a_restart() {
+    let (disk, segments) = settled();
+    segments[..segments.len() - 1].iter().for_each(|name| disk.remove(name).unwrap());
+    disk.remove("bridges").unwrap();
+    let mut node = Node::open(&disk).unwrap();
+    let page = CHAIN.proved_entries(Position(1), Position(54), CHAIN.entries.len() as u64);
+    node.run(Lane::Background, vec![Task::Backfill(page)]).unwrap();
+    node.run(Lane::Background, Vec::new()).unwrap();
+    let mut node = Node::open(&disk).unwrap();
+    assert_eq!(node.gap.as_ref().map(|gap| gap.start), Some(Position(54)));
+    assert_eq!(unproved(&mut node), [0; 0]);
+}
+
+/// Rots one record of each closed segment in turn, beyond its parity. Gives where each gap begins, and what else is then unproved.
+fn after_losing_a_record() -> Vec<(u64, Vec<u64>)> {
+    let (start, segments) = settled();
+    let outcomes = Vec::from_iter(
+        segments[..segments.len() - 1].iter().flat_map(|name| [(name, 3000), (name, 6000)]).filter_map(
+            |(name, offset)| {
+                let disk = start.copy(0);
+                disk.remove(&format!("parity-{name}")).unwrap();
+                disk.corrupt(name, offset);
+                let mut node = Node::open(&disk).unwrap();
+                node.serves_all(BLOCKS);
+                node.run(Lane::Background, Vec::new()).unwrap();
+                Some((node.gap.clone()?.start.0, unproved(&mut node)))
+            },
+        ),
+    );
+    assert!(outcomes.len() > 3);
+    outcomes
+}
+
+#[test]
+fn a_lost_record_takes_the_proofs_of_fewer_than_32_entries_before_it() {
+    for (gap, unproved) in after_losing_a_record() {
+        assert!(unproved.iter().all(|&at| at < gap && gap - at < 32), "{unproved:?} before {gap}");
+    }
+}
+
+#[test]
+#[epochal_known_bug::known_bug("D207", fails_with = "cannot be proved")]
+fn a_lost_record_takes_no_other_entrys_proof_with_it() {
+    for (gap, unproved) in after_losing_a_record() {
+        assert!(unproved.is_empty(), "{unproved:?} cannot be proved, though the gap begins at {gap}");
+    }
+}
+
+#[test]
+fn a_node_with_a_closed_segment_that_was_cut_short_never_takes_its_history_for_whole() {
+    let (start, segments) = settled();
+    assert!(!segments.is_empty());
+    for name in segments {
+        let disk = start.copy(0);
+        let file = disk.open(&name).unwrap().unwrap();
+        file.set_size(file.size().unwrap() / 4).unwrap();
+        let mut node = Node::open(&disk).unwrap();
+        assert!(!node.is_readable);
+        node.run(Lane::Background, Vec::new()).unwrap();
+        assert!(node.gap.is_some(), "{name}");
+    }
+}

@@ -1,0 +1,141 @@
+//! Disk faults at every validator at once. While they hold a sound copy of everything between them, they heal with nobody's help.
+
+use epochal_replica::{Message, Role, StateSyncMessage, Want};
+use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const ALL: [MachineId; 4] = [0, 1, 2, 3];
+
+/// A network with a dozen transfers, each in a block of its own, and none in the state's files yet.
+fn with_history(seed: u64, stakes: &[u64]) -> Verdict<World> {
+    let mut world = running(Plan { seed, load: None, audit: 0, ..Plan::calm(stakes) })?;
+    (0..12).try_for_each(|_| settle(&mut world, None).map(drop))?;
+    world.run_for(ms(500))?;
+    Ok(world)
+}
+
+fn stop_everyone(world: &mut World) {
+    world.machines().for_each(|id| world.crash(id, Crash::Kill));
+}
+
+fn heals(world: &mut World, ids: &[MachineId]) -> Verdict {
+    ids.iter().try_for_each(|&id| world.start(id))?;
+    world.run_until("all are whole", seconds(60), |world| {
+        ids.iter().all(|&id| world.status(id).is_some_and(|status| status.role == Role::Voting))
+    })?;
+    let payment = world.pay(Some(ids[0]));
+    world.run_until("a transfer is saved", seconds(60), |world| world.saved(payment).is_some())?;
+    ids.iter().try_for_each(|&id| serves_every_receipt(world, id))
+}
+
+#[test]
+fn a_network_heals_after_a_restart_with_other_pages_rotten_at_each_validator() -> Verdict {
+    for (seed, ids) in (0..8).zip([&ALL[..], &ALL[1..]].into_iter().cycle()) {
+        let mut world = with_history(seed, &[25; 4])?;
+        stop_everyone(&mut world);
+        world.rot_pages(ids);
+        heals(&mut world, ids)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_network_heals_after_a_restart_with_another_commit_rotten_at_each_validator() -> Verdict {
+    for (step, ids) in [(1, &ALL[..]), (3, &ALL[..]), (1, &ALL[1..]), (2, &ALL[1..])] {
+        let mut world = with_history(step as u64, &[25; 4])?;
+        stop_everyone(&mut world);
+        ids.iter().for_each(|&id| world.rot_commit(id, 2 + step * id));
+        heals(&mut world, ids)?;
+    }
+    Ok(())
+}
+
+/// The logs end at different positions, and the files are of different ages.
+#[test]
+fn a_network_heals_after_a_power_cut_under_load_with_pages_and_commits_rotten_everywhere() -> Verdict {
+    for seed in 0..16 {
+        let mut world = with_history(seed, &[25; 4])?;
+        world.crash(3, Crash::Kill);
+        world.start(3)?;
+        for _ in 0..100 + seed {
+            world.pay(None);
+            world.run_for(ms(3))?;
+        }
+        ALL.into_iter().for_each(|id| world.crash(id, Crash::PowerLoss));
+        world.rot_pages(&ALL);
+        ALL.into_iter().for_each(|id| world.rot_commit(id, 2 + 2 * id));
+        heals(&mut world, &ALL)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn read_errors_at_every_validator_cost_only_time_even_across_restarts() -> Verdict {
+    for stakes in [&[25; 4][..], &[100]] {
+        let mut world = with_history(0, stakes)?;
+        world.fail_reads_of_every_state(true);
+        for _ in 0..2 {
+            stop_everyone(&mut world);
+            start_everyone(&mut world)?;
+            world.run_for(seconds(3))?;
+            wait_for_role(&mut world, 0, Role::StateSync)?;
+        }
+        world.fail_reads_of_every_state(false);
+        heals(&mut world, &ALL[..stakes.len()])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn validators_without_a_state_do_not_race_through_views() -> Verdict {
+    let mut world = with_history(0, &[25; 4])?;
+    stop_everyone(&mut world);
+    world.fail_reads_of_every_state(true);
+    start_everyone(&mut world)?;
+    let view = |world: &World| world.status(0).expect("running").view.0;
+    let before = view(&world);
+    world.run_for(seconds(10))?;
+    assert!(view(&world) - before < 30, "{} views in ten seconds", view(&world) - before);
+    Ok(())
+}
+
+/// A lone validator has no peer, so the page can only have come from its cache.
+#[test]
+fn pages_that_rot_while_they_are_cached_are_mended_before_a_restart_needs_them() -> Verdict {
+    let mut world = with_history(0, &[100])?;
+    stop_everyone(&mut world);
+    start_everyone(&mut world)?;
+    world.run_for(seconds(1))?;
+    world.rot_pages(&[0]);
+    world.run_for(seconds(20))?;
+    stop_everyone(&mut world);
+    heals(&mut world, &[0])
+}
+
+/// m0 signs nothing meanwhile, so only its log has the certificate.
+#[test]
+fn a_node_without_a_state_tells_a_bare_quorum_of_the_commit_that_it_alone_has_logged() -> Verdict {
+    let mut world = with_history(0, &[25; 4])?;
+    let position = |world: &World, id| world.status(id).expect("running").position;
+    world.stop_cosigner(0, Crash::Kill);
+    wait(&mut world, "m2 leads", |world| leader(world, 3) == 2)?;
+    wait(&mut world, "m3 leads", |world| leader(world, 3) == 3)?;
+    let before = position(&world, 3);
+    world.lose_messages(Box::new(move |_, to, message: &Message| {
+        let commit = qc_in(message).and_then(|qc| qc.vote_data.commits);
+        matches!(to, 1 | 2) && commit.is_some_and(|commit| commit.ledger_head.position > before)
+    }));
+    world.pay(Some(3));
+    wait(&mut world, "m0 commits", |world| position(world, 0) > before)?;
+    world.run_for(ms(20))?;
+    assert_eq!([1, 2].map(|id| position(&world, id)), [before; 2]);
+    [0, 3].into_iter().for_each(|id| world.crash(id, Crash::Kill));
+    world.rot_pages(&[0]);
+    // Peers of the last release offer nothing for a salvage.
+    world.lose_messages(Box::new(|_, _, message| {
+        matches!(message, Message::StateSync(StateSyncMessage::Ask { want: Want::Salvage(_), .. }))
+    }));
+    world.start_cosigner(0);
+    heals(&mut world, &ALL[..3])
+}
