@@ -147,9 +147,20 @@ pub struct OpenArgs {
 
 impl OpenArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let (key, (position, _)) = (DecryptionKey::new(&keygen::read_file(&self.key)?), self.payment);
-        let fetch =
-            async |session: &Session| Ok((session.entry(position).await?, session.client.network().id()));
+        let (key, (position, index)) = (DecryptionKey::new(&keygen::read_file(&self.key)?), self.payment);
+        let fetch = async |session: &Session| {
+            let mut entry = session.entry(position).await?;
+            if entry.queued_at(0).is_some() {
+                ensure!(
+                    index.is_some() || entry.payment(1).is_none(),
+                    "that entry settled several payments, so give the id of one, like P{position}-0"
+                );
+                let queued_at =
+                    entry.queued_at(index.unwrap_or(0)).context("that set has no such payment")?;
+                entry = session.entry(queued_at).await?;
+            }
+            Ok((entry, session.client.network().id()))
+        };
         let (entry, network) = self.network.session(fetch).await?;
         let (request, outcome) =
             entry.request().context("that entry is the ledger's own, and has no details")?;
@@ -157,7 +168,7 @@ impl OpenArgs {
         if output.json {
             let details = files::to_field(&text);
             return output::print(
-                json!({ "position": position, "request": request, "outcome": outcome, "details": details }),
+                json!({ "position": entry.position, "request": request, "outcome": outcome, "details": details }),
             );
         }
         output.remark(format_args!("{}: {}", output::summary(request), output::outcome(request, outcome)));

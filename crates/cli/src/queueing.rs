@@ -7,8 +7,9 @@ use anyhow::{Context, Result, bail};
 use epochal_client::resolver::{Resolver, Waiting};
 use epochal_input::Amount;
 use epochal_protocol::{
-    AccountId, Operation, Outcome, Position, QueuedPayment, Reference, Refusal, Sender, Transfer,
+    Account, AccountId, Operation, Outcome, Position, QueuedPayment, Reference, Refusal, Sender, Transfer,
 };
+use futures_util::future::try_join_all;
 use serde_json::json;
 
 use crate::details::DetailsArgs;
@@ -18,6 +19,9 @@ use crate::receipt;
 use crate::sending::{Draft, SigningArgs};
 use crate::session::Session;
 use crate::values::parse_reference;
+
+/// How many accounts the resolver reads at once.
+const READS_AT_ONCE: usize = 64;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -96,17 +100,21 @@ pub struct Start {
 }
 
 impl Start {
-    async fn read_queue(&self, Session { client, timeout, .. }: &Session) -> Result<Resolver> {
+    /// Brings a resolver up to the end of the log, and goes on from there the next time.
+    async fn follow(
+        &mut self,
+        resolver: &mut Resolver,
+        Session { client, timeout, .. }: &Session,
+    ) -> Result<()> {
         let head = client.balance(AccountId(0), *timeout).await?;
-        let (mut resolver, mut next) = (Resolver::default(), self.from.max(Position(1)));
-        while next <= head.position {
-            for entry in client.log(next, 0, *timeout).await? {
+        while self.from.max(Position(1)) <= head.position {
+            for entry in client.log(self.from, 0, *timeout).await? {
                 resolver.follow(&entry);
-                next = entry.position.next();
+                self.from = entry.position.next();
             }
             resolver.expire(head.time);
         }
-        Ok(resolver)
+        Ok(())
     }
 }
 
@@ -118,7 +126,7 @@ impl Command {
                 signing.send_as_client(Operation::Unqueue { position }, output).await
             }
             Self::List { account, start, network } => {
-                network.session(async |session| list(account, &start, session, output).await).await
+                network.session(async |session| list(account, start, session, output).await).await
             }
             Self::Settle { positions, signing } => {
                 let payments =
@@ -141,10 +149,7 @@ impl Command {
             }
             Self::Resolve { start, signing } => {
                 let signing = signing.of_client()?;
-                signing
-                    .network
-                    .session(async |session| resolve(&start, &signing, session, output).await)
-                    .await
+                signing.network.session(async |session| resolve(start, &signing, session, output).await).await
             }
         }
     }
@@ -168,10 +173,14 @@ impl AddArgs {
     }
 }
 
-async fn list(account: Option<AccountId>, start: &Start, session: &Session, output: Output) -> Result<()> {
+async fn list(account: Option<AccountId>, mut start: Start, session: &Session, output: Output) -> Result<()> {
     let waiting = match account {
         Some(account) => session.client.queued(account, session.timeout).await?.items,
-        None => start.read_queue(session).await?.waiting().copied().collect(),
+        None => {
+            let mut queue = Resolver::default();
+            start.follow(&mut queue, session).await?;
+            queue.waiting().copied().collect()
+        }
     };
     session.save_progress()?;
     for Waiting { payment: QueuedPayment { position, transfer }, expires, set, .. } in waiting {
@@ -201,38 +210,77 @@ async fn queued_at(positions: &[Position], session: &Session) -> Result<Vec<Queu
     Ok(payments)
 }
 
-/// Each round settles a set or forgets a payment, so it ends.
-async fn resolve(start: &Start, signing: &SigningArgs, session: &Session, output: Output) -> Result<()> {
+/// Reads these accounts into `accounts`.
+async fn read_accounts(
+    ids: BTreeSet<AccountId>,
+    accounts: &mut BTreeMap<AccountId, Account>,
+    session: &Session,
+) -> Result<()> {
+    for ids in Vec::from_iter(ids).chunks(READS_AT_ONCE) {
+        accounts
+            .extend(ids.iter().copied().zip(try_join_all(ids.iter().map(|&id| session.account(id))).await?));
+    }
+    Ok(())
+}
+
+/// It takes in what is queued meanwhile, but ends once no set is left among the payments that it began with.
+async fn resolve(mut log: Start, signing: &SigningArgs, session: &Session, output: Output) -> Result<()> {
     let (sender, key) = (Sender::Client(signing.client()?), signing.open_key()?);
-    let mut resolver = start.read_queue(session).await?;
+    let (mut resolver, mut accounts) = (Resolver::default(), BTreeMap::new());
+    log.follow(&mut resolver, session).await?;
+    let first_new = log.from;
     loop {
-        let mut balances = BTreeMap::new();
-        for payer in BTreeSet::from_iter(resolver.waiting().map(|waiting| waiting.payment.transfer.from)) {
-            balances.insert(payer, session.account(payer).await?.balance);
+        let named = resolver.waiting().flat_map(|it| [it.payment.transfer.from, it.payment.transfer.to]);
+        let unread = named.filter(|id| !accounts.contains_key(id)).collect();
+        read_accounts(unread, &mut accounts, session).await?;
+        let count = resolver.waiting().count();
+        resolver.forget_stopped(&accounts);
+        if let stopped @ 1.. = count - resolver.waiting().count() {
+            output.remark(format_args!(
+                "Leaving out {stopped} payment(s) of accounts that are frozen or closed."
+            ));
         }
+        let balances = accounts.iter().map(|(&id, account)| (id, account.balance)).collect();
         let payments = resolver.find(&balances);
         if payments.is_empty() {
             output.remark(format_args!(
-                "{} payment(s) wait for funds or for other legs.",
+                "{} payment(s) wait for funds or for other legs, or have lost their signer's key.",
                 resolver.waiting().count()
             ));
             return Ok(());
         }
+        let is_last = payments.iter().all(|payment| payment.position >= first_new) && {
+            let mut old = resolver.clone();
+            let new = resolver.waiting().map(|it| it.payment.position).filter(|&at| at >= first_new);
+            new.for_each(|position| old.forget(position));
+            old.find(&balances).is_empty()
+        };
         let draft = Draft::new(sender, key.clone(), Operation::SettleNet { payments: payments.clone() });
         let saved = draft.settle(session).await?.finish();
-        if let Outcome::BatchRefused(index, refusal) = *saved.outcome() {
-            let position = payments[index as usize].position;
-            output.remark(format_args!("Leaving out the payment at position {position}: {refusal}."));
-            resolver.forget(position);
-        } else if *saved.outcome() == Outcome::Refused(Refusal::InsufficientFunds) {
-            let position = payments[payments.len() - 1].position;
-            output.remark(format_args!(
-                "A balance has just fallen. Leaving out the payment at position {position}."
-            ));
-            resolver.forget(position);
-        } else {
-            receipt::show(&saved.receipt(), output)?;
-            payments.iter().for_each(|payment| resolver.forget(payment.position));
+        match *saved.outcome() {
+            Outcome::BatchRefused(index, refusal) => {
+                let position = payments[index as usize].position;
+                output.remark(format_args!("Leaving out the payment at position {position}: {refusal}."));
+                if matches!(refusal, Refusal::DebitsFrozen | Refusal::CreditsFrozen | Refusal::AccountClosed)
+                {
+                    accounts.clear();
+                }
+            }
+            Outcome::Refused(Refusal::InsufficientFunds) => {
+                output.remark(format_args!("A balance has just fallen. Searching again."));
+                accounts.clear();
+            }
+            _ => {
+                receipt::show(&saved.receipt(), output)?;
+                for id in payments.iter().flat_map(|it| [it.transfer.from, it.transfer.to]) {
+                    accounts.remove(&id);
+                }
+            }
         }
+        if is_last {
+            return Ok(());
+        }
+        resolver.learn(&payments, saved.outcome());
+        log.follow(&mut resolver, session).await?;
     }
 }

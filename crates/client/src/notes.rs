@@ -12,8 +12,8 @@ use epochal_api::GetRecordsRequest;
 use epochal_protocol::notes::{self, Guard, HeaderPrefix, Key, ProfilePrefix, Queued};
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
-    AccountId, ApprovalRule, Caps, ClientId, DIRECTORY_RECORD, Epoch, Invalid, LedgerHead, Position,
-    RecordRange, Records, Time, codec,
+    AccountId, ApprovalRule, Caps, ClientId, DIRECTORY_RECORD, Epoch, Invalid, LedgerHead, PaymentId,
+    Position, RecordRange, Records, Request, Time, codec,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -108,6 +108,16 @@ impl Client {
         let items =
             queue.waiting().filter(|waiting| waiting.payment.transfer.from == account).copied().collect();
         self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
+    }
+
+    /// The request that has the reason code and sealed details of a line of a feed or a statement. For a netted payment, that is
+    /// the one that queued it. The ledger's own entries have none.
+    pub async fn request_of(&self, id: PaymentId, deadline: Duration) -> Result<Option<Request>, Error> {
+        let mut entry = self.log(id.position, 1, deadline).await?.remove(0);
+        if let Some(position) = entry.queued_at(id.index) {
+            entry = self.log(position, 1, deadline).await?.remove(0);
+        }
+        Ok(entry.request().map(|(request, _)| request.clone()))
     }
 
     async fn bank_of(&self, account: AccountId, deadline: Duration) -> Result<Bank, Error> {

@@ -3,6 +3,9 @@
 //! As in Bech and Soramäki's "Gridlock Resolution in Interbank Payment Systems" (2001), the search starts from the whole
 //! queue and drops payments of accounts that would be short, until none is. The queue has no order, so it drops the smallest
 //! payment that ends the shortfall, or else the largest. It then adds back whatever still fits.
+//!
+//! Anyone can queue anything at no cost, so senders take turns. One whose payment spoils a set waits behind the others, and
+//! each gets an equal share of a set that cannot hold all that is covered.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +13,8 @@ use std::time::Duration;
 
 use epochal_protocol::limits::MAX_NETTED;
 use epochal_protocol::{
-    AccountId, Entry, Hash, Operation, Outcome, Position, QueuedPayment, Time, Transfer, deal_of, set_digest,
+    Account, AccountId, Entry, Hash, Operation, Outcome, Position, PublicKey, QueuedPayment, Refusal, Sender,
+    Time, Transfer, deal_of, set_digest,
 };
 
 /// A payment in the queue.
@@ -30,6 +34,21 @@ pub struct Waiting {
 #[derive(Clone, Debug, Default)]
 pub struct Resolver {
     queue: BTreeMap<Position, Waiting>,
+    /// Who signed each payment that was seen in the log, and with which key.
+    signers: BTreeMap<Position, (Sender, PublicKey)>,
+    /// The key of each client that was seen to be rotated or revoked.
+    keys: BTreeMap<Sender, Option<PublicKey>>,
+    /// How many turns each has had. Those who have had the fewest go first.
+    turns: BTreeMap<Party, u64>,
+    /// The sets that were refused as a whole. Each is tried only once more.
+    refused: BTreeSet<Hash>,
+}
+
+/// Who takes a turn: a payment's sender, or its account if the sender is unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Sender(Sender),
+    Account(AccountId),
 }
 
 /// A lone payment, or all the legs of a deal.
@@ -38,17 +57,22 @@ type Unit = Vec<QueuedPayment>;
 impl Resolver {
     /// Takes in the next entry. Nothing is queued for over seven days, so no older entry is needed.
     pub fn follow(&mut self, entry: &Entry) {
-        let Some((request, Outcome::Done)) = entry.request().filter(|(request, _)| request.version() > 1)
-        else {
+        let Some((request, Outcome::Done)) = entry.request() else { return };
+        if request.plain_transfers().is_some() {
             return;
-        };
+        }
         match request.operation() {
             Operation::Queue { transfer, seconds, others } => {
                 let payment = QueuedPayment { position: entry.position, transfer };
                 let expires = entry.time + Duration::from_secs(seconds.into());
                 let copies = 1 + others.iter().filter(|&&other| other == transfer).count();
                 self.add(Waiting { payment, expires, set: deal_of(transfer, &others), copies });
+                self.signers.insert(entry.position, (request.id().sender, request.key()));
             }
+            Operation::RotateClient { client, key } => {
+                _ = self.keys.insert(Sender::Client(client), Some(key))
+            }
+            Operation::RevokeClient { client } => _ = self.keys.insert(Sender::Client(client), None),
             Operation::Unqueue { position } => self.forget(position),
             Operation::SettleNet { payments } => {
                 payments.iter().for_each(|payment| self.forget(payment.position))
@@ -62,15 +86,63 @@ impl Resolver {
         self.queue.insert(waiting.payment.position, waiting);
     }
 
-    /// Leaves a payment out from now on. The resolver knows of no freeze or limit, so call this for the payment at which
-    /// the ledger refuses a set.
+    /// Leaves a payment out from now on.
     pub fn forget(&mut self, position: Position) {
         self.queue.remove(&position);
+        self.signers.remove(&position);
+    }
+
+    /// Leaves out the payments that cannot settle because one of these accounts is frozen or closed.
+    pub fn forget_stopped(&mut self, accounts: &BTreeMap<AccountId, Account>) {
+        self.forget_if(|_, waiting| {
+            let Transfer { from, to, .. } = waiting.payment.transfer;
+            accounts.get(&from).is_some_and(|payer| payer.closed || payer.frozen.debits)
+                || accounts.get(&to).is_some_and(|payee| payee.closed || payee.frozen.credits)
+        });
+    }
+
+    /// Takes in what the ledger made of a set that was found, so that the next one differs.
+    pub fn learn(&mut self, set: &[QueuedPayment], outcome: &Outcome) {
+        let parties = BTreeSet::from_iter(set.iter().map(|payment| self.party(payment)));
+        let Some(last) = set.last() else { return };
+        let behind = match *outcome {
+            Outcome::Done => {
+                // A deal takes a whole request, so many of them would keep the lone payments waiting.
+                let is_deal = self.queue.get(&last.position).is_some_and(|leg| leg.set.is_some());
+                set.iter().for_each(|payment| self.forget(payment.position));
+                if is_deal { Vec::from_iter(parties) } else { Vec::new() }
+            }
+            Outcome::BatchRefused(index, refusal) => {
+                let refused = set.get(index as usize).unwrap_or(last);
+                let party = self.party(refused);
+                let least = match refusal {
+                    Refusal::NotOwner => Some(0),
+                    Refusal::AbovePaymentCap | Refusal::AboveDailyCap => Some(refused.transfer.amount),
+                    _ => None,
+                };
+                // The payments before it were within the allowance.
+                let passed = BTreeSet::from_iter(set.iter().take(index as usize).map(|it| it.position));
+                self.forget_if(|this, Waiting { payment, .. }| {
+                    let is_alike = least.is_some_and(|least| payment.transfer.amount >= least)
+                        && (this.party(payment), payment.transfer.from) == (party, refused.transfer.from);
+                    payment == refused || (is_alike && !passed.contains(&payment.position))
+                });
+                vec![party]
+            }
+            // The ledger does not say whose balance has fallen. Trying half of them finds that out.
+            _ => {
+                if parties.len() == 1 || !self.refused.insert(set_digest(set.iter().map(|it| it.transfer))) {
+                    self.forget(last.position);
+                }
+                parties.into_iter().step_by(2).collect()
+            }
+        };
+        behind.into_iter().for_each(|party| *self.turns.entry(party).or_default() += 1);
     }
 
     /// Drops the payments whose time is up.
     pub fn expire(&mut self, now: Time) {
-        self.queue.retain(|_, waiting| now < waiting.expires);
+        self.forget_if(|_, waiting| waiting.expires <= now);
     }
 
     /// The queued payments, oldest first.
@@ -84,20 +156,70 @@ impl Resolver {
     /// The ledger settles a deal only by itself. So a set is the oldest deal that is covered, or else lone payments. Search
     /// again once it has settled.
     pub fn find(&self, balances: &BTreeMap<AccountId, u64>) -> Vec<QueuedPayment> {
-        if let Some(deal) = self.deals().into_iter().find_map(|deal| covered(vec![deal], balances).pop()) {
+        let live = Vec::from_iter(self.waiting().filter(|waiting| !self.has_lost_its_key(&waiting.payment)));
+        let turns = |waiting: &Waiting| self.turns.get(&self.party(&waiting.payment));
+        for most in BTreeSet::from_iter(live.iter().copied().map(turns)) {
+            let ahead = Vec::from_iter(live.iter().copied().filter(|waiting| turns(waiting) <= most));
+            let set = self.find_among(&ahead, balances);
+            if !set.is_empty() {
+                return set;
+            }
+        }
+        Vec::new()
+    }
+
+    fn find_among(&self, queue: &[&Waiting], balances: &BTreeMap<AccountId, u64>) -> Vec<QueuedPayment> {
+        if let Some(deal) =
+            Self::deals(queue).into_iter().find(|deal| covered(std::slice::from_ref(deal), balances)[0])
+        {
             return deal;
         }
-        let lone = self.waiting().filter(|waiting| waiting.set.is_none());
-        let mut units = covered(lone.map(|waiting| vec![waiting.payment]).collect(), balances);
-        units.truncate(MAX_NETTED);
-        covered(units, balances).concat()
+        let lone = queue.iter().filter(|waiting| waiting.set.is_none());
+        let units = Vec::from_iter(lone.map(|waiting| vec![waiting.payment]));
+        let (mut netted, mut others) = (Vec::new(), Vec::new());
+        for (unit, is_covered) in units.iter().zip(covered(&units, balances)) {
+            if is_covered { &mut netted } else { &mut others }.push(unit[0]);
+        }
+        if netted.len() <= MAX_NETTED {
+            return netted;
+        }
+        part_of(&netted, [self.in_turns(&netted), self.in_turns(&others)].concat(), balances)
+    }
+
+    /// Each party's smallest payment, then each one's next, and so on.
+    fn in_turns(&self, payments: &[QueuedPayment]) -> Vec<QueuedPayment> {
+        let (mut payments, mut counts) = (payments.to_vec(), BTreeMap::new());
+        payments.sort_by_key(|payment| payment.transfer.amount);
+        let ranked = payments.into_iter().map(|payment| {
+            let rank = *counts.entry(self.party(&payment)).and_modify(|count| *count += 1).or_insert(0);
+            ((rank, payment.position), payment)
+        });
+        BTreeMap::from_iter(ranked).into_values().collect()
+    }
+
+    fn party(&self, payment: &QueuedPayment) -> Party {
+        let signer = self.signers.get(&payment.position);
+        signer.map_or(Party::Account(payment.transfer.from), |&(sender, _)| Party::Sender(sender))
+    }
+
+    fn has_lost_its_key(&self, payment: &QueuedPayment) -> bool {
+        let signer = self.signers.get(&payment.position);
+        signer
+            .is_some_and(|(sender, key)| self.keys.get(sender).is_some_and(|present| *present != Some(*key)))
+    }
+
+    fn forget_if(&mut self, is_dead: impl Fn(&Self, &Waiting) -> bool) {
+        let dead = self.waiting().filter(|waiting| is_dead(self, waiting));
+        for position in Vec::from_iter(dead.map(|waiting| waiting.payment.position)) {
+            self.forget(position);
+        }
     }
 
     /// Oldest first. A deal that lacks a leg is left out, and so is a leg that was queued more often than its deal has it.
-    fn deals(&self) -> Vec<Unit> {
+    fn deals(queue: &[&Waiting]) -> Vec<Unit> {
         let mut deals = BTreeMap::<Hash, Unit>::new();
         let mut queued = BTreeMap::<_, usize>::new();
-        for &Waiting { payment, set, copies, .. } in self.waiting() {
+        for &&Waiting { payment, set, copies, .. } in queue {
             let Some(set) = set else { continue };
             let Transfer { from, to, amount, reference } = payment.transfer;
             let times = queued.entry((set, from, to, amount, reference)).or_default();
@@ -115,11 +237,53 @@ impl Resolver {
     }
 }
 
-/// Those of the units that leave no account short, in the same order.
-fn covered(units: Vec<Unit>, balances: &BTreeMap<AccountId, u64>) -> Vec<Unit> {
-    let payers = units.iter().flatten().filter_map(|payment| balances.get_key_value(&payment.transfer.from));
-    let after = payers.map(|(&account, &balance)| (account, balance.into())).collect();
-    let mut positions = Positions { after, short: BTreeSet::new() };
+/// A set that fits one request, when all that are `netted` do not. It takes each seed together with those of the netted
+/// payments that fund it, if there is room for them.
+fn part_of(
+    netted: &[QueuedPayment],
+    seeds: Vec<QueuedPayment>,
+    balances: &BTreeMap<AccountId, u64>,
+) -> Vec<QueuedPayment> {
+    let key = |it: &QueuedPayment| (it.transfer.to, i128::from(it.transfer.amount), it.position);
+    let mut credits = BTreeMap::from_iter(netted.iter().map(|payment| (key(payment), *payment)));
+    let mut positions = Positions::new(seeds.iter(), balances);
+    // For each payer, the smallest seed that failed. No larger one is tried, which bounds the work.
+    let (mut set, mut failed) = (BTreeMap::new(), BTreeMap::new());
+    for seed @ QueuedPayment { position, transfer: Transfer { from, amount, .. } } in seeds {
+        if set.contains_key(&position) || failed.get(&from).is_some_and(|&least| amount >= least) {
+            continue;
+        }
+        let (mut group, is_netted) = (vec![seed], credits.remove(&key(&seed)).is_some());
+        positions.apply(&group, 1);
+        while let Some(&account) = positions.short.first()
+            && set.len() + group.len() < MAX_NETTED
+        {
+            let at_least =
+                |amount| credits.range((account, amount, Position(0))..(account, i128::MAX, Position(0)));
+            let enough = at_least(-positions.after[&account]).next();
+            let Some((_, &credit)) = enough.or(at_least(0).next_back()) else { break };
+            credits.remove(&key(&credit));
+            positions.apply(&[credit], 1);
+            group.push(credit);
+        }
+        if positions.short.is_empty() {
+            set.extend(group.iter().map(|payment| (payment.position, *payment)));
+        } else {
+            positions.apply(&group, -1);
+            credits
+                .extend(group.iter().skip(usize::from(!is_netted)).map(|payment| (key(payment), *payment)));
+            failed.insert(from, amount);
+        }
+        if set.len() == MAX_NETTED {
+            break;
+        }
+    }
+    set.into_values().collect()
+}
+
+/// Which of the units to take, so that no account is left short.
+fn covered(units: &[Unit], balances: &BTreeMap<AccountId, u64>) -> Vec<bool> {
+    let mut positions = Positions::new(units.iter().flatten(), balances);
     let (mut debits, mut is_in) = (BTreeMap::<_, BTreeSet<_>>::new(), vec![true; units.len()]);
     for (nth, unit) in units.iter().enumerate() {
         positions.apply(unit, 1);
@@ -145,7 +309,7 @@ fn covered(units: Vec<Unit>, balances: &BTreeMap<AccountId, u64>) -> Vec<Unit> {
         }
         fits
     };
-    units.into_iter().zip(is_in).filter(|(unit, is_in)| *is_in || fits(unit)).map(|(unit, _)| unit).collect()
+    units.iter().zip(is_in).map(|(unit, is_in)| is_in || fits(unit)).collect()
 }
 
 /// Each account's balance after some units, and the accounts for which that is below zero.
@@ -155,8 +319,18 @@ struct Positions {
 }
 
 impl Positions {
+    /// The balances of these payments' payers, before any of them.
+    fn new<'a>(
+        payments: impl Iterator<Item = &'a QueuedPayment>,
+        balances: &BTreeMap<AccountId, u64>,
+    ) -> Self {
+        let payers = payments.filter_map(|payment| balances.get_key_value(&payment.transfer.from));
+        let after = payers.map(|(&account, &balance)| (account, balance.into())).collect();
+        Self { after, short: BTreeSet::new() }
+    }
+
     /// Adds a unit with a `sign` of 1, and takes it back with −1.
-    fn apply(&mut self, unit: &Unit, sign: i128) {
+    fn apply(&mut self, unit: &[QueuedPayment], sign: i128) {
         for QueuedPayment { transfer, .. } in unit {
             for (account, sign) in [(transfer.from, -sign), (transfer.to, sign)] {
                 let balance = self.after.entry(account).or_default();
@@ -216,5 +390,23 @@ mod tests {
     #[test]
     fn a_set_fits_one_request_however_long_the_queue() {
         assert_eq!(found(&[(0, 1, 100), (1, 0, 100)].repeat(MAX_NETTED), None).len(), MAX_NETTED);
+    }
+
+    #[test]
+    fn payments_that_precede_their_funding_settle_with_it() {
+        let payments = [[(1, 2, 1)].repeat(MAX_NETTED), vec![(2, 1, 502), (0, 1, 10)]].concat();
+        assert!(found(&payments, None).contains(&513));
+    }
+
+    #[test]
+    fn a_ring_that_no_request_can_hold_stops_nobody_else() {
+        let ring = Vec::from_iter((0..600).map(|nth| (10 + nth, 10 + (nth + 1) % 600, 1)));
+        assert_eq!(found(&[ring, vec![(1, 2, 70), (2, 1, 70), (0, 3, 10)]].concat(), None), [600, 601, 602]);
+    }
+
+    #[test]
+    fn a_long_gridlock_settles_in_parts_and_shares_each_with_a_later_payer() {
+        let set = found(&[[(1, 2, 5)].repeat(600), [(2, 1, 5)].repeat(600), vec![(0, 3, 10)]].concat(), None);
+        assert_eq!((set.len(), set.last()), (MAX_NETTED - 1, Some(&1200)));
     }
 }

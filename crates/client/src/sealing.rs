@@ -37,6 +37,9 @@ pub enum SealError {
     /// The request has no sealed details.
     #[error("the request has no sealed details")]
     NotSealed,
+    /// The request settled a set. [`Client::request_of`](crate::Client::request_of) finds the one that has the details.
+    #[error("a netted payment's details are in the request that queued it")]
+    Netted,
     /// The key is not among the recipients.
     #[error("the details are not sealed to this key; try the one that was listed when they were sent")]
     NotARecipient,
@@ -103,7 +106,10 @@ impl DecryptionKey {
     /// The text that is sealed in a request. Take the request from a verified entry, since this checks no signature.
     pub fn open(&self, network: NetworkId, request: &Request) -> Result<Vec<u8>, SealError> {
         let Details { reason, sealed } = *request.details().unwrap_or_default();
-        let sealed = sealed.ok_or(SealError::NotSealed)?;
+        let sealed = sealed.ok_or_else(|| match request.operation() {
+            Operation::SettleNet { .. } => SealError::Netted,
+            _ => SealError::NotSealed,
+        })?;
         let own =
             sealed.recipients.iter().find(|it| it.key == self.public).ok_or(SealError::NotARecipient)?;
         let aad = binding(network, request.id().sender, reason.as_deref(), &request.operation());

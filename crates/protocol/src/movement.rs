@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{AccountId, Content, Entry, Hold, HoldId, Operation, Outcome, PaymentId, Reference, Transfer};
+use crate::{
+    AccountId, Content, Entry, Hold, HoldId, Operation, Outcome, PaymentId, Position, Reference, Transfer,
+};
 
 /// Why money moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -140,6 +142,15 @@ impl Entry {
             (Operation::Accept { .. }, Outcome::Resolved(hold), 1) => hold.second_leg(),
             _ => None,
         }
+    }
+
+    /// If the entry settled a set, the position at which the payment of its movement with this index was queued. The request
+    /// there has the payment's reason code and sealed details.
+    pub fn queued_at(&self, index: u32) -> Option<Position> {
+        let (request, Outcome::Done) = self.request()? else { return None };
+        let Operation::SettleNet { payments } = request.operation() else { return None };
+        // The credits are followed by the debits.
+        payments.iter().chain(&payments).nth(index as usize).map(|payment| payment.position)
     }
 
     /// The hold that the entry placed, if it placed one.

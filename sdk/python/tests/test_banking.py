@@ -230,3 +230,29 @@ def test_a_set_fits_one_request_however_long_the_queue() -> None:
     for nth in range(1100):
         resolver.add(epochal.Waiting(epochal.QueuedPayment(nth, Transfer(nth % 2, 1 - nth % 2, 100)), 1))
     assert len(resolver.find({})) == 512
+
+
+def test_a_ring_that_no_request_can_hold_stops_nobody_else() -> None:
+    resolver, ring = epochal.Resolver(), [(10 + nth, 10 + (nth + 1) % 600, 1) for nth in range(600)]
+    for nth, (payer, payee, amount) in enumerate([*ring, (1, 2, 70), (2, 1, 70), (0, 3, 10)]):
+        resolver.add(epochal.Waiting(epochal.QueuedPayment(nth, Transfer(payer, payee, amount)), 1))
+    assert [each.position for each in resolver.find({0: 10})] == [600, 601, 602]
+
+
+def test_a_payer_that_spoils_a_set_waits_behind_the_others_and_a_closed_one_is_left_out() -> None:
+    resolver = epochal.Resolver()
+    for nth, payer in enumerate([0, 0, 1, 2]):
+        resolver.add(epochal.Waiting(epochal.QueuedPayment(nth, Transfer(payer, 9, 0)), 1))
+    resolver.learn(resolver.find({}), epochal.BatchRefused(0, Refusal.NOT_APPROVED))
+    resolver.forget_stopped({2: epochal.Account(0, 0, "EUR", closed=True)})
+    assert [each.position for each in resolver.find({})] == [2]
+
+
+def test_the_payee_opens_the_details_of_a_netted_payment(scene: Scene) -> None:
+    queue, directory = epochal.Queue(Transfer(0, scene.theirs, 0), 60), scene.client.directory()
+    queued = scene.payer.asks(epochal.seal(scene.network, Sender.client(0), queue, b"Ada", directory, (0, 1)))
+    settled = scene.payee.asks(epochal.SettleNet((epochal.QueuedPayment(queued.position, queue.transfer),)))
+    key = DecryptionKey(epochal.read_key_file(scene.net.folder / "1.key"))
+    items = scene.client.feed(scene.payee.signer.sender.number, settled.position).items
+    requests = [scene.client.request_of(item.id) for item in items]
+    assert [key.open(scene.network, request) for request in requests if request] == [b"Ada"] * 2

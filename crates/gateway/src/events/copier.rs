@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::{Feed, FeedItem};
-use epochal_protocol::{AccountId, ClientId, Notice, Position, codec};
+use epochal_protocol::{AccountId, ClientId, Entry, Movement, MovementKind, Notice, Position, codec};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::Error;
@@ -31,6 +32,8 @@ const IDLE_GAP: Duration = Duration::from_millis(200);
 const FAILURE_GAP: Duration = Duration::from_secs(1);
 /// Events are committed once there are so many, even if the feed has more.
 const MAX_BATCH: usize = 512;
+/// How many netted payments have their details read at once.
+const READS_AT_ONCE: usize = 8;
 
 pub struct Copier {
     pub stream: Arc<Stream>,
@@ -196,9 +199,14 @@ impl Copier {
         events: &mut Vec<Event>,
     ) -> Result<(), Error> {
         let entry = &notice.receipt.entry;
-        let request = entry.request().map(|(request, _)| request);
-        let details = request.and_then(|request| request.details()).map(|it| *it).unwrap_or_default();
-        for FeedItem { account, position, time, movement, .. } in FeedItem::all_of(notice) {
+        let with_origin = |item: FeedItem| async move {
+            Ok::<_, Error>((self.queuing_of(entry, &item.movement).await?, item))
+        };
+        let mut items = stream::iter(FeedItem::all_of(notice)).map(with_origin).buffered(READS_AT_ONCE);
+        while let Some(item) = items.next().await {
+            let (queuing, FeedItem { account, position, time, movement, .. }) = item?;
+            let request = queuing.as_ref().unwrap_or(entry).request().map(|(request, _)| request);
+            let details = request.and_then(|request| request.details()).map(|it| *it).unwrap_or_default();
             let unknown = || Error::Unavailable(format!("the ledger does not show account {account} yet"));
             events.push(Event {
                 cursor: Cursor::of(position, &movement, account),
@@ -214,6 +222,16 @@ impl Copier {
             });
         }
         Ok(())
+    }
+
+    /// The entry that queued a netted payment, and has its details.
+    async fn queuing_of(&self, entry: &Entry, movement: &Movement) -> Result<Option<Entry>, Error> {
+        if matches!(movement.kind, MovementKind::NetCredit | MovementKind::NetDebit)
+            && let Some(position) = entry.queued_at(movement.index)
+        {
+            return Ok(self.ledger.client().log(position, 1, TIMEOUT).await?.pop());
+        }
+        Ok(None)
     }
 
     /// Stores the events through a position that every feed has reached, but for those that another gateway has stored.

@@ -142,6 +142,9 @@ class Client:
     def queued(self, account: int, deadline: float = DEADLINE) -> Listing[int, Waiting]:
         return self._wait(self._connected(deadline).queued(account, deadline))
 
+    def request_of(self, payment: PaymentId, deadline: float = DEADLINE) -> Request | None:
+        return self._wait(self._connected(deadline).request_of(payment, deadline))
+
     def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:
         return self._wait(self._connected(deadline).log(start, limit, deadline))
 

@@ -40,7 +40,7 @@ from .limits import (
     UNIT_BYTES,
 )
 from .notes import AccountLimits, BankNotes, read_each
-from .operations import LogPath, Operation, PaymentId, ProvePayment, Void
+from .operations import LogPath, Operation, PaymentId, ProvePayment, SettleNet, Void
 from .outbox import Outbox
 from .paging import Attempt, Page, Readers
 from .profile import Profile
@@ -323,6 +323,18 @@ class AsyncClient:
             each.payment.position: each for each in queue.waiting if each.payment.transfer.payer == account
         }
         return Listing(own, notes.head.epoch, notes.head.position)
+
+    async def request_of(self, payment: PaymentId, deadline: float = DEADLINE) -> Request | None:
+        """The request that has the reason code and sealed details of a line of a feed or a statement.
+
+        For a netted payment, that is the one that queued it. The ledger's own entries have none.
+        """
+        (entry,) = await self.log(payment.position, 1, deadline)
+        if entry.request and isinstance(netted := entry.request.operation, SettleNet) and entry.outcome:
+            # The credits are followed by the debits.
+            require(payment.index < 2 * len(netted.payments), "that set has no such payment")
+            (entry,) = await self.log((netted.payments * 2)[payment.index].position, 1, deadline)
+        return entry.request
 
     async def _notes(self, account: int, deadline: float) -> tuple[BankNotes, int]:
         """Those of the account's bank, and its owner."""

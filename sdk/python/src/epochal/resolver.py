@@ -3,18 +3,33 @@
 The search is the Rust SDK's, after Bech and Soramäki (2001). It starts from the whole queue. While an account
 would be short, it drops that account's smallest payment that ends the shortfall, or else its largest. It then
 adds back whatever still fits.
+
+Anyone can queue anything at no cost, so senders take turns. One whose payment spoils a set waits behind the
+others, and each gets an equal share of a set that cannot hold all that is covered.
 """
 
 import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import astuple, dataclass
 
 from .codec import encode
 from .domains import hash_as
-from .entry import Done, Entry
-from .operations import MAX_NETTED, Queue, QueuedPayment, SettleNet, Transfer, Unqueue
+from .entry import BatchRefused, Done, Entry, Outcome, Refusal
+from .operations import (
+    MAX_NETTED,
+    Queue,
+    QueuedPayment,
+    RevokeClient,
+    RotateClient,
+    SettleNet,
+    Transfer,
+    Unqueue,
+)
+from .records import Account
 
+_Party = tuple[str, int]
+"""Who takes a turn: a payment's sender, or its account if the sender is unknown."""
 _Unit = list[QueuedPayment]
 """A lone payment, or all the legs of a deal."""
 
@@ -42,14 +57,28 @@ class Resolver:
 
     def __init__(self) -> None:
         self._queue: dict[int, Waiting] = {}
+        self._signers: dict[int, tuple[int, bytes]] = {}
+        """The client and the key that signed each payment that was seen in the log."""
+        self._keys: dict[int, bytes | None] = {}
+        """The key of each client that was seen to be rotated or revoked."""
+        self._turns = Counter[_Party]()
+        self._refused = set[bytes]()
+        """The sets that were refused as a whole. Each is tried only once more."""
 
     def follow(self, entry: Entry) -> None:
         """Takes in the next entry. Nothing is queued for over seven days, so no older entry is needed."""
-        match entry.request and entry.request.operation, entry.outcome:
+        if not (request := entry.request):
+            return
+        match request.operation, entry.outcome:
             case Queue(transfer, seconds, others), Done():
                 payment, legs = QueuedPayment(entry.position, transfer), [transfer, *others]
                 deal = set_digest(legs) if others else None
                 self.add(Waiting(payment, entry.time + seconds * 10**6, deal, legs.count(transfer)))
+                self._signers[entry.position] = request.sender.number, request.key
+            case RotateClient(client, key), Done():
+                self._keys[client] = key
+            case RevokeClient(client), Done():
+                self._keys[client] = None
             case Unqueue(position), Done():
                 self.forget(position)
             case SettleNet(payments), Done():
@@ -61,12 +90,51 @@ class Resolver:
         self._queue[waiting.payment.position] = waiting
 
     def forget(self, position: int) -> None:
-        """It knows of no freeze or limit, so call this for the payment at which the ledger refuses a set."""
+        """Leaves a payment out from now on."""
         self._queue.pop(position, None)
+        self._signers.pop(position, None)
+
+    def forget_stopped(self, accounts: Mapping[int, Account]) -> None:
+        """Leaves out the payments that cannot settle because one of these accounts is frozen or closed."""
+        payers = {number for number, each in accounts.items() if each.closed or each.frozen.debits}
+        payees = {number for number, each in accounts.items() if each.closed or each.frozen.credits}
+        self._forget_if(lambda each: each.transfer.payer in payers or each.transfer.payee in payees)
+
+    def learn(self, found: Sequence[QueuedPayment], outcome: Outcome | None) -> None:
+        """Takes in what the ledger made of a set that was found, so that the next one differs."""
+        parties = sorted(set(map(self._party, found)))
+        match outcome:
+            case Done():
+                # A deal takes a whole request, so many of them would keep the lone payments waiting.
+                if (last := self._queue.get(found[-1].position)) and last.set:
+                    self._turns.update(parties)
+                for payment in found:
+                    self.forget(payment.position)
+            case BatchRefused(index, refusal):
+                # The payments before it were within the allowance.
+                refused, party, passed = found[index].transfer, self._party(found[index]), set(found[:index])
+                if refusal in (Refusal.NOT_OWNER, Refusal.ABOVE_PAYMENT_CAP, Refusal.ABOVE_DAILY_CAP):
+                    least = 0 if refusal == Refusal.NOT_OWNER else refused.amount
+                    self._forget_if(
+                        lambda each: (
+                            (self._party(each), each.transfer.payer) == (party, refused.payer)
+                            and each.transfer.amount >= least
+                            and each not in passed
+                        )
+                    )
+                self.forget(found[index].position)
+                self._turns[party] += 1
+            case _:
+                # The ledger does not say whose balance has fallen. Trying half of them finds that out.
+                name = set_digest(each.transfer for each in found)
+                if len(parties) == 1 or name in self._refused:
+                    self.forget(found[-1].position)
+                self._refused.add(name)
+                self._turns.update(parties[::2])
 
     def expire(self, now: int) -> None:
         """Drops the payments whose time is up."""
-        self._queue = {position: each for position, each in self._queue.items() if now < each.expires}
+        self._forget_if(lambda each: self._queue[each.position].expires <= now)
 
     @property
     def waiting(self) -> list[Waiting]:
@@ -81,31 +149,111 @@ class Resolver:
         The ledger settles a deal only by itself. So a set is the oldest deal that is covered, or else lone
         payments. Search again once it has settled.
         """
+        live = [each for each in self.waiting if self._has_its_key(each.payment)]
+        turns = [self._turns[self._party(each.payment)] for each in live]
+        for most in sorted(set(turns)):
+            ahead = [each for each, had in zip(live, turns, strict=True) if had <= most]
+            if found := self._find_among(ahead, balances):
+                return tuple(found)
+        return ()
+
+    def _find_among(self, queue: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
         deals = defaultdict[bytes | None, _Unit](list)
         queued = Counter[tuple[bytes | None, Transfer]]()
-        for each in self.waiting:
+        for each in queue:
             queued[each.set, each.payment.transfer] += 1
             if each.set is None or queued[each.set, each.payment.transfer] <= each.copies:
                 deals[each.set].append(each.payment)
-        lone = [[payment] for payment in deals.pop(None, [])]
+        lone = deals.pop(None, [])
         for name, legs in deals.items():
             is_whole = len(legs) <= MAX_NETTED and name == set_digest(leg.transfer for leg in legs)
             if is_whole and _covered([legs], balances):
-                return tuple(legs)
-        return tuple(payment for (payment,) in _covered(_covered(lone, balances)[:MAX_NETTED], balances))
+                return legs
+        netted = [payment for (payment,) in _covered([[payment] for payment in lone], balances)]
+        if len(netted) <= MAX_NETTED:
+            return netted
+        return _part_of(netted, self._in_turns(netted) + self._in_turns(set(lone) - set(netted)), balances)
+
+    def _in_turns(self, payments: Iterable[QueuedPayment]) -> list[QueuedPayment]:
+        """Each party's smallest payment, then each one's next, and so on."""
+        counts, ranked = Counter[_Party](), {}
+        for payment in sorted(payments, key=_size):
+            counts[party := self._party(payment)] += 1
+            ranked[counts[party], payment.position] = payment
+        return [ranked[rank] for rank in sorted(ranked)]
+
+    def _party(self, payment: QueuedPayment) -> _Party:
+        signer = self._signers.get(payment.position)
+        return ("client", signer[0]) if signer else ("payer", payment.transfer.payer)
+
+    def _has_its_key(self, payment: QueuedPayment) -> bool:
+        signer = self._signers.get(payment.position)
+        return not signer or self._keys.get(signer[0], signer[1]) == signer[1]
+
+    def _forget_if(self, is_dead: Callable[[QueuedPayment], bool]) -> None:
+        for position in [position for position, each in self._queue.items() if is_dead(each.payment)]:
+            self.forget(position)
+
+
+class _Positions:
+    """Each account's balance after some payments, and the accounts for which that is below zero."""
+
+    def __init__(self, payments: Iterable[QueuedPayment], balances: Mapping[int, int]) -> None:
+        payers = {payment.transfer.payer for payment in payments}
+        self.after = defaultdict(int, {payer: balances.get(payer, 0) for payer in payers})
+        self.short = set[int]()
+
+    def apply(self, unit: _Unit, sign: int) -> None:
+        """Adds a unit with a sign of 1, and takes it back with -1."""
+        for transfer in (payment.transfer for payment in unit):
+            for account, direction in ((transfer.payer, -sign), (transfer.payee, sign)):
+                self.after[account] += direction * transfer.amount
+                (self.short.add if self.after[account] < 0 else self.short.discard)(account)
+
+
+def _size(payment: QueuedPayment) -> tuple[int, int]:
+    return payment.transfer.amount, payment.position
+
+
+def _part_of(
+    netted: list[QueuedPayment], seeds: list[QueuedPayment], balances: Mapping[int, int]
+) -> list[QueuedPayment]:
+    """A set that fits one request: each seed with the netted payments that fund it, if there is room."""
+    positions, unused = _Positions(seeds, balances), defaultdict[int, list[QueuedPayment]](list)
+    for payment in sorted(netted, key=_size):
+        unused[payment.transfer.payee].append(payment)
+    # For each payer, the smallest seed that failed. No larger one is tried, which bounds the work.
+    failed: dict[int, int] = {}
+    found, funding = set[QueuedPayment](), set(netted)
+    for seed in seeds:
+        if seed in found or seed.transfer.amount >= failed.get(seed.transfer.payer, 2**64):
+            continue
+        if seed in funding:
+            own = unused[seed.transfer.payee]
+            del own[bisect.bisect_left(own, _size(seed), key=_size)]
+        positions.apply(group := [seed], 1)
+        while positions.short and len(found) + len(group) < MAX_NETTED:
+            if not (own := unused[account := min(positions.short)]):
+                break
+            enough = bisect.bisect_left(own, (-positions.after[account], 0), key=_size)
+            group.append(own.pop(min(enough, len(own) - 1)))
+            positions.apply(group[-1:], 1)
+        if positions.short:
+            positions.apply(group, -1)
+            for payment in funding.intersection(group):
+                bisect.insort(unused[payment.transfer.payee], payment, key=_size)
+            failed[seed.transfer.payer] = seed.transfer.amount
+        else:
+            found.update(group)
+        if len(found) == MAX_NETTED:
+            break
+    return sorted(found, key=lambda payment: payment.position)
 
 
 def _covered(units: list[_Unit], balances: Mapping[int, int]) -> list[_Unit]:
     """Those of the units that leave no account short, in the same order."""
-    payers = {payment.transfer.payer for unit in units for payment in unit}
-    after, short = defaultdict(int, {payer: balances.get(payer, 0) for payer in payers}), set[int]()
-
-    def apply(unit: _Unit, sign: int) -> None:
-        for transfer in (payment.transfer for payment in unit):
-            for account, direction in ((transfer.payer, -sign), (transfer.payee, sign)):
-                after[account] += direction * transfer.amount
-                (short.add if after[account] < 0 else short.discard)(account)
-
+    positions = _Positions((payment for unit in units for payment in unit), balances)
+    after, short, apply = positions.after, positions.short, positions.apply
     # Of equal amounts, the latest comes first.
     debits = defaultdict[int, list[tuple[int, int]]](list)
     for nth, unit in enumerate(units):

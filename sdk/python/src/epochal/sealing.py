@@ -12,7 +12,7 @@ from .codec import encode, require
 from .directory import Directory
 from .domains import hash_as
 from .errors import SealError
-from .operations import MAX_DETAILS_BYTES, Detailed, Details, Operation, Recipient, Sealed
+from .operations import MAX_DETAILS_BYTES, Detailed, Details, Operation, Recipient, Sealed, SettleNet
 from .request import Request, SecretKey, Sender
 
 _SUITE = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEADId.CHACHA20_POLY1305)
@@ -67,6 +67,8 @@ class DecryptionKey:
 
     def open(self, network: bytes, request: Request) -> bytes:
         """The text that is sealed in a request. Take that from a verified entry: this checks no signature."""
+        if isinstance(request.operation, SettleNet):
+            raise SealError("a netted payment's details are in the request that queued it; use `request_of`")
         if not (request.details and (sealed := request.details.sealed)):
             raise SealError("the request has no sealed details")
         own = next((each for each in sealed.recipients if each.key == self.public), None)

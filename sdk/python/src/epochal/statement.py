@@ -201,7 +201,7 @@ class FeedItem:
     incoming_hold: PlacedHold | None
     """If the entry placed a hold that this account may accept, the hold's terms."""
     request: Request | None = None
-    """The entry's, with any reason code and sealed details. A hold that expires has none."""
+    """The entry's, which an expiry lacks. A netted payment's details are in `Client.request_of(id)`."""
 
     @property
     def id(self) -> PaymentId:

@@ -12,6 +12,7 @@ mod iso20022;
 mod iso_delivery;
 mod iso_status;
 mod kills;
+mod netted;
 mod orders;
 mod outside;
 mod page;

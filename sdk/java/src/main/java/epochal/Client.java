@@ -10,6 +10,7 @@ import epochal.ledger.CurrencyStatus;
 import epochal.ledger.Entry;
 import epochal.ledger.Movement;
 import epochal.ledger.Operation;
+import epochal.ledger.Outcome;
 import epochal.ledger.PaymentId;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
@@ -50,6 +51,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -219,16 +221,37 @@ public final class Client implements AutoCloseable {
         BankNotes notes = notesOf(account);
         var queue = new Resolver();
         for (long position : notes.queuedPositions()) {
-            long seen = verifier.beginForEntries();
-            queue.follow(reads.ask(seen, endpoint -> provedEntry(endpoint, position, 0))
-                    .entries()
-                    .get(0));
+            queue.follow(entryAt(position));
         }
         var found = new Listing<Long, Resolver.Waiting>(notes.head.epoch(), notes.head.position());
         queue.waiting().stream()
                 .filter(waiting -> waiting.payment().transfer().from() == account)
                 .forEach(waiting -> found.put(waiting.payment().position(), waiting));
         return found;
+    }
+
+    /**
+     * Returns the request that has the reason code and sealed details of a line of a feed or a statement. For a netted
+     * payment, that is the one that queued it. The ledger's own entries have none.
+     */
+    public Optional<Request> requestOf(PaymentId payment) {
+        if (!(verifier.fenced(() -> entryAt(payment.position())).content() instanceof Entry.Executed executed)) {
+            return Optional.empty();
+        }
+        if (executed.request().operation() instanceof Operation.SettleNet set
+                && executed.outcome() instanceof Outcome.Done) {
+            // The credits are followed by the debits.
+            int count = set.payments().size();
+            int nth = Objects.checkIndex(payment.index(), 2 * count) % count;
+            return requestOf(new PaymentId(set.payments().get(nth).position(), 0));
+        }
+        return Optional.of(executed.request());
+    }
+
+    private Entry entryAt(long position) {
+        return reads.ask(verifier.beginForEntries(), endpoint -> provedEntry(endpoint, position, 0))
+                .entries()
+                .get(0);
     }
 
     private BankNotes notesOf(long account) {

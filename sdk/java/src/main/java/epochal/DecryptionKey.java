@@ -3,6 +3,7 @@ package epochal;
 import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.ledger.Details;
+import epochal.ledger.Operation;
 import epochal.ledger.Request;
 import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
@@ -33,6 +34,9 @@ public final class DecryptionKey {
      * entry, since this checks no signature.
      */
     public byte[] open(Bytes network, Request request) {
+        if (request.operation() instanceof Operation.SettleNet) {
+            throw new SealException("a netted payment's details are in the request that queued it; use `requestOf`");
+        }
         Details.Sealed sealed = request.details()
                 .flatMap(Details::sealed)
                 .orElseThrow(() -> new SealException("the request has no sealed details"));

@@ -3,10 +3,12 @@ package epochal;
 import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.codec.Domains;
+import epochal.ledger.Account;
 import epochal.ledger.Entry;
 import epochal.ledger.Operation;
 import epochal.ledger.Operation.QueuedPayment;
 import epochal.ledger.Outcome;
+import epochal.ledger.Refusal;
 import epochal.ledger.Transfer;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -19,11 +21,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Finds queued payments that can settle together. Entries and balances go in, and a set comes out. It is for one thread.
@@ -31,12 +35,19 @@ import java.util.TreeSet;
  * <p>The search is the Rust SDK's, after Bech and Soramäki (2001). It starts from the whole queue. While an account
  * would be short, it drops that account's smallest payment that ends the shortfall, or else its largest. It then adds
  * back whatever still fits.
+ *
+ * <p>Anyone can queue anything at no cost, so senders take turns. One whose payment spoils a set waits behind the others,
+ * and each gets an equal share of a set that cannot hold all that is covered.
  */
 public final class Resolver {
     private static final Comparator<Transfer> LEG_ORDER = Comparator.comparing(Transfer::from, Long::compareUnsigned)
             .thenComparing(Transfer::to, Long::compareUnsigned)
             .thenComparing(Transfer::amount)
             .thenComparing(leg -> leg.reference().toString());
+    private static final Comparator<QueuedPayment> BY_POSITION = Comparator.comparingLong(QueuedPayment::position);
+    private static final Comparator<QueuedPayment> BY_AMOUNT = Comparator.comparing(
+                    (QueuedPayment payment) -> payment.transfer().amount())
+            .thenComparing(BY_POSITION);
 
     /**
      * A payment in the queue.
@@ -46,6 +57,8 @@ public final class Resolver {
      * @param copies how many of that deal's legs are just this transfer
      */
     public record Waiting(QueuedPayment payment, Instant expires, Optional<Bytes> set, int copies) {}
+
+    private record Signed(int client, Bytes key) {}
 
     private record Leg(Bytes set, Transfer transfer) {}
 
@@ -58,6 +71,14 @@ public final class Resolver {
     }
 
     private final Map<Long, Waiting> queue = new TreeMap<>();
+    /** Who signed each payment that was seen in the log. */
+    private final Map<Long, Signed> signers = new HashMap<>();
+    /** The key of each client that was seen to be rotated or revoked. */
+    private final Map<Integer, Optional<Bytes>> keys = new HashMap<>();
+    /** How many turns each {@link #party} has had. Those who have had the fewest go first. */
+    private final Map<Long, Integer> turns = new HashMap<>();
+    /** The sets that were refused as a whole. Each is tried only once more. */
+    private final Collection<Bytes> tried = new HashSet<>();
 
     /** Names the deal that has these legs, in whatever order they are given. */
     public static Bytes setDigest(Collection<Transfer> legs) {
@@ -76,6 +97,15 @@ public final class Resolver {
                 Optional<Bytes> set = queued.others().isEmpty() ? Optional.empty() : Optional.of(setDigest(legs));
                 int copies = Collections.frequency(legs, queued.transfer());
                 add(new Waiting(payment, entry.time().plusSeconds(queued.seconds()), set, copies));
+                signers.put(
+                        entry.position(),
+                        new Signed(
+                                executed.request().sender().number(),
+                                executed.request().key()));
+            } else if (operation instanceof Operation.RotateClient rotated) {
+                keys.put(rotated.client(), Optional.of(rotated.key()));
+            } else if (operation instanceof Operation.RevokeClient revoked) {
+                keys.put(revoked.client(), Optional.empty());
             } else if (operation instanceof Operation.Unqueue cancelled) {
                 forget(cancelled.position());
             } else if (operation instanceof Operation.SettleNet settled) {
@@ -89,14 +119,75 @@ public final class Resolver {
         queue.put(waiting.payment.position(), waiting);
     }
 
-    /** Leaves a payment out. It knows of no freeze or limit, so call this for the one at which the ledger refuses a set. */
+    /** Leaves a payment out from now on. */
     public void forget(long position) {
         queue.remove(position);
+        signers.remove(position);
+    }
+
+    /** Leaves out the payments that cannot settle because one of these accounts is frozen or closed. */
+    public void forgetStopped(Map<Long, Account> accounts) {
+        forgetIf(payment -> {
+            Account payer = accounts.get(payment.transfer().from());
+            Account payee = accounts.get(payment.transfer().to());
+            return payer != null && (payer.closed() || payer.frozen().debits())
+                    || payee != null && (payee.closed() || payee.frozen().credits());
+        });
+    }
+
+    /** Takes in what the ledger made of a set that was found, so that the next one differs. */
+    public void learn(List<QueuedPayment> set, Outcome outcome) {
+        List<Long> parties = set.stream().map(this::party).distinct().sorted().toList();
+        long last = set.get(set.size() - 1).position();
+        if (outcome instanceof Outcome.Done) {
+            // A deal takes a whole request, so many of them would keep the lone payments waiting.
+            if (queue.containsKey(last) && queue.get(last).set.isPresent()) {
+                parties.forEach(party -> turns.merge(party, 1, Integer::sum));
+            }
+            set.forEach(payment -> forget(payment.position()));
+        } else if (outcome instanceof Outcome.BatchRefused refused) {
+            QueuedPayment payment = set.get(refused.index());
+            turns.merge(party(payment), 1, Integer::sum);
+            forgetAlike(payment, refused.refusal(), new HashSet<>(set.subList(0, refused.index())));
+            forget(payment.position());
+        } else {
+            // The ledger does not say whose balance has fallen. Trying half of them finds that out.
+            for (int nth = 0; nth < parties.size(); nth += 2) {
+                turns.merge(parties.get(nth), 1, Integer::sum);
+            }
+            if (parties.size() == 1
+                    || !tried.add(
+                            setDigest(set.stream().map(QueuedPayment::transfer).toList()))) {
+                forget(last);
+            }
+        }
+    }
+
+    /** Forgets the payments that the same allowance would refuse, but for those that have passed its test. */
+    private void forgetAlike(QueuedPayment refused, Refusal refusal, Collection<QueuedPayment> passed) {
+        if (List.of(Refusal.NOT_OWNER, Refusal.ABOVE_PAYMENT_CAP, Refusal.ABOVE_DAILY_CAP)
+                .contains(refusal)) {
+            BigInteger least = refusal == Refusal.NOT_OWNER
+                    ? BigInteger.ZERO
+                    : refused.transfer().amount();
+            forgetIf(payment -> party(payment) == party(refused)
+                    && payment.transfer().from() == refused.transfer().from()
+                    && payment.transfer().amount().compareTo(least) >= 0
+                    && !passed.contains(payment));
+        }
+    }
+
+    private void forgetIf(Predicate<QueuedPayment> isDead) {
+        queue.values().stream()
+                .map(Waiting::payment)
+                .filter(isDead)
+                .toList()
+                .forEach(payment -> forget(payment.position()));
     }
 
     /** Drops the payments whose time is up. */
     public void expire(Instant now) {
-        queue.values().removeIf(waiting -> !now.isBefore(waiting.expires));
+        forgetIf(payment -> !now.isBefore(queue.get(payment.position()).expires));
     }
 
     /** Returns the queued payments, oldest first. */
@@ -112,10 +203,39 @@ public final class Resolver {
      * Search again once it has settled.
      */
     public List<QueuedPayment> find(Map<Long, BigInteger> balances) {
+        List<Waiting> live = queue.values().stream().filter(this::hasItsKey).toList();
+        for (int most : new TreeSet<>(live.stream().map(this::turnsOf).toList())) {
+            var set = findAmong(
+                    live.stream().filter(waiting -> turnsOf(waiting) <= most).toList(), balances);
+            if (!set.isEmpty()) {
+                return set;
+            }
+        }
+        return List.of();
+    }
+
+    /** Who takes a turn: a payment's sender, as a number below zero, or its account if the sender is unknown. */
+    private long party(QueuedPayment payment) {
+        Signed signed = signers.get(payment.position());
+        return signed == null ? payment.transfer().from() : Long.MIN_VALUE + Integer.toUnsignedLong(signed.client);
+    }
+
+    private int turnsOf(Waiting waiting) {
+        return turns.getOrDefault(party(waiting.payment), 0);
+    }
+
+    private boolean hasItsKey(Waiting waiting) {
+        Signed signed = signers.get(waiting.payment.position());
+        return signed == null
+                || !keys.containsKey(signed.client)
+                || keys.get(signed.client).equals(Optional.of(signed.key));
+    }
+
+    private List<QueuedPayment> findAmong(List<Waiting> ahead, Map<Long, BigInteger> balances) {
         var lone = new ArrayList<List<QueuedPayment>>();
         var deals = new LinkedHashMap<Bytes, List<QueuedPayment>>();
         var queued = new HashMap<Leg, Integer>();
-        for (Waiting waiting : queue.values()) {
+        for (Waiting waiting : ahead) {
             if (waiting.set.isEmpty()) {
                 lone.add(List.of(waiting.payment));
                 continue;
@@ -131,10 +251,92 @@ public final class Resolver {
                 return List.copyOf(deal.getValue());
             }
         }
-        var fitting = covered(lone, balances).stream()
-                .limit(Operation.SettleNet.MAX_PAYMENTS)
-                .toList();
-        return covered(fitting, balances).stream().flatMap(List::stream).toList();
+        var netted = covered(lone, balances).stream().flatMap(List::stream).toList();
+        if (netted.size() <= Operation.SettleNet.MAX_PAYMENTS) {
+            return netted;
+        }
+        var others = new HashSet<>(lone.stream().flatMap(List::stream).toList());
+        netted.forEach(others::remove);
+        var seeds = new ArrayList<>(inTurns(netted));
+        seeds.addAll(inTurns(others));
+        return partOf(netted, seeds, balances);
+    }
+
+    /** Returns each party's smallest payment, then each one's next, and so on. */
+    private List<QueuedPayment> inTurns(Collection<QueuedPayment> payments) {
+        var counts = new HashMap<Long, Integer>();
+        var ranks = new HashMap<Long, Integer>();
+        payments.stream()
+                .sorted(BY_AMOUNT)
+                .forEachOrdered(
+                        payment -> ranks.put(payment.position(), counts.merge(party(payment), 1, Integer::sum)));
+        Comparator<QueuedPayment> byRank = Comparator.comparing(payment -> ranks.get(payment.position()));
+        return payments.stream().sorted(byRank.thenComparing(BY_POSITION)).toList();
+    }
+
+    /** Returns a set that fits one request: each seed with the netted payments that fund it, if there is room. */
+    private static List<QueuedPayment> partOf(
+            List<QueuedPayment> netted, List<QueuedPayment> seeds, Map<Long, BigInteger> balances) {
+        var positions = Positions.of(seeds, balances);
+        var unused = new Credits(new HashMap<>());
+        netted.forEach(unused::add);
+        // For each payer, the smallest seed that failed. No larger one is tried, which bounds the work.
+        var failed = new HashMap<Long, BigInteger>();
+        var set = new TreeSet<>(BY_POSITION);
+        for (QueuedPayment seed : seeds) {
+            BigInteger least = failed.get(seed.transfer().from());
+            int room = Operation.SettleNet.MAX_PAYMENTS - set.size();
+            if (room == 0
+                    || set.contains(seed)
+                    || least != null && seed.transfer().amount().compareTo(least) >= 0) {
+                continue;
+            }
+            List<QueuedPayment> group = unused.fund(seed, positions, room);
+            set.addAll(group);
+            if (group.isEmpty()) {
+                failed.put(seed.transfer().from(), seed.transfer().amount());
+            }
+        }
+        return List.copyOf(set);
+    }
+
+    /** The payments that may fund others, by their payees, and then by amount and position. */
+    private record Credits(Map<Long, NavigableMap<BigInteger, QueuedPayment>> byPayee) {
+        void add(QueuedPayment payment) {
+            to(payment.transfer().to()).put(key(payment), payment);
+        }
+
+        /** Takes and applies the seed and what funds it. If they are more than there is room for, it takes none. */
+        List<QueuedPayment> fund(QueuedPayment seed, Positions positions, int room) {
+            boolean isNetted = to(seed.transfer().to()).remove(key(seed)) != null;
+            var group = new ArrayList<>(List.of(seed));
+            positions.apply(group, 1);
+            while (!positions.lacking.isEmpty()
+                    && group.size() < room
+                    && !to(positions.lacking.first()).isEmpty()) {
+                long account = positions.lacking.first();
+                BigInteger enough = to(account)
+                        .ceilingKey(positions.after.get(account).negate().shiftLeft(Long.SIZE));
+                QueuedPayment credit = to(account)
+                        .remove(Objects.requireNonNullElse(enough, to(account).lastKey()));
+                positions.apply(List.of(credit), 1);
+                group.add(credit);
+            }
+            if (positions.lacking.isEmpty()) {
+                return group;
+            }
+            positions.apply(group, -1);
+            group.subList(isNetted ? 0 : 1, group.size()).forEach(this::add);
+            return List.of();
+        }
+
+        private NavigableMap<BigInteger, QueuedPayment> to(long payee) {
+            return byPayee.computeIfAbsent(payee, unused -> new TreeMap<>());
+        }
+
+        private static BigInteger key(QueuedPayment payment) {
+            return payment.transfer().amount().shiftLeft(Long.SIZE).add(BigInteger.valueOf(payment.position()));
+        }
     }
 
     private static boolean isWhole(Bytes set, List<QueuedPayment> legs) {
@@ -145,11 +347,7 @@ public final class Resolver {
 
     /** Returns those of the units that leave no account short, in the same order. */
     private static List<List<QueuedPayment>> covered(List<List<QueuedPayment>> units, Map<Long, BigInteger> balances) {
-        var positions = new Positions(new HashMap<>(), new TreeSet<>(Long::compareUnsigned));
-        units.stream()
-                .flatMap(List::stream)
-                .forEach(payment ->
-                        positions.after.computeIfAbsent(payment.transfer().from(), balances::get));
+        var positions = Positions.of(units.stream().flatMap(List::stream).toList(), balances);
         var debits = new HashMap<Long, NavigableSet<Debit>>();
         for (int nth = 0; nth < units.size(); nth++) {
             positions.apply(units.get(nth), 1);
@@ -180,6 +378,13 @@ public final class Resolver {
 
     /** Each account's balance after some units, and the accounts for which that is below zero. */
     private record Positions(Map<Long, BigInteger> after, NavigableSet<Long> lacking) {
+        /** Returns the balances of these payments' payers, before any of them. */
+        static Positions of(List<QueuedPayment> payments, Map<Long, BigInteger> balances) {
+            var after = new HashMap<Long, BigInteger>();
+            payments.forEach(payment -> after.computeIfAbsent(payment.transfer().from(), balances::get));
+            return new Positions(after, new TreeSet<>(Long::compareUnsigned));
+        }
+
         /** Adds a unit with a sign of 1, and takes it back with -1. */
         void apply(List<QueuedPayment> unit, int sign) {
             for (QueuedPayment payment : unit) {

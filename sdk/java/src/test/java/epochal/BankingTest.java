@@ -9,10 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import epochal.codec.Bytes;
+import epochal.ledger.Account;
 import epochal.ledger.Entry;
+import epochal.ledger.Freeze;
 import epochal.ledger.Operation;
 import epochal.ledger.Operation.QueuedPayment;
 import epochal.ledger.Outcome;
+import epochal.ledger.PaymentId;
 import epochal.ledger.Refusal;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
@@ -120,6 +123,54 @@ class BankingTest {
         Request rejection =
                 inFeed(payee.asks(new Operation.Reject(id).withReason("AC04")).position());
         assertEquals(Optional.of("AC04"), rejection.details().orElseThrow().reason());
+    }
+
+    @Test
+    void thePayeeOpensTheDetailsOfANettedPayment() throws Exception {
+        var queue = new Operation.Queue(Transfer.of(0, theirs, 0), 60, List.of());
+        Receipt queued = payer.asks(new Sealer(client.network(), PAYER, client.directory())
+                .seal(queue, Optional.empty(), "Ada".getBytes(UTF_8), 0, 1));
+        Receipt settled =
+                payee.asks(new Operation.SettleNet(List.of(new QueuedPayment(queued.position(), queue.transfer()))));
+        var key = new DecryptionKey(Keys.readFile(net.file("1.key"), null));
+        for (int index = 0; index < 2; index++) {
+            Request request =
+                    client.requestOf(new PaymentId(settled.position(), index)).orElseThrow();
+            assertEquals("Ada", new String(key.open(client.network(), request), UTF_8));
+        }
+    }
+
+    private static void addTo(Resolver resolver, long from, long to, long amount) {
+        var payment = new QueuedPayment(resolver.waiting().size(), Transfer.of(from, to, amount));
+        resolver.add(new Resolver.Waiting(payment, Instant.MAX, Optional.empty(), 1));
+    }
+
+    @Test
+    void aRingThatNoRequestCanHoldStopsNobodyElse() {
+        var resolver = new Resolver();
+        for (int nth = 0; nth < 600; nth++) {
+            addTo(resolver, 10 + nth, 10 + (nth + 1) % 600, 1);
+        }
+        addTo(resolver, 1, 2, 70);
+        addTo(resolver, 2, 1, 70);
+        addTo(resolver, 0, 3, 10);
+        assertEquals(
+                List.of(600L, 601L, 602L),
+                resolver.find(Map.of(0L, BigInteger.TEN)).stream()
+                        .map(QueuedPayment::position)
+                        .toList());
+    }
+
+    @Test
+    void aPayerThatSpoilsASetWaitsBehindTheOthersAndAFrozenOneIsLeftOut() {
+        var resolver = new Resolver();
+        List.of(0, 0, 1, 2).forEach(from -> addTo(resolver, from, 9, 0));
+        resolver.learn(resolver.find(Map.of()), new Outcome.BatchRefused(0, Refusal.NOT_APPROVED));
+        resolver.forgetStopped(
+                Map.of(2L, new Account(BigInteger.ZERO, 0, "EUR", BigInteger.ZERO, 0, new Freeze(true, false), false)));
+        assertEquals(
+                List.of(2L),
+                resolver.find(Map.of()).stream().map(QueuedPayment::position).toList());
     }
 
     @Test
