@@ -2,6 +2,8 @@
 //!
 //! Accounts and clients keep their numbers, and open holds go back to their payers, as they would on expiry. Each founder's
 //! stake stays bonded. All other stake goes into new accounts, since a genesis has no place for it elsewhere.
+//!
+//! A genesis holds no approval rule and no freeze of a member. So what those guarded opens locked, for a founder to unlock.
 
 use std::collections::BTreeMap;
 
@@ -32,11 +34,11 @@ pub struct Opening {
     pub position: Position,
     /// The certified root of the old state there.
     pub state_root: Hash,
-    /// The rules that were in force.
+    /// The rules that were in force, with a minimum stake that every founder has.
     pub rules: Rules,
     /// The new members 0 and up.
     pub founders: Vec<Heir>,
-    /// Every old client, and then the owners of `released`. One that was revoked has a key that nobody holds.
+    /// Every old client, and then the owners of `released`. One that was revoked, or whose member was frozen, has a key that nobody holds.
     pub clients: Vec<GenesisClient>,
     /// Every currency.
     pub currencies: Vec<GenesisCurrency>,
@@ -141,6 +143,7 @@ impl Export {
 
         let mut clients = Vec::new();
         while let Some((member, key)) = ledger.client(ClientId(clients.len() as u32))? {
+            let key = key.filter(|_| !is_frozen(&members[member.0 as usize]));
             clients.push(GenesisClient { member: answers_for(Some(member))?, key: key.unwrap_or(NO_KEY) });
         }
         let unbonded = members.iter().map(|member| {
@@ -150,8 +153,9 @@ impl Export {
         });
         let mut released = Vec::new();
         for (member, mut left) in unbonded.chain([(None, ledger.forfeited())]).filter(|&(_, left)| left > 0) {
-            let (owner, key) = (ClientId(clients.len() as u32), member.map_or(NO_KEY, |it| it.operator_key));
-            let is_frozen = member.is_none_or(|it| it.accused || it.frozen != Freeze::default());
+            let owner = ClientId(clients.len() as u32);
+            let key = member.filter(|it| !is_frozen(it)).map_or(NO_KEY, |it| it.operator_key);
+            let is_frozen = member.is_none_or(|it| it.accused || is_frozen(it));
             let member = member.map(|it| it.id);
             clients.push(GenesisClient { member: answers_for(member)?, key });
             while left > 0 {
@@ -163,12 +167,13 @@ impl Export {
         }
 
         let (head, known) = (ledger.tip().ledger_head, ledger.currencies().iter());
+        let min_stake = heirs.iter().map(|heir| heir.stake).fold(ledger.rules().min_stake, Stake::min);
         Ok(Opening {
             format: Opening::FORMAT,
             network: self.network,
             position: head.position,
             state_root: head.state_root,
-            rules: ledger.rules(),
+            rules: Rules { min_stake, ..ledger.rules() },
             founders: heirs,
             clients,
             currencies: (known.clone())
@@ -250,6 +255,10 @@ impl Opening {
     }
 }
 
+fn is_frozen(member: &MemberStatus) -> bool {
+    member.frozen != Freeze::default()
+}
+
 fn heirs(founders: &[MemberId], members: &[MemberStatus]) -> Result<Vec<Heir>, BadOpening> {
     let can_found = |member: &&MemberStatus| member.bond > 0 && !member.evicted;
     let heir = |(nth, &member): (usize, &MemberId)| {
@@ -269,7 +278,8 @@ fn heirs(founders: &[MemberId], members: &[MemberStatus]) -> Result<Vec<Heir>, B
     founders.iter().enumerate().map(heir).collect()
 }
 
-/// A genesis cannot freeze a member, so the governors' freeze is put on each of its accounts.
+/// A genesis cannot freeze a member, so the governors' freeze is put on each of its accounts. Nor can it ask for a second
+/// key, so an account that needed one pays nothing until its bank has set the rule again.
 fn carry_over(
     ledger: &mut Ledger,
     id: AccountId,
@@ -279,7 +289,7 @@ fn carry_over(
     let (member, _) = ledger.client(old.owner)?.expect("only a client can own an account");
     let (by_bank, by_governors) = (old.frozen, members[member.0 as usize].frozen);
     let frozen = Freeze {
-        debits: by_bank.debits || by_governors.debits,
+        debits: by_bank.debits || by_governors.debits || old.needs_approval,
         credits: by_bank.credits || by_governors.credits,
     };
     let account = Account {

@@ -138,6 +138,9 @@ impl Rebuilt {
             certified.extend(commits.iter().map(|held| held.commit.ledger_head));
             certified.extend(self.reported_close(reports, own, &committee).map(|(_, head)| head));
             rival = rival.or(self.catch_up_and_compare(reports, own, &committee)?.0);
+            if self.closing_checkpoint().is_none() {
+                certified.extend(self.reach_close_that_successors_prove(reports, &committee)?);
+            }
             if self.enter_next_epoch(reports, own, &committee).is_none() {
                 break;
             }
@@ -149,6 +152,39 @@ impl Rebuilt {
         let roots = |head: LedgerHead| (head.position, head.log_root, head.state_root);
         let tip = roots(self.ledger.tip().ledger_head);
         certified.into_iter().any(|head| roots(head) == tip).then_some(()).ok_or(Error::InReplay)
+    }
+
+    /// Executes the branch of the highest QC up to its close, if the committee that this seats has certified anything.
+    /// That proves the close, although no report holds its own certificate. Otherwise the ledger stays as it was.
+    fn reach_close_that_successors_prove(
+        &mut self,
+        reports: &[&Report],
+        committee: &Committee,
+    ) -> Result<Option<LedgerHead>, Error> {
+        let branch = self.committed.and_then(|base| branch::highest(reports, committee, base).ok());
+        let mut executions = Vec::new();
+        for block in branch.unwrap_or_default() {
+            if executions.last().is_some_and(is_close) {
+                break;
+            }
+            executions.push(self.ledger.execute(
+                committee.epoch(),
+                block.header().time,
+                block.payload.requests(),
+            )?);
+        }
+        if executions.last().is_some_and(is_close)
+            && let Some(close) = self.ledger.newest().checkpoint(self.seating.network, self.seating.digest())
+            && let Ok(successors) = close.next_committee()
+            && (signed_close(reports, &successors).is_some()
+                || !proof::commits(reports, &successors, self.settled).is_empty())
+        {
+            executions.into_iter().try_for_each(|execution| self.keep(execution))?;
+            self.settled = close.ledger_head.position;
+            return Ok(Some(close.ledger_head));
+        }
+        executions.iter().for_each(|_| self.ledger.roll_back());
+        Ok(None)
     }
 
     /// Whether the reports show that no entry was ever committed after the ledger's last, or will be.

@@ -213,6 +213,11 @@ impl Ledger {
         &self.committed
     }
 
+    /// The tip and registry after the newest execution, which may be speculative.
+    pub fn newest(&self) -> &Snapshot {
+        self.speculative.back().unwrap_or(&self.committed)
+    }
+
     /// The state together with its committed tip, for serving state sync.
     pub fn state_at_tip(&self) -> (&State, &Tip) {
         (&self.state, &self.committed.tip)

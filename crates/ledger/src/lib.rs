@@ -19,6 +19,7 @@ mod directory;
 mod eligibility;
 mod epoch;
 mod execution;
+mod exporting;
 mod genesis;
 mod genesis_directory;
 mod history_policy;

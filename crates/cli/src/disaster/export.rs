@@ -12,6 +12,7 @@ use epochal_protocol::{
 };
 use serde_json::json;
 
+use super::left_behind::LeftBehind;
 use super::papers::read_reports;
 use super::survivor::SurvivorArgs;
 use crate::files::{self, Draft};
@@ -49,6 +50,7 @@ struct Counts {
     accounts: u64,
     freezes: u64,
     holds: usize,
+    left: LeftBehind,
 }
 
 impl ExportArgs {
@@ -64,9 +66,10 @@ impl ExportArgs {
             let (accounts, freezes) = write_accounts(&mut export, &opening, folder)?;
             let holds = write_holds(&mut export, &folder.path().join("holds.csv"))?;
             write_sequences(&mut export, &folder.path().join("sequences.csv"))?;
+            let left = LeftBehind::write(&mut export.ledger, folder.path())?;
             // It is written last, so a folder that has it is whole.
             files::Json::OPENING.write(&folder.opening_file(), &opening)?;
-            show(&export, &opening, &Counts { accounts, freezes, holds }, output)
+            show(&export, &opening, &Counts { accounts, freezes, holds, left }, output)
         })
     }
 }
@@ -127,7 +130,7 @@ fn write_sequences(export: &mut Export, path: &Path) -> Result<()> {
     file.finish()
 }
 
-fn major(currencies: &[CurrencyStatus], currency: Currency, minor_units: u128) -> String {
+pub fn major(currencies: &[CurrencyStatus], currency: Currency, minor_units: u128) -> String {
     let status =
         currencies.iter().find(|it| it.currency == currency).expect("the supply check knows every currency");
     status.format(minor_units.try_into().expect("no ledger has 2^63 accounts"))
@@ -144,7 +147,7 @@ fn word(freeze: Freeze) -> &'static str {
 }
 
 fn show(export: &Export, opening: &Opening, counts: &Counts, output: Output) -> Result<()> {
-    let (head, &Counts { accounts, freezes, holds }) = (export.ledger.tip().ledger_head, counts);
+    let (head, &Counts { accounts, freezes, holds, ref left }) = (export.ledger.tip().ledger_head, counts);
     let (position, &Export { own_position, claimed_position, is_whole_log, .. }) = (head.position, export);
     let money =
         |currency, amount| format!("{} {currency}", major(export.ledger.currencies(), currency, amount));
@@ -182,10 +185,19 @@ fn show(export: &Export, opening: &Opening, counts: &Counts, output: Output) -> 
     );
     lines.push(format!("accounts    {accounts}, of which {freezes} open frozen"));
     lines.push(format!("holds       {holds}, which go back to their payers"));
+    lines.extend(left.lines());
+    if opening.rules.min_stake < export.ledger.rules().min_stake {
+        lines.push(format!(
+            "rules       the minimum stake falls to {}, the smallest founder's",
+            opening.rules.min_stake
+        ));
+    }
     output.show(
         json!({ "epoch": head.epoch, "position": position, "state_root": head.state_root, "own_position": own_position,
                 "claimed_position": claimed_position, "whole_log": is_whole_log, "founders": opening.founders,
-                "accounts": accounts, "freezes": freezes, "holds": holds }),
+                "accounts": accounts, "freezes": freezes, "holds": holds, "queued": left.queued,
+                "approval_rules": left.approval_rules, "allowances": left.allowances,
+                "frozen_clients": left.frozen_clients }),
         lines.join("\n"),
     )
 }

@@ -1,6 +1,7 @@
 //! `epochal disaster`: the steps of the runbook for a quorum that is lost for good.
 
 mod export;
+mod left_behind;
 mod papers;
 mod survivor;
 

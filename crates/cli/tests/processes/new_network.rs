@@ -103,6 +103,59 @@ fn members_that_wait_for_a_lost_one_without_governors_found_a_new_network_and_lo
     until("bank 1 has left", || new.committee() == [(0, 1000)]);
 }
 
+/// Banks 0 and 1 found a new network, after `prepare` has used the old one.
+fn refounded(prepare: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut drill = Drill::of(Cluster::running(&[1000, 200, 200], ""));
+    prepare(&mut drill.old);
+    drill.old.close_epoch();
+    (0..3).for_each(|node| drill.old.kill(node));
+    drill.old.succeeds("disaster report --home node-0 --erase-voting-keys --out report-0");
+    let digest = drill.assemble(&drill.export(0, "0,1", "0"));
+    drill.install(2, &digest);
+    drill.new
+}
+
+fn first_row(new: &Cluster, table: &str) -> String {
+    fs::read_to_string(new.path().join("export").join(table)).unwrap().lines().nth(1).unwrap().into()
+}
+
+#[test]
+fn founders_whose_stake_is_below_a_raised_minimum_found_a_new_network() {
+    let new = refounded(|old| _ = old.resolve("set-rules --min-stake 2000"));
+    assert_eq!(new.committee(), [(0, 1000), (1, 200)]);
+}
+
+#[test]
+fn a_frozen_members_client_can_do_nothing_in_the_new_network() {
+    let new = refounded(|old| {
+        old.as_operator(2, &format!("member register-client {}", old.keygen("frozen")));
+        for n in 0..2 {
+            old.succeeds(&format!("freeze --member 2 --as {n} --key governor-{n}.key"));
+        }
+    });
+    assert_ne!(run(new.path(), "account open EUR --as 2 --key frozen.key --timeout 3s").0, 0);
+    assert!(first_row(&new, "frozen-clients.csv").starts_with("2,2,"));
+}
+
+#[test]
+fn an_account_that_needed_approval_pays_nothing_alone_in_the_new_network() {
+    let rule = "limit require-approval 0 --approver 1 --above 10.00 --as 0 --key operator-0.key";
+    let new = refounded(|old| _ = old.succeeds(rule));
+    new.fails("transfer --from 0 --to 1 --amount 50.00", 3, "frozen");
+    assert_eq!(first_row(&new, "approval-rules.csv"), "0,1,10.00");
+    new.succeeds(rule);
+    new.succeeds("unfreeze 0 --as 0 --key operator-0.key");
+    new.succeeds("transfer --from 0 --to 1 --amount 5.00");
+}
+
+#[test]
+fn an_export_lists_each_payment_that_was_still_queued() {
+    let mut position = Value::Null;
+    let new =
+        refounded(|old| position = old.json("queue add --from 0 --to 4 --amount 7.00")["position"].take());
+    assert!(first_row(&new, "queued.csv").starts_with(&format!("{position},0,0,")));
+}
+
 /// Opens accounts 6 to 11. Account 8 is a revoked client's, those after it are a frozen member's, and 10 is closed.
 fn use_every_kind_of_money(old: &mut Cluster) {
     let other = "--as 1 --key client-1.key";
@@ -174,7 +227,8 @@ fn keeps_who_may_pay(new: &Cluster) {
     new.succeeds("transfer --from 0 --to 1 --amount 5.00");
     new.succeeds("issue --to 6 --amount 1");
     let outcome = |line: &str| run(new.path(), &format!("transfer --amount 0.01 {line} --timeout 3s"));
-    let (status, printed, _) = outcome("--from 9 --to 0 --as 3 --key frozen.key");
+    new.as_operator(1, &format!("member rotate-client 3 {}", new.keygen("thawed")));
+    let (status, printed, _) = outcome("--from 9 --to 0 --as 3 --key thawed.key");
     assert!(status != 0 && printed.contains("frozen"), "{printed}");
     assert_ne!(outcome("--from 8 --to 0 --as 2 --key revoked.key").0, 0);
     assert_eq!(new.json("balance 8")["balance"], 100);

@@ -189,6 +189,16 @@ fn no_close_or_recovery_ends_the_wait_for_a_lost_member_without_the_governors() 
     assert_eq!((5..10).map(|id| net.member(id).bond).sum::<u64>(), 50);
 }
 
+/// What is promised, and what the test above shows that no rule can safely give.
+#[test]
+#[epochal_known_bug::known_bug("K218", fails_with = "the members that came back still wait")]
+fn members_return_after_a_disaster_that_took_the_governors_keys() {
+    let mut net = Net::new(&[10; 4]);
+    recover(&mut net, &[0, 1]);
+    (0..10).for_each(|_| net.hand_over_without(&[3]));
+    assert_eq!(net.seats().len(), 3, "the members that came back still wait");
+}
+
 #[test]
 fn an_open_roll_call_is_called_off_and_nobody_gains_weight() {
     let mut net = Net::new(&[10, 20, 30, 40]);

@@ -166,7 +166,7 @@ impl Chain {
         Position(self.entries.partition_point(|entry| entry.time <= time) as u64)
     }
 
-    /// Whether these reports certify every close before a position. A plan can pass one that only has a QC, and an export cannot.
+    /// Whether these reports certify every close before a position. Otherwise an export needs a QC above that close, and all its blocks.
     fn certifies_closes(&self, reports: &[Report], before: Position) -> bool {
         let justifies = reports.iter().flat_map(|it| &it.blocks).map(|it| &it.header().justify);
         let qcs = reports.iter().flat_map(|it| &it.certificates).chain(justifies);
@@ -732,4 +732,31 @@ fn an_invented_checkpoint_makes_no_plan_drop_what_honest_reports_prove() -> Verd
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn an_invented_head_or_earlier_checkpoint_makes_no_plan_drop_what_honest_reports_prove() -> Verdict {
     invent_checkpoints(9000, true, 750)
+}
+
+#[test]
+fn an_export_passes_a_close_that_has_only_a_qc_if_its_successors_prove_it() -> Verdict {
+    let (mut world, truth) = run(None)?;
+    let templates = templates(&mut world, &truth);
+    let (own, [first, second]) =
+        (&templates[LAGGARD], [1, 2].map(|it| truth.checkpoints[it].checkpoint.ledger_head));
+    let blocks = Vec::from_iter(truth.blocks.iter().filter(|it| it.header().time <= first.time).cloned());
+    let closing = blocks.last().expect("there are some").header().reference();
+    let qc = truth.blocks.iter().map(|it| &it.header().justify).find(|qc| qc.vote_data.block == closing);
+    let blank = |id: usize| Report {
+        position: Position(0),
+        certificates: Vec::new(),
+        blocks: Vec::new(),
+        ..templates[id].clone()
+    };
+    let certificates = vec![qc.expect("a block follows the close").clone()];
+    let before = Report { checkpoint: truth.checkpoints[0].clone(), certificates, blocks, ..blank(0) };
+    let entries = truth.entries[first.position.0 as usize..second.position.0 as usize].to_vec();
+    let others = [before, Report { checkpoint: truth.checkpoints[2].clone(), entries, ..blank(1) }];
+    let end = |count| {
+        exported(&world, &signed(&world, own, &others[..count]), own, false).expect("they are true").position
+    };
+    assert!(end(1) < first.position);
+    assert_eq!(end(2), second.position);
+    Ok(())
 }

@@ -1,0 +1,44 @@
+//! Reads what an export lists and no genesis carries: whole tables of notes, and the overseer.
+
+use borsh::BorshDeserialize;
+use epochal_protocol::Time;
+use epochal_protocol::notes::{BUCKET_SLOTS, Key, SLOT_RECORDS, buckets_in, gather};
+
+use crate::{Damage, Ledger};
+
+impl Ledger {
+    /// Every member's unexpired notes in this table whose keys `select` takes, each with its expiry and its value.
+    ///
+    /// # Panics
+    /// If `T` is not the type of those notes' values.
+    pub fn notes<K, T: BorshDeserialize>(
+        &mut self,
+        table: usize,
+        select: impl Fn(Key) -> Option<K>,
+    ) -> Result<Vec<(K, Time, T)>, Damage> {
+        let profiles = self.committed().registry.profiles.iter();
+        let segments = Vec::from_iter(
+            profiles.flat_map(|(_, profile)| profile.notes[table].iter().copied().enumerate()),
+        );
+        let (now, mut found) = (self.tip().ledger_head.time, Vec::new());
+        for (nth, base) in segments {
+            for address in (0..buckets_in(nth) * BUCKET_SLOTS).map(|slot| base + slot * SLOT_RECORDS) {
+                let slot = [self.state().committed(address)?, self.state().committed(address + 1)?];
+                if let Ok((expires, key)) = gather::<(Time, Key)>(&slot)
+                    && now < expires
+                    && let Some(selected) = select(key)
+                {
+                    let (_, _, value): (Time, Key, T) =
+                        gather(&slot).expect("a key decides its value's type");
+                    found.push((selected, expires, value));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The overseer, if the governors have named one.
+    pub fn overseer(&self) -> Option<&epochal_protocol::Overseer> {
+        self.committed().registry.profiles.overseer()
+    }
+}
