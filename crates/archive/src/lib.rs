@@ -10,10 +10,12 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use epochal_storage::{Advice, Archive, Disk, DiskFile, FsDisk};
+use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
@@ -49,6 +51,9 @@ pub struct Bucket {
     location: String,
     store: Box<dyn ObjectStore>,
     prefix: Path,
+    /// Earlier releases percent-encoded a prefix in S3. If that makes another, an archive that they began stays there.
+    encoded_prefix: Option<Path>,
+    is_encoded: OnceLock<bool>,
     /// Unless this is S3, the path that must exist for the folder to be the archive.
     marker: Option<PathBuf>,
     part_bytes: u64,
@@ -62,7 +67,7 @@ impl Bucket {
     /// Opens `s3://bucket/prefix` or a folder. S3 is configured from `settings`, such as `endpoint` or `region`, and from those
     /// `AWS_*` variables that belong with them. A folder is out of reach while it lacks the [`MARKER`].
     pub fn open(location: &str, settings: &BTreeMap<String, String>, purpose: Purpose) -> io::Result<Self> {
-        let mut is_anonymous = false;
+        let (mut is_anonymous, mut encoded_prefix) = (false, None);
         let (store, prefix, part_bytes): (Box<dyn ObjectStore>, _, _) = match location.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -74,7 +79,10 @@ impl Bucket {
                 let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
                 let builder =
                     settings.builder(bucket)?.with_retry(retry).with_http_connector(PlainKeysConnector);
-                (Box::new(builder.build()?), Path::from(prefix), S3_PART_BYTES)
+                let (plain, encoded) = (Path::parse(prefix), Path::from(prefix));
+                let prefix = plain.unwrap_or_else(|_| encoded.clone());
+                encoded_prefix = (encoded != prefix).then_some(encoded);
+                (Box::new(builder.build()?), prefix, S3_PART_BYTES)
             }
             Some(_) => return Err(io::Error::other(format!("{location} is neither s3://… nor a folder"))),
             None => {
@@ -89,6 +97,8 @@ impl Bucket {
             location: location.to_owned(),
             store,
             prefix,
+            encoded_prefix,
+            is_encoded: OnceLock::new(),
             marker: (!location.contains("://")).then(|| PathBuf::from(location).join(MARKER)),
             part_bytes,
             is_anonymous,
@@ -103,26 +113,41 @@ impl Bucket {
         Ok(Self { marker: bucket.marker.as_ref().map(|_| location.into()), ..bucket })
     }
 
-    fn path(&self, name: &str) -> Path {
-        self.prefix.clone().join(name)
+    /// Finds out, once, under which prefix the objects are.
+    fn find_prefix(&self) -> io::Result<&Path> {
+        let Some(encoded) = &self.encoded_prefix else { return Ok(&self.prefix) };
+        if self.is_encoded.get().is_none() {
+            let first = self.in_time(async {
+                self.store.list(Some(encoded)).try_next().await.map_err(|error| self.explain(&error))
+            })?;
+            _ = self.is_encoded.set(first.is_some());
+        }
+        Ok(if self.is_encoded.get() == Some(&true) { encoded } else { &self.prefix })
+    }
+
+    fn path(&self, name: &str) -> io::Result<Path> {
+        Ok(self.find_prefix()?.clone().join(name))
     }
 
     /// Runs a request about one object, within [`READ_TIMEOUT`]. Gives `None` if there is no such object.
     fn read<T>(
         &self,
-        name: &str,
+        path: &Path,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> io::Result<Option<T>> {
+        self.in_time(async {
+            match request.await {
+                Ok(answer) => Ok(Some(answer)),
+                Err(object_store::Error::NotFound { .. }) => self.confirm_exists(path).await.map(|()| None),
+                Err(error) => Err(self.explain(&error)),
+            }
+        })
+    }
+
+    fn in_time<T>(&self, read: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         if self.timed_out.lock().is_some_and(|at| at.elapsed() < REST_AFTER_TIMEOUT) {
             return Err(self.silence());
         }
-        let read = async {
-            match request.await {
-                Ok(answer) => Ok(Some(answer)),
-                Err(object_store::Error::NotFound { .. }) => self.confirm_exists(name).await.map(|()| None),
-                Err(error) => Err(self.explain(&error)),
-            }
-        };
         self.runtime.block_on(async { tokio::time::timeout(READ_TIMEOUT, read).await }).unwrap_or_else(|_| {
             *self.timed_out.lock() = Some(Instant::now());
             Err(self.silence())
@@ -131,13 +156,13 @@ impl Bucket {
 
     /// Fails if the archive itself is missing. A mistyped bucket or an unmounted disk also answers "not found" for
     /// every object, but has lost none of them.
-    async fn confirm_exists(&self, name: &str) -> io::Result<()> {
+    async fn confirm_exists(&self, path: &Path) -> io::Result<()> {
         match &self.marker {
             Some(_) => self.confirm_folder().await,
             // Nothing lies under an object's name, so this listing is empty and cheap.
             None => self
                 .store
-                .list_with_delimiter(Some(&self.path(name)))
+                .list_with_delimiter(Some(path))
                 .await
                 .map(drop)
                 .map_err(|error| self.explain(&error)),
@@ -200,11 +225,11 @@ impl Bucket {
         }
     }
 
-    async fn list_bucket(&self) -> io::Result<Vec<(String, u64)>> {
-        let listed = self.step(self.store.list_with_delimiter(Some(&self.prefix))).await?;
+    async fn list_bucket(&self, prefix: &Path) -> io::Result<Vec<(String, u64)>> {
+        let listed = self.step(self.store.list_with_delimiter(Some(prefix))).await?;
         let named = listed.objects.into_iter().filter_map(|object| {
             let name = object.location.filename()?;
-            (object.location == self.path(name)).then(|| (name.to_owned(), object.size))
+            (object.location == prefix.clone().join(name)).then(|| (name.to_owned(), object.size))
         });
         Ok(named.collect())
     }
@@ -225,7 +250,7 @@ fn resolve(path: &std::path::Path) -> io::Result<PathBuf> {
 
 impl Archive for Bucket {
     fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
-        let (path, size) = (self.path(name), file.size()?);
+        let (path, size) = (self.path(name)?, file.size()?);
         let part = |offset: u64| {
             let mut bytes = vec![0; self.part_bytes.min(size - offset) as usize];
             file.read_at(offset, &mut bytes).map(|()| bytes.into())
@@ -253,20 +278,22 @@ impl Archive for Bucket {
     }
 
     fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-        match self.read(name, self.store.get_range(&self.path(name), bytes))? {
+        let path = self.path(name)?;
+        match self.read(&path, self.store.get_range(&path, bytes))? {
             Some(bytes) => Ok(bytes.into()),
             None => Err(io::Error::new(io::ErrorKind::NotFound, format!("{} has no {name}", self.location))),
         }
     }
 
     fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
-        Ok(self.read(name, self.store.head(&self.path(name)))?.map(|object| object.size))
+        let path = self.path(name)?;
+        Ok(self.read(&path, self.store.head(&path))?.map(|object| object.size))
     }
 
     fn objects(&self) -> io::Result<Vec<(String, u64)>> {
         let mut objects = match self.marker {
             Some(_) => self.runtime.block_on(self.list_folder())?,
-            None => self.runtime.block_on(self.list_bucket())?,
+            None => self.runtime.block_on(self.list_bucket(self.find_prefix()?))?,
         };
         objects.retain(|(name, _)| name != MARKER);
         Ok(objects)
@@ -286,7 +313,7 @@ impl Archive for Bucket {
             Ok(())
         };
         // The read that follows meets any error too.
-        _ = self.read(name, async { Ok(spawn_blocking(advise).await) });
+        _ = self.in_time(async { Ok(spawn_blocking(advise).await) });
     }
 }
 

@@ -159,3 +159,17 @@ fn a_folder_is_listed_whatever_else_it_holds() {
     assert_eq!(objects, expected);
     std::fs::remove_dir(path(b"lost+found")).unwrap();
 }
+
+#[test]
+fn objects_go_under_the_prefix_as_written_unless_an_earlier_release_began_them_under_its_encoding() {
+    let root = tempfile::tempdir().unwrap();
+    let (_server, address) = s3::serve(root.path());
+    std::fs::create_dir(root.path().join("history/old%7E1")).unwrap();
+    std::fs::write(root.path().join("history/old%7E1/first"), "kept").unwrap();
+    for (prefix, folder, objects) in [("zürich~1", "zürich~1", 1), ("old~1", "old%7E1", 2)] {
+        let bucket = s3(address, &format!("s3://history/{prefix}"), "secret");
+        bucket.put("next", &*FaultyDisk::new(0).create("next").unwrap()).unwrap();
+        assert!(root.path().join("history").join(folder).join("next").exists(), "{prefix}");
+        assert_eq!((bucket.objects().unwrap().len(), bucket.size_of("next").unwrap()), (objects, Some(0)));
+    }
+}
