@@ -69,7 +69,9 @@ impl Args {
                 if self.stop_with_stdin {
                     home::stop_with_stdin();
                 }
-                Ok(CosignerHome::at(self.home.expect("it is required")).run()?)
+                let cosigner = CosignerHome::at(self.home.expect("it is required"));
+                let format = cosigner.config()?.log_format;
+                home::end_log(cosigner.run(), format)
             }
             Some(Command::Init(args)) => args.run(output),
             Some(Command::Pair { home, pairing, replace }) => {

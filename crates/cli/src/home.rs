@@ -7,7 +7,7 @@ use std::path::{self, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use epochal_node::{ApiTls, Config, Credential, Home};
+use epochal_node::{ApiTls, Config, Credential, Home, LogFormat};
 use epochal_protocol::SecretKey;
 use epochal_replica::SiteName;
 use rustix::process::{Signal, getpid, kill_process};
@@ -81,7 +81,8 @@ impl ConfigArgs {
                 .unwrap_or((any_address_for(self.api_url.as_deref().map(host_of).or(host)), 7200).into()),
         );
         (config.admin_listen, config.site, config.localnet) = (self.admin_listen, self.site, self.localnet);
-        config.api_url = self.api_url.clone().or_else(|| self.usual_url(host, config.api_listen));
+        let url = self.api_url.clone().or_else(|| self.usual_url(host, config.api_listen));
+        config.api_url = Some(url.context("give --api-url, with the name that the certificate is for")?);
         config.cosigner_shares_machine = self.localnet;
         begin(home).with_context(|| format!("cannot create {}", home.path().display()))?;
         // This fails if there is a home already, before anything of it is overwritten.
@@ -195,6 +196,17 @@ pub fn stop_with_stdin() {
     });
 }
 
+/// Says why a server has stopped in the format of its log, since a collector may drop a line that it cannot parse.
+pub fn end_log(outcome: epochal_node::Result<()>, format: LogFormat) -> Result<()> {
+    match (outcome.map_err(anyhow::Error::from), format) {
+        (Err(error), LogFormat::Json) => {
+            epochal_node::log_failure(format, &format!("{error:#}"));
+            std::process::exit(crate::exit::status(&error).0.into())
+        }
+        (outcome, _) => outcome,
+    }
+}
+
 impl NodeArgs {
     pub fn run(self) -> Result<()> {
         if self.stop_with_stdin {
@@ -207,7 +219,10 @@ impl NodeArgs {
                 node.args(self.stop_with_stdin.then_some("--stop-with-stdin"));
                 Err(anyhow::Error::new(std::os::unix::process::CommandExt::exec(&mut node)).context(error))
             }
-            outcome => Ok(outcome?),
+            outcome => end_log(
+                outcome,
+                Home::at(&self.home).config().map(|config| config.log_format).unwrap_or_default(),
+            ),
         }
     }
 }

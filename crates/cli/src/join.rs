@@ -12,7 +12,7 @@ use epochal_protocol::{AccessKey, Hash, LightClient, NetworkId, Seat};
 use crate::applying::Invitation;
 use crate::contact::{self, Endpoint};
 use crate::founding::kept_files::{self, KeepArgs};
-use crate::home::{ConfigArgs, NodeArgs, OWN_TOKEN};
+use crate::home::{ConfigArgs, NodeArgs, OWN_TOKEN, host_of};
 use crate::output::Output;
 use crate::profile::{FILE_NAME, NetworkArgs};
 use crate::{files, keygen, trust};
@@ -75,7 +75,8 @@ impl Args {
         if !home.config_file().exists() || crate::home::is_unfinished(&home) {
             let node_key =
                 self.node_key.as_deref().map_or_else(|| Ok(keygen::generate()), keygen::read_file)?;
-            self.config.create(&home, &node_key, None)?;
+            let seat = light_client.latest().next.iter().find(|seat| seat.node_key == node_key.public());
+            self.config.create(&home, &node_key, seat.map(|seat| host_of(&seat.address)))?;
         } else {
             self.config.pairing.read()?.pair(&home)?;
         }

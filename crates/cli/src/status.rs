@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use epochal_ledger::{Governance, KeyChange, MemberStatus};
-use epochal_replica::{Activity, CosignerState, SeatStatus, Status};
+use epochal_replica::{Activity, CosignerState, Role, SeatStatus, Status};
 use serde_json::Value;
 
 use crate::exit::NoStatus;
@@ -13,6 +13,8 @@ use crate::profile::NetworkArgs;
 
 /// A vote that the node sees so soon after a wait began may have been cast before it.
 const VOTE_IN_FLIGHT: Duration = Duration::from_millis(500);
+/// A wait that lasts longer says why.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(
@@ -38,12 +40,35 @@ enum Condition {
 impl Condition {
     /// A validator may have failed just before the wait began, so only the votes since then count.
     fn holds(self, status: &Status, waited: Duration) -> bool {
-        let is_seated = status.committee.iter().any(|seat| Some(seat.member) == status.member);
         match self {
-            Self::Whole => status.ready && status.whole && (status.role.votes() || !is_seated),
+            Self::Whole => status.ready && status.whole && (status.role.votes() || !is_seated(status)),
             Self::Spare => status.spare_stake_within(waited).is_some(),
         }
     }
+
+    /// Why it does not hold yet.
+    fn obstacle(self, status: &Status) -> String {
+        match self {
+            Self::Whole => trouble(status)
+                .unwrap_or_else(|| format!("the node is {}, and not yet ready and whole", status.role)),
+            Self::Spare if status.spare_stake().is_some() => {
+                "too few of the others have voted since this wait began".into()
+            }
+            Self::Spare => margin(status),
+        }
+    }
+}
+
+fn is_seated(status: &Status) -> bool {
+    status.committee.iter().any(|seat| Some(seat.member) == status.member)
+}
+
+fn trouble(status: &Status) -> Option<String> {
+    const NO_KEY: &str =
+        "this node lacks its seat's voting key until the next close; ask the governors for one";
+    let lacks_key =
+        is_seated(status) && status.role == Role::Observing && status.cosigner == CosignerState::Ready;
+    status.trouble.clone().or_else(|| lacks_key.then(|| NO_KEY.into()))
 }
 
 impl Args {
@@ -51,7 +76,13 @@ impl Args {
         let profile = self.network.profile()?;
         // Failing over would show another node's health as if it were this one's.
         let endpoint = profile.endpoints()?.swap_remove(0);
-        let began = Instant::now();
+        let (began, mut said) = (Instant::now(), String::new());
+        let mut explain = |why: String| {
+            if why != said && began.elapsed() > QUIET_WAIT {
+                output.remark(format_args!("Waiting: {why}."));
+                said = why;
+            }
+        };
         loop {
             let waited = began.elapsed().saturating_sub(VOTE_IN_FLIGHT);
             match epochal_client::status(vec![endpoint.clone()], profile.options()?, self.network.timeout)
@@ -66,8 +97,11 @@ impl Args {
                         let text = describe(&status, &detail, &endpoint);
                         return output.show(detail, text);
                     }
+                    self.wait_until.into_iter().for_each(|condition| explain(condition.obstacle(&status)));
                 }
-                Err(epochal_client::Error::Unknown { .. }) if self.wait_until.is_some() => {}
+                Err(epochal_client::Error::Unknown { .. }) if self.wait_until.is_some() => {
+                    explain(format!("{endpoint} gives no status"))
+                }
                 Err(epochal_client::Error::Unknown { reason, .. }) => {
                     return Err(NoStatus(format!("{endpoint} gave no status: {reason}")).into());
                 }
@@ -151,7 +185,7 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
             status.name_of_node(key)
         ));
     }
-    lines.extend(status.trouble.iter().map(|trouble| format!("TROUBLE     {trouble}")));
+    lines.extend(trouble(status).iter().map(|trouble| format!("TROUBLE     {trouble}")));
     lines.extend(
         detail["statements_trouble"].as_str().map(|why| format!("TROUBLE     no account statements: {why}")),
     );

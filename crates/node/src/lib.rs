@@ -51,6 +51,7 @@ pub use run::{run, run_with};
 pub use runtime::driver::Machine;
 pub use runtime::signals::stop_signal;
 pub use telemetry::admin::account_json;
+pub use telemetry::logging::log_failure;
 pub use telemetry::logging::start as start_logging;
 pub use telemetry::succession::Lookout;
 

@@ -465,7 +465,10 @@ impl Banks {
         let (home, key) = (format!("node-{node}"), format!("node-{node}.key"));
         let (peer, admin, digest) = (self.api(A), self.listeners(node), self.trusted("digest"));
         let place = [(HOME, &*home), ("node.key", &key), ("127.0.0.1:7300", &admin), ETC, ETC];
-        let blanks = [&place[..], &[("a.example:7200", &peer), ("DIGEST", &digest)]].concat();
+        let own = self.api(node);
+        let blanks =
+            [&place[..], &[("a.example:7200", &peer), ("e.example:7200", &own), ("DIGEST", &digest)]]
+                .concat();
         let join = format!("{} {options}", self.manual.take("join --home", &blanks));
         self.start(node, &join);
         until("it has a home", || self.folder.path().join(&home).join("trusted.checkpoint").exists());

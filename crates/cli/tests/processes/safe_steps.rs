@@ -92,3 +92,41 @@ fn only_one_of_two_identical_homes_of_the_first_release_is_migrated() {
     let migrate = format!("migrate --moved --home twin {}", cluster.founders_cosigner(0));
     assert_ne!(command::run(cluster.path(), &migrate).0, 0, "two homes can sign with one key");
 }
+
+#[test]
+fn a_validator_without_its_keys_says_what_to_do_and_so_does_the_wait_for_it() {
+    let mut cluster = Cluster::running(&[1000, 100], "");
+    cluster.kill(1);
+    fs::remove_dir_all(cluster.home(1).keys()).unwrap();
+    cluster.start(1);
+    let (status, said) = (format!("status --endpoint {}", cluster.endpoint(1)), cluster.path().join("said"));
+    let mut wait = command::epochal(cluster.path(), &format!("{status} --wait-until whole"));
+    let mut waiting = Child(
+        wait.stdout(std::process::Stdio::null()).stderr(fs::File::create(&said).unwrap()).spawn().unwrap(),
+    );
+    until("the wait says why", || fs::read_to_string(&said).unwrap().contains("ask the governors"));
+    assert!(cluster.succeeds(&status).contains("TROUBLE     this node lacks its seat's voting key"));
+    cluster.close_epoch();
+    assert!(eventually("it votes", || waiting.0.try_wait().unwrap()).success());
+}
+
+#[test]
+fn a_rebuilt_home_takes_its_url_from_its_seat_and_any_other_must_be_given_one() {
+    let mut cluster = Cluster::running(&[1000, 100], "");
+    cluster.kill(1);
+    fs::rename(cluster.home(1).path(), cluster.path().join("saved")).unwrap();
+    let tls = rcgen::generate_simple_self_signed(["bank.example".to_owned()]).unwrap();
+    fs::write(cluster.path().join("api.pem"), tls.cert.pem()).unwrap();
+    let join = format!(
+        "join --peer {} --digest {} --tls-certificate api.pem --tls-key api.key {}",
+        cluster.endpoint(0),
+        cluster.genesis,
+        cluster.listen(1).replace("--localnet", "")
+    );
+    cluster.fails(&format!("{join} --home stranger"), 1, "give --api-url");
+    cluster.spawn(1, &format!("{join} --node-key saved/node.key"));
+    until("it has a home", || cluster.home(1).trusted().is_ok());
+    let own = format!("https://{}", cluster.api_address(1));
+    assert!(fs::read_to_string(cluster.home(1).path().join("epochal.toml")).unwrap().contains(&own));
+    assert_eq!(cluster.home(1).config().unwrap().api_url, Some(own));
+}

@@ -36,6 +36,12 @@ pub fn start(format: LogFormat) {
     _ = tracing_subscriber::registry().with(lines).with(RateLimit::default()).with(filter).try_init();
 }
 
+/// Logs why the program stops, whether or not it had begun to log.
+pub fn log_failure(format: LogFormat, why: &str) {
+    start(format);
+    tracing::error!("{why}");
+}
+
 /// Writes on a thread of its own, so that a full pipe or a disk that hangs blocks only that thread. It waits for each line,
 /// so that a crash loses none.
 struct Writer {
