@@ -18,3 +18,5 @@ It can still sign twice ([K208](bugs/K208-a-migrated-copy-signs-twice.md)). Two 
 and one must vote, since the close that splits the keys needs a quorum. Asking the peers does not help while they are all stopped. Only an agreement among the banks could choose,
 such as a recovery checkpoint that seats split keys. That would make every client renew its trust for an upgrade, and would need the witnesses that whole keys cannot be. It was not built.
 The age of `keys/` catches copies of files, and is no part of any safety argument.
+
+For the same reason as a whole key, a member that was evicted for signing twice makes no witness ([U309](bugs/U309-an-evicted-member-was-a-witness.md)).

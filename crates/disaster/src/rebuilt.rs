@@ -187,10 +187,17 @@ impl Rebuilt {
         Ok(None)
     }
 
+    /// Counts the witnesses of a committee, by what this ledger knows of its members.
+    pub fn tally(&self, committee: &Committee, reports: &[&Report]) -> Tally {
+        let members = self.ledger.committed().members();
+        let evicted = Vec::from_iter(members.iter().filter(|member| member.evicted).map(|member| member.id));
+        Tally::of(committee, &self.seating.next, &evicted, reports)
+    }
+
     /// Whether the reports show that no entry was ever committed after the ledger's last, or will be.
     pub fn is_whole_log(&mut self, reports: &[&Report], own: &Report) -> Result<bool, Error> {
         let committee = self.seating.next_committee()?;
-        let is_witnessed = Tally::of(&committee, &self.seating.next, reports).margin().is_some();
+        let is_witnessed = self.tally(&committee, reports).margin().is_some();
         let branch = self.committed.and_then(|base| branch::highest(reports, &committee, base).ok());
         let Some(branch) = branch.filter(|_| is_witnessed && self.check_none_is_later(reports, own).is_ok())
         else {

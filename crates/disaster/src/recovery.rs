@@ -128,7 +128,7 @@ impl Recovery {
     ) -> Result<Self, Error> {
         let (mut log, reports, own) = survivor.open(&signed)?;
         let committees = log.extend(&reports, own)?;
-        let tally = |committee| Tally::of(committee, &log.seating.next, &reports);
+        let tally = |committee| log.tally(committee, &reports);
         let tallies: Vec<_> = committees.iter().map(tally).collect();
         // Only a blocking set of witnesses shows that a committee has committed nothing more, and has signed no close.
         if let Some(&Tally { epoch, witnessed, needed, .. }) =

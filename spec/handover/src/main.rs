@@ -285,10 +285,19 @@ fn check_fences(cases: &mut Cases) {
 
 fn check_witness(cases: &mut Cases) {
     use witness::{FALSE_WITNESS, Flaw::*, Witness};
-    cases.check("witness, a split key", Witness { is_whole: false, flaw: None }, None);
-    cases.check("witness, a whole key", Witness { is_whole: true, flaw: None }, None);
-    for flaw in [ListOutlastsItsEpoch, ListOutlastsItsCosigner, WholeKeyWitnesses] {
-        let rules = Witness { is_whole: flaw == WholeKeyWitnesses, flaw: Some(flaw) };
+    const SPLIT: Witness = Witness { is_whole: false, is_evicted: false, flaw: None };
+    const WHOLE: Witness = Witness { is_whole: true, ..SPLIT };
+    const EVICTED: Witness = Witness { is_evicted: true, ..SPLIT };
+    cases.check("witness, a split key", SPLIT, None);
+    cases.check("witness, a whole key", WHOLE, None);
+    cases.check("witness, an evicted member", EVICTED, None);
+    for (flaw, rules) in [
+        (ListOutlastsItsEpoch, SPLIT),
+        (ListOutlastsItsCosigner, SPLIT),
+        (WholeKeyWitnesses, WHOLE),
+        (EvictedWitnesses, EVICTED),
+    ] {
+        let rules = Witness { flaw: Some(flaw), ..rules };
         cases.check(&format!("witness/{flaw:?}"), rules, Some(FALSE_WITNESS));
     }
 }

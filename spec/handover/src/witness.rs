@@ -2,7 +2,8 @@
 //!
 //! Two copies of a home hold the node's half of the first key. One stands down, in two erasures, and can be killed between
 //! them. The other votes, and may take the validator through a close. A key of the first release is whole, so each copy can
-//! give it to a cosigner of its own.
+//! give it to a cosigner of its own. So can each copy at a bank that has cloned both machines, which the ledger may know by
+//! having evicted it.
 
 use crate::explore::{Move, Rules};
 
@@ -20,6 +21,8 @@ pub enum Flaw {
     ListOutlastsItsCosigner,
     /// A key that no cosigner has a half of makes a witness.
     WholeKeyWitnesses,
+    /// A member that was evicted for signing twice is a witness.
+    EvictedWitnesses,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -45,6 +48,7 @@ pub struct State {
 
 pub struct Witness {
     pub is_whole: bool,
+    pub is_evicted: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -70,8 +74,8 @@ impl Rules for Witness {
     type State = State;
 
     fn start(&self) -> State {
-        let cosigners =
-            [true, self.is_whole].map(|has_first_key| Cosigner { has_first_key, ..Cosigner::default() });
+        let cosigners = [true, self.is_whole || self.is_evicted]
+            .map(|has_first_key| Cosigner { has_first_key, ..Cosigner::default() });
         State { cosigners, ..State::default() }
     }
 
@@ -101,7 +105,7 @@ impl Rules for Witness {
         add("the home", "erases both halves, and reports", &|next| {
             erase_own_half(next);
             next.cosigners[state.paired].has_first_key = false;
-            if self.lists(state) {
+            if self.lists(state) && (!self.is_evicted || self.flaw == Some(Flaw::EvictedWitnesses)) {
                 next.witnessed.get_or_insert(state.cosigners[state.paired].record.min(NEXT_EPOCH - 1));
             }
         });
