@@ -156,6 +156,9 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
         }
         next = Epoch(epoch.0.saturating_add(1));
     }
+    if next == Epoch(0) {
+        problems.push("it holds no checkpoint, so it is no node's archive; check the location, and that its disk is mounted".into());
+    }
     Ok(audit.verdict)
 }
 
@@ -271,6 +274,12 @@ impl<'a> Audit<'a> {
             self.ledger_heads.insert(latest.ledger_head.position, latest.ledger_head);
             self.later.insert(latest.epoch(), latest.clone());
             self.verdict.checkpoints.1 = latest.epoch();
+        }
+        // Each walk has read one file beyond its end. Those past a hole cannot be verified, but must be intact.
+        let (first, last) = self.verdict.checkpoints;
+        for &epoch in held.iter().filter(|epoch| epoch.0 < first.0.saturating_sub(1) || **epoch > last.next())
+        {
+            read(epoch, problems)?;
         }
         Ok(())
     }

@@ -100,6 +100,28 @@ fn whichever_file_of_a_backup_rots_or_goes_it_passes_only_if_it_restores() {
 }
 
 #[test]
+fn a_missing_checkpoint_hides_no_damage_beyond_it() {
+    let mut cluster = Cluster::running(&[1000], "");
+    (0..4).for_each(|_| cluster.close_epoch());
+    cluster.terminate(0);
+    let verify = format!("verify --home node-0 --digest {}", cluster.genesis);
+    let second = cluster.home(0).data().join("checkpoint-0000000002");
+    remove(&cluster.home(0).data().join("checkpoint-0000000001"));
+    remove(&second);
+    fs::write(second, "rotten").unwrap();
+    cluster.fails(&verify, 1, "checkpoint-0000000002 is damaged");
+}
+
+#[test]
+fn a_home_without_a_checkpoint_and_an_archive_with_nothing_do_not_pass() {
+    let cluster = backed_up();
+    fs::create_dir(cluster.path().join("unmounted")).unwrap();
+    cluster.fails("verify --home node-0 --archive unmounted", 1, "holds no checkpoint");
+    remove(&cluster.home(0).data().join("checkpoint-0000000000"));
+    cluster.fails("verify --home node-0", 1, "it lacks checkpoint 0");
+}
+
+#[test]
 fn verify_fails_on_damage_although_nobody_reads_its_output() {
     let cluster = backed_up();
     fs::write(cluster.home(0).data().join("accounts.pages"), [1; 4096]).unwrap();
