@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use epochal_disaster::{Export, Opening, OpeningAccount};
 use epochal_protocol::{
-    Account, ClientId, Currency, CurrencyStatus, Freeze, Hold, MemberId, RequestId, Sender, Sequence,
-    Sequences, Transfer,
+    Account, ClientId, Freeze, Hold, MemberId, RequestId, Sender, Sequence, Sequences, Transfer,
 };
 use serde_json::json;
 
+use super::amounts::major;
 use super::left_behind::LeftBehind;
 use super::papers::read_reports;
 use super::survivor::SurvivorArgs;
@@ -128,12 +128,6 @@ fn write_sequences(export: &mut Export, path: &Path) -> Result<()> {
         writeln!(file, "{client},{floor},{}", used.join(" "))?;
     }
     file.finish()
-}
-
-pub fn major(currencies: &[CurrencyStatus], currency: Currency, minor_units: u128) -> String {
-    let status =
-        currencies.iter().find(|it| it.currency == currency).expect("the supply check knows every currency");
-    status.format(minor_units.try_into().expect("no ledger has 2^63 accounts"))
 }
 
 /// As `--accounts-csv` reads it.

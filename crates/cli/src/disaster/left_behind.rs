@@ -9,7 +9,7 @@ use epochal_protocol::notes::{Allowance, Guard, Key, LIMITS_TABLE, Queued, WAITI
 use epochal_protocol::{AccountId, ClientId, Freeze};
 use serde_json::json;
 
-use super::export::major;
+use super::amounts::major;
 use crate::files::Draft;
 use crate::output::date;
 

@@ -1,5 +1,6 @@
 //! `epochal disaster`: the steps of the runbook for a quorum that is lost for good.
 
+mod amounts;
 mod export;
 mod left_behind;
 mod papers;
