@@ -11,4 +11,4 @@ Release 02233261 did not record the assignment. So a message with the same words
 
 **Test.** `recalls_and_answers_that_differ_only_in_their_assignment_are_each_delivered_once`. The banks of `bench/day` repeat a recall under a new assignment, so they now give it a `CxlId`.
 
-**Cost.** Each recall also looks for the earlier release's key, and reads its payment's events.
+**Cost.** Each recall also looks for the earlier release's key, catches up with the log, and reads its payment's events.

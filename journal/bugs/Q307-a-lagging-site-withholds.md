@@ -8,6 +8,6 @@
 
 **Fix.** That of [I215](I215-a-failed-read-withheld-a-payment.md): no error becomes a verdict in the inbox, and reads about an event are no older than it.
 
-**Test.** `no_error_is_a_verdict_by_itself`.
+**Test.** `no_error_is_a_verdict_by_itself`. The tester's script waited for a message from a site that stays cut off, so its copy also takes HTTP 503.
 
 **Cost.** None.

@@ -224,6 +224,7 @@ impl Ledger {
         if !(1..=self.client.seen().0).contains(&id.position.0) {
             return Ok(None);
         }
-        Ok(self.client.log(id.position, 1, TIMEOUT).await?.first().and_then(|entry| entry.payment(id.index)))
+        let missing = || Error::Unavailable(format!("no validator has given the entry of {id}"));
+        Ok(self.client.log(id.position, 1, TIMEOUT).await?.first().ok_or_else(missing)?.payment(id.index))
     }
 }

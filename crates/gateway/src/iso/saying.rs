@@ -96,6 +96,7 @@ impl Sender {
             Some(order::State::Pending) => return Err(Error::Unavailable("it is being sent".into())),
             _ => {}
         }
+        desk.gateway.catch_up().await?;
         for event in desk.sent_about(payment).await? {
             if event.movement.kind == MovementKind::Message
                 && matches!(desk.details(&event)?, Some(Ok(sent)) if sent == details)
@@ -116,10 +117,11 @@ impl Sender {
         while seals < MAX_SEALS {
             let key = if attempt == 0 { key } else { &format!("{key}/{attempt}") };
             let outcome = match self.submit(key, order).await {
-                Err(doubt @ Error::InDoubt(_)) => return Err(doubt.into()),
-                outcome => outcome.map_err(Stop::of_order)?,
+                // An earlier release sent its like. But the log has been searched for a message, and a hold ends only once.
+                Err(Error::InDoubt(_)) => self.submit(key, &Order { is_new: true, ..order.clone() }).await,
+                outcome => outcome,
             };
-            match outcome {
+            match outcome.map_err(Stop::of_order)? {
                 order::State::Refused(logged, Refusal::WrongRecipients) => {
                     seals += usize::from(logged.position > began);
                     ledger.directory_through(logged.position).await?;
