@@ -27,7 +27,7 @@ use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, completene
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
-/// A line with [`LIST_FORMAT`], one with the name and the size of each file of a copy, and then [`END_OF_LIST`]. It is text, so that an operator who
+/// A line with its format, one with the name and the size of each file of a copy, and then `end`. It is text, so that an operator who
 /// accepts the loss of a file can delete its line.
 pub const LIST: &str = "backup.list";
 const END_OF_LIST: &str = "end";
