@@ -1,52 +1,44 @@
 //! `queue resolve` settles a funded payment, whatever else is queued.
 
+use epochal_client::Signer;
 use epochal_protocol::{AccountId, Operation, Outcome, Reference, Transfer};
 use futures_util::future::try_join_all;
 
 use crate::cluster::Cluster;
 use crate::command::DEADLINE;
 
-/// Has client 0 queue so many payments of one cent to account 2.
-fn queue_many(cluster: &Cluster, from: u64, count: usize) {
+/// Has client 1 queue so many payments from its account 4 to account 5.
+fn queue_many(cluster: &Cluster, signer: &Signer, amount: u64, count: usize) {
     let client = cluster.client([0]);
-    let signer = cluster.signer(&client);
-    let transfer =
-        Transfer { from: AccountId(from), to: AccountId(2), amount: 1, reference: Reference::ZERO };
+    let transfer = Transfer { from: AccountId(4), to: AccountId(5), amount, reference: Reference::ZERO };
     let queue = Operation::Queue { transfer, seconds: 3600, others: Vec::new() };
     let requests = Vec::from_iter((0..count).map(|_| signer.sign(&queue).unwrap()));
     let sent = try_join_all(requests.iter().map(|request| client.submit(request, DEADLINE)));
     assert!(cluster.runtime.block_on(sent).unwrap().iter().all(|it| *it.outcome() == Outcome::Done));
 }
 
-/// Registers a client that may pay from account 4, and returns the options that sign as it.
-fn other_client(cluster: &Cluster) -> String {
-    let registered = cluster.as_operator(0, &format!("member register-client {}", cluster.keygen("other")));
-    let other = &registered["created"];
-    cluster.succeeds(&format!("limit allow 4 --client {other} --per-payment 9.00 --per-day 9.00"));
-    format!("--as {other} --key other.key")
-}
-
 #[test]
 fn payments_settle_though_more_than_a_request_holds_were_queued_before_their_funding() {
     let cluster = Cluster::running(&[1000], "");
-    let other = other_client(&cluster);
-    let payroll = cluster.json("account open EUR")["outcome"]["created"].as_u64().unwrap();
-    queue_many(&cluster, payroll, 600);
-    cluster.succeeds(&format!("queue add --from 4 --to {payroll} --amount 6.00 {other}"));
-    cluster.succeeds(&format!("queue resolve {other}"));
+    let signer = cluster.signer(&cluster.client([0]));
+    queue_many(&cluster, &signer, 1_000_000, 1);
+    cluster.succeeds("queue resolve");
+    queue_many(&cluster, &signer, 1, 600);
+    cluster.succeeds("queue add --from 0 --to 4 --amount 6.00");
+    cluster.succeeds("queue resolve");
     assert_eq!(cluster.succeeds("queue list").lines().count(), 0);
 }
 
 #[test]
 fn the_payments_of_a_frozen_account_or_a_revoked_key_spoil_no_set() {
-    for stop in ["freeze 0 --debits", "freeze 2 --credits", "member revoke-client 0"] {
+    for stop in ["freeze 4 --debits", "freeze 5 --credits", "member revoke-client 1"] {
         let cluster = Cluster::running(&[1000], "");
-        let other = other_client(&cluster);
-        queue_many(&cluster, 0, 40);
+        let signer = cluster.signer(&cluster.client([0]));
+        queue_many(&cluster, &signer, 1, 40);
         cluster.as_operator(0, stop);
-        let queued = cluster.json(&format!("queue add --from 4 --to 5 --amount 5.00 {other}"));
-        let settled = cluster.json(&format!("queue resolve {other}"));
+        let queued = cluster.json("queue add --from 0 --to 1 --amount 5.00");
+        let settled = cluster.json("queue resolve");
         assert_eq!(settled["position"], queued["position"].as_u64().unwrap() + 1, "after {stop}");
-        assert_eq!(cluster.json("balance 5")["balance"], 1_000_500);
+        assert_eq!(cluster.json("balance 1")["balance"], 1_000_500);
     }
 }
