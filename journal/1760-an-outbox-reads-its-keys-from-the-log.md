@@ -21,6 +21,6 @@ Two keys with one tag would get a refusal, unless their operations were equal to
 So a seal carries its text's digest in memory, and the outbox keeps it. The log does not have it, so a lost key with details is unknown.
 
 **What it costs.** A payment appends one line, with no sync. Each request that the client signed elsewhere costs one read of a receipt, once, and that includes its whole past at the first new key after an upgrade. A process holds one tag in memory for each request.
-A request with a nonce is up to 16 bytes longer. None of this was timed. `Signer` and the bundlers are as they were.
+A request with a nonce is up to 16 bytes longer. In one run on a crowded machine, with a development build and four validators, a lost outbox read 5,000 receipts in 0.8 s in the command, 4.1 s in Java and 16 s in Python. The cost of each payment was not timed. `Signer` and the bundlers are as they were.
 
 **What it does not do.** The log shows only what has settled, so a request that another folder holds above a gap can still pay a second time. Above the floor, no proof says which sequences are used. There the outbox takes several validators' word, and stops after 64 unused ones in a row.

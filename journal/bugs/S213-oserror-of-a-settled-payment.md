@@ -8,6 +8,6 @@
 
 **Fix.** The failure is logged, as in Java, and the write is tried again at each poll. The call is unknown if its position cannot be saved either.
 
-**Test.** `test_a_payment_is_done_or_unknown_if_a_close_cannot_be_saved` in `sdk/faults/test_doubt.py`.
+**Test.** `sdk/python/tests/test_unsaved_trust.py`. A first test passed without the fix, because a poll learned of the close before the receipt did. It stays, for all three clients, as `test_a_payment_is_done_or_unknown_if_a_close_cannot_be_saved` in `sdk/faults/test_doubt.py`.
 
 **Cost.** None.

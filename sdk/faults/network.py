@@ -27,8 +27,8 @@ class Proxy:
         self.is_mute = False
         self.mutes_after: bytes | None = None
         """Once a client has sent these bytes, no answer passes."""
-        self.holds_answers = False
-        """Whether they pass later, and are not lost."""
+        self.holds = False
+        """Whether all traffic then waits instead, those bytes included."""
         threading.Thread(target=self._accept, daemon=True).start()
 
     def close(self) -> None:
@@ -54,8 +54,8 @@ class Proxy:
             while data := source.recv(1 << 16):
                 if not is_answer and self.mutes_after and self.mutes_after in data:
                     self.is_mute = True
-                if is_answer and self.holds_answers:
-                    wait_until(lambda: not self.is_mute, "the release of an answer")
+                if self.holds:
+                    wait_until(lambda: not self.is_mute, "the release of what is held")
                 if not (is_answer and self.is_mute):
                     sink.sendall(data)
         with contextlib.suppress(OSError):
@@ -97,15 +97,15 @@ class Net:
         return int(self.run(f"balance {PAYEE}")["balance"]) - OPENING_BALANCE
 
     def losing_answers_after(self, sent: bytes) -> contextlib.AbstractContextManager[None]:
-        return self._mute_after(sent, holds_answers=False)
+        return self._mute_after(sent, holds=False)
 
-    def holding_answers_after(self, sent: bytes) -> contextlib.AbstractContextManager[None]:
-        return self._mute_after(sent, holds_answers=True)
+    def holding_all_from(self, sent: bytes) -> contextlib.AbstractContextManager[None]:
+        return self._mute_after(sent, holds=True)
 
     @contextlib.contextmanager
-    def _mute_after(self, sent: bytes, *, holds_answers: bool) -> Iterator[None]:
+    def _mute_after(self, sent: bytes, *, holds: bool) -> Iterator[None]:
         for proxy in self.proxies:
-            proxy.mutes_after, proxy.holds_answers = sent, holds_answers
+            proxy.mutes_after, proxy.holds = sent, holds
         yield
         for proxy in self.proxies:
             proxy.mutes_after, proxy.is_mute = None, False

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import epochal
 from epochal import reference_of
+from epochal.operations import ApiEndpoint, SetEndpoints
 from machine import wait_until
 
 from clients import Client, Command
@@ -33,6 +34,23 @@ def test_a_request_of_another_network_is_not_said_to_have_lost_its_sequence(net:
     assert payer.submit(net.home / "foreign.json").verdict == "unknown"
 
 
+def test_a_listed_endpoint_that_cannot_be_parsed_ends_no_call(net: Net, payer: Client) -> None:
+    """I215."""
+    listing = SetEndpoints((ApiEndpoint(f"{net.urls[0]}/<api>", ()),))
+    key, operator = (
+        epochal.SecretKey.read(net.home / "operator-0.key"),
+        epochal.Sender(epochal.Role.OPERATOR, 0),
+    )
+    with epochal.Client(epochal.Profile.read(payer.profile)) as client:
+        request = key.sign(client.light_client.network, operator, client.sequences(operator).next, listing)
+        assert client.submit(request).entry.outcome == epochal.Done()
+    payer.profile.write_text(payer.profile.read_text().replace("follow_committee = false", ""))
+    assert payer.pay("wages").verdict == "done"
+    with net.losing_answers_after(REFERENCE):
+        answer = payer.pay("rent", timeout=8)
+    assert answer.reason in (None, "timed_out", "OutcomeUnknown") and answer.verdict != "hung", answer
+
+
 def test_the_advice_to_resend_works_as_it_is_printed(net: Net, tmp_path: Path) -> None:
     """S209."""
     (tmp_path / "elsewhere").mkdir()
@@ -48,10 +66,13 @@ def test_a_payment_is_done_or_unknown_if_a_close_cannot_be_saved(
 ) -> None:
     """S213. A folder in the lock's place stands for a full disk."""
     assert command.run(f"{TRANSFER} --sign-to rent.json").verdict == "done"
-    close_the_epoch(net)
     (lock := payer.profile.with_name("epochal.trust.lock")).unlink()
     lock.mkdir()
-    answer = payer.submit(payer.profile.with_name("rent.json"))
+    with ThreadPoolExecutor() as pool, net.holding_all_from(public_key_of_client(net)):
+        call = pool.submit(payer.submit, payer.profile.with_name("rent.json"))
+        wait_until(lambda: call.done() or net.proxies[0].is_mute, "the request")
+        close_the_epoch(net)
+    answer = call.result()
     assert answer.verdict == "done" or answer.reason == "OutcomeUnknown", answer
 
 
@@ -73,7 +94,7 @@ def test_every_run_of_one_keyed_return_gets_its_receipt(net: Net, command: Comma
     assert command.run(line).verdict == "done"
     line += " --already-returned 40minor --idempotency-key refund"
     [proxy] = net.proxies
-    with ThreadPoolExecutor() as pool, net.holding_answers_after(b"client:0"):
+    with ThreadPoolExecutor() as pool, net.holding_all_from(b"client:0"):
         first = pool.submit(command.run, line)
         wait_until(lambda: proxy.is_mute, "the first run's read of its sequences")
         second = command.run(f"{line} --endpoint {net.urls[0]}")

@@ -70,3 +70,11 @@ async fn a_key_that_loses_every_race_is_not_said_to_have_failed() {
     outbox.submit(&client, "a", &opening(), None, DEADLINE).await.unwrap();
     assert!(matches!(first, Err(OutboxError::Call(Error::Unknown { .. }))), "{first:?}");
 }
+
+#[tokio::test]
+async fn a_payment_can_run_as_a_task_of_its_own() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let ((outbox, request), client) = (stored(&scene, folder.path(), None).await, scene.client(0));
+    let task = tokio::spawn(async move { outbox.submit(&client, "a", &opening(), None, DEADLINE).await });
+    assert_eq!(*task.await.unwrap().unwrap().entry.request().unwrap().0, request);
+}
