@@ -168,7 +168,10 @@ fn a_renamed_caller_pays_no_key_again_and_two_callers_keep_their_keys_apart() {
     banks.write("old.token", &api.token);
     for loss in ["true", "rm -r store"] {
         restart_after(&banks, &mut gateway, loss);
-        assert!(text(&api.post(409, PAY, "key", &body)["message"]).contains(text(&paid["id"])));
+        // The kill may have come before the outcome was stored.
+        let names = [text(&paid["id"]).to_owned(), format!("sequence {}", paid["sequence"])];
+        let doubt = api.post(409, PAY, "key", &body);
+        assert!(names.iter().any(|name| text(&doubt["message"]).contains(name)), "{doubt}");
     }
     restart_after(&banks, &mut gateway, &format!("sed -i \"/name = 'new'/a id = 'old'\" {config}"));
     gateway.api().get(404, "/v1/orders/key");
@@ -217,4 +220,17 @@ fn a_dump_that_is_loaded_under_two_running_gateways_pays_no_key_again() {
     });
     assert_eq!(settle(&idle, "key", &body), (200, paid));
     assert_eq!(banks.balance(10), 1_000_900);
+}
+
+#[test]
+fn an_order_that_was_paid_and_that_the_promoted_standby_lacks_is_not_paid_again() {
+    let (banks, mut postgres) = (Banks::start(), Postgres::new());
+    let gateway = banks.gateway_with(0, &postgres.setting());
+    let (api, body) = (gateway.api(), in_a_run("10", "9"));
+    api.post(200, PAY, "may", &body);
+    postgres.restart_after("cp -a data standby");
+    let (status, paid) = settle(&api, "june", &body);
+    postgres.restart_after("rm -r data; mv standby data");
+    assert_eq!((status, settle(&api, "june", &body)), (200, (200, paid)));
+    assert_eq!(banks.balance(10), 1_001_800);
 }
