@@ -18,4 +18,4 @@ While no member stands removed, none can be a removed member's, so they are refu
 Only the line's own member counts, or any member could end another's credential by listing and revoking its key.
 
 **What is left.** A node that did not run, or ran an earlier release, for the whole time that a credential was listed does not know of its revocation.
-An invitation then lasts until the bank lists a replacement, and a line that was added by hand until its operator removes it.
+An invitation then lasts until the bank lists a replacement, and a line that was added by hand or by the first release until its operator removes it ([L301](bugs/L301-a-revocation-that-a-node-never-saw.md)).

@@ -59,12 +59,11 @@ impl Server {
         let gateway = Gateway::start(&config, client, identity, &mut tasks).await?;
         let mut webhooks = Vec::new();
         for (caller, config) in gateway.callers().iter().zip(&config.callers) {
-            let webhook = config.webhook.as_ref().map(|webhook| Webhook::new(&gateway, caller, webhook));
-            webhooks.extend(
-                webhook
-                    .transpose()
-                    .with_context(|| format!("cannot use the webhook of `{}`", config.name))?,
-            );
+            if let Some(webhook) = &config.webhook {
+                let webhook = Webhook::new(&gateway, caller, webhook).await;
+                webhooks
+                    .push(webhook.with_context(|| format!("cannot use the webhook of `{}`", config.name))?);
+            }
         }
         let (listener, admin) = (bind(config.listen)?, config.admin_listen.map(bind).transpose()?);
         Ok(Self { gateway, listener, tls, admin, webhooks, tasks })

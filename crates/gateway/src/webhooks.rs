@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::caller::Caller;
 use crate::config::{WebhookConfig, is_loopback, read_text};
 use crate::error::Error;
-use crate::events::{Cursor, Event};
+use crate::events::{Cursor, Event, numbers};
 use crate::gateway::Gateway;
 use crate::store::records::Records;
 use crate::timer::within;
@@ -69,7 +69,7 @@ impl Secret {
 }
 
 impl Webhook {
-    pub fn new(gateway: &Gateway, caller: &Caller, config: &WebhookConfig) -> anyhow::Result<Self> {
+    pub async fn new(gateway: &Gateway, caller: &Caller, config: &WebhookConfig) -> anyhow::Result<Self> {
         let url: Url = config.url.parse().context("its `url` is not one")?;
         let is_local = url.host_str().is_some_and(is_loopback);
         ensure!(
@@ -80,6 +80,12 @@ impl Webhook {
             let file = config.secret_file.display();
             format!("{file} must hold {MIN_SECRET_BYTES} or more bytes in Base64, as `openssl rand -base64 32` gives")
         })?;
+        let skipped = Cursor(config.after);
+        ensure!(
+            !numbers::is_lost(gateway.store(), skipped).await?,
+            "its `after` is a cursor of an earlier release, which this store does not have; replace it with the `cursor` that \
+             /v1/events now gives the last event to skip"
+        );
         // Events go only where the configuration says.
         let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).no_proxy();
         Ok(Self {
@@ -89,7 +95,7 @@ impl Webhook {
             http: http.build()?,
             url,
             secret,
-            skipped: Cursor(config.after),
+            skipped,
         })
     }
 
@@ -113,7 +119,7 @@ impl Webhook {
     async fn await_turn(&self) -> Result<Option<Vec<u8>>, Error> {
         let (mut seen, mut since) = (None, Instant::now());
         loop {
-            let record = self.records.get(self.caller.name().as_bytes()).await?;
+            let record = self.records.get(self.caller.id().as_bytes()).await?;
             if record != seen {
                 (seen, since) = (record, Instant::now());
             } else if record.is_none() || since.elapsed() >= TAKEOVER {
@@ -126,13 +132,16 @@ impl Webhook {
     /// Delivers until another gateway writes the record, or this one stops or gives up. `pause` is the one after the last failure.
     async fn take_turn(&self, mut record: Option<Vec<u8>>, pause: &mut Duration) -> Result<(), Error> {
         let mut progress: Progress = record.as_deref().map(codec::decode).transpose()?.unwrap_or_default();
+        if numbers::is_lost(self.gateway.store(), progress.delivered).await? {
+            progress.delivered = Cursor::default();
+        }
         let delivered = watch::Sender::new(progress.delivered.max(self.skipped));
         let mut delivering = std::pin::pin!(self.deliver_all(&delivered, pause));
         let mut end = None;
         loop {
             progress = Progress { delivered: *delivered.borrow(), heartbeats: progress.heartbeats + 1 };
             let before = record.replace(codec::encode(&progress));
-            let is_own = self.records.swap(self.caller.name().as_bytes(), before, record.clone()).await?;
+            let is_own = self.records.swap(self.caller.id().as_bytes(), before, record.clone()).await?;
             if !is_own || end.is_some() {
                 return end.unwrap_or(Ok(()));
             }

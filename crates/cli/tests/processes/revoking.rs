@@ -64,6 +64,26 @@ fn a_revocation_on_the_ledger_ends_an_invitation_and_a_credential_that_was_liste
 }
 
 #[test]
+fn an_invitation_gets_no_more_than_the_ledger_gives_it_and_a_line_of_the_first_release_outlasts_other_listings()
+ {
+    let cluster = secured();
+    let name = |bank| bank_credential_name(bank, cluster.home(3).node_key().unwrap().public());
+    list(&cluster, "invited", &name("Invited"), Some(3));
+    list(&cluster, "founder", &name("Founder"), None);
+    let read = |token| format!("balance 0 --endpoint {} --token-file {token}.token", urls(&cluster)[0]);
+    until("both read", || {
+        ["invited", "founder"].iter().all(|token| command::run(cluster.path(), &read(*token)).0 == 0)
+    });
+
+    cluster.as_operator(3, &format!("member register-client {}", cluster.keygen("service")));
+    for (role, words) in [("--client 2", "may only pay"), ("--read-all --expires 1s", "expired at")] {
+        cluster.as_operator(3, &format!("member add-credential invited.token {role}"));
+        until(words, || command::run(cluster.path(), &read("invited")).2.contains(words));
+    }
+    cluster.succeeds(&read("founder"));
+}
+
+#[test]
 fn an_invitation_whose_node_key_is_no_members_is_refused() {
     let mut cluster = secured();
     let operator = cluster.keygen("operator-4");

@@ -148,6 +148,7 @@ impl Copier {
             return Err(gone_back());
         }
         source.from = stored;
+        self.stream.has_reached(owner, stored);
         source.events.retain(|event| event.position >= stored);
         if stored > source.feed.position().max(source.feed.through().next()) {
             *source = self.source(owner, stored);
@@ -167,7 +168,9 @@ impl Copier {
             let ready: usize = sources.values().map(|source| source.ready(through)).sum();
             // A feed with no events must still come abreast of the others, or it would hold its callers back.
             let ends = BTreeSet::from_iter(sources.values().map(|source| source.from.min(through.next())));
-            if ready >= MAX_BATCH || (through >= goal && (ready > 0 || ends.len() > 1)) {
+            let has_gone_back =
+                sources.iter().any(|(&owner, source)| source.from < self.stream.reached(owner));
+            if ready >= MAX_BATCH || (through >= goal && (ready > 0 || ends.len() > 1 || has_gone_back)) {
                 self.commit(sources, through).await?;
             }
             if through >= goal {
@@ -250,6 +253,7 @@ impl Copier {
         }
         events.iter().for_each(|event| event.write(&mut writes));
         transaction.commit(writes).await?;
+        sources.iter().for_each(|(&owner, source)| self.stream.has_reached(owner, source.from));
         self.stream.grown.send_replace(());
         self.metrics.events.inc_by(events.len() as u64);
         if let Some(last) = events.iter().map(|event| event.cursor).max() {

@@ -3,7 +3,7 @@
 pub mod copier;
 mod cursor;
 mod event;
-mod numbers;
+pub mod numbers;
 pub mod stream;
 
 pub use cursor::Cursor;

@@ -7,11 +7,13 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_client::Client;
 use epochal_protocol::{ClientId, Position, codec};
 
 use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
+use crate::ledger::TIMEOUT;
 use crate::store::keys::{Lock, Table, Value, Writes, count, under};
 use crate::store::transactions::Store;
 
@@ -77,11 +79,7 @@ pub async fn events_after(store: &Store, after: Cursor, limit: usize) -> Result<
         return Err(Error::Unavailable(format!("the store has migrated {moved} of its {last} events")));
     }
     if after.0 > last {
-        return Err(Error::Invalid(format!(
-            "this gateway's store never gave the cursor {}, or has gone back to before it did. One so short is of an earlier release, and \
-             only the store that gave it knows its place. Read from 0, and skip each event whose `id` and `account` you have",
-            after.0
-        )));
+        return Err(refusal("this store never gave it, or has gone back to before it did"));
     }
     let numbers = (after.0 + 1..=last).take(limit);
     let places = store.get_many(numbers.clone().map(|number| Table::Numbers.at(number)).collect()).await?;
@@ -90,12 +88,32 @@ pub async fn events_after(store: &Store, after: Cursor, limit: usize) -> Result<
     Ok(numbers.zip(events).map(|(number, event)| Event { cursor: Cursor(number), ..event }).collect())
 }
 
-/// The place after the last numbered event of these clients' accounts.
-pub async fn end(store: &Store, owners: &BTreeSet<ClientId>) -> Result<Cursor, Error> {
+/// Whether the cursor is a number that this store does not have.
+pub async fn is_lost(store: &Store, cursor: Cursor) -> Result<bool, Error> {
+    Ok(cursor.is_number() && cursor.0 > Numbers::read(store.get(Table::LastNumber.key(&[])).await?)?.last)
+}
+
+/// The place after the last numbered event of these clients' accounts. It fails if one of their events before that has no number.
+pub async fn end(store: &Store, client: &Client, owners: &BTreeSet<ClientId>) -> Result<Cursor, Error> {
     let keys = owners.iter().map(|owner| Table::NumberedFeeds.at(owner.0.into()));
-    let mut end = 0;
-    for from in store.get_many(keys.collect()).await? {
-        end = end.max(count(from)?);
+    let ends = store.get_many(keys.collect()).await?.into_iter().map(|row| count(row).map(Position));
+    let ends = ends.collect::<Result<Vec<_>, _>>()?;
+    let last = ends.iter().copied().max().unwrap_or_default();
+    for (&owner, end) in owners.iter().zip(ends) {
+        if end < last
+            && let Some(next) = client.feed(owner, end).next_page(TIMEOUT).await?.first()
+            && next.receipt.entry.position < last
+        {
+            return Err(refusal(&format!(
+                "that release had not copied all the earlier events of client {owner}"
+            )));
+        }
     }
-    Ok(Cursor::before(Position(end)))
+    Ok(Cursor::before(last))
+}
+
+fn refusal(why: &str) -> Error {
+    Error::Invalid(format!(
+        "a cursor so short is of an earlier release, and {why}. Read from 0, and skip each event whose `id` and `account` you have"
+    ))
 }

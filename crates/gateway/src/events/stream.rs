@@ -26,6 +26,8 @@ const MIN_SCAN: usize = 256;
 pub struct Stream {
     pub store: Store,
     client: Client,
+    /// The furthest that the store has had each feed. It has gone back for as long as it has less.
+    reached: RwLock<BTreeMap<ClientId, Position>>,
     pub owners: RwLock<Owners>,
     /// Changes whenever a horizon may have moved.
     pub grown: watch::Sender<()>,
@@ -61,8 +63,8 @@ pub struct Progress {
 
 impl Stream {
     pub fn new(store: Store, client: Client) -> Self {
-        let (owners, grown, asked, progress, hurry) = Default::default();
-        Self { store, client, owners, grown, asked, progress, hurry }
+        let (reached, owners, grown, asked, progress, hurry) = Default::default();
+        Self { store, client, reached, owners, grown, asked, progress, hurry }
     }
 
     /// Waits until no read can be older than an outcome that another gateway on the store has given by now.
@@ -101,13 +103,30 @@ impl Stream {
         (feeds, unknown_from)
     }
 
-    /// The place up to which the store has all the caller's events.
+    /// The position before which the store has had all the events of a feed.
+    pub fn reached(&self, owner: ClientId) -> Position {
+        self.reached.read().get(&owner).copied().unwrap_or_default()
+    }
+
+    pub fn has_reached(&self, owner: ClientId, end: Position) {
+        let mut all = self.reached.write();
+        let reached = all.entry(owner).or_default();
+        *reached = end.max(*reached);
+    }
+
+    /// The place up to which the store has all the caller's events. It fails while that is less than it has had.
     pub async fn horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
         let (feeds, unknown_from) = self.feeds_of(caller);
         let keys = feeds.iter().map(|owner| Table::Feeds.at(owner.0.into()));
         let mut ends = Vec::from_iter(unknown_from);
-        for end in self.store.get_many(keys.collect()).await? {
-            ends.push(Position(count(end)?));
+        let reached = Vec::from_iter(feeds.iter().map(|&owner| (owner, self.reached(owner))));
+        for ((owner, reached), end) in reached.into_iter().zip(self.store.get_many(keys.collect()).await?) {
+            let end = Position(count(end)?);
+            if end < reached {
+                return Err(gone_back());
+            }
+            self.has_reached(owner, end);
+            ends.push(end);
         }
         let horizon = Cursor::before(ends.into_iter().min().unwrap_or_default());
         // Another gateway may have stored them. No balance that this one gives from now on may be older.
@@ -148,14 +167,14 @@ impl Stream {
                 }
             }
             if is_last && is_numbered {
-                page.next = numbers::end(&self.store, &self.feeds_of(caller).0).await?;
+                page.next = numbers::end(&self.store, &self.client, &self.feeds_of(caller).0).await?;
             } else if is_last {
                 page.next = horizon;
             }
         }
         // A store that went back meanwhile has not shown all that it had.
-        if self.store.is_shared() && page.next > after && self.horizon(caller).await? < horizon {
-            return Err(gone_back());
+        if self.store.is_shared() && page.next > after {
+            self.horizon(caller).await?;
         }
         Ok(page)
     }
@@ -193,8 +212,9 @@ impl Stream {
     }
 
     pub async fn open_holds(&self, caller: &Caller) -> Result<Vec<Event>, Error> {
+        self.horizon(caller).await?;
         let rows = self.store.scan(under(Table::OpenHolds.key(&[]), None), usize::MAX).await?;
-        // What is missing from them is news too.
+        // The store may have gone on meanwhile, or back.
         self.horizon(caller).await?;
         let mut open: Vec<Event> =
             rows.iter().map(|(_, event)| codec::decode(event)).collect::<Result<_, _>>()?;

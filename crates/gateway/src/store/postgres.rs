@@ -35,6 +35,8 @@ const CREATE: &str = "CREATE TABLE epochal_gateway (key bytea PRIMARY KEY, value
 const TABLES: &str = "SELECT relnamespace::regnamespace::text, obj_description(oid, 'pg_class'), \
                       pg_table_is_visible(oid), pg_has_role(relowner, 'USAGE') \
                       FROM pg_class WHERE relname = 'epochal_gateway' AND relkind IN ('r', 'p')";
+/// A database that is made from a template has the same tables and rows, under another number.
+const DATABASE: &str = "(SELECT oid FROM pg_database WHERE datname = current_database())";
 const IS_PRIMARY: &str = "SELECT current_setting('transaction_read_only') = 'off'";
 const GET: &str = "SELECT (SELECT value FROM epochal_gateway WHERE key = wanted) \
                    FROM unnest($1::bytea[]) WITH ORDINALITY AS keys (wanted, nth) ORDER BY nth";
@@ -150,7 +152,10 @@ impl Postgres {
         let attempt = async move {
             let result = within(TIMEOUT, work).await.context("it does not answer").flatten();
             // The idle connections are to the same server, and each would take as long to fail.
-            result.inspect_err(|_| _ = pool.retain(|_, _| false))
+            result.inspect_err(|_| {
+                pool.manager().breaks.fetch_add(1, Ordering::Relaxed);
+                pool.retain(|_, _| false);
+            })
         };
         tokio::spawn(attempt).await?
     }
@@ -172,7 +177,7 @@ impl Postgres {
         }
         // No gateway writes the identity twice, so a new version of its row comes from a dump.
         let identity = format!(
-            "SELECT (tableoid, xmin) FROM epochal_gateway WHERE key = '{}'",
+            "SELECT ({DATABASE}, tableoid, xmin) FROM epochal_gateway WHERE key = '{}'",
             Table::Identity as u8 as char
         );
         let begin = format!("{begin}; SELECT extract(epoch FROM pg_postmaster_start_time()), ({identity})");
@@ -184,6 +189,7 @@ impl Postgres {
                 (row.get(0), row.get(1)).hash(&mut hasher);
             }
         }
+        self.pool.manager().breaks.load(Ordering::Relaxed).hash(&mut hasher);
         self.incarnation.store(hasher.finish() | 1, Ordering::Relaxed);
         Ok(connection)
     }

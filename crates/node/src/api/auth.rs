@@ -82,6 +82,8 @@ struct Listing {
     name: String,
     /// One for each name or member that lists it, and never none. It has the roles of all that have not expired.
     grants: Vec<Grant>,
+    /// What its member lists on the ledger, if that takes the place of those, as it does of an invitation.
+    superseded_by: Option<Grant>,
     /// One for each of its names that says whose it is.
     ties: Vec<Tie>,
     /// Whose budgets it uses, if the ledger lists it.
@@ -101,9 +103,16 @@ impl Listing {
         }
     }
 
+    fn grants(&self) -> &[Grant] {
+        self.superseded_by.as_ref().map_or(&self.grants, std::slice::from_ref)
+    }
+
     /// The grant that lasts longest.
     fn grant(&self) -> &Grant {
-        self.grants.iter().max_by_key(|grant| (grant.expires.is_none(), grant.expires)).expect("it is listed")
+        self.grants()
+            .iter()
+            .max_by_key(|grant| (grant.expires.is_none(), grant.expires))
+            .expect("it is listed")
     }
 
     /// Whose it is, unless that is unknown, or the overseer or several members claim it.
@@ -251,6 +260,7 @@ impl Auth {
             let listing = current.credentials.entry(grant.digest).or_insert_with(|| Listing {
                 name: name.clone(),
                 grants: Vec::new(),
+                superseded_by: None,
                 ties: Vec::new(),
                 share: None,
                 budgets: old.get_mut(&grant.digest).and_then(|listing| listing.budgets.take()),
@@ -309,7 +319,9 @@ impl Auth {
     fn configured(&self, members: &Members) -> Vec<Configured> {
         let configured = |(&digest, listing): (&Hash, &Listing)| {
             let member = members.named_by(listing.ties.first().unwrap_or(&Tie::Own))?;
-            Some(Configured { digest, member, is_invitation: key_digits(&listing.name).is_some() })
+            // The first release named no member, and its banks had nowhere else to list their credentials.
+            let is_invitation = key_digits(&listing.name).is_some() && listing.grants[0].member.is_some();
+            Some(Configured { digest, member, is_invitation })
         };
         self.current.read().credentials.iter().filter_map(configured).collect()
     }
@@ -349,6 +361,7 @@ impl Auth {
             let listing = old.remove(&digest).unwrap_or_else(|| Listing {
                 name: key.to_string(),
                 grants: Vec::new(),
+                superseded_by: None,
                 ties: Vec::new(),
                 share: Some(share),
                 budgets: None,
@@ -369,15 +382,23 @@ impl Auth {
 
     /// Gives budgets to just those credentials that are valid now.
     fn review(&self, current: &mut Current, now: SystemTime) {
+        for (digest, listing) in
+            current.credentials.iter_mut().filter(|(_, it)| key_digits(&it.name).is_some())
+        {
+            let member = listing.member(&current.members);
+            let mut on_ledger = current.on_ledger.get(digest).into_iter().flat_map(|it| &it.grants);
+            listing.superseded_by =
+                on_ledger.find(|grant| member.is_some() && grant.member == member).copied();
+        }
         for listing in current.credentials.values_mut().chain(current.on_ledger.values_mut()) {
             if listing.refusal(&current.members, now).is_none() {
-                let member = listing.member(&current.members);
+                let (member, grants) = (listing.member(&current.members), listing.grants().to_vec());
                 let budgets = listing.budgets.get_or_insert_with(|| match &listing.share {
                     Some(share) => current.shares[share].shared(&listing.name),
                     None => self.new_budgets(Some(&listing.name), &mut current.issued),
                 });
                 if let Some(access) = &budgets.access {
-                    let valid = listing.grants.iter().filter(|grant| !grant.has_expired(now));
+                    let valid = grants.iter().filter(|grant| !grant.has_expired(now));
                     access.grant(valid.map(|grant| grant.client).collect(), member);
                 }
             } else if let Some(budgets) = listing.budgets.take() {

@@ -1,12 +1,13 @@
 //! A caller's cursor, through changes of the callers, restores and an upgrade.
 
-use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{fs, thread};
 
 use serde_json::Value;
 
-use super::harness::{Api, Banks, column, text};
+use super::harness::{Api, Banks, column, payment, text};
 use super::postgres::Postgres;
-use crate::command::succeeds;
+use crate::command::{fails, succeeds, until};
 
 /// Every event after a cursor, read two at a time, and the cursor to store.
 pub fn read_on(api: &Api, after: &str) -> (Vec<Value>, String) {
@@ -100,4 +101,57 @@ fn each_number_that_format_1_gave_leads_to_the_events_after_it_and_any_other_is_
     }
     let refusal = api.get(400, &format!("/v1/events?after={}", before.len() + 1));
     assert!(text(&refusal["message"]).contains("earlier release"));
+}
+
+#[test]
+fn a_number_is_refused_if_format_1_had_left_one_of_its_callers_feeds_behind() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let with_both = format!("{}\n{}", postgres.setting(), banks.caller("both", "clients = [0, 1]"));
+    let number = banks.gateway_with(0, &with_both).as_caller("both").events().len();
+    transfer(&banks, 10, &["1.00"]);
+    banks.gateway_with(0, &postgres.setting()).api().events();
+    postgres.sql(TO_FORMAT_1);
+    let refusal =
+        banks.gateway_with(0, &with_both).as_caller("both").get(400, &format!("/v1/events?after={number}"));
+    assert!(text(&refusal["message"]).contains("events of client 1"));
+}
+
+#[test]
+fn a_gateway_does_not_start_with_a_webhook_after_a_number_that_its_store_lacks() {
+    let banks = Banks::start();
+    banks.write("secret", &"A".repeat(32));
+    let webhook =
+        "clients = [0]\nwebhook = { url = 'http://127.0.0.1:1', secret_file = 'secret', after = 2 }";
+    banks.write(
+        "gateway.toml",
+        &format!("listen = '127.0.0.1:0'\nstore = 'store'\n{}", banks.caller("a", webhook)),
+    );
+    fails(banks.path(), "gateway --profile bank-0.toml", 1, "its `after` is a cursor of an earlier release");
+}
+
+#[test]
+fn a_search_under_which_the_store_goes_back_does_not_say_that_there_is_nothing() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let gateway = banks.gateway_with(0, &postgres.setting());
+    let api = gateway.api();
+    let paid = api.post(200, "/v1/payments", "invoice", &payment("2", "10", "1.00"));
+    let search = format!("/v1/search?reference={}", text(&paid["reference"]));
+    let has_ended = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while !has_ended.load(Relaxed) {
+                    let (status, page) = api.send(&search, &[], None).unwrap();
+                    assert!(status == 503 || page.contains(text(&paid["id"])), "{page}");
+                }
+            });
+        }
+        for _ in 0..10 {
+            // The reads that wait for the lock have caught up already.
+            postgres.sql("LOCK epochal_gateway; SELECT pg_sleep(0.1); DELETE FROM epochal_gateway WHERE substr(key, 1, 1) IN ('E', 'F', 'r')");
+            api.send(&search, &[], None).unwrap();
+        }
+        has_ended.store(true, Relaxed);
+    });
+    until("it is found again", || api.send(&search, &[], None).unwrap().1.contains(text(&paid["id"])));
 }

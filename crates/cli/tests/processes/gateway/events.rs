@@ -120,3 +120,18 @@ fn a_site_that_cannot_reach_the_receiver_leaves_the_webhook_to_the_other() {
     let _second = banks.gateway_with(0, &sound.1);
     assert_eq!(receive(&banks, &sound.0, 200), failed);
 }
+
+#[test]
+fn a_caller_that_is_renamed_gets_no_webhook_again() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let (listener, settings) = receiver(&banks, &postgres);
+    let mut gateway = banks.gateway_with(0, &settings);
+    for (amount, status) in [("1.00", 200), ("2.00", 500)] {
+        gateway.api().post(200, "/v1/payments", amount, &payment("2", "5", amount));
+        receive(&banks, &listener, status);
+    }
+    gateway.stop();
+    let (listener, settings) = receiver(&banks, &postgres);
+    let _renamed = banks.gateway_with(0, &settings.replace("name = 'cards'", "name = 'debit'\nid = 'cards'"));
+    assert_eq!(receive(&banks, &listener, 200).1, "2.00");
+}

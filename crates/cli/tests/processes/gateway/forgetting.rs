@@ -203,16 +203,46 @@ fn two_gateways_that_share_no_store_pay_each_key_once() {
 
 #[test]
 fn a_dump_that_is_loaded_under_two_running_gateways_pays_no_key_again() {
+    go_back_under_two_gateways(
+        &[r"\c store", "CREATE TABLE dump AS TABLE epochal_gateway"],
+        &[r"\c store", "TRUNCATE epochal_gateway; INSERT INTO epochal_gateway TABLE dump"],
+    );
+}
+
+#[test]
+fn a_database_that_is_made_again_from_a_template_under_two_running_gateways_pays_no_key_again() {
+    let back_up = [
+        "ALTER DATABASE store ALLOW_CONNECTIONS false",
+        "SELECT pg_sleep(1)",
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'store'",
+        "CREATE DATABASE copy TEMPLATE store",
+        "ALTER DATABASE store ALLOW_CONNECTIONS true",
+    ];
+    go_back_under_two_gateways(
+        &back_up,
+        &["DROP DATABASE store (FORCE)", "CREATE DATABASE store TEMPLATE copy"],
+    );
+}
+
+/// The gateways use the database `store`, and the statements are run from another.
+fn go_back_under_two_gateways(back_up: &[&str], restore: &[&str]) {
     let (banks, postgres) = (Banks::start(), Postgres::new());
-    let gateways = [0, 1].map(|_| banks.gateway_with(0, &postgres.setting()));
+    let run = |statements: &[&str]| {
+        let mut psql = postgres.psql(r"\set ON_ERROR_STOP on");
+        psql.args(statements.iter().flat_map(|statement| ["-c", statement]));
+        shell::succeeds(psql);
+    };
+    run(&["CREATE DATABASE store"]);
+    let gateways =
+        [0, 1].map(|_| banks.gateway_with(0, &postgres.setting().replace("/postgres'", "/store'")));
     let ([busy, idle], body) = (gateways.each_ref().map(Gateway::api), payment("2", "10", "9"));
     for (key, api) in [("a", &busy), ("b", &idle)] {
         api.post(200, PAY, key, &payment("2", "5", "1"));
     }
-    shell::succeeds(postgres.psql("CREATE TABLE dump AS TABLE epochal_gateway"));
-    let paid = busy.post(200, PAY, "key", &body);
+    run(back_up);
+    let (_, paid) = settle(&busy, "key", &body);
     let banks = banks.while_down(|| {
-        shell::succeeds(postgres.psql("TRUNCATE epochal_gateway; INSERT INTO epochal_gateway TABLE dump"));
+        run(restore);
         // Both come before the first can learn that its sequence is taken.
         let hasty = Api { timeout: std::time::Duration::from_secs(1), ..idle.clone() };
         _ = hasty.try_post("/v1/payments?wait=0", "another", &payment("2", "5", "1"));
