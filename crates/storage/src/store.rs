@@ -288,6 +288,10 @@ impl Store {
     /// own. After [`StoreError::Archive`] the store carries on.
     pub fn archive(&self) -> Result<bool, StoreError> {
         let Some(archive) = self.dir.options().archive.as_ref() else { return Ok(false) };
+        if self.archiver.lock().is_none() && self.dir.checkpoints().latest_run()?.is_none() {
+            // Without a checkpoint, the store cannot tell its own network's archive from another's.
+            return Ok(false);
+        }
         let outcome = self.tend_archive(archive);
         self.public.lock().is_own_within_reach = outcome.is_ok();
         outcome
@@ -604,11 +608,11 @@ impl Store {
             _ if reread.is_some() => reread::forget(&self.dir)?,
             _ => {}
         }
-        let (archived, checked) = {
+        let may_forget = {
             let public = self.public.lock();
-            (public.policy.archived(), public::report(&self.dir, &public.policy, &public.standings).checked)
+            public::may_forget(&self.dir, &public.policy, &public.standings)
         };
-        if self.dir.options().forget_pruned && checked >= Some(archived) {
+        if self.dir.options().forget_pruned && may_forget {
             maintenance::forget_exempt(&self.dir)?;
         }
         let taken_back = maintenance::take_back(&self.dir, backfill)?;

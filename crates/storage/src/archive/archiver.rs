@@ -1,7 +1,6 @@
 //! Uploads checkpoints and sealed segments, prunes the local copies, and keeps checking that the archive has them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 
 use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
@@ -9,7 +8,7 @@ use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
 use super::cache::Renewal;
 use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest, READ_ATTEMPTS};
 use super::renewal::recover_manifest;
-use super::{Mending, Remote, is_protected, renew, upload_parity};
+use super::{Mending, Remote, check_network, is_protected, renew, upload_parity};
 use crate::data_dir::DataDir;
 use crate::disk::{frame, parity};
 use crate::error::Result;
@@ -222,19 +221,6 @@ fn renew_next(dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<()> {
         other => other?,
     }
     Ok(())
-}
-
-/// Refuses an archive whose oldest checkpoint is another network's. Its segments would be taken for this log's.
-fn check_network(dir: &DataDir, archive: &Arc<dyn Archive>, listed: &BTreeMap<String, u64>) -> Result<()> {
-    let oldest = listed.iter().find(|(name, _)| checkpoints::epoch_of(name).is_some());
-    let Some(((name, &size), (ours, _))) = oldest.zip(dir.checkpoints().latest_run()?) else { return Ok(()) };
-    match frame::load::<CertifiedCheckpoint>(&Remote::unchecked(archive.clone(), name.clone(), size), 0) {
-        Ok(Some(theirs)) if theirs.checkpoint.network != ours.checkpoint.network => {
-            Err(StoreError::Archive(io::Error::other("it holds the log of another network")))
-        }
-        Err(error @ StoreError::Archive(_)) => Err(error),
-        _ => Ok(()),
-    }
 }
 
 /// Whether the archive has an intact checkpoint of this epoch. It need not be this node's, whose signatures may be others.

@@ -13,11 +13,13 @@ mod archiver;
 pub mod cache;
 mod manifest;
 mod mending;
+mod ownership;
 mod remote;
 mod renewal;
 
 pub use archiver::{Archiver, has_archived, next_to_prune, prune};
 pub use manifest::{Manifest, read_back, uncache};
 pub use mending::{Mending, has_parity, upload_parity};
+pub use ownership::check_network;
 pub use remote::{Remote, open};
 pub use renewal::{is_protected, renew};

@@ -15,7 +15,7 @@ use super::reading::{self, Fault, PART_BYTES, Wanted};
 use super::requests::Indexer;
 use super::volume::{FORMAT, Layout, STAMP_BYTES};
 use crate::DiskFile;
-use crate::archive::{has_parity, upload_parity};
+use crate::archive::{check_network, has_parity, upload_parity};
 use crate::data_dir::DataDir;
 use crate::data_dir::PublicArchive;
 use crate::disk::parity;
@@ -77,6 +77,8 @@ struct Seen {
     unanswered: Option<u64>,
     /// The old volumes that this node, as the publisher, has yet to look for. The last is looked for first.
     unsearched: Vec<Range<u64>>,
+    /// Whether the archive has shown its publisher an object of this network.
+    is_ours: bool,
     is_untried: bool,
     is_unreachable: bool,
 }
@@ -97,6 +99,13 @@ pub fn exempt(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> 
     let has_enough =
         named(dir, policy, standings).into_iter().filter(is_usable).count() >= MIN_SOUND_ARCHIVES;
     Position(if has_enough { archived.0 - archived.0 % entries } else { 0 })
+}
+
+/// Whether the node may drop what it holds of the [exempt] entries. Not if any comes before a waiver: its proof can need the
+/// header of a waived volume, which no member has looked for in the archives.
+pub fn may_forget(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> bool {
+    report(dir, policy, standings).checked >= Some(policy.archived())
+        && policy.waived.iter().all(|waived| waived.is_empty() || waived.start == Position(1))
 }
 
 /// Sums up the standings of the archives. Its `exempt` and `is_readable` are left for the caller to work out.
@@ -201,6 +210,15 @@ impl Keeper {
         public: &PublicArchive,
         seen: &mut Seen,
     ) -> Result<bool, Fault> {
+        if public.is_published_to && !seen.is_ours {
+            dir.checkpoints().latest_run().map_err(Fault::Disk)?.ok_or(Fault::NoRoot)?;
+            // Listings cost money, so an empty archive is left alone until there is a volume for it.
+            if !seen.is_untried && !seen.is_unreachable && dir.catalog().synced().0 < layout.entries() {
+                return Ok(false);
+            }
+            let sizes = public.archive.objects().map_err(Fault::Unreachable)?.into_iter().collect();
+            seen.is_ours = check_network(dir, &public.archive, &sizes)?;
+        }
         let mut reader = Reader::new(dir);
         if let Some(volume) = seen.lost {
             if !self.ensure(dir, &mut reader, layout, public, volume)? {
@@ -333,7 +351,8 @@ impl Keeper {
     }
 
     /// Whether the archive has exactly this volume, after uploading it and its parity if need be and if this node publishes there.
-    /// A volume that is wholly waived counts as there.
+    /// A volume that is wholly waived counts as there. It is still published if it can be built, since its header proves
+    /// earlier entries.
     fn ensure(
         &mut self,
         dir: &DataDir,
@@ -346,7 +365,8 @@ impl Keeper {
         if dir.catalog().synced().0 < (volume + 1) * layout.entries() {
             return Ok(false);
         }
-        if self.is_waived(layout.leaves(volume)) {
+        let is_waived = self.is_waived(layout.leaves(volume));
+        if is_waived && !public.is_published_to {
             return Ok(true);
         }
         let size = || public.archive.size_of(&name).map_err(Fault::Unreachable);
@@ -359,7 +379,7 @@ impl Keeper {
             _ => FORMAT,
         };
         let Some(file) = self.build(dir, reader, layout, volume).map_err(Fault::Disk)? else {
-            return Ok(false);
+            return Ok(is_waived);
         };
         layout.convert(&*file, format)?;
         let true_size = file.size().map_err(|error| Fault::Disk(error.into()))?;
@@ -383,6 +403,9 @@ impl Keeper {
             return Ok(is_there);
         }
         if !is_there {
+            if let Some(size) = size()? {
+                check_network(dir, &public.archive, &[(name.clone(), size)].into())?;
+            }
             layout.convert(&*file, FORMAT)?;
         }
         // The parity goes first, so that no crash leaves a volume beside the parity of another format's.

@@ -19,8 +19,8 @@ mod reading;
 mod requests;
 mod volume;
 
-pub use keeper::{Keeper, Standing, exempt, report};
+pub use keeper::{Keeper, Standing, exempt, may_forget, report};
 pub use order::ArchiveOrder;
-pub use reading::proved_entries;
+pub use reading::{is_volume_of, proved_entries};
 pub use requests::find_receipt;
 pub use volume::Layout;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof, Subtree, cover};
-use epochal_protocol::{Entry, Hash, Position, ProvedEntries};
+use epochal_protocol::{Entry, Hash, NetworkId, Position, ProvedEntries};
 
 use super::volume::{self, Contents, Layout};
 use crate::archive::Mending;
@@ -163,6 +163,50 @@ fn read_groups(
     let before = peaks.and_then(|peaks| Frontier::new(start, peaks)).ok_or(Fault::Lost(volume))?;
     let tree = epochal_ledger::grow_log_tree(before, &entries);
     Ok((entries, tree))
+}
+
+/// Whether the requests in this object are signed for this network. `None` if it is no volume, or too damaged to tell.
+pub fn is_volume_of(
+    dir: &DataDir,
+    archive: &Arc<dyn Archive>,
+    name: &str,
+    network: NetworkId,
+) -> Result<Option<bool>> {
+    let Some((layout, volume)) = Layout::parse_name(name) else { return Ok(None) };
+    let reader = Reader::new(dir);
+    for archive in [&**archive, &Mending(archive.clone())] {
+        match is_signed_for(&reader, archive, layout, volume, network) {
+            Ok(None) | Err(Fault::Lost(_) | Fault::NoRoot) => {}
+            Ok(verdict) => return Ok(verdict),
+            Err(Fault::Unreachable(error)) => return Err(StoreError::Archive(error)),
+            Err(Fault::Disk(error)) => return Err(error),
+        }
+    }
+    Ok(None)
+}
+
+/// Goes by the first request in a group that matches its root in the header, since rot spoils a signature too.
+fn is_signed_for(
+    reader: &Reader,
+    archive: &dyn Archive,
+    layout: Layout,
+    volume: u64,
+    network: NetworkId,
+) -> Result<Option<bool>, Fault> {
+    let (contents, size) = (contents_of(reader, archive, layout, volume)?, layout.group_entries());
+    for start in layout.leaves(volume).step_by(size as usize) {
+        let (entries, tree) = match read_groups(reader, archive, layout, &contents, start..start + size, 0) {
+            Err(Fault::Lost(_)) => continue,
+            group => group?,
+        };
+        let group = Subtree { level: size.ilog2(), index: start / size };
+        if tree.get(group) == contents.node(group)
+            && let Some((request, _)) = entries.iter().find_map(Entry::request)
+        {
+            return Ok(Some(request.is_signed(network)));
+        }
+    }
+    Ok(None)
 }
 
 fn local_node(reader: &mut Reader, subtree: Subtree, under: u64) -> Result<Option<Hash>, Fault> {

@@ -86,6 +86,13 @@ impl Layout {
         format!("volume-{}-{volume:012}", self.level)
     }
 
+    /// The layout and the number of the volume that has this [name](Self::name), if it is a volume's.
+    pub fn parse_name(name: &str) -> Option<(Self, u64)> {
+        let (level, volume) = name.strip_prefix("volume-")?.split_once('-')?;
+        let (level, volume) = (level.parse().ok()?, volume.parse::<u32>().ok()?);
+        (level < u32::BITS).then_some((Self { level }, volume.into()))
+    }
+
     /// The size of the header, which is padded with zeros.
     pub fn header_bytes(self) -> u64 {
         let groups = self.entries() / self.group_entries();
