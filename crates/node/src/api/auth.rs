@@ -28,6 +28,7 @@ use super::budget::{Budget, Charge, Resource};
 use super::ledger_credentials::{self, Share};
 use super::members::{Members, Standing, Tie, key_digits};
 use super::revocations::{Configured, Revocations};
+use super::roster::KeptRoster;
 use crate::access::{Access, Noted, ReadLog};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
@@ -57,6 +58,7 @@ pub struct Auth {
     access_log: UnboundedSender<Noted>,
     /// What the home said at the start.
     revocations: Revocations,
+    roster: KeptRoster,
     current: RwLock<Current>,
 }
 
@@ -220,6 +222,7 @@ impl Auth {
             memory: Resource::new(config.call_memory_mib << 20, limits::LEAST_CREDENTIAL_BYTES),
             access_log,
             revocations,
+            roster: KeptRoster::read(home.roster_file()),
             current: current.into(),
         };
         auth.load_certificate(home, config)?;
@@ -298,15 +301,17 @@ impl Auth {
     /// Keeps the credentials in step with the ledger's members, for as long as the node runs.
     pub async fn follow_members(self: Arc<Self>, caller: Caller) {
         let (mut members, mut revocations) = (Members::default(), self.revocations.clone());
+        let mut roster = self.roster.clone();
         loop {
             let ties =
                 Vec::from_iter(self.current.read().credentials.values().flat_map(|it| it.ties.clone()));
             let status = caller.own_status().await;
             if let Some(status) = &status {
-                members.learn(status, &ties, &caller).await;
+                members.learn(status, &ties, &mut roster, &caller).await;
                 revocations.review(&self.configured(&members), &members);
                 members.revoked = revocations.revoked();
                 self.set_members(&members);
+                roster.save().await;
                 revocations.save().await;
             }
             // A node that is catching up should know the members by the time that it answers.
@@ -476,6 +481,9 @@ impl Auth {
         let refuse =
             |why| if may_be_good { Status::unavailable(UNREAD_LEDGER) } else { Status::unauthenticated(why) };
         let listing = current.credentials.get(&digest).or_else(|| current.on_ledger.get(&digest));
+        if listing.is_none() && signed.is_some() && !current.members.has_caught_up {
+            return Err(Status::unavailable(UNREAD_LEDGER));
+        }
         let listing @ Listing { budgets, verified, .. } =
             listing.ok_or_else(|| refuse(UNKNOWN_CREDENTIAL))?;
         if let Some(signed) = signed

@@ -9,6 +9,7 @@ use epochal_ledger::MemberStatus;
 use epochal_protocol::{Audience, Epoch, Hash, ListedCredential, MemberId, PublicKey};
 use epochal_replica::{Call, Response, Role, Status};
 
+use super::roster::{KeptRoster, Roster};
 use crate::runtime::dispatcher::Caller;
 use crate::{Credential, Grant};
 
@@ -73,6 +74,8 @@ pub(super) struct Members {
     pub sanctioned: BTreeSet<MemberId>,
     /// The digests of the config's credentials that their members have revoked.
     pub revoked: BTreeSet<Hash>,
+    /// Whether the node has caught up since it started. Until then the ledger may list credentials that it has not seen.
+    pub has_caught_up: bool,
     admitted: BTreeSet<MemberId>,
     /// By the first digits of each node key that has been seen. A key keeps the member that it was first seen with.
     by_node_key: BTreeMap<String, MemberId>,
@@ -110,22 +113,26 @@ impl Members {
     }
 
     /// Takes in a status, and reads the checkpoints if one of these ties names a node key that no member has now.
-    pub async fn learn(&mut self, status: &Status, ties: &[Tie], caller: &Caller) {
+    pub async fn learn(&mut self, status: &Status, ties: &[Tie], kept: &mut KeptRoster, caller: &Caller) {
         // The ledger of a node that starts far behind may be from before a removal.
         let is_far_behind = matches!(status.role, Role::StateSync | Role::Replaying);
         if status.members.is_empty() || (is_far_behind && self.admitted.is_empty()) {
             return;
         }
-        if let Ok(Response::Snapshot(ledger)) = caller.ask(Call::Snapshot).await.answer {
-            self.credentials = Some(ledger.credentials());
-            self.sanctioned = ledger.expelled().collect();
-            let listed =
-                status.member.and_then(|own| ledger.listing(own)).into_iter().flat_map(|it| &it.endpoints);
-            self.listed_at = listed.filter_map(|endpoint| Audience::of(&endpoint.url)).collect();
-        }
-        let is_expelled = |it: &&MemberStatus| (it.removed || it.evicted) && it.stake.is_none();
-        let expelled = status.members.iter().filter(is_expelled).filter(|it| Some(it.id) != status.member);
-        self.expelled = expelled.map(|member| (member.id, member.name.clone())).collect();
+        let Ok(Response::Snapshot(ledger)) = caller.ask(Call::Snapshot).await.answer else { return };
+        let is_expelled = |it: &MemberStatus| (it.removed || it.evicted) && it.stake.is_none();
+        let seen = Roster {
+            credentials: ledger.credentials(),
+            sanctioned: ledger.expelled().collect(),
+            expelled: ledger.members().into_iter().filter(is_expelled).map(|it| (it.id, it.name)).collect(),
+        };
+        let roster = kept.newest(ledger.tip().ledger_head.position, seen, status.serving);
+        (self.credentials, self.sanctioned) = (Some(roster.credentials), roster.sanctioned);
+        self.expelled = roster.expelled.into_iter().filter(|(id, _)| Some(*id) != status.member).collect();
+        self.has_caught_up |= status.serving;
+        let listed =
+            status.member.and_then(|own| ledger.listing(own)).into_iter().flat_map(|it| &it.endpoints);
+        self.listed_at = listed.filter_map(|endpoint| Audience::of(&endpoint.url)).collect();
         for member in &status.members {
             self.admitted.insert(member.id);
             for key in [&member.node_key].into_iter().chain(&member.next_node_key).chain(&member.observers) {

@@ -20,6 +20,7 @@ mod methods;
 pub mod reload;
 mod responses;
 mod revocations;
+mod roster;
 mod streams;
 
 use std::convert::Infallible;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use epochal_protocol::{Hash, MemberId};
 use serde::{Deserialize, Serialize};
@@ -77,17 +77,17 @@ impl Revocations {
 
     /// Writes what has changed. After a failure, the next call tries again.
     pub async fn save(&mut self) {
-        if !self.is_saved {
-            let (file, text) =
-                (self.file.clone(), serde_json::to_vec(&self.known).expect("its keys are text"));
-            let saved = tokio::task::spawn_blocking(move || home::replace(&file, &text)).await;
-            match saved {
-                Ok(Ok(())) => self.is_saved = true,
-                Ok(Err(error)) => {
-                    tracing::error!(%error, "a revoked credential may be let in after a restart")
-                }
-                Err(_stopping) => {}
-            }
-        }
+        self.is_saved = self.is_saved || save(&self.file, &self.known).await;
     }
+}
+
+/// Replaces a file of the home with these notes on credentials, and says whether it could.
+pub(super) async fn save(file: &Path, notes: &impl Serialize) -> bool {
+    let (file, text) = (file.to_owned(), serde_json::to_vec(notes).expect("its keys are text or numbers"));
+    match tokio::task::spawn_blocking(move || home::replace(&file, &text)).await {
+        Ok(Ok(())) => return true,
+        Ok(Err(error)) => tracing::error!(%error, "a revoked credential may be let in after a restart"),
+        Err(_stopping) => {}
+    }
+    false
 }

@@ -88,6 +88,11 @@ impl Home {
         self.path.join("access.log")
     }
 
+    /// The latest credentials and expelled members that the node has seen on the ledger.
+    pub(crate) fn roster_file(&self) -> PathBuf {
+        self.path.join("roster.json")
+    }
+
     /// What the node has seen the ledger say of the config's credentials.
     pub(crate) fn revocations_file(&self) -> PathBuf {
         self.path.join("credentials.json")
