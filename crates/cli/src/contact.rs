@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_client::Options;
 use epochal_node::{Credential, Home};
 use epochal_protocol::{AccessKey, ApiCertificate, ApiEndpoint, Audience, Hash, PublicKey};
@@ -17,6 +18,8 @@ use crate::home::OWN_TOKEN;
 use crate::profile::{FILE_NAME, Profile};
 
 const CA_FILE: &str = "banks.pem";
+const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
+const END: &str = "-----END CERTIFICATE-----";
 
 /// One node's client API. It is public.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,10 +74,13 @@ pub fn labelled_certificates(endpoints: &[Endpoint]) -> Result<Option<String>> {
     Ok(Some(named.into_values().filter_map(label).collect::<String>()).filter(|text| !text.is_empty()))
 }
 
+/// A listed certificate, as a client's options take it.
+pub fn pem_of(certificate: &ApiCertificate) -> String {
+    format!("{BEGIN}\n{}\n{END}\n", BASE64_STANDARD.encode(&certificate.der))
+}
+
 /// Only the certificates of a PEM file, since some keep the private key in the same one, and other text could be a label.
 pub fn certificates_in(pem: &[u8]) -> String {
-    const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
-    const END: &str = "-----END CERTIFICATE-----";
     let text = String::from_utf8_lossy(pem);
     let bodies = text.split(BEGIN).skip(1).filter_map(|rest| rest.split_once(END));
     let is_base64 = |byte: u8| byte.is_ascii_alphanumeric() || b"+/= \t\r\n".contains(&byte);

@@ -1,13 +1,14 @@
 //! `epochal audit`: trust nothing but genesis or one checkpoint, and work the log out again from there.
 
 mod base;
+mod origin;
 mod replay;
 mod signatures;
 mod transcript;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use epochal_node::Home;
 use epochal_protocol::{CurrencyStatus, Hash};
 use epochal_storage::ArchivedLog;
@@ -65,18 +66,21 @@ impl Args {
         };
         let (network, after) =
             (base.checkpoint.next_committee()?.network(), base.checkpoint.ledger_head.position);
+        let start = base.checkpoint.clone();
         let mut replay = Replay::new(base, self.recoveries)?;
         let archive = self.archive.as_deref().map(Home::archive_at).transpose()?;
-        let read = |take: &mut dyn FnMut(Item) -> Result<()>| match (&self.log, archive) {
+        let archive = archive.map(ArchivedLog::open).transpose().context("cannot list the archive")?;
+        let read = |take: &mut dyn FnMut(Item) -> Result<()>| match (&self.log, &archive) {
             (Some(path), _) => transcript::read(path, after, take),
-            (None, Some(archive)) => {
-                let archive = ArchivedLog::open(archive).context("cannot list the archive")?;
-                transcript::read_archive(&archive, after, take)
-            }
-            (None, None) => {
-                block_on(self.network.session(async |session| transcript::fetch(session, after, take).await))
-            }
+            (None, Some(archive)) => transcript::read_archive(archive, after, take),
+            (None, None) => block_on(self.network.session(async |session| {
+                ensure!(session.client.network().id() == network, origin::OTHER_NETWORK);
+                transcript::fetch(session, after, take).await
+            })),
         };
+        if self.log.is_some() || archive.is_some() {
+            origin::check(&start, read)?;
+        }
         signatures::check_ahead(network, read, |item, is_forged| Ok(replay.take(item, is_forged)?))?;
         let (found, base) = replay.finish()?;
         self.save.map(|path| base.write(&path)).transpose()?;

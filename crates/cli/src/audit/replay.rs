@@ -159,10 +159,7 @@ impl Replay {
         for nth in 0..block.len().max(execution.entries.len()) {
             let (logged, due) = (block.get(nth), execution.entries.get(nth));
             if self.forged == Some(nth) {
-                return wrong(
-                    nth,
-                    "the request's signature or proof is false, or this is another network's genesis".into(),
-                );
+                return wrong(nth, "the request's signature or proof is false".into());
             }
             if logged != due {
                 let line = |entry: Option<&Entry>| entry.map_or("nothing in this block".into(), entry_line);

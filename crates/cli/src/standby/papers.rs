@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_ledger::MemberStatus;
-use epochal_protocol::{MemberId, NetworkId, Operation, PublicKey, Request, Sender};
+use epochal_protocol::{ApiEndpoint, MemberId, NetworkId, Operation, PublicKey, Request, Sender};
 use epochal_replica::Status;
 use serde::{Deserialize, Serialize};
 
@@ -60,10 +60,19 @@ impl Papers {
         named.context("these papers promote no node")
     }
 
+    /// The endpoint that the promotion lists.
+    pub fn endpoint(&self) -> Result<ApiEndpoint> {
+        let listed = self.promotion.iter().find_map(|request| match request.operation() {
+            Operation::SetEndpoints { endpoints } => endpoints.into_iter().next(),
+            _ => None,
+        });
+        listed.context("these papers list no endpoint")
+    }
+
     /// Fails unless each request of the promotion is on the log or could still get there, so that none is sent if a later one must fail.
     /// Returns their member.
     pub async fn check<'a>(&self, session: &Session, status: &'a Status) -> Result<&'a MemberStatus> {
-        let (id, _) = self.subject()?;
+        let (id, key) = self.subject()?;
         ensure!(self.are_for(status.network), "these papers are damaged, or were signed for another network");
         let member = status
             .members
@@ -72,11 +81,25 @@ impl Papers {
             .with_context(|| format!("there is no member {id}"))?;
         for request in &self.promotion {
             match session.client.receipt(request.id(), session.timeout).await? {
-                Some(saved) => ensure!(
-                    saved.entry.request().is_some_and(|(logged, _)| logged == request),
-                    "these papers are void, since sequence {} went to another request; {START_AGAIN}",
-                    request.id().sequence
-                ),
+                Some(saved) => {
+                    ensure!(
+                        saved.entry.request().is_some_and(|(logged, _)| logged == request),
+                        "these papers are void, since sequence {} went to another request; {START_AGAIN}",
+                        request.id().sequence
+                    );
+                    // Sending it again would only fetch this receipt.
+                    let is_undone = !is_promoted(member, key)
+                        && match request.operation() {
+                            Operation::SetAddress { address } => {
+                                *member.next_address.as_ref().unwrap_or(&member.address) != address
+                            }
+                            _ => true,
+                        };
+                    ensure!(
+                        saved.is_done() && !is_undone,
+                        "these papers are spent, since their promotion was refused or taken back; {START_AGAIN}"
+                    );
+                }
                 None => ensure!(
                     request.key() == member.operator_key,
                     "these papers are not signed with member {id}'s present operator key; sign them again"
@@ -91,6 +114,11 @@ impl Papers {
         Request::verify_each(all.clone(), network, &mut epochal_node::rng()).into_iter().flatten().count()
             == all.len()
     }
+}
+
+/// Whether this is the member's node key, or will be after the next close.
+pub fn is_promoted(member: &MemberStatus, key: PublicKey) -> bool {
+    member.next_node_key.unwrap_or(member.node_key) == key
 }
 
 /// Submits each in turn. One that is on the log already gets its old receipt.

@@ -5,12 +5,14 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use epochal_client::Options;
 use epochal_node::Home;
-use epochal_protocol::{LightClient, PublicKey};
+use epochal_protocol::LightClient;
 use epochal_replica::{CosignerState, Status};
 use serde_json::json;
 
-use super::papers::{self, Papers};
+use super::papers::{self, Papers, is_promoted};
+use crate::contact::{self, Endpoint};
 use crate::output::Output;
 use crate::profile::{FILE_NAME, Profile};
 use crate::session::Session;
@@ -96,6 +98,9 @@ impl Args {
         if !is_promoted(member, key) {
             ensure!(member.observers.contains(&key), "this node is no observer of {}'s", member.name);
             ensure!(status.whole, "the standby is still fetching the history; see `epochal status`");
+            self.check_endpoint(&papers, &profile).await?;
+        }
+        if member.node_key != key {
             ensure!(
                 status.cosigner == CosignerState::Ready,
                 "the standby's cosigner is not ready; see `epochal status`"
@@ -103,8 +108,33 @@ impl Args {
         }
         Ok((papers, session, status))
     }
-}
 
-fn is_promoted(member: &epochal_ledger::MemberStatus, key: PublicKey) -> bool {
-    member.next_node_key.unwrap_or(member.node_key) == key
+    /// Fails unless a client that goes by the papers' listing would accept the node.
+    async fn check_endpoint(&self, papers: &Papers, profile: &Profile) -> Result<()> {
+        const ADVICE: &str = "put the old one back, or prepare a new standby";
+        let own = Endpoint::of(&Home::at(&self.home))?
+            .context("the standby's config has no `api_url`")?
+            .listed()?;
+        let listed = papers.endpoint()?;
+        ensure!(
+            own.url == listed.url,
+            "these papers list {}, but the `api_url` has changed; {ADVICE}",
+            listed.url
+        );
+        if own.certificates != listed.certificates {
+            // The issuer of the new certificate may be listed, and only a handshake can tell.
+            let pem = String::from_iter(listed.certificates.iter().map(contact::pem_of));
+            let options = Options { ca_pem: (!pem.is_empty()).then(|| pem.into()), ..profile.options()? };
+            epochal_client::status(
+                vec![profile.endpoints()?.remove(0)],
+                options,
+                self.patience.min(USUAL_WAIT),
+            )
+            .await
+            .with_context(|| {
+                format!("clients that go by these papers would refuse the standby's certificate; {ADVICE}")
+            })?;
+        }
+        Ok(())
+    }
 }

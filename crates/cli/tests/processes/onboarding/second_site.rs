@@ -157,6 +157,38 @@ fn a_promotion_that_could_not_be_completed_is_refused_with_the_reason_and_sends_
     assert_eq!(runbook.untaken(), [""; 0]);
 }
 
+#[test]
+fn papers_are_refused_while_their_certificate_does_not_accept_the_standbys() {
+    let manual = Manual::read();
+    let drill = Drill::prepare(&manual, "");
+    let issued = rcgen::generate_simple_self_signed([drill.banks.host.to_string()]).unwrap();
+    let (pem, key, url) = (issued.cert.pem(), issued.signing_key.serialize_pem(), drill.banks.url(STANDBY));
+    drill.banks.run(STANDBY, &format!("printf %s '{pem}' >> home/api.pem"));
+    drill.awaits(STANDBY, CHECK, READY);
+
+    drill.banks.run(STANDBY, &format!("printf %s 'endpoint: {url}\n{pem}' >> home/banks.pem"));
+    drill.banks.run(STANDBY, &format!("printf %s '{pem}' > home/api.pem; printf %s '{key}' > home/api.key"));
+    drill.awaits_refusal("would refuse the standby's certificate");
+}
+
+#[test]
+fn a_waiting_promotion_needs_its_cosigner_and_its_papers_are_spent_once_it_is_taken_back() {
+    let manual = Manual::read();
+    let drill = Drill::prepare(&manual, "");
+    let promote = "exec epochal standby promote standby.papers &> promote.log";
+    let _promoting = Child(drill.banks.shell(STANDBY, promote).spawn().unwrap());
+    drill.awaits(STANDBY, "cat promote.log", "Waiting for a close.");
+    signal(&drill.banks.cosigners[4], Signal::STOP);
+    drill.awaits_refusal("cosigner is not ready");
+    signal(&drill.banks.cosigners[4], Signal::CONT);
+
+    let present = "$(epochal keygen home/node.key --show --for node:0)";
+    drill.banks.run('a', &format!("epochal validator rotate-node-key {present} --as 0 --key operator.key"));
+    let observer = "$(jq -r .as_observer standby.json)";
+    drill.banks.run('a', &format!("epochal validator add-observer {observer} --as 0 --key operator.key"));
+    drill.awaits_refusal("these papers are spent");
+}
+
 fn signal(child: &Child, signal: Signal) {
     kill_process(Pid::from_child(&child.0), signal).unwrap();
 }
@@ -202,6 +234,10 @@ impl<'a> Drill<'a> {
 
     fn awaits(&self, site: char, command: &str, words: &str) {
         until(words, || has(&self.banks.run(site, &format!("{command} 2>&1 | tee last.log || true")), words));
+    }
+
+    fn awaits_refusal(&self, words: &str) {
+        until(words, || self.banks.run(STANDBY, &format!("{CHECK} 2>&1 || true")).contains(words));
     }
 
     fn signal_first_site(&self, sent: Signal) {

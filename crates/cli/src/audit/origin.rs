@@ -1,0 +1,46 @@
+//! Makes sure that a log is of the network from which the audit starts. Another network's fails every check, though it is sound.
+
+use anyhow::{Result, bail, ensure};
+use epochal_protocol::{Checkpoint, CommitProof};
+
+use super::transcript::Item;
+
+pub const OTHER_NETWORK: &str = "nothing was audited, since the log is not of the network that these files found; check them, and \
+                                 give --accounts-csv if the network was founded with one";
+
+/// A log is another network's if it begins with this many requests that are not signed for this one.
+const MAX_STRANGE_REQUESTS: u32 = 256;
+
+/// Reads as far as the first item that shows whose log it is. That is as a rule its first entry.
+pub fn check(
+    start: &Checkpoint,
+    read: impl FnOnce(&mut dyn FnMut(Item) -> Result<()>) -> Result<()>,
+) -> Result<()> {
+    let committee = start.next_committee()?;
+    let (mut is_ours, mut strange) = (None, 0);
+    let outcome = read(&mut |item| {
+        is_ours = match item {
+            Item::Entry(entry) => match entry.request() {
+                Some((request, _)) if request.is_signed(committee.network()) => Some(true),
+                Some(_) => {
+                    strange += 1;
+                    (strange == MAX_STRANGE_REQUESTS).then_some(false)
+                }
+                None => None,
+            },
+            Item::Checkpoint(certified) => Some(certified.checkpoint.network == committee.network()),
+            Item::CommitProof(CommitProof::Checkpoint(head)) => Some(*head == start.ledger_head),
+            Item::CommitProof(CommitProof::Commit(qc)) => Some(
+                qc.vote_data.commits.is_some_and(|commit| commit.ledger_head == start.ledger_head)
+                    || qc.as_ref().clone().verify(&committee).is_ok(),
+            ),
+        };
+        if is_ours.is_some() {
+            bail!("no more of the log is needed");
+        }
+        Ok(())
+    });
+    let Some(is_ours) = is_ours else { return outcome };
+    ensure!(is_ours, OTHER_NETWORK);
+    Ok(())
+}
