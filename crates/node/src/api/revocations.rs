@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use epochal_protocol::{Hash, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::members::Members;
-use crate::{Credential, Error, Result, home};
+use super::roster::save;
+use crate::{Credential, Error, Result};
 
 /// A credential of the config whose member is known.
 pub(super) struct Configured {
@@ -79,15 +80,4 @@ impl Revocations {
     pub async fn save(&mut self) {
         self.is_saved = self.is_saved || save(&self.file, &self.known).await;
     }
-}
-
-/// Replaces a file of the home with these notes on credentials, and says whether it could.
-pub(super) async fn save(file: &Path, notes: &impl Serialize) -> bool {
-    let (file, text) = (file.to_owned(), serde_json::to_vec(notes).expect("its keys are text or numbers"));
-    match tokio::task::spawn_blocking(move || home::replace(&file, &text)).await {
-        Ok(Ok(())) => return true,
-        Ok(Err(error)) => tracing::error!(%error, "a revoked credential may be let in after a restart"),
-        Err(_stopping) => {}
-    }
-    false
 }

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use epochal_protocol::{ListedCredential, MemberId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::revocations::save;
+use crate::home;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Roster {
@@ -55,4 +55,15 @@ impl KeptRoster {
     pub async fn save(&mut self) {
         self.is_saved = self.is_saved || save(&self.file, &self.latest).await;
     }
+}
+
+/// Replaces a file of the home with these notes on credentials, and says whether it could.
+pub(super) async fn save(file: &Path, notes: &impl Serialize) -> bool {
+    let (file, text) = (file.to_owned(), serde_json::to_vec(notes).expect("its keys are text or numbers"));
+    match tokio::task::spawn_blocking(move || home::replace(&file, &text)).await {
+        Ok(Ok(())) => return true,
+        Ok(Err(error)) => tracing::error!(%error, "a revoked credential may be let in after a restart"),
+        Err(_stopping) => {}
+    }
+    false
 }
