@@ -154,6 +154,9 @@ func (l *ledger) forBanks(sender uint32, q proof.Body) (why string) {
 		}
 		put(l, &l.approvals, approval{rule.since, l.clients[sender], q.Client, q.Transfers[0]}, ends)
 	case proof.OpQueue:
+		if l.version >= 3 && q.Deadline != nil {
+			ends = min(ends, *q.Deadline)
+		}
 		var deal *proof.Hash
 		if len(q.Others) > 0 {
 			deal = new(proof.Deal(slices.Concat(q.Transfers, q.Others)))

@@ -54,9 +54,12 @@ func (l *ledger) changeKey(q proof.Request) (o proof.Outcome, why string) {
 	return o, ""
 }
 
-func (k *twoKeys) uphold(replaces uint8, key proof.Key) (why string) {
+func (k *twoKeys) uphold(replaces uint8, key proof.Key, version uint32) (why string) {
 	if named := k.changes[replaces]; named == nil || named.key != key {
 		return "no_key_change"
+	}
+	if version >= 3 && k.changes[replaces].upheld {
+		return "already_approved"
 	}
 	for role, change := range k.changes {
 		if change != nil {

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail};
 use epochal_client::resolver::{Resolver, Waiting};
 use epochal_input::Amount;
 use epochal_protocol::{
-    Account, AccountId, Operation, Outcome, Position, QueuedPayment, Reference, Refusal, Sender, Transfer,
+    Account, AccountId, Entry, Epoch, Operation, Outcome, Position, QueuedPayment, Reference, Refusal,
+    Sender, Transfer,
 };
 use futures_util::future::try_join_all;
 use serde_json::json;
@@ -104,12 +105,13 @@ impl Start {
     async fn follow(
         &mut self,
         resolver: &mut Resolver,
+        follow: impl Fn(&mut Resolver, &Entry),
         Session { client, timeout, .. }: &Session,
     ) -> Result<()> {
         let head = client.balance(AccountId(0), *timeout).await?;
         while self.from.max(Position(1)) <= head.position {
             for entry in client.log(self.from, 0, *timeout).await? {
-                resolver.follow(&entry);
+                follow(resolver, &entry);
                 self.from = entry.position.next();
             }
             resolver.expire(head.time);
@@ -173,12 +175,28 @@ impl AddArgs {
     }
 }
 
+/// Keeps a payment that protocol version 2 queued beyond its deadline, since another's set may still settle it.
+fn follow_as_the_ledger(queue: &mut Resolver, entry: &Entry, session: &Session) {
+    queue.follow(entry);
+    if let Some((request, _)) = entry.request()
+        && request.deadline().is_some()
+        && let Operation::Queue { seconds, .. } = request.operation()
+    {
+        let trust = session.client.network().light_client();
+        if trust.known(Epoch(entry.epoch.0 - 1)).unwrap_or(trust.pinned()).next_version < 3 {
+            queue.set_expiry(entry.position, entry.time + Duration::from_secs(seconds.into()));
+        }
+    }
+}
+
 async fn list(account: Option<AccountId>, mut start: Start, session: &Session, output: Output) -> Result<()> {
     let waiting = match account {
         Some(account) => session.client.queued(account, session.timeout).await?.items,
         None => {
             let mut queue = Resolver::default();
-            start.follow(&mut queue, session).await?;
+            start
+                .follow(&mut queue, |queue, entry| follow_as_the_ledger(queue, entry, session), session)
+                .await?;
             queue.waiting().copied().collect()
         }
     };
@@ -227,7 +245,7 @@ async fn read_accounts(
 async fn resolve(mut log: Start, signing: &SigningArgs, session: &Session, output: Output) -> Result<()> {
     let (sender, key) = (Sender::Client(signing.client()?), signing.open_key()?);
     let (mut resolver, mut accounts) = (Resolver::default(), BTreeMap::new());
-    log.follow(&mut resolver, session).await?;
+    log.follow(&mut resolver, Resolver::follow, session).await?;
     let first_new = log.from;
     loop {
         let named = resolver.waiting().flat_map(|it| [it.payment.transfer.from, it.payment.transfer.to]);
@@ -281,6 +299,6 @@ async fn resolve(mut log: Start, signing: &SigningArgs, session: &Session, outpu
             return Ok(());
         }
         resolver.learn(&payments, saved.outcome());
-        log.follow(&mut resolver, session).await?;
+        log.follow(&mut resolver, Resolver::follow, session).await?;
     }
 }

@@ -67,7 +67,7 @@ impl Client {
         let admitted_at = self.admit(deadline).await?;
         let Bank { profile, cutoff, head, .. } = self.bank_of(account, deadline).await?;
         let table = self.table(profile.segments(notes::LIMITS_TABLE), deadline).await?;
-        let granted = notes::find::<_, notes::Allowance>(&table, head.time, |key| match key {
+        let granted = notes::find::<_, notes::Allowance>(&table, head.time, |key, _| match key {
             Key::Allowance(of, client) if of == account => Some(client),
             _ => None,
         });
@@ -76,7 +76,7 @@ impl Client {
         };
         let allowances =
             BTreeMap::from_iter(granted.map_err(unreadable)?).into_iter().filter_map(in_force).collect();
-        let guards = notes::find::<_, Guard>(&table, head.time, |key| {
+        let guards = notes::find::<_, Guard>(&table, head.time, |key, _| {
             (key == Key::ApprovalRule(account)).then_some(())
         });
         let approval = guards.map_err(unreadable)?.last().map(|((), guard)| guard.rule);
@@ -93,17 +93,19 @@ impl Client {
         let admitted_at = self.admit(deadline).await?;
         let Bank { owner, profile, head, .. } = self.bank_of(account, deadline).await?;
         let table = self.table(profile.segments(notes::WAITING_TABLE), deadline).await?;
-        let queued = notes::find::<_, Queued>(&table, head.time, |key| match key {
-            Key::Queued(position) => Some(position),
+        let queued = notes::find::<_, Queued>(&table, head.time, |key, expires| match key {
+            Key::Queued(position) => Some((position, expires)),
             _ => None,
         });
         let of_owner = queued.map_err(unreadable)?.into_iter().filter(|(_, note)| note.owner == owner);
-        let positions = Vec::from_iter(of_owner.map(|(position, _)| position));
+        let expiries = BTreeMap::from_iter(of_owner.map(|(key, _)| key));
+        let positions = Vec::from_iter(expiries.keys().copied());
         let mut entries =
             stream::iter(positions).map(|position| self.log(position, 1, deadline)).buffered(READS_AT_ONCE);
         let mut queue = Resolver::default();
         while let Some(page) = entries.try_next().await? {
             queue.follow(&page[0]);
+            queue.set_expiry(page[0].position, expiries[&page[0].position]);
         }
         let items =
             queue.waiting().filter(|waiting| waiting.payment.transfer.from == account).copied().collect();

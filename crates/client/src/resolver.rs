@@ -56,6 +56,8 @@ type Unit = Vec<QueuedPayment>;
 
 impl Resolver {
     /// Takes in the next entry. Nothing is queued for over seven days, so no older entry is needed.
+    ///
+    /// A payment ends at its request's deadline. Protocol version 2 would still settle it, but the resolver does not ask it to.
     pub fn follow(&mut self, entry: &Entry) {
         let Some((request, Outcome::Done)) = entry.request() else { return };
         if request.plain_transfers().is_some() {
@@ -65,6 +67,7 @@ impl Resolver {
             Operation::Queue { transfer, seconds, others } => {
                 let payment = QueuedPayment { position: entry.position, transfer };
                 let expires = entry.time + Duration::from_secs(seconds.into());
+                let expires = request.deadline().map_or(expires, |deadline| deadline.min(expires));
                 let copies = 1 + others.iter().filter(|&&other| other == transfer).count();
                 self.add(Waiting { payment, expires, set: deal_of(transfer, &others), copies });
                 self.signers.insert(entry.position, (request.id().sender, request.key()));
@@ -84,6 +87,11 @@ impl Resolver {
     /// Adds a payment that is known by other means than [`Self::follow`].
     pub fn add(&mut self, waiting: Waiting) {
         self.queue.insert(waiting.payment.position, waiting);
+    }
+
+    /// Sets when a payment ends, if that is known better than [`Self::follow`] knows it.
+    pub fn set_expiry(&mut self, position: Position, expires: Time) {
+        self.queue.entry(position).and_modify(|waiting| waiting.expires = expires);
     }
 
     /// Leaves a payment out from now on.

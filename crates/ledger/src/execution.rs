@@ -11,7 +11,7 @@ use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{Record, address_of};
 use epochal_protocol::{
     ClientId, Content, Domain, Entry, Epoch, Fenced, KeyRole, LedgerHead, Operation, Outcome, Position,
-    Refusal, Request, RequestId, Sender, Transfer,
+    Refusal, Request, RequestId, Sender, Time, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict};
@@ -294,7 +294,7 @@ impl<'a> Run<'a> {
     #[inline]
     fn perform(&mut self, request: &Request, operation: Operation) -> Verdict {
         if let Some(sealed) = request.details().and_then(|details| details.sealed) {
-            details::check_recipients(&mut self.context, &operation, &sealed)?;
+            details::check_recipients(&mut self.context, request.id().sender, &operation, &sealed)?;
         }
         let (position, sender) = (self.next_position(), request.id().sender);
         if let (Sender::Client(client), Operation::ProvePayment { index, entry, proof }) =
@@ -303,7 +303,7 @@ impl<'a> Run<'a> {
             let log = self.log_so_far();
             return returns::prove(&mut self.context, client, *index, entry, proof, &log);
         }
-        perform(&mut self.context, position, sender, operation)
+        perform(&mut self.context, position, sender, operation, request.deadline())
     }
 
     /// The log tree with the block's entries so far. The one before the block would not do, since a replay may divide
@@ -403,6 +403,7 @@ fn perform(
     position: Position,
     sender: Sender,
     operation: Operation,
+    deadline: Option<Time>,
 ) -> Verdict {
     use Operation::*;
     use Sender::*;
@@ -430,7 +431,7 @@ fn perform(
         (Client(id), Message { from, to, .. }) => details::send_message(context, id, from, to),
 
         (Client(id), Queue { transfer, seconds, others }) => {
-            netting::queue(context, id, &transfer, seconds, &others, position)
+            netting::queue(context, id, &transfer, seconds, &others, position, deadline)
         }
         (Client(id), Unqueue { position }) => netting::unqueue(context, id, position),
         (Client(_), SettleNet { payments }) => netting::settle(context, &payments),

@@ -3,24 +3,31 @@
 //! Each kind of note has a hash table for each member, so a member that fills a table or picks colliding keys hinders only
 //! itself. A table is a few segments, each four times as large as the one before, and a key has one bucket in each. Nothing is
 //! ever moved or rehashed, so a request reads at most one bucket of each segment. A slot whose note has expired is free.
+//!
+//! A member's clients share its tables of queued payments and approvals. Each such note's value begins with its sender, which
+//! may take only half of the room that the others leave in a bucket of the last segment.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epochal_protocol::notes::Key;
 use epochal_protocol::notes::{BUCKET_SLOTS, LIMITS_TABLE, SLOT_RECORDS, WAITING_TABLE, buckets_in};
-use epochal_protocol::{Domain, MemberId, Refusal, Time, codec};
+use epochal_protocol::{ClientId, Domain, MemberId, Refusal, Time, codec};
 
 use crate::context::{ExecutionContext, Failure, require};
 use crate::layout::{Records, spread};
+use crate::operations::clients;
 use crate::state::Damage;
 
 /// The expiry of a note that stays until it is removed.
 pub const NEVER: Time = Time(u64::MAX);
 
-/// The number of a key's table, and the most segments that this may have.
-fn table_of(key: Key) -> (usize, usize) {
+const APPROVALS_TABLE: usize = 3;
+
+/// The number of the table to which this protocol version adds a key, and the most segments that this may have.
+fn table_of(key: Key, version: u32) -> (usize, usize) {
     match key {
         Key::Pin(_) | Key::Payment(_) => (0, 9),
         Key::Allowance(..) | Key::ApprovalRule(_) => (LIMITS_TABLE, 7),
+        Key::Approval(_) if version >= 3 => (APPROVALS_TABLE, 7),
         Key::Approval(_) | Key::Queued(_) => (WAITING_TABLE, 7),
     }
 }
@@ -84,7 +91,10 @@ pub fn get<T: BorshDeserialize>(
 ) -> Result<Option<Note<T>>, Damage> {
     let Some(profile) = context.registry.profiles.get(member) else { return Ok(None) };
     let encoded = codec::encode(&key);
-    for address in slots_of(key, &profile.notes[table_of(key).0]) {
+    // An approval that version 2 gave stays where it is.
+    let [table, former] = [context.registry.header.version, 2].map(|version| table_of(key, version).0);
+    let tables = [table].into_iter().chain((former != table).then_some(former));
+    for address in tables.flat_map(|table| slots_of(key, &profile.notes[table])) {
         let record = context.state.get(address)?;
         // The first record holds enough of the key to rule out every note of another kind.
         if context.time < expiry_in(&record) && record[8..].iter().zip(&encoded).all(|(a, b)| a == b) {
@@ -105,7 +115,20 @@ pub fn add(
     expires: Time,
     value: impl BorshSerialize,
 ) -> Result<(), Failure> {
-    let (table, most_segments) = table_of(key);
+    add_for(context, member, None, key, expires, value)
+}
+
+/// The same within the share of its sender, if it has one.
+pub fn add_for(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    sender: Option<ClientId>,
+    key: Key,
+    expires: Time,
+    value: impl BorshSerialize,
+) -> Result<(), Failure> {
+    let version = context.registry.header.version;
+    let (table, most_segments) = table_of(key, version);
     loop {
         let segments = context
             .registry
@@ -113,7 +136,14 @@ pub fn add(
             .get(member)
             .map(|profile| profile.notes[table].clone())
             .unwrap_or_default();
-        for address in slots_of(key, &segments) {
+        let slots = Vec::from_iter(slots_of(key, &segments));
+        for (nth, &address) in slots.iter().enumerate() {
+            if let (3.., Some(sender)) = (version, sender)
+                && nth == (most_segments - 1) * BUCKET_SLOTS as usize
+            {
+                let address = slot_within_share(context, sender, table, &slots[nth..])?;
+                return Ok(Note { address, key, expires, value }.save(context)?);
+            }
             if expiry_in(&context.state.get(address)?) <= context.time {
                 return Ok(Note { address, key, expires, value }.save(context)?);
             }
@@ -126,6 +156,31 @@ pub fn add(
         let base = take_salted(context, buckets_in(count) * BUCKET_SLOTS * SLOT_RECORDS)?;
         context.edit().profile_mut(member).notes[table].push(base);
     }
+}
+
+/// A free slot of the bucket, if more are free than the sender holds there. A revoked client's are free too, and are taken last.
+fn slot_within_share(
+    context: &mut ExecutionContext,
+    sender: ClientId,
+    table: usize,
+    bucket: &[u64],
+) -> Result<u64, Failure> {
+    let (mut own, mut free, mut revoked) = (0, Vec::new(), Vec::new());
+    for &address in bucket {
+        let (expires, key, holder): (Time, Key, ClientId) = context.state.gather(address, SLOT_RECORDS)?;
+        if expires <= context.time {
+            free.push(address);
+        } else if table_of(key, 3).0 != table {
+            // It is an approval of version 2, which names no sender.
+        } else if holder == sender {
+            own += 1;
+        } else if clients::key(context, holder)?.is_none() {
+            revoked.push(address);
+        }
+    }
+    free.extend(revoked);
+    require(own < free.len(), Refusal::TooMany)?;
+    Ok(free[0])
 }
 
 /// Takes a power of two of records from the heap, as one half of a subtree whose other half holds a salt. In a proof of
@@ -162,22 +217,53 @@ fn expiry_in(record: &[u8; 32]) -> Time {
 mod tests {
     use std::sync::Arc;
 
-    use epochal_protocol::{Position, Stake};
+    use epochal_protocol::{Position, PublicKey, Stake};
 
     use super::*;
     use crate::registry::Registry;
     use crate::state::State;
     use crate::{MemoryPages, Rules};
 
-    #[test]
-    fn keys_that_all_collide_hinder_only_their_own_member_and_only_until_they_expire() {
-        let mut state = State::open(Arc::new(MemoryPages::new()), [], 1 << 20, Position(0));
-        let registry = Registry::new(Rules::default(), 1, Stake(1), Time(0));
-        let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
+    /// One more than their buckets hold.
+    fn colliding_keys() -> Vec<Key> {
         let collides = |key: &Key| slots_of(*key, &[0; 7]).last() < Some(BUCKET_SLOTS * SLOT_RECORDS);
         let keys =
             (0..).map(|at| Key::Queued(Position(at))).filter(|key| slots_of(*key, &[0]).next() == Some(0));
-        let keys = Vec::from_iter(keys.filter(collides).take(7 * BUCKET_SLOTS as usize + 1));
+        keys.filter(collides).take(7 * BUCKET_SLOTS as usize + 1).collect()
+    }
+
+    fn empty_ledger() -> (State, Registry) {
+        let state = State::open(Arc::new(MemoryPages::new()), [], 1 << 20, Position(0));
+        (state, Registry::new(Rules::default(), 1, Stake(1), Time(0)))
+    }
+
+    #[test]
+    fn a_client_that_floods_the_queue_leaves_room_for_others_and_gives_way_once_it_is_revoked() {
+        let keys = colliding_keys();
+        for (version, expected) in [(2, [112, 0, 0]), (3, [104, 4, 6])] {
+            let (mut state, mut registry) = empty_ledger();
+            registry.header.version = version;
+            for (address, record) in
+                (0..3).flat_map(|_| clients::enrol(&mut registry.header, MemberId(0), PublicKey::ZERO))
+            {
+                state.put(address, record).unwrap();
+            }
+            let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
+            let taken = [0, 1, 2].map(ClientId).map(|client| {
+                assert!(client.0 < 2 || clients::revoke(context, MemberId(0), ClientId(0)).is_ok());
+                keys.iter()
+                    .filter(|&&key| add_for(context, MemberId(0), Some(client), key, NEVER, client).is_ok())
+                    .count()
+            });
+            assert_eq!(taken, expected, "under version {version}");
+        }
+    }
+
+    #[test]
+    fn keys_that_all_collide_hinder_only_their_own_member_and_only_until_they_expire() {
+        let (mut state, registry) = empty_ledger();
+        let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
+        let keys = colliding_keys();
         let (&last, fitting) = keys.split_last().unwrap();
         assert!(fitting.iter().all(|&key| add(context, MemberId(0), key, Time(2), key).is_ok()));
         assert!(matches!(

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::notes::PROFILE_RECORDS;
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
-    ClientId, DIRECTORY_RECORD, Domain, Hash, ListedCredential, MemberId, MemberListing, Overseer,
-    directory_digest,
+    ClientId, DIRECTORY_RECORD, Domain, EncryptionKey, Hash, ListedCredential, MemberId, MemberListing,
+    Overseer, directory_digest,
 };
 
 use crate::layout::{Heap, Records, Table, differences, list_differences};
@@ -31,6 +31,15 @@ pub struct Oversight {
     /// How many motions have set the overseer.
     pub revision: u64,
     pub overseer: Option<Overseer>,
+    /// The encryption key that the last of those motions replaced, if it left the overseer's name as it was.
+    pub previous_key: Option<EncryptionKey>,
+}
+
+impl Oversight {
+    /// The keys to which details may be sealed for the overseer, if there is one.
+    pub fn encryption_keys(&self) -> Option<Vec<EncryptionKey>> {
+        Some([self.overseer.as_ref()?.encryption_key].into_iter().chain(self.previous_key).collect())
+    }
 }
 
 /// Clients read it as a [`ProfilePrefix`](epochal_protocol::notes::ProfilePrefix), so new fields go last.
@@ -43,7 +52,7 @@ pub struct Profile {
     listing: MemberListing,
     pub credentials: Vec<ListedCredential>,
     /// For each table of [notes](crate::notes), the addresses of its segments.
-    pub notes: [Vec<u64>; 3],
+    pub notes: [Vec<u64>; 4],
 }
 
 impl Default for Profile {
@@ -166,7 +175,7 @@ mod tests {
         };
         let credentials = vec![credential; MAX_CREDENTIALS];
         spread(
-            &Profile { listing, credentials, notes: [(); 3].map(|()| vec![0; 9]), ..Profile::default() },
+            &Profile { listing, credentials, notes: [(); 4].map(|()| vec![0; 9]), ..Profile::default() },
             PROFILE_RECORDS,
         );
 
@@ -175,6 +184,9 @@ mod tests {
             credentials: vec![PublicKey::ZERO; MAX_OVERSEER_CREDENTIALS],
             encryption_key: EncryptionKey::ZERO,
         };
-        spread(&Oversight { overseer: Some(overseer), ..Oversight::default() }, OVERSEER_RECORDS);
+        spread(
+            &Oversight { revision: 1, overseer: Some(overseer), previous_key: Some(EncryptionKey::ZERO) },
+            OVERSEER_RECORDS,
+        );
     }
 }

@@ -348,6 +348,12 @@ impl Registry {
         for id in self.select(|member| member.asked.or(member.frozen()).is_some()) {
             let stake = self[id].stake();
             self[id].requests_mut().for_each(|request| request.precedes_rules = request.stake < stake);
+            // What it asks for during a roll call also cuts the join or the rise that this is about to make.
+            if let (3.., Some(frozen), Some(asked)) =
+                (self.header.version, self[id].frozen(), &mut self[id].asked)
+            {
+                asked.precedes_rules |= asked.stake < frozen.stake;
+            }
         }
     }
 

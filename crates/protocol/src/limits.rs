@@ -60,3 +60,5 @@ pub const MAX_OVERSEER_CREDENTIALS: usize = 4;
 pub const MAX_DETAILS_BYTES: usize = 4 << 10;
 /// The most queued payments that settle together.
 pub const MAX_NETTED: usize = 512;
+/// The most that one set may pay to one account, from version 3 of the protocol.
+pub const MAX_NETTED_CREDIT: u64 = (1 << 63) - 1;

@@ -21,7 +21,7 @@ pub const SLOT_RECORDS: u64 = 2;
 pub const BUCKET_SLOTS: u64 = 16;
 /// The number of the table of allowances and approval rules.
 pub const LIMITS_TABLE: usize = 1;
-/// The number of the table of approvals and queued payments.
+/// The number of the table of queued payments, which also has the approvals of protocol version 2.
 pub const WAITING_TABLE: usize = 2;
 
 /// How many buckets a table's segment has.
@@ -82,17 +82,17 @@ pub fn gather<T: BorshDeserialize>(records: &[Record]) -> Result<T, Invalid> {
     T::deserialize(&mut records.as_flattened()).or(Err(Invalid::Proof))
 }
 
-/// The notes in these slots that have not expired at `now`, and whose keys `select` takes.
+/// The notes in these slots that have not expired at `now`, and which `select` takes by their keys and expiries.
 pub fn find<K, T: BorshDeserialize>(
     slots: &[Record],
     now: Time,
-    select: impl Fn(Key) -> Option<K>,
+    select: impl Fn(Key, Time) -> Option<K>,
 ) -> Result<Vec<(K, T)>, Invalid> {
     let mut found = Vec::new();
     for slot in slots.chunks(SLOT_RECORDS as usize) {
         let (expires, key): (Time, Key) = gather(slot)?;
         if now < expires
-            && let Some(selected) = select(key)
+            && let Some(selected) = select(key, expires)
         {
             found.push((selected, gather::<(Time, Key, T)>(slot)?.2));
         }

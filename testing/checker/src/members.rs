@@ -255,9 +255,11 @@ impl Members {
     }
 
     /// The stake that each has asked for, of those that have asked for less than they have.
-    pub fn cuts(&self) -> BTreeMap<MemberId, Stake> {
+    pub fn cuts(&self, version: u32) -> BTreeMap<MemberId, Stake> {
         let wishes = self.asked.iter().map(|(&member, &wish)| (member, wish));
-        wishes.filter(|&(member, wish)| wish < self.stake(member)).collect()
+        let cuts_gain =
+            |member, wish| version >= 3 && self.frozen.get(&member).is_some_and(|&frozen| wish < frozen);
+        wishes.filter(|&(member, wish)| wish < self.stake(member) || cuts_gain(member, wish)).collect()
     }
 
     /// Those whose frozen request is a join or a rise.

@@ -290,8 +290,8 @@ impl Banks {
         self.governors("governor set-spare-stake", &[("STAKE", "77")]);
         let status: serde_json::Value = serde_json::from_str(&self.step("status --json", &[])).unwrap();
         assert_eq!(status["spare_stake"], 77);
-        self.governors("governor allow-version", &[("VERSION", "3")]);
-        self.awaits(A, "the governors allow 3");
+        self.governors("governor allow-version", &[("VERSION", "4")]);
+        self.awaits(A, "the governors allow 4");
     }
 
     fn govern_the_history(&self) {

@@ -3,7 +3,7 @@
 //! Validators cannot open details. They check only whom those name, so that a bank is not paid with details that an
 //! honest sender sealed to a retired key, or without the overseer.
 
-use epochal_protocol::{AccountId, ClientId, EncryptionKey, Operation, Outcome, Refusal, Sealed};
+use epochal_protocol::{AccountId, ClientId, EncryptionKey, Operation, Outcome, Refusal, Sealed, Sender};
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::operations::{accounts, clients};
@@ -11,11 +11,19 @@ use crate::operations::{accounts, clients};
 /// Checks that each of the two banks and the overseer is a recipient, and that no one else is.
 pub fn check_recipients(
     context: &mut ExecutionContext,
+    sender: Sender,
     operation: &Operation,
     sealed: &Sealed,
 ) -> Result<(), Failure> {
-    let mut parties = Vec::from_iter(context.registry.profiles.overseer().map(|it| vec![it.encryption_key]));
-    for account in accounts_of(context, operation)? {
+    let accounts @ [_, payee] = accounts_of(context, operation)?;
+    // Otherwise a stranger could test its guesses at a hold's two banks.
+    if matches!(operation, Operation::Accept { .. } | Operation::Reject { .. })
+        && context.registry.header.version >= 3
+    {
+        require(Sender::Client(accounts::read(context, payee)?.owner) == sender, Refusal::NotPayee)?;
+    }
+    let mut parties = Vec::from_iter(context.registry.profiles.oversight().encryption_keys());
+    for account in accounts {
         let owner = accounts::read(context, account)?.owner;
         let member = clients::member(context, owner)?;
         let profile = context.registry.profiles.get(member);

@@ -90,11 +90,23 @@ fn approvals_needed(registry: &Registry, motion: &Motion) -> u32 {
 }
 
 /// Identifies a motion. Each digest is carried out at most once.
-///
+fn digest(registry: &Registry, motion: &Motion) -> Hash {
+    let mut digest = first_digest(registry, motion);
+    // These two can be undone, and their occasion then comes again. The governors must be able to decide anew.
+    if matches!(motion, Motion::UpholdKeyChange { .. } | Motion::ReplaceGovernor { .. })
+        && registry.header.version >= 3
+    {
+        while registry.is_enacted(digest) {
+            digest = Domain::MOTION.digest(&(motion, digest));
+        }
+    }
+    digest
+}
+
 /// A motion that changes something is hashed together with what it changes: the run of absences that a
 /// removal ends, the key that is replaced, or the revision of a setting. The same motion can thus be made
 /// again later, and approvals that were given before a change do not count after it.
-fn digest(registry: &Registry, motion: &Motion) -> Hash {
+fn first_digest(registry: &Registry, motion: &Motion) -> Hash {
     let occasion = match motion {
         Motion::Admit { .. }
         | Motion::EarlyClose { .. }
@@ -166,7 +178,8 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         Motion::SetCeiling { member, ceiling } => {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
             require(!member.evicted, Refusal::Evicted)?;
-            require(member.ceiling != *ceiling, Refusal::AlreadyApproved)?;
+            let lifts_sanction = member.sanction.is_some() && registry.header.version >= 3;
+            require(member.ceiling != *ceiling || lifts_sanction, Refusal::AlreadyApproved)?;
             require(member.stake_at_most() <= *ceiling, Refusal::StakeAboveCeiling)
         }
         Motion::SetQuota { member, quota } => {
@@ -200,8 +213,9 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         }
         Motion::UpholdKeyChange { member, replaces, key } => {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
-            let is_pending = member.key_change(*replaces).is_some_and(|change| change.key == *key);
-            require(is_pending, Refusal::NoKeyChange)
+            let pending = member.key_change(*replaces).filter(|change| change.key == *key);
+            let is_upheld = pending.ok_or(Refusal::NoKeyChange)?.upheld;
+            require(!is_upheld || registry.header.version < 3, Refusal::AlreadyApproved)
         }
         Motion::AddArchive { location } => history::may_add_archive(registry, location),
         Motion::DropArchive { location } => {
@@ -226,12 +240,9 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
     }
 }
 
-/// Drops the approvals of every motion to replace this governor's key. They name the key that is replaced, and so would
-/// count again if the governor ever went back to it.
-fn void_replacements(registry: &mut Registry, replaced: GovernorId) {
-    let replaces =
-        |motion: &Motion| matches!(motion, Motion::ReplaceGovernor { governor, .. } if *governor == replaced);
-    let texts = registry.motions.iter().filter(|text| replaces(&text.motion));
+/// Drops the approvals of these motions, whose occasion may come again, so that they do not count then.
+fn void_motions(registry: &mut Registry, is_void: impl Fn(&Motion) -> bool) {
+    let texts = registry.motions.iter().filter(|text| is_void(&text.motion));
     for digest in Vec::from_iter(texts.map(|text| text.digest)) {
         drop_approvals(registry, digest);
     }
@@ -273,7 +284,10 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion, position:
             Phase::Requested => unreachable!("a requested roll call opens before the next request"),
         },
         Motion::ReplaceGovernor { governor, key, .. } => {
-            void_replacements(registry, governor);
+            void_motions(
+                registry,
+                |it| matches!(it, Motion::ReplaceGovernor { governor: of, .. } if *of == governor),
+            );
             registry.governors[governor.0 as usize] = Arc::new(Governor { key, approvals: Vec::new() });
         }
         Motion::SetCeiling { member, ceiling } => {
@@ -309,7 +323,15 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion, position:
             registry.header.next_rules = Some(rules);
             registry.header.rules_revision += 1;
         }
-        Motion::UpholdKeyChange { member, replaces, .. } => keys::uphold(&mut registry[member], replaces),
+        Motion::UpholdKeyChange { member, replaces, .. } => {
+            if registry.header.version >= 3 {
+                void_motions(
+                    registry,
+                    |it| matches!(it, Motion::UpholdKeyChange { member: of, .. } if *of == member),
+                );
+            }
+            keys::uphold(&mut registry[member], replaces);
+        }
         Motion::AddArchive { location } => history::add_archive(registry, &location),
         Motion::DropArchive { location } => history::drop_archive(registry, &location),
         Motion::WaiveHistory { first, last } => history::waive(registry, first..last.next()),
@@ -319,7 +341,16 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion, position:
         Motion::Acquit { member } => evidence::acquit(registry, member),
         Motion::SetBic { member, bic } => listings::set_bic(registry, member, bic, position),
         Motion::SetOverseer { overseer } => {
+            // As for a bank, a rotation must refuse no payment that is on its way. Another authority lacks the old key.
+            let rotated = registry.profiles.overseer().filter(|old| {
+                registry.header.version >= 3
+                    && overseer
+                        .as_ref()
+                        .is_some_and(|new| new.name == old.name && new.encryption_key != old.encryption_key)
+            });
+            let previous_key = rotated.map(|old| old.encryption_key);
             let oversight = registry.oversight_mut();
+            oversight.previous_key = previous_key;
             oversight.overseer = overseer;
             oversight.revision += 1;
         }

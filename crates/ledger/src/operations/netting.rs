@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochal_protocol::limits::MAX_NETTED_CREDIT;
 use epochal_protocol::notes::Queued;
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{
-    Account, AccountId, ClientId, Domain, Hash, Outcome, Position, PublicKey, QueuedPayment, Refusal,
+    Account, AccountId, ClientId, Domain, Hash, Outcome, Position, PublicKey, QueuedPayment, Refusal, Time,
     Transfer, deal_of, set_digest,
 };
 
@@ -22,7 +23,7 @@ fn terms(key: Option<PublicKey>, transfer: &Transfer, set: Option<Hash>) -> Hash
     Domain::QUEUED.digest(&(key, transfer, set))
 }
 
-/// Queues a payment that the client could make, given the funds. `position` is that of the request's entry.
+/// Queues a payment that the client could make, given the funds. `position` and `deadline` are the request's.
 pub fn queue(
     context: &mut ExecutionContext,
     client: ClientId,
@@ -30,6 +31,7 @@ pub fn queue(
     seconds: u32,
     others: &[Transfer],
     position: Position,
+    deadline: Option<Time>,
 ) -> Verdict {
     let [payer, _] = accounts::parties(context, client, transfer)?;
     let queued = Queued {
@@ -37,9 +39,15 @@ pub fn queue(
         owner: payer.owner,
         terms: terms(clients::key(context, client)?, transfer, deal_of(*transfer, others)),
     };
-    let (member, expires) =
-        (clients::member(context, client)?, context.time + Duration::from_secs(seconds.into()));
-    notes::add(context, member, Key::Queued(position), expires, queued).map(|()| Outcome::Done)
+    let mut expires = context.time + Duration::from_secs(seconds.into());
+    if let Some(deadline) = deadline
+        && context.registry.header.version >= 3
+    {
+        expires = expires.min(deadline);
+    }
+    let member = clients::member(context, client)?;
+    notes::add_for(context, member, Some(client), Key::Queued(position), expires, queued)
+        .map(|()| Outcome::Done)
 }
 
 pub fn unqueue(context: &mut ExecutionContext, client: ClientId, position: Position) -> Verdict {
@@ -88,18 +96,36 @@ fn net(
             after.entry(id).or_insert(account).postings += 2;
         }
     }
-    // Anyone can queue any amount to any account, at no cost. If a set that is not covered could overflow, or named who
-    // is short, its sender could find another's balance by bisection.
+    // Anyone can queue any amount to any account, at no cost. If the refusal of a set depended on balances in any
+    // way, its sender could find another's by bisection. So all that do depend on them get the same one.
+    let hides_balances = context.registry.header.version >= 3;
+    if hides_balances && let Some(index) = first_too_large(payments) {
+        return Err((Some(index), Refusal::Overflow.into()));
+    }
     if !is_covered(&after, payments) {
         return Err((None, Refusal::InsufficientFunds.into()));
     }
     for (index, &QueuedPayment { transfer: Transfer { to, amount, .. }, .. }) in (0..).zip(payments) {
-        after.insert(to, accounts::credit(after[&to], amount).map_err(|why| (Some(index), why.into()))?);
+        match accounts::credit(after[&to], amount) {
+            Ok(credited) => after.insert(to, credited),
+            Err(_) if hides_balances => return Err((None, Refusal::InsufficientFunds.into())),
+            Err(why) => return Err((Some(index), why.into())),
+        };
     }
     for &QueuedPayment { transfer: Transfer { from, amount, .. }, .. } in payments {
         after.insert(from, accounts::debit(after[&from], amount).map_err(|why| (None, why.into()))?);
     }
     Ok(after)
+}
+
+/// The index of the payment with which the set pays one account too much.
+fn first_too_large(payments: &[QueuedPayment]) -> Option<u32> {
+    let mut credits = BTreeMap::<_, u64>::new();
+    (0..).zip(payments).find_map(|(index, QueuedPayment { transfer, .. })| {
+        let sum = credits.entry(transfer.to).or_default();
+        *sum = sum.saturating_add(transfer.amount);
+        (*sum > MAX_NETTED_CREDIT).then_some(index)
+    })
 }
 
 fn is_covered(before: &BTreeMap<AccountId, Account>, payments: &[QueuedPayment]) -> bool {

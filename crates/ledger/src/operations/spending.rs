@@ -33,7 +33,7 @@ fn approval_key(
 struct Permit {
     /// As it is to be after the payment.
     allowance: Option<Note<Allowance>>,
-    approval: Option<Note<()>>,
+    approval: Option<Note<ClientId>>,
 }
 
 /// Checks that the client may make this payment from the payer's account.
@@ -181,7 +181,18 @@ pub fn approve(
     let guard = notes::get::<Guard>(context, member, Key::ApprovalRule(transfer.from))?;
     let guard = guard.ok_or(Refusal::NotApprover)?.value;
     require(guard.rule.approver == client && spender != client, Refusal::NotApprover)?;
-    let approval = (seconds > 0).then(|| (context.time + Duration::from_secs(seconds.into()), ()));
     let key = approval_key(context, guard, spender, transfer)?;
-    notes::set(context, member, key, approval).map(|()| Outcome::Done)
+    let expires = context.time + Duration::from_secs(seconds.into());
+    // Protocol version 2 has zeros for the sender.
+    let sender = if context.registry.header.version >= 3 { client } else { ClientId(0) };
+    match (notes::get::<ClientId>(context, member, key)?, seconds) {
+        (Some(old), 0) => old.remove(context)?,
+        (Some(mut old), _) => {
+            old.expires = expires;
+            old.save(context)?;
+        }
+        (None, 0) => {}
+        (None, _) => notes::add_for(context, member, Some(client), key, expires, sender)?,
+    }
+    Ok(Outcome::Done)
 }

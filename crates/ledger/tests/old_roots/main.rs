@@ -11,6 +11,7 @@
 
 mod large_blocks;
 mod recording;
+mod version_2;
 
 use std::collections::{BTreeMap, BTreeSet};
 

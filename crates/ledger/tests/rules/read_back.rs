@@ -32,7 +32,7 @@ fn allowances(net: &mut Net) -> Vec<(u32, u64)> {
     let profile: ProfilePrefix = notes::gather(&read(net, header.profile_of(MemberId(0)).unwrap())).unwrap();
     let addresses = profile.segments(notes::LIMITS_TABLE).into_iter().flatten().step_by(128);
     let table = Vec::from_iter(addresses.flat_map(|from| read(net, from..from + 128)));
-    let select = |key| if let Key::Allowance(_, client) = key { Some(client.0) } else { None };
+    let select = |key, _| if let Key::Allowance(_, client) = key { Some(client.0) } else { None };
     let found = notes::find::<_, notes::Allowance>(&table, net.now, select).unwrap();
     let mut found =
         Vec::from_iter(found.into_iter().map(|(client, it)| (client, it.caps.unwrap().per_payment)));

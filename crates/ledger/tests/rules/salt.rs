@@ -178,3 +178,16 @@ fn a_service_cannot_tell_which_client_was_paid_from_which_hashes_change() {
     };
     assert_eq!(changed_by_paying(0), changed_by_paying(2), "it can tell who was paid");
 }
+
+/// A service is shown the whole leaf of its window, which it shares with seven other clients.
+#[test]
+#[epochal_known_bug::known_bug("K224", fails_with = "it sees its neighbour's sequence")]
+fn a_service_cannot_read_another_clients_sequence() {
+    let leaf_after = |requests| {
+        let mut net = Net::newest();
+        (0..requests).for_each(|_| net.does(client(2), Operation::Void));
+        let window = net.ledger.address_of(Slot::Window(client(1))).unwrap();
+        net.ledger.state().prove(&[window]).unwrap().remove(0).leaf
+    };
+    assert_eq!(leaf_after(1), leaf_after(2), "it sees its neighbour's sequence");
+}

@@ -35,6 +35,9 @@ use crate::runtime::credit::Groups;
 use crate::runtime::dispatcher::Caller;
 use crate::{ApiTls, Config, Credential, Error, Grant, Home, Result, limits};
 
+/// Room for two calls with the largest requests. A member may list 256 credentials, so it cannot be much more.
+const LEAST_BYTES_IN_A_SHARE: usize = 160 << 10;
+
 const NO_CREDENTIAL: &str =
     "this node serves only callers with a credential; send `Authorization: Bearer TOKEN`";
 const UNKNOWN_CREDENTIAL: &str =
@@ -184,8 +187,8 @@ impl Drop for ConnectionGuard {
 impl Budgets {
     /// The same budgets for another credential, which ends by itself.
     fn shared(&self, name: &str) -> Arc<Self> {
-        let (connections, memory, credit) =
-            (self.connections.clone(), self.memory.clone(), self.credit.clone());
+        let connections = self.connections.shared(limits::LEAST_CREDENTIAL_CONNECTIONS);
+        let (memory, credit) = (self.memory.shared(LEAST_BYTES_IN_A_SHARE), self.credit.clone());
         let access = self.access.as_ref().map(|access| Access::new(name, access.log.clone()));
         Arc::new(Self { connections, memory, credit, access, ended: SetOnce::new() })
     }

@@ -22,6 +22,8 @@ pub struct Budget {
     shared: Arc<Part>,
     /// Room for one thing, whatever its size.
     outsize: Arc<Part>,
+    /// What is its alone, if it shares the reserved part with other credentials.
+    own: Arc<Part>,
 }
 
 #[derive(Default)]
@@ -53,11 +55,7 @@ impl Resource {
     /// The budget of a new holder.
     pub fn budget(&self) -> Budget {
         let reserved = Arc::new(Part { size: self.reserved.clone(), used: 0.into() });
-        Budget {
-            reserved,
-            shared: self.shared.clone(),
-            outsize: Arc::new(Part { size: Arc::new(1.into()), used: 0.into() }),
-        }
+        Budget { reserved, shared: self.shared.clone(), outsize: Part::of(1), own: Part::of(0) }
     }
 }
 
@@ -70,9 +68,14 @@ impl Budget {
         (0..holders).map(|_| resource.budget()).collect()
     }
 
+    /// The same budget for another credential, which is sure of `least` even if the others have used it all.
+    pub fn shared(&self, least: usize) -> Self {
+        Self { own: Part::of(least), ..self.clone() }
+    }
+
     /// Takes `amount`, from the reserved part if it has room. It never waits.
     pub fn charge(&self, amount: usize) -> Option<Charge> {
-        self.reserved.take(amount).or_else(|| self.shared.take(amount))
+        self.reserved.take(amount).or_else(|| self.shared.take(amount)).or_else(|| self.own.take(amount))
     }
 
     /// Takes the holder's one place for something that its reserved part might never have room for.
@@ -82,6 +85,10 @@ impl Budget {
 }
 
 impl Part {
+    fn of(size: usize) -> Arc<Self> {
+        Arc::new(Self { size: Arc::new(size.into()), used: 0.into() })
+    }
+
     fn take(self: &Arc<Self>, amount: usize) -> Option<Charge> {
         let add = |used: usize| used.checked_add(amount).filter(|&sum| sum <= self.size.load(Relaxed));
         self.used.fetch_update(Relaxed, Relaxed, add).ok()?;
@@ -127,6 +134,13 @@ mod tests {
         assert_eq!(exhaust(&resource.budget()).len(), 25);
         drop(held);
         assert_eq!(exhaust(&old).len(), 75);
+    }
+
+    #[test]
+    fn a_greedy_credential_leaves_the_others_of_its_share_their_least() {
+        let share = Budget::divide(100, 2, 2).remove(0);
+        let held = [(); 3].map(|()| exhaust(&share.shared(2)));
+        assert_eq!(held.each_ref().map(Vec::len), [77, 2, 2]);
     }
 
     #[test]

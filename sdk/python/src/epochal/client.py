@@ -8,7 +8,7 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 from .access import is_plain_token, tls_for, token_for
@@ -315,12 +315,13 @@ class AsyncClient:
         One whose sender's key has since been replaced is listed until it ends, though it cannot settle.
         """
         (notes, owner), queue = await self._notes(account, deadline), Resolver()
-        for page in await read_each(
-            lambda at: self.log(at, 1, deadline), await notes.queued_positions(owner)
-        ):
+        expiries = await notes.queued(owner)
+        for page in await read_each(lambda at: self.log(at, 1, deadline), list(expiries)):
             queue.follow(page[0])
         own = {
-            each.payment.position: each for each in queue.waiting if each.payment.transfer.payer == account
+            each.payment.position: replace(each, expires=expiries[each.payment.position])
+            for each in queue.waiting
+            if each.payment.transfer.payer == account
         }
         return Listing(own, notes.head.epoch, notes.head.position)
 

@@ -165,10 +165,15 @@ class BankNotes:
         treasury = self._profile.treasury if self._profile else None
         return AccountLimits(allowances, rules.get(account), treasury, self.head.epoch, self.head.position)
 
-    async def queued_positions(self, owner: int) -> list[int]:
-        """Where the payments that would debit any of that client's accounts were queued."""
+    async def queued(self, owner: int) -> dict[int, int]:
+        """When each payment that would debit any of that client's accounts ends, by where it was queued."""
         table = await self._table(self._profile.waiting if self._profile else ())
-        return [note.position for note in self._find(table, _QUEUED, _QueuedNote) if note.owner == owner]
+        return {
+            note.position: decode(U64, table[at : at + 8])
+            for at in range(0, len(table), _SLOT_BYTES)
+            for note in self._find(table[at : at + _SLOT_BYTES], _QUEUED, _QueuedNote)
+            if note.owner == owner
+        }
 
     async def _table(self, segments: Sequence[int]) -> bytes:
         whole = [range(first, first + _FIRST_SEGMENT_RECORDS * 4**nth) for nth, first in enumerate(segments)]

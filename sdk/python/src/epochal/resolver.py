@@ -73,7 +73,10 @@ class Resolver:
             case Queue(transfer, seconds, others), Done():
                 payment, legs = QueuedPayment(entry.position, transfer), [transfer, *others]
                 deal = set_digest(legs) if others else None
-                self.add(Waiting(payment, entry.time + seconds * 10**6, deal, legs.count(transfer)))
+                expires = entry.time + seconds * 10**6
+                self.add(
+                    Waiting(payment, min(expires, request.deadline or expires), deal, legs.count(transfer))
+                )
                 self._signers[entry.position] = request.sender.number, request.key
             case RotateClient(client, key), Done():
                 self._keys[client] = key

@@ -8,7 +8,6 @@ use epochal_protocol::{
 };
 
 use crate::FirstRules;
-use crate::members::Members;
 
 pub struct Epochs {
     rules: FirstRules,
@@ -48,7 +47,11 @@ impl Epochs {
     }
 
     /// Takes the next entry, and says what is wrong with it.
-    pub fn follow(&mut self, entry: &Entry, members: &Members) -> Result<(), String> {
+    pub fn follow(
+        &mut self,
+        entry: &Entry,
+        cuts: impl Fn() -> BTreeMap<MemberId, Stake>,
+    ) -> Result<(), String> {
         match &entry.content {
             Content::RollCall => {
                 self.phase = Phase::RollCall { rekeys_only: self.phase == Phase::RekeyRequested }
@@ -78,7 +81,7 @@ impl Epochs {
                 if !matches!(sender, Sender::Client(_))
                     && matches!(outcome, Outcome::Done | Outcome::Moved(_))
                 {
-                    return self.grant(sender, request.operation(), entry.time, members);
+                    return self.grant(sender, request.operation(), entry.time, cuts);
                 }
             }
         }
@@ -90,7 +93,7 @@ impl Epochs {
         sender: Sender,
         operation: Operation,
         now: Time,
-        members: &Members,
+        cuts: impl Fn() -> BTreeMap<MemberId, Stake>,
     ) -> Result<(), String> {
         let has_passed = |since: Time, seconds| now >= since + Duration::from_secs(seconds);
         match (sender, operation) {
@@ -113,7 +116,7 @@ impl Epochs {
             }
             (_, Operation::Approve(Motion::SetRules(change))) => {
                 if change.unbonding_seconds.is_some_and(|seconds| seconds > self.next.unbonding) {
-                    self.exempt = members.cuts();
+                    self.exempt = cuts();
                 }
                 self.change_rules(change)
             }

@@ -80,6 +80,7 @@ impl Books {
                 frozen: BTreeMap::new(),
                 mandates: Mandates::default(),
                 now: genesis.ledger_head.time,
+                version: genesis.next_version,
             },
             holds: Holds::default(),
             fences: Fences::default(),
@@ -124,7 +125,7 @@ impl Books {
             self.state.mandates.end_day();
         }
         let is_timely = self.timetable.follow(entry, self.holds.first_due());
-        let is_in_turn = self.epochs.follow(entry, &self.members);
+        let is_in_turn = self.epochs.follow(entry, || self.members.cuts(self.state.version));
         let is_right = match &entry.content {
             Content::Request { request, outcome: logged } => {
                 let is_late = request.deadline().is_some_and(|deadline| entry.time >= deadline);
@@ -150,7 +151,10 @@ impl Books {
             | Content::DisasterRecovery => Ok(()),
         };
         self.members.follow(entry);
-        self.readers.follow(entry);
+        self.readers.follow(entry, self.state.version);
+        if let Content::Close { next_version, .. } = entry.content {
+            self.state.version = next_version;
+        }
         self.returns.follow(entry);
         is_timely
             .and(is_in_turn)
@@ -163,11 +167,17 @@ impl Books {
         let (from, to) = match request.operation() {
             Operation::Message { from, to, .. } => (from, to),
             Operation::Transfers { transfers, .. } => (transfers[0].from, transfers[0].to),
-            Operation::Hold { transfer, .. } | Operation::Return { transfer, .. } => {
-                (transfer.from, transfer.to)
-            }
+            Operation::Hold { transfer, .. }
+            | Operation::Return { transfer, .. }
+            | Operation::Queue { transfer, .. } => (transfer.from, transfer.to),
             Operation::Accept { hold, .. } | Operation::Reject { hold } => {
-                self.holds.find(hold, logged).map(|hold| (hold.transfer.from, hold.transfer.to))?
+                let transfer = self.holds.find(hold, logged)?.transfer;
+                let payee = self.state.account(transfer.to).map(|it| Sender::Client(it.owner));
+                payments::unless(
+                    self.state.version >= 3 && payee != Some(request.id().sender),
+                    Refusal::NotPayee,
+                )?;
+                (transfer.from, transfer.to)
             }
             _ => return Err(Refusal::WrongRecipients),
         };
@@ -242,7 +252,7 @@ impl Books {
                 }
                 Operation::Queue { transfer, seconds, others } => {
                     Payments::over(&self.state).allow(client, &transfer, None)?;
-                    self.queue.add(entry, client, transfer, seconds, &others);
+                    self.queue.add(entry, client, transfer, seconds, &others, self.state.version);
                     Outcome::Done
                 }
                 Operation::Unqueue { position } => self.queue.cancel(&self.state, client, position)?,

@@ -206,6 +206,13 @@ impl<'a> Payments<'a> {
 
     /// If no payer would be short, it credits all the transfers, and then debits them.
     pub fn net(&mut self, transfers: &[Transfer]) -> Result<(), Outcome> {
+        let version = self.state.version;
+        for (index, transfer) in (0..).zip(transfers) {
+            let so_far = transfers[..=index as usize].iter().filter(|it| it.to == transfer.to);
+            if version >= 3 && so_far.map(|it| u128::from(it.amount)).sum::<u128>() >= 1 << 63 {
+                return Err(Outcome::BatchRefused(index, Overflow));
+            }
+        }
         for payer in transfers.iter().map(|transfer| transfer.from) {
             let share = |it: &Transfer| {
                 i128::from(it.amount) * (i128::from(it.from == payer) - i128::from(it.to == payer))
@@ -218,8 +225,15 @@ impl<'a> Payments<'a> {
         for (payer, payee) in [(0, 1), (-1, 0)] {
             for (index, transfer) in (0..).zip(transfers) {
                 let amount = i128::from(transfer.amount);
-                self.post(&[(transfer.from, payer * amount, 0), (transfer.to, payee * amount, 0)])
-                    .map_err(|why| Outcome::BatchRefused(index, why))?;
+                self.post(&[(transfer.from, payer * amount, 0), (transfer.to, payee * amount, 0)]).map_err(
+                    |why| {
+                        if version >= 3 {
+                            Outcome::Refused(InsufficientFunds)
+                        } else {
+                            Outcome::BatchRefused(index, why)
+                        }
+                    },
+                )?;
             }
         }
         Ok(())

@@ -32,12 +32,17 @@ impl Queue {
         transfer: Transfer,
         seconds: u32,
         others: &[Transfer],
+        version: u32,
     ) {
         let set = (!others.is_empty()).then(|| set_digest([&[transfer], others].concat()));
         let (key, until) = (
             entry.request().map(|(request, _)| request.key()),
             entry.time + Duration::from_secs(seconds.into()),
         );
+        let until = match entry.request().and_then(|(request, _)| request.deadline()) {
+            Some(deadline) if version >= 3 => until.min(deadline),
+            _ => until,
+        };
         self.waiting.insert(entry.position, Waiting { sender, key, transfer, set, until });
     }
 

@@ -2,17 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_protocol::{EncryptionKey, Entry, MemberId, Motion, Operation, Outcome, Sealed, Sender};
+use epochal_protocol::{
+    EncryptionKey, Entry, MemberId, Motion, Operation, Outcome, Overseer, Sealed, Sender,
+};
 
 #[derive(Default)]
 pub struct Readers {
-    overseer: Option<EncryptionKey>,
+    /// The overseer that each motion has named, oldest first. Under version 2, only the last counts.
+    overseers: Vec<Option<Overseer>>,
     /// Every key that each member has named, oldest first.
     named: BTreeMap<MemberId, Vec<EncryptionKey>>,
 }
 
 impl Readers {
-    pub fn follow(&mut self, entry: &Entry) {
+    pub fn follow(&mut self, entry: &Entry, version: u32) {
         let Some((request, Outcome::Done)) = entry.request().filter(|(request, _)| request.version() > 1)
         else {
             return;
@@ -22,7 +25,10 @@ impl Readers {
                 self.named.entry(member).or_default().push(key);
             }
             (_, Operation::Approve(Motion::SetOverseer { overseer })) => {
-                self.overseer = overseer.map(|overseer| overseer.encryption_key);
+                if version < 3 {
+                    self.overseers.clear();
+                }
+                self.overseers.push(overseer);
             }
             _ => {}
         }
@@ -33,7 +39,10 @@ impl Readers {
         let recipients = BTreeSet::from_iter(sealed.recipients.iter().map(|recipient| recipient.key));
         let last_two = |bank| self.named.get(&bank).into_iter().flatten().rev().take(2).copied().collect();
         let mut parties: Vec<BTreeSet<_>> = banks.map(last_two).into();
-        parties.extend(self.overseer.map(|key| BTreeSet::from([key])));
+        if let Some(Some(present)) = self.overseers.last() {
+            let recent = self.overseers.iter().rev().take(2).flatten();
+            parties.push(recent.filter(|it| it.name == present.name).map(|it| it.encryption_key).collect());
+        }
         parties.iter().all(|keys| !keys.is_disjoint(&recipients))
             && recipients.is_subset(&parties.into_iter().flatten().collect())
     }

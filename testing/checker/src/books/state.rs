@@ -19,6 +19,8 @@ pub struct State {
     pub mandates: Mandates,
     /// The time of the entry that is being applied.
     pub now: Time,
+    /// The protocol version of its epoch.
+    pub version: u32,
 }
 
 impl State {

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -152,12 +153,17 @@ final class BankNotes {
                 head.position());
     }
 
-    /** Returns where the payments that would debit any of the client's accounts were queued. */
-    List<Long> queuedPositions() {
-        return find(table(MemberProfile::waiting), QUEUED, QueuedNote.class).stream()
-                .filter(note -> note.owner == client)
-                .map(QueuedNote::position)
-                .toList();
+    /** Returns when each payment that would debit any of the client's accounts ends, by where it was queued. */
+    Map<Long, Instant> queued() {
+        byte[] table = table(MemberProfile::waiting);
+        var expiries = new TreeMap<Long, Instant>();
+        for (int at = 0; at < table.length; at += SLOT_BYTES) {
+            byte[] slot = Arrays.copyOfRange(table, at, at + SLOT_BYTES);
+            find(slot, QUEUED, QueuedNote.class).stream()
+                    .filter(note -> note.owner == client)
+                    .forEach(note -> expiries.put(note.position, Borsh.decodePrefix(Slot.class, slot).expires));
+        }
+        return expiries;
     }
 
     private byte[] table(Function<MemberProfile, List<Long>> which) {

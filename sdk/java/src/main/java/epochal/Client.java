@@ -220,12 +220,15 @@ public final class Client implements AutoCloseable {
     private Listing<Long, Resolver.Waiting> readQueued(long account) {
         BankNotes notes = notesOf(account);
         var queue = new Resolver();
-        for (long position : notes.queuedPositions()) {
+        var expiries = notes.queued();
+        for (long position : expiries.keySet()) {
             queue.follow(entryAt(position));
         }
         var found = new Listing<Long, Resolver.Waiting>(notes.head.epoch(), notes.head.position());
         queue.waiting().stream()
                 .filter(waiting -> waiting.payment().transfer().from() == account)
+                .map(it -> new Resolver.Waiting(
+                        it.payment(), expiries.get(it.payment().position()), it.set(), it.copies()))
                 .forEach(waiting -> found.put(waiting.payment().position(), waiting));
         return found;
     }

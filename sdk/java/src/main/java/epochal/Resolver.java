@@ -96,7 +96,10 @@ public final class Resolver {
                 legs.add(queued.transfer());
                 Optional<Bytes> set = queued.others().isEmpty() ? Optional.empty() : Optional.of(setDigest(legs));
                 int copies = Collections.frequency(legs, queued.transfer());
-                add(new Waiting(payment, entry.time().plusSeconds(queued.seconds()), set, copies));
+                Instant lapses = entry.time().plusSeconds(queued.seconds());
+                Instant expires =
+                        executed.request().deadline().filter(lapses::isAfter).orElse(lapses);
+                add(new Waiting(payment, expires, set, copies));
                 signers.put(
                         entry.position(),
                         new Signed(

@@ -1,0 +1,24 @@
+//! A slip in a file of certificates must not widen who may pass for an endpoint.
+
+use epochal_client::Options;
+use epochal_known_bug::known_bug;
+
+/// The certificates for `url`, if the file has one bank's under this label. `None` stands for the system's authorities.
+fn accepted(label: &str, url: &str) -> Option<String> {
+    let file = format!("{label}\n-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n");
+    Options { token: None, ca_pem: Some(file.into()) }.certificates_for(url)
+}
+
+#[test]
+#[known_bug("K223", fails_with = "one bank can pass for another")]
+fn two_slips_in_a_label_make_no_banks_certificate_an_authority() {
+    let for_another = accepted("endpiont a:1", "https://b:1").unwrap_or_default();
+    assert!(!for_another.contains("AAAA"), "one bank can pass for another");
+}
+
+#[test]
+#[known_bug("K223", fails_with = "any public authority can vouch for it")]
+fn a_misspelt_host_does_not_leave_its_endpoint_to_the_systems_authorities() {
+    let accepted = accepted("endpoint: https://bnak:1", "https://bank:1");
+    assert!(accepted.is_some(), "any public authority can vouch for it");
+}
