@@ -13,8 +13,10 @@ use crate::profile::NetworkArgs;
 
 /// A vote that the node sees so soon after a wait began may have been cast before it.
 const VOTE_IN_FLIGHT: Duration = Duration::from_millis(500);
+/// Within this time, validators notice that a link has gone silent, and say so.
+const NEWS_OF_LINKS: Duration = Duration::from_secs(4);
 /// A wait that lasts longer says why.
-const QUIET_WAIT: Duration = Duration::from_secs(3);
+const QUIET_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(
@@ -38,11 +40,11 @@ enum Condition {
 }
 
 impl Condition {
-    /// A validator may have failed just before the wait began, so only the votes since then count.
+    /// A validator or a link may have failed just before the wait began, so only the votes and the news since then count.
     fn holds(self, status: &Status, waited: Duration) -> bool {
         match self {
             Self::Whole => status.ready && status.whole && (status.role.votes() || !is_seated(status)),
-            Self::Spare => status.spare_stake_within(waited).is_some(),
+            Self::Spare => waited >= NEWS_OF_LINKS && status.spare_stake_within(waited).is_some(),
         }
     }
 

@@ -10,13 +10,13 @@
 //!   voids all that this one can sign, until this one has fenced in its turn.
 //! - Nothing is signed until every request below the fence that the store did not sign is among the [strays].
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::{Client, VerifiedReceipt};
 use epochal_protocol::limits::FENCE_STEP;
-use epochal_protocol::{Fenced, Operation, Outcome, Sequence, codec};
+use epochal_protocol::{Fenced, Operation, Outcome, Request, Sequence, codec};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -64,6 +64,8 @@ struct Known {
 #[derive(Default)]
 struct Migrated {
     sequences: HashSet<u64>,
+    /// Another request may have the sequence of one that is pending, so its entry must be read.
+    pending: HashMap<u64, Request>,
     after: Option<Key>,
 }
 
@@ -279,7 +281,9 @@ impl Recovery {
         let read = try_join_all(batch.into_iter().map(receipt)).await?;
         // For a voided sequence, the receipt is that of the fence.
         let entries = [first].into_iter().chain(read).filter(|(sequence, it)| sequence_of(it) == *sequence);
-        let entries = Vec::from_iter(entries.map(|(_, receipt)| receipt));
+        let entries = Vec::from_iter(
+            entries.map(|(_, receipt)| receipt).filter(|it| !migrated.explains(request_of(it))),
+        );
         self.record(from, end, &entries).await
     }
 
@@ -310,6 +314,12 @@ impl Recovery {
 }
 
 impl Migrated {
+    /// Whether a request of the log is a pending order, or the void that called one off.
+    fn explains(&self, logged: &Request) -> bool {
+        let pending = self.pending.get(&logged.id().sequence.0);
+        pending.is_some_and(|pending| pending == logged || logged.operation() == Operation::Void)
+    }
+
     /// Goes on from where the last call stopped.
     async fn scan(&mut self, store: &Store) -> Result<(), Error> {
         loop {
@@ -319,8 +329,9 @@ impl Migrated {
             }
             for (key, stored) in rows {
                 let signed: Signed = codec::decode(&stored)?;
-                // Another request may have the sequence of one that is pending.
-                if signed.state != State::Pending {
+                if signed.state == State::Pending {
+                    self.pending.insert(signed.sequence(), signed.request);
+                } else {
                     self.sequences.insert(signed.sequence());
                 }
                 self.after = Some(key);

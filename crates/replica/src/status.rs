@@ -191,7 +191,9 @@ impl Status {
     pub fn spare_stake_within(&self, span: Duration) -> Option<u128> {
         let others = self.committee.iter().filter(|seat| {
             let is_fresh = seat.voted_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < span);
-            seat.is_margin() && is_fresh && !seat.unreliable && Some(seat.member) != self.member
+            // An eviction takes the seat at the next close, whoever is then away.
+            let stays = !self.members.iter().any(|member| member.id == seat.member && member.evicted);
+            seat.is_margin() && is_fresh && stays && !seat.unreliable && Some(seat.member) != self.member
         });
         let stake: u128 = others.map(|seat| u128::from(seat.stake.0)).sum();
         stake.checked_sub(self.quorum).filter(|_| self.serving)

@@ -5,25 +5,72 @@ use std::fs;
 use epochal_replica::Role;
 use rustix::process::Signal;
 use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::AbortHandle;
 
 use crate::cluster::Cluster;
 use crate::command::{self, Child, eventually, until};
 use crate::cut_off::relay;
 use crate::upgrading;
 
-#[test]
-fn a_node_is_not_spare_while_it_alone_links_the_others() {
+/// Four validators, of which node 0 is spare. The links from node 1 to nodes 2 and 3 pass through these relays, on this runtime.
+fn relayed(runtime: &Runtime) -> (Cluster, Vec<AbortHandle>) {
     let mut cluster = Cluster::found(&[1000; 4], "");
     let mut relays = Vec::new();
     for (node, other) in [(1, 2), (1, 3), (2, 1), (3, 1)] {
-        let listener = cluster.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let mut config = cluster.home(node).config().unwrap();
         config.routes.insert(cluster.address(other), listener.local_addr().unwrap().to_string());
         cluster.home(node).set_config(&config).unwrap();
-        relays.push(cluster.runtime.spawn(relay(listener, cluster.address(other))));
+        relays.push(runtime.spawn(relay(listener, cluster.address(other))).abort_handle());
     }
     (0..4).for_each(|node| cluster.start(node));
     until("node 0 is spare", || cluster.status(0).spare_stake().is_some());
+    (cluster, relays)
+}
+
+fn wait_for_spare(cluster: &Cluster, node: usize) -> Child {
+    let wait = format!("status --wait-until spare --endpoint {}", cluster.endpoint(node));
+    Child(command::epochal(cluster.path(), &wait).stdout(std::process::Stdio::null()).spawn().unwrap())
+}
+
+#[test]
+fn the_wait_for_spare_outlasts_the_news_of_links_that_went_silent_just_before() {
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let ((cluster, _), (_resume, stall)) = (relayed(&runtime), std::sync::mpsc::channel::<()>());
+    runtime.spawn(async move { stall.recv() });
+    let mut waiting = wait_for_spare(&cluster, 0);
+    until("node 0 is needed", || cluster.status(0).spare_stake().is_none());
+    assert_eq!(waiting.0.try_wait().unwrap(), None, "the wait ended before the news came");
+}
+
+#[test]
+#[epochal_known_bug::known_bug("R319", fails_with = "two of four were told that they are spare")]
+fn of_two_banks_that_wait_at_once_only_one_is_told_that_it_is_spare() {
+    let cluster = Cluster::running(&[1000; 4], "");
+    let mut waits = [0, 1].map(|node| wait_for_spare(&cluster, node));
+    let mut released =
+        || waits.iter_mut().filter_map(|wait| wait.0.try_wait().unwrap()).filter(|it| it.success()).count();
+    until("one is released", || released() > 0);
+    for _ in 0..600 {
+        assert!(released() < 2, "two of four were told that they are spare");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_seat_that_was_evicted_makes_no_other_spare() {
+    let cluster = Cluster::running(&[1000; 4], "");
+    let mut status =
+        eventually("node 0 is spare", || Some(cluster.status(0)).filter(|it| it.spare_stake().is_some()));
+    status.members[3].evicted = true;
+    assert_eq!(status.spare_stake(), None);
+}
+
+#[test]
+fn a_node_is_not_spare_while_it_alone_links_the_others() {
+    let runtime = Runtime::new().unwrap();
+    let (cluster, relays) = relayed(&runtime);
     relays.iter().for_each(|relay| relay.abort());
     until("node 0 sees all four vote, and is needed even so", || {
         let status = cluster.status(0);

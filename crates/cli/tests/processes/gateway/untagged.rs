@@ -136,3 +136,21 @@ fn an_old_pending_order_that_may_have_been_called_off_is_kept_and_waits_for_its_
     api.post(200, PAY_NEW, "key", &body("3"));
     assert_eq!(banks.balance(3), 1_000_100);
 }
+
+#[test]
+fn the_void_of_an_old_pending_order_casts_no_doubt_on_those_before_it() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    old.send(FIRST + 1, &Operation::Void);
+    old.send(2 * FENCE_STEP, &Operation::Fence);
+    let pending =
+        |key, nth| old_order(key, 3 + nth, old.sign(FIRST + nth, &pay(3 + nth, RUN)), State::Pending);
+    let rows = [pending("kept", 0), pending("voided", 1), vec![(b"t, and a trace".into(), Vec::new())]];
+    let postgres = old_store(&old, FIRST + 2, rows.concat());
+    let gateway = banks.gateway_with(0, &postgres.setting());
+
+    gateway.api().post(402, PAY, "voided", &body("4"));
+    gateway.api().post(200, PAY, "kept", &body("3"));
+    assert_eq!([3, 4].map(|account| banks.balance(account)), [1_000_100, 1_000_000]);
+}
