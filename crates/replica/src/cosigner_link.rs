@@ -16,6 +16,8 @@ use crate::{Action, CosignerState};
 const PING_PERIOD: Duration = Duration::from_millis(250);
 /// A cosigner that has answered nothing for this long counts as gone. One whose disk is slow still answers pings.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A request that has waited for this long is reported as a hung disk. The node goes on waiting for it.
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// If a disk hangs while the others commit, the node stops signing when this many signatures wait for it.
 const MAX_WAITING: usize = 1024;
 
@@ -98,10 +100,12 @@ impl CosignerLink {
 
     /// How things stand, for operators.
     pub fn state(&self, now: Time, safety: &Safety) -> CosignerState {
+        let is_hung =
+            safety.awaits_cosigner() && self.awaited_since.is_some_and(|since| now - since >= DISK_PATIENCE);
         match safety.session() {
             Session::Unpaired => CosignerState::Unpaired,
             _ if self.is_displaced => CosignerState::Busy,
-            _ if !self.is_answering(now, safety) => CosignerState::Unreachable,
+            _ if is_hung || !self.is_answering(now, safety) => CosignerState::Unreachable,
             Session::Foreign => CosignerState::Foreign,
             Session::Opening => CosignerState::Opening,
             Session::Open => CosignerState::Ready,
@@ -164,6 +168,21 @@ mod tests {
         scene.0.advance(PATIENCE);
         assert_eq!((scene.answer(&Request::Ping), scene.state()), (None, CosignerState::Ready));
         assert_eq!(scene.answer(&save).map(|since| scene.0.cx.now - since), Some(PATIENCE));
+    }
+
+    #[test]
+    fn a_cosigner_whose_disk_hangs_is_not_ready_although_it_answers_pings() {
+        let mut scene = Scene::new();
+        scene.0.safety.time_out().unwrap();
+        let save = scene.sent().remove(0);
+        for second in 1..=30 {
+            scene.0.advance(millis(1000));
+            assert_eq!(scene.sent(), [Request::Ping]);
+            scene.answer(&Request::Ping);
+            assert_eq!(scene.state() == CosignerState::Ready, second < 10, "after {second} s");
+        }
+        scene.answer(&save);
+        assert_eq!(scene.state(), CosignerState::Ready);
     }
 
     #[test]

@@ -224,7 +224,8 @@ impl Status {
 pub enum CosignerState {
     /// The node names none, which suits only an observer.
     Unpaired,
-    /// There is no link, or the cosigner has been silent for two seconds, or signatures have piled up behind a disk.
+    /// There is no link, or the cosigner has been silent for two seconds, or has owed an answer for ten, or
+    /// signatures have piled up behind a disk.
     Unreachable,
     /// Another copy of this node holds the cosigner, so this one has closed its links to peers.
     Busy,
