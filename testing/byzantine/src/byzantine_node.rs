@@ -8,7 +8,9 @@ use epochal_consensus::{Keyring, Signed};
 use epochal_protocol::{
     Block, Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
 };
-use epochal_replica::{Action, Call, Event, Message, Milestone, Replica, SiteName, Task, TaskResult, Tuning};
+use epochal_replica::{
+    Action, Call, CallId, Event, Message, Milestone, Replica, SiteName, Task, TaskResult, Tuning,
+};
 
 use crate::long_chain::LongChain;
 use crate::stuff::Stuffing;
@@ -58,6 +60,8 @@ pub struct ByzantineNode {
     next_outburst: Time,
     /// Clients' calls that are kept from the replica until the node is honest again.
     swallowed: Vec<Event>,
+    /// The open calls that are to get a true answer.
+    spared: BTreeSet<CallId>,
     /// Messages that it has made up or delayed, each with the time at which to send it.
     pub(crate) outbox: VecDeque<(Time, Sending)>,
 }
@@ -93,6 +97,7 @@ impl ByzantineNode {
             has_answered: false,
             next_outburst: Time(0),
             swallowed: Vec::new(),
+            spared: BTreeSet::new(),
             outbox: VecDeque::new(),
         }
     }
@@ -122,6 +127,11 @@ impl ByzantineNode {
     pub fn steal(&mut self, keyring: &Keyring, halves: &Halves) {
         self.retired_keys.steal(keyring, halves);
         self.note_checkpoint(&keyring.checkpoint().checkpoint);
+    }
+
+    /// Leaves the answer to this call as the replica gives it.
+    pub fn spare(&mut self, call_id: CallId) {
+        self.spared.insert(call_id);
     }
 
     /// Gives the replica an event, unless a behaviour drops or delays it.
@@ -191,7 +201,7 @@ impl ByzantineNode {
                 Action::Store(Task::Keep(certified)) => self.note_checkpoint(&certified.checkpoint),
                 Action::Reached(Milestone::EnteredView(view)) => self.enter(*view),
                 Action::Reached(Milestone::Committed(_)) => self.end_long_chain(),
-                Action::Reply { reply, .. } => {
+                Action::Reply { call_id, reply } if !self.spared.remove(call_id) => {
                     reply.answer.iter_mut().for_each(|answer| self.forge_answer(answer))
                 }
                 _ => {}

@@ -126,6 +126,12 @@ impl Lying {
 
 impl Machine for Lying {
     fn handle(&mut self, now: Time, event: Event) {
+        // Credential zero is the node's own. A liar deceives its clients, and not its own index of statements.
+        if let Event::Call { call_id, connection, .. } = &event
+            && connection.credential == 0
+        {
+            self.byzantine_node.spare(*call_id);
+        }
         self.byzantine_node.handle(&mut self.replica, now, event);
     }
 

@@ -218,6 +218,15 @@ fn a_validator_that_is_told_to_equivocate_loses_its_seat_and_breaks_no_promise()
 }
 
 #[test]
+fn a_validator_that_forges_reads_keeps_a_true_index_of_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "0,lie,3,forge-reads\n");
+    let flags = format!("run --out out --seconds 3 --statements --events events.csv {SMALL}");
+    let summary = summary_of(lab(folder.path(), &flags).output().unwrap());
+    assert_eq!(summary["failures"], json!([]));
+}
+
+#[test]
 fn a_validator_that_loses_its_disk_and_keys_under_load_asks_for_a_close_and_completes_the_quorum() {
     let folder = tempfile::tempdir().unwrap();
     write_events(folder.path(), "1000,kill,1,\n1000,wipe,1,keys\n1500,start,1,\n9000,kill,2,\n");
