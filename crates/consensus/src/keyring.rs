@@ -100,6 +100,12 @@ impl Keyring {
         self.keys.iter().filter(|key| key.retired_by.is_some()).map(|key| key.secret.public())
     }
 
+    /// If there is no room for another retired key, the epoch for which the last of those kept was offered.
+    pub(crate) fn full_since(&self) -> Option<Epoch> {
+        let mut retired = self.keys.iter().filter(|key| key.retired_by.is_some());
+        retired.nth(MAX_RETIRED_KEYS - 1).map(|key| key.offered_for)
+    }
+
     /// Erases the keys that the checkpoints of these epochs have retired, and returns whether there were any.
     pub(crate) fn erase_retired(&mut self, by: impl RangeBounds<Epoch>) -> bool {
         self.keys.extract_if(.., |key| key.retired_by.is_some_and(|epoch| by.contains(&epoch))).count() > 0

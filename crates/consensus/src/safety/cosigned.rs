@@ -10,7 +10,7 @@ use super::clearance::{Clearance, Settled};
 use super::{Answering, Safety};
 use crate::cosigning::client::{Draft, Outcome, Pledges};
 use crate::cosigning::offline::{ask, split_key};
-use crate::cosigning::{Answer, Error, Request, Session};
+use crate::cosigning::{Answer, Error, Half, Request, Session};
 use crate::signing_record::LastSigned;
 use crate::{Pledge, Recorded, Signed, SigningRecord, Standby, ViewCertificate};
 
@@ -174,11 +174,18 @@ impl Safety {
         self.is_covered(key) != Some(true) || ahead.as_ref().is_some_and(spoils)
     }
 
-    /// The cosigner's halves that a pinned checkpoint has retired, and whose other halves are gone. They are named by
-    /// the cosigner's own list, so none is missed after a crash or a restore.
+    /// The cosigner's halves whose other halves are gone, because a pinned checkpoint has retired them or the keyring had no
+    /// room for them. They are named by the cosigner's own list, so none is missed after a crash or a restore.
     fn spent_halves(&self) -> impl Iterator<Item = VotingKey> {
         let Settled { begins, seated } = &self.settled;
-        let halves = self.client.halves().iter().filter(|half| half.offered_for <= *begins);
+        let full_since = self.keyring.full_since();
+        let had_no_room = move |half: &Half| {
+            full_since
+                .is_some_and(|since| since < half.offered_for && half.offered_for <= self.committee.epoch())
+                && self.committee.seats().iter().all(|seat| seat.voting_key != half.key)
+        };
+        let halves =
+            self.client.halves().iter().filter(move |half| half.offered_for <= *begins || had_no_room(half));
         halves.map(|half| half.key).filter(|key| {
             self.keyring.secrets().all(|secret| secret.public() != *key) && !seated.contains(key)
         })

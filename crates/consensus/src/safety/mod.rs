@@ -134,6 +134,10 @@ impl Safety {
         assert!(committee.epoch() > self.committee.epoch(), "the record never moves back");
         self.keyring.move_to(checkpoint);
         self.client.end_epoch();
+        if self.keyring.full_since().is_some() {
+            // A node with no seat saves nothing, so only a read lists the half of the key that was just dropped.
+            self.client.check();
+        }
         let client =
             std::mem::replace(&mut self.client, Client::new(None, &SigningRecord::before_any_epoch()));
         *self = Self {

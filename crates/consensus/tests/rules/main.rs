@@ -1,6 +1,7 @@
 //! Each safety rule, shown refusing what it is there to refuse.
 
 mod confirming;
+mod cosigner_limits;
 mod cosigning;
 mod keys;
 mod pacing;
