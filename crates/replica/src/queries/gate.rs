@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use epochal_protocol::{Epoch, Position, Time, View};
+use epochal_protocol::{Position, Time};
 
 use crate::CallError;
 use crate::sync::Readiness;
@@ -47,8 +47,8 @@ pub(crate) struct GateInputs {
     pub turn: Duration,
     /// The same as it is configured, with no back-off.
     pub least_turn: Duration,
-    /// Where the node is, which shows how long turns really take.
-    pub view: (Epoch, View),
+    /// How long a turn must be if a quorum is to answer pings in time.
+    pub ping_turn: Duration,
     /// Whether the committee is so large that it is asked only for the sake of a read.
     pub may_doze: bool,
     /// Whether it is asked in laps.
@@ -76,8 +76,6 @@ pub(crate) struct GateKeeper {
     awaited: Option<(Time, Position)>,
     /// A turn, as it was when that was last recent. A pause lengthens turns, and must not hide behind that.
     turn: Duration,
-    /// The present view, when it began, and how long the longest of the last few took.
-    views: Option<((Epoch, View), Time, Duration)>,
     /// Since when `level_at` has not been recent, although a read has wanted it to be.
     lapsed_at: Option<Time>,
     /// When a call last depended on the gate.
@@ -114,7 +112,8 @@ impl GateKeeper {
     /// `level_by_pings` needs no clock but ours, and only its rate. So no error in any clock opens the gate, or keeps it shut.
     pub fn update(&mut self, inputs: GateInputs, level_by_pings: impl FnOnce() -> Time) {
         self.silent_since = self.is_silent(inputs).then_some(inputs.committed_at);
-        let turn = self.real_turn(inputs);
+        // Pauses and failed views raise the back-off, but slow no ping. They must not let a quorum's word grow older.
+        let turn = inputs.turn.min(inputs.least_turn.max(inputs.ping_turn));
         if self.turn.is_zero() {
             self.turn = turn;
         }
@@ -143,16 +142,6 @@ impl GateKeeper {
         }
     }
 
-    /// The back-off counts only as far as views really take longer. If they do not, it is this node that is slow.
-    fn real_turn(&mut self, inputs: GateInputs) -> Duration {
-        let (view, entered, longest) = self.views.get_or_insert((inputs.view, inputs.now, Duration::ZERO));
-        *longest = (*longest).max(inputs.now - *entered);
-        if *view != inputs.view {
-            (*view, *entered, *longest) = (inputs.view, inputs.now, *longest * 3 / 4);
-        }
-        inputs.turn.min(inputs.least_turn.max(*longest))
-    }
-
     /// Whether the gate should be kept open. An inquiry that a read has begun goes on until it succeeds.
     fn is_wanted(&self, inputs: GateInputs) -> bool {
         let is_recent = |at| inputs.now - at <= self.turn.saturating_mul(inputs.inquiry_turns());
@@ -171,7 +160,7 @@ impl GateKeeper {
     /// Whether the validators should be asked where they are.
     pub fn needs_pings(&self, inputs: GateInputs) -> bool {
         let vouched_at = self.awaited.map_or(self.level_at, |(at, _)| at);
-        let is_old = inputs.committed_at - vouched_at > self.turn.saturating_mul(inputs.inquiry_turns());
+        let is_old = inputs.now - vouched_at > self.turn.saturating_mul(inputs.inquiry_turns());
         inputs.readiness == Readiness::Readable
             && !self.is_silent(inputs)
             && self.is_wanted(inputs)
@@ -225,7 +214,7 @@ mod tests {
         known_position: Position(7),
         turn: TURN,
         least_turn: TURN,
-        view: (Epoch(1), View(1)),
+        ping_turn: Duration::ZERO,
         may_doze: false,
         is_vast: false,
     };

@@ -58,7 +58,7 @@ impl Replica {
             turn: term.saturating_add(self.pacemaker.peer_timeout(&self.cx).saturating_mul(2)),
             least_turn: Duration::from_millis(self.cx.tuning.term_ms)
                 + 2 * Duration::from_millis(self.cx.tuning.timeout_ms),
-            view: (self.cx.epoch(), self.safety.view()),
+            ping_turn: if self.cx.is_vast() { self.cx.distance + term } else { self.cx.distance },
             may_doze: self.cx.is_large(),
             is_vast: self.cx.is_vast(),
         }
