@@ -242,6 +242,23 @@ mod tests {
         assert!(outlasts(&mut pending, [10, 0, 0, 1], 0..50 * MOST as u32).await);
     }
 
+    /// As behind a proxy. The caller has authenticated before, and the flood never does.
+    #[test]
+    #[epochal_known_bug::known_bug("K234", fails_with = "the flood displaced the caller")]
+    fn a_flood_does_not_displace_a_caller_that_shares_its_address() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(async {
+            let (mut pending, proxy) = (PendingConnections::new(MOST, limits::HANDSHAKE), [10, 0, 0, 1]);
+            _ = connection(&mut pending, proxy, true).await;
+            let caller = connection(&mut pending, proxy, false).await;
+            for _ in 0..50 * MOST {
+                _ = connection(&mut pending, proxy, false).await;
+            }
+            let is_kept = tokio::time::timeout(Duration::from_millis(1), caller).await.is_err();
+            assert!(is_kept, "the flood displaced the caller");
+        });
+    }
+
     /// Each try has about one chance in seven.
     #[tokio::test(start_paused = true)]
     async fn a_new_caller_that_keeps_trying_gets_through_such_a_flood() {

@@ -276,6 +276,15 @@ mod tests {
     }
 
     #[test]
+    #[epochal_known_bug::known_bug("K229", fails_with = "a shard reaches only")]
+    fn a_relay_may_send_a_shard_of_the_largest_payload_to_all_of_a_site_of_hundreds() {
+        let bytes = epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+        let shards = choose(&mut in_sites(&[360]), bytes).shards_for(bytes).unwrap();
+        let reached = MAX_RELAY_BYTES / ErasureCoding::shard_len(bytes, shards * 2 / 3);
+        assert!(reached >= 358, "a shard reaches only {reached} of the relay's 358 listeners");
+    }
+
+    #[test]
     fn another_sites_relays_are_those_that_most_of_its_stake_has_seen_at_work() {
         let mut fixture = in_sites(&[20, 20]);
         let (silent, working) = (20..29, 29..40);

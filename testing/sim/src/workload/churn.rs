@@ -123,6 +123,13 @@ impl World {
         self.restake(id, 0);
     }
 
+    /// Has a machine's bank ask for the stake that has finished unbonding.
+    pub fn withdraw_stake(&mut self, id: MachineId) -> RequestId {
+        let bank = &self.participants.banks[self.machines[id].bank];
+        let operation = Operation::Withdraw { account: bank.treasury.expect("opened") };
+        self.submit(Sender::Operator(bank.member.expect("admitted")), &bank.operator.clone(), &operation)
+    }
+
     /// Has the governor ask for the epoch to close early.
     pub fn call_close(&mut self) -> RequestId {
         self.coverage.note("early close called");

@@ -6,7 +6,7 @@ use epochal_sim::{Crash, LinkFaults, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
-const MONTH_US: i64 = 30 * 86_400 * 1_000_000;
+pub const MONTH_US: i64 = 30 * 86_400 * 1_000_000;
 
 fn put_right(plan: Plan) -> Verdict<World> {
     let link_faults = LinkFaults::delay_only(ms(40));

@@ -2,7 +2,7 @@
 
 use epochal_sim::{Load, Report, Verdict};
 
-fn run(flags: &str) -> Verdict<Report> {
+pub fn run(flags: &str) -> Verdict<Report> {
     let report = Load::from_flags(&format!("--clients 200 --accounts 10000 --warm-up 1 {flags}")).run()?;
     assert_eq!(report.unresolved(), 0, "{flags}\n{report}");
     Ok(report)

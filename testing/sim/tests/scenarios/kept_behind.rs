@@ -321,6 +321,15 @@ fn the_log_goes_on_if_many_attackers_ask_for_their_victims_blocks_and_never_comm
     .saves_a_transfer_within(seconds(30))
 }
 
+/// The honest quorum is up and connected, so a transfer should not outlast the five seconds for which a node holds a call.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K227", fails_with = "no receipt in 5s")]
+fn attackers_that_keep_a_needed_validator_short_hold_no_transfer_for_five_seconds() -> Verdict {
+    let attack = Attack::new(&[vec![1], vec![1000; 2], vec![20; 50]].concat(), 3)?;
+    Attack { signers: vec![3], rotation: Some(VecDeque::new()), ..attack }.saves_a_transfer_within(seconds(5))
+}
+
 /// With fifty seats a view may hold 19 MiB at first, and the victim cannot fetch that much between two of their turns.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]

@@ -6,7 +6,7 @@ use epochal_sim::{Crash, Plan, Verdict, World, seconds};
 
 use crate::script::*;
 
-fn fifteen_days_pass(world: &mut World) {
+pub fn fifteen_days_pass(world: &mut World) {
     world.stop_retrying();
     world.crash_everyone(Crash::PowerLoss);
     world.heal_network();

@@ -222,10 +222,11 @@ fn old_homes_prove_nothing_to_a_client_that_missed_the_close() -> Verdict {
     Ok(())
 }
 
-/// The limit, by which a home that is stolen while its key sits counts against the third. m0 alone knows of a commit, and gives
-/// its receipt. A forged TC then hides the block's QC, and opens a view of m3, which has not seen that QC.
+/// m0 alone knows of a commit, and gives its receipt.
+/// A forged TC then hides the block's QC, and opens a view of m3, which has not seen that QC.
 #[test]
-fn homes_that_are_stolen_beyond_the_bound_while_their_keys_sit_can_undo_a_receipt() -> Verdict {
+#[epochal_known_bug::known_bug("K207", fails_with = "two entries at")]
+fn homes_that_are_stolen_while_their_keys_sit_cannot_undo_a_receipt() -> Verdict {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
     let thieves = Thieves::rob(&world, false);
     world.judge_outcomes_only();
@@ -255,7 +256,5 @@ fn homes_that_are_stolen_beyond_the_bound_while_their_keys_sit_can_undo_a_receip
     let tc = thieves.tc(view.expect("m3 leads some time"), &old_qc.take().expect("m0 has proposed"));
     (1..4).for_each(|id| world.slip(0, id, tc.clone()));
     world.call_close();
-    let fork = world.run_for(seconds(5)).expect_err("the receipt stands");
-    assert!(fork.to_string().contains("two entries at"), "{fork}");
-    Ok(())
+    world.run_for(seconds(5))
 }

@@ -1,0 +1,13 @@
+# K226. Waits of 21 s among a thousand seats with a silent region (not reproduced)
+
+**Found by** a run on 120 machines (journal 1590). Its suspected cause was then mended, and `a_shard_that_reaches_its_relay_before_the_tc_is_still_relayed` covers that. The thousand have not been run since.
+
+**What we tried.** We simulated sixty slow seats in five regions with `vast_seats = 32` and 1,000 transfers a second, and froze 28% of the stake in a roll call. Dearer messages stood in for more seats. Each figure is one run.
+
+| A message costs | Longest wait with the freeze | Without it |
+|---|---|---|
+| 120 µs | 4.2 s | 4.2 s |
+| 150 µs | 5.4 s | 6.0 s |
+| 200 µs | 15.5 s (p99) | 22.9 s (p99) |
+
+The long waits come from overload, with or without the freeze, so a test of them would not be a test of this bug. It has no test, and is not shown to be gone.

@@ -1,0 +1,10 @@
+# K234. A flood displaces a caller that shares its address (open)
+
+**Found by** a reader of journal 1230, and now reproduced on the table of handshakes.
+
+**Cause.** Until a handshake ends, a node knows only its address. So it cannot tell a caller from a flood behind the same proxy.
+
+**Test.** `a_flood_does_not_displace_a_caller_that_shares_its_address`, which is expected to fail. The test that passes if one round in twenty does is of a flood from *another* address, and its spare rounds allow for a busy machine.
+`a_caller_behind_a_flood_from_another_address_does_not_wait_for_its_handshakes` checks that order in a single round, so both stay.
+
+No fix was tried. One needs a name that comes before the handshake, such as the PROXY protocol's from a listed proxy, or a ticket from an earlier session.
