@@ -7,4 +7,4 @@ After each decline the client moved on by one node, and so came round to the two
 
 **Fix.** A client that is declined signs again for the same node. The limit of 30 s, and the moment from which it counts, are unchanged. To restart the clock with each new key would have been less strict.
 
-**Test.** Only `absentees` itself, which never showed the wait every time.
+**Test.** Only `absentees` itself, which never showed the wait every time. In one run of seed 6311 with the fix, the longest wait was 12.2 s, which is one pass over those nodes.
