@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use epochal_client::{Options, trust_file};
+use epochal_client::{Error, Options, trust_file};
 use epochal_durable::folder_of;
 use epochal_keys::Location;
 use epochal_protocol::{ClientId, Hash};
@@ -192,6 +192,7 @@ impl Profile {
         Ok(self.endpoints.clone())
     }
 
+    /// It fails unless every endpoint can be used with them.
     pub fn options(&self) -> Result<Options> {
         let token = self.token_file.as_deref().map(files::read_text).transpose()?;
         let options = Options {
@@ -200,6 +201,9 @@ impl Profile {
         };
         if let (Err(why), Some(file)) = (options.check_certificates(), &self.ca_file) {
             bail!("cannot use {}: {why}", file.display());
+        }
+        for url in &self.endpoints {
+            options.check_endpoint(url).map_err(Error::Usage)?;
         }
         Ok(options)
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use epochal_client::{Error, now};
 use epochal_node::outcome_name;
 use epochal_protocol::{CommitProof, LightClient, Receipt, RequestId, Sender, Sequence, TrustError, codec};
@@ -101,14 +101,19 @@ async fn verify_online(receipt: Receipt, session: &Session) -> Result<Receipt> {
         _ => return verify(receipt, &light_client),
     };
     let position = receipt.entry.position;
-    let Some((request, _)) = receipt.entry.request() else { bail!("its entry is not a request's") };
-    let renewed = session.client.receipt(request.id(), session.timeout).await?;
-    let renewed = renewed.with_context(|| format!("{why}, and no entry for that request was found"))?;
+    let renewed = match receipt.entry.request() {
+        // A forged position may be one that the log has yet to reach, so this way gives a quicker answer.
+        Some((request, _)) => {
+            let found = session.client.receipt(request.id(), session.timeout).await?;
+            found.with_context(|| format!("{why}, and no entry for that request was found"))?.receipt()
+        }
+        None => session.client.receipt_at(position, session.timeout).await?,
+    };
     ensure!(
         renewed.entry == receipt.entry,
         "it is forged: the log does not hold that entry at position {position}"
     );
-    Ok(renewed.receipt())
+    Ok(renewed)
 }
 
 pub fn show(receipt: &Receipt, output: Output) -> Result<()> {

@@ -5,16 +5,17 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use epochal_client::{Client, Network, Options, SeenFile, trust_file};
+use anyhow::{Context, Result, bail};
+use epochal_client::{Client, Error, Network, Options, SeenFile, Stage, trust_file};
 use epochal_protocol::{Epoch, Hash, LightClient, PublicKey, Time, TrustError};
 use epochal_replica::Status;
 
 use crate::evidence;
+use crate::exit::NoStatus;
 use crate::profile::{NetworkArgs, Profile};
 
-/// How long to wait for a node that is behind, before asking for its status again.
-const STATUS_RETRY: Duration = Duration::from_millis(50);
+/// How long to wait in an outage, before looking for a first checkpoint again.
+const DISCOVERY_RETRY: Duration = Duration::from_millis(250);
 
 pub struct Session {
     pub client: Client,
@@ -47,7 +48,8 @@ impl Session {
             },
             None => {
                 let digest = profile.digest.context(NO_TRUST)?;
-                let network = Network::discover_with(digest, &endpoints, &options).await?;
+                let network =
+                    through_outage(timeout, || Network::discover_with(digest, &endpoints, &options)).await?;
                 // The file must list the digest before a later checkpoint is pinned. A failure shows at the next save.
                 if let Some(path) = &profile.trust_file {
                     let _ = trust_file::merge(&network.light_client(), path);
@@ -110,20 +112,21 @@ impl Session {
     /// What some node says of the network, once it has a ledger with every position that this client has seen. None of it
     /// is proved.
     pub async fn node_status(&self) -> Result<Status> {
-        let catch_up = async {
-            loop {
-                let detail = self.client.status(self.timeout).await?.detail;
-                let status: Status = serde_json::from_str(&detail)
-                    .context("cannot understand the node's status; is it of another version?")?;
-                if status.governance.is_some() && status.position >= self.client.seen() {
-                    return Ok(status);
-                }
-                tokio::time::sleep(STATUS_RETRY).await;
-            }
+        let parse = |detail: &str| serde_json::from_str::<Status>(detail);
+        let (seen, has_garbled) = (self.client.seen(), Cell::new(false));
+        let is_recent = |detail: &str| {
+            let status = parse(detail).inspect_err(|_| has_garbled.set(true));
+            status.is_ok_and(|status| status.governance.is_some() && status.position >= seen)
         };
-        tokio::time::timeout(self.timeout, catch_up)
-            .await
-            .context("no node that is up to date gave its status")?
+        match self.client.status_that(|answer| is_recent(&answer.detail), self.timeout).await {
+            Err(Error::Unknown { .. }) if has_garbled.get() => {
+                bail!("cannot understand the node's status; is it of another version?")
+            }
+            Err(Error::Unknown { reason, .. }) => {
+                Err(NoStatus(format!("no node that is up to date gave its status ({reason})")).into())
+            }
+            answer => Ok(parse(&answer?.detail)?),
+        }
     }
 
     /// Where files that outlive the command belong.
@@ -184,6 +187,25 @@ impl Session {
     }
 }
 
+/// Repeats a search for a checkpoint until enough endpoints answer it, or the time is up.
+async fn through_outage<T, F>(timeout: Duration, search: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let mut reason = "no endpoint gave its checkpoints".to_owned();
+    let repeat = async {
+        loop {
+            match search().await {
+                Err(Error::Unknown { reason: latest, .. }) => reason = latest,
+                found => return found,
+            }
+            tokio::time::sleep(DISCOVERY_RETRY).await;
+        }
+    };
+    let found = tokio::time::timeout(timeout, repeat).await;
+    found.unwrap_or(Err(Error::Unknown { code: None, stage: Stage::NotSent, reason }))
+}
+
 /// Holds a digest from the command line against a trust file. What the file knows beyond the digest still counts, unless
 /// the two disagree.
 async fn obey(
@@ -200,7 +222,7 @@ async fn obey(
         saved.pin(epoch);
         return Ok(Network::new(saved));
     }
-    let given = Network::find_checkpoint(digest, endpoints, options).await?;
+    let given = through_outage(timeout, || Network::find_checkpoint(digest, endpoints, options)).await?;
     let epoch = given.pinned().epoch();
     if epoch > saved.latest().epoch() {
         given.check(epochal_client::now())?;

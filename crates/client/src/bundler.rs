@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use epochal_protocol::{Operation, Refusal, Request, Time, Transfer};
 use tokio::sync::{Semaphore, SetOnce, mpsc};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::policy::limits::MAX_CALLS;
 use crate::{Client, Error, Signer, Stage, VerifiedReceipt, limits};
@@ -21,6 +21,9 @@ use crate::{Client, Error, Signer, Stage, VerifiedReceipt, limits};
 const MAX_TRANSFERS: usize = 64;
 /// The transfers that may wait to be signed. Further callers wait for a place, in order.
 const QUEUE: usize = 16 * MAX_TRANSFERS;
+/// The exponential back-off before a bundle that was turned down is sent again.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 /// Why your store could not keep a bundle.
 pub type StoreError = Box<dyn std::error::Error + Send + Sync>;
@@ -87,7 +90,7 @@ struct Promise(Arc<Placement>);
 struct Submitted {
     client: Client,
     request: Request,
-    /// The result of the bundler's own submission.
+    /// The result of the bundler's first submission.
     result: SetOnce<Result<Arc<VerifiedReceipt>, Error>>,
 }
 
@@ -155,6 +158,21 @@ impl Bundled {
 }
 
 impl Submitted {
+    /// Its sequence must get an entry even if every caller has gone, so only a receipt ends this.
+    async fn send(&self) {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let result = self.client.submit(&self.request, limits::MAX_DEADLINE).await;
+            let is_final = matches!(result, Ok(_) | Err(Error::SequenceTaken(_) | Error::CalledOff(_)));
+            _ = self.result.set(result.map(Arc::new));
+            if is_final {
+                return;
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
     async fn receipt(&self, deadline: Duration) -> Result<Arc<VerifiedReceipt>, Error> {
         let began = Instant::now();
         if let Ok(Ok(receipt)) = timeout(deadline, self.result.wait()).await
@@ -226,9 +244,8 @@ impl<S> Sealer<S> {
 
         let submitted = Arc::new(Submitted { client: self.client.clone(), request, result: SetOnce::new() });
         let own = submitted.clone();
-        // Its sequence must get an entry even if every caller has gone.
         tokio::spawn(async move {
-            _ = own.result.set(own.client.submit(&own.request, limits::MAX_DEADLINE).await.map(Arc::new));
+            own.send().await;
             drop(place);
         });
         Ok(submitted)

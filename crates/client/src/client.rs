@@ -338,6 +338,27 @@ impl Client {
         }
     }
 
+    /// The verified receipt of the entry at that position, which may be one of the ledger's own, such as a hold's expiry. It reads
+    /// the log, which a credential that may only pay cannot.
+    pub async fn receipt_at(&self, position: Position, deadline: Duration) -> Result<Receipt, Error> {
+        let attempt = |connection: Arc<Connection>| async move {
+            let call = GetLogRequest { from: position.0, limit: 1 };
+            let answer = connection.api()?.get_log(call).await?.into_inner();
+            AttemptError::if_any(answer.problem)?;
+            let LogPage { proved, commit_proof } = codec::decode(&answer.page)?;
+            let entry = proved.entries.into_iter().next().filter(|entry| entry.position == position);
+            let entry = entry
+                .ok_or_else(|| AttemptError::Invalid("the page starts elsewhere than was asked".into()))?;
+            let head = self.keep(self.0.verifier.verify_log(&commit_proof, &connection).await?).await?;
+            let commit_proof = self.network().current().relied_on(commit_proof);
+            let receipt = Receipt { entry, proof: proved.proof, commit_proof };
+            receipt.verify(&head)?;
+            self.has_verified(head.position);
+            Ok(receipt)
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
     /// A proved balance, no older than anything that this client had verified when it was called.
     pub async fn balance(&self, account: AccountId, deadline: Duration) -> Result<VerifiedBalance, Error> {
         Ok(self.read(account, Position(0), deadline).await?.0)
@@ -502,12 +523,21 @@ impl Client {
 
     /// What one validator says of itself, with no proof.
     pub async fn status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
-        ask_status(&self.0.pool, false, deadline).await
+        self.status_that(|_| true, deadline).await
     }
 
-    /// The same without its `detail`, which grows with the members.
+    /// The same, from the first validator whose status `is_recent`. The others count as behind.
+    pub async fn status_that(
+        &self,
+        is_recent: impl Fn(&StatusResponse) -> bool,
+        deadline: Duration,
+    ) -> Result<StatusResponse, Error> {
+        ask_status(&self.0.pool, false, is_recent, deadline).await
+    }
+
+    /// A status without its `detail`, which grows with the members.
     pub async fn brief_status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
-        ask_status(&self.0.pool, true, deadline).await
+        ask_status(&self.0.pool, true, |_| true, deadline).await
     }
 
     /// Brings trust up to date from every endpoint. A client in use does this by itself, with a few at a time.
@@ -635,17 +665,20 @@ pub async fn status(
 ) -> Result<StatusResponse, Error> {
     let pool = Pool::new(options);
     pool.set_endpoints(endpoints.into_iter().map(|url| Arc::new(Endpoint::new(url))).collect());
-    ask_status(&pool, false, deadline).await
+    ask_status(&pool, false, |_| true, deadline).await
 }
 
-async fn ask_status(pool: &Pool, brief: bool, deadline: Duration) -> Result<StatusResponse, Error> {
+async fn ask_status(
+    pool: &Pool,
+    brief: bool,
+    is_recent: impl Fn(&StatusResponse) -> bool,
+    deadline: Duration,
+) -> Result<StatusResponse, Error> {
+    let is_recent = &is_recent;
     let attempt = |connection: Arc<Connection>| async move {
-        Ok(connection
-            .api()?
-            .max_decoding_message_size(limits::MAX_STATUS_BYTES)
-            .get_status(GetStatusRequest { brief })
-            .await?
-            .into_inner())
+        let mut api = connection.api()?.max_decoding_message_size(limits::MAX_STATUS_BYTES);
+        let status = api.get_status(GetStatusRequest { brief }).await?.into_inner();
+        if is_recent(&status) { Ok(status) } else { Err(AttemptError::not_yet()) }
     };
     Ok(unary::call(pool, deadline, attempt).await?.0)
 }

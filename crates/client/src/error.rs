@@ -65,14 +65,14 @@ pub enum Error {
          run `epochal trust renew` again"
     )]
     Renewed,
-    /// Trust could not be established from this digest.
+    /// Enough endpoints that have caught up say that no checkpoint has this digest.
     #[error(
         "no endpoint gave a checkpoint with the digest {digest}; check the digest and the endpoints ({reason})"
     )]
     UnknownDigest {
         /// The digest that was looked for.
         digest: Hash,
-        /// What happened at the last endpoint.
+        /// What one of them said.
         reason: String,
     },
     /// The call cannot be made as it stands.

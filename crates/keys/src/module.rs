@@ -1,9 +1,9 @@
 //! Ed25519 keys in a hardware module, through PKCS#11 3.0's `CKM_EDDSA`.
 
 use std::fs::{File, TryLockError};
-use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
+use std::{fmt, io};
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error as ModuleError, RvError};
@@ -14,25 +14,101 @@ use cryptoki::session::{Session, UserType};
 use cryptoki::types::AuthPin;
 use epochal_client::ExternalKey;
 use epochal_protocol::{PublicKey, Signature};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{Error, Secret, Uri, read_secret};
 
 /// The DER encoding of Ed25519's object identifier, 1.3.101.112.
 const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
-/// A key pair in a token, with a session that is logged in to it.
-#[derive(Debug)]
+/// How often this process has restarted a module. A handle from before a restart may name another key after it.
+static RESTARTS: RwLock<u64> = RwLock::new(0);
+
+/// A key pair in a token. It logs in again if its session is lost, as when the module restarts or fails over.
 pub struct ModuleKey {
+    uri: Uri,
+    public: PublicKey,
     /// A session takes one operation at a time.
-    session: Mutex<Session>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// It is forgotten once the token refuses it, since a token locks itself after a few tries.
+    pin: Option<Secret>,
+    opened: Option<Opened>,
+}
+
+/// A session that is logged in, and the key pair as it was found there.
+struct Opened {
+    session: Session,
     private: ObjectHandle,
     public: PublicKey,
+    restarts: u64,
 }
 
 impl ModuleKey {
     pub fn open(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Self, Error> {
-        let session = log_in(uri, false, ask)?;
+        let pin = pin_of(uri, ask)?;
+        let restarts = RESTARTS.read();
+        let opened = Opened::find(log_in(uri, false, &pin)?, uri, *restarts)?;
+        let public = opened.public;
+        Ok(Self {
+            uri: uri.clone(),
+            public,
+            state: Mutex::new(State { pin: Some(pin), opened: Some(opened) }),
+        })
+    }
+
+    /// Some modules find a token that came back only once they are initialised again. That ends all their sessions, so it comes last.
+    fn reopen(&self, pin: &str, restarts: &mut u64) -> Result<Opened, Error> {
+        let session = match log_in(&self.uri, false, pin) {
+            Err(Error::Module(_)) => {
+                *restarts += 1;
+                let _ = Pkcs11::new(&self.uri.module).and_then(Pkcs11::finalize);
+                log_in(&self.uri, false, pin)
+            }
+            session => session,
+        };
+        let opened = Opened::find(session?, &self.uri, *restarts)?;
+        if opened.public != self.public {
+            return Err(Error::Module(format!("another key now has the name {:?}", self.uri.object)));
+        }
+        Ok(opened)
+    }
+
+    fn sign_or_reopen(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        let State { pin, opened } = &mut *self.state.lock();
+        {
+            let restarts = RESTARTS.read();
+            let current = opened.as_ref().filter(|opened| opened.restarts == *restarts);
+            if let Some(Ok(signature)) = current.map(|opened| opened.sign(message)) {
+                return Ok(signature);
+            }
+        }
+        let mut restarts = RESTARTS.write();
+        *opened = None;
+        let known = pin.as_ref().ok_or_else(|| Error::WrongPin(self.uri.token.clone()))?;
+        let reopened = self.reopen(known, &mut restarts);
+        if matches!(reopened, Err(Error::WrongPin(_))) {
+            *pin = None;
+        }
+        opened.insert(reopened?).sign(message)
+    }
+}
+
+impl fmt::Debug for ModuleKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("ModuleKey").field("public", &self.public).finish_non_exhaustive()
+    }
+}
+
+impl Opened {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        Ok(self.session.sign(&mechanism, self.private, message)?)
+    }
+
+    fn find(session: Session, uri: &Uri, restarts: u64) -> Result<Self, Error> {
         let private = find_one(&session, uri, ObjectClass::PRIVATE_KEY)?;
         // Such a key needs a login between `C_SignInit` and `C_Sign`, which `cryptoki` makes in one call.
         let asks_each_time = session.get_attributes(private, &[AttributeType::AlwaysAuthenticate])?;
@@ -43,7 +119,7 @@ impl ModuleKey {
             )));
         }
         let public = read_public(&session, find_one(&session, uri, ObjectClass::PUBLIC_KEY)?)?;
-        Ok(Self { session: Mutex::new(session), private, public })
+        Ok(Self { session, private, public, restarts })
     }
 }
 
@@ -53,15 +129,13 @@ impl ExternalKey for ModuleKey {
     }
 
     fn sign(&self, message: &[u8]) -> Result<Signature, String> {
-        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let bytes =
-            self.session.lock().sign(&mechanism, self.private, message).map_err(|error| error.to_string())?;
+        let bytes = self.sign_or_reopen(message).map_err(|error| error.to_string())?;
         bytes.try_into().map(Signature).map_err(|_| "the module's signature is not of 64 bytes".into())
     }
 }
 
 pub fn generate(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<PublicKey, Error> {
-    let session = log_in(uri, true, ask)?;
+    let session = log_in(uri, true, &pin_of(uri, ask)?)?;
     let label = Attribute::Label(uri.object.clone().into());
     if !session.find_objects(std::slice::from_ref(&label))?.is_empty() {
         return Err(Error::Module(format!("the token already has an object named {:?}", uri.object)));
@@ -106,13 +180,16 @@ fn take_turn(module: &Path) -> Option<File> {
     Some(library)
 }
 
-fn log_in(uri: &Uri, writes: bool, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Session, Error> {
-    let pin = match &uri.pin_file {
+fn pin_of(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Secret, Error> {
+    match &uri.pin_file {
         Some(path) => {
-            read_secret(path).map_err(|error| Error::File { path: path.clone(), flaw: error.to_string() })?
+            read_secret(path).map_err(|error| Error::File { path: path.clone(), flaw: error.to_string() })
         }
-        None => ask(&format!("PIN of the token {:?}: ", uri.token)).map_err(Error::Prompt)?,
-    };
+        None => ask(&format!("PIN of the token {:?}: ", uri.token)).map_err(Error::Prompt),
+    }
+}
+
+fn log_in(uri: &Uri, writes: bool, pin: &str) -> Result<Session, Error> {
     let _turn = take_turn(&uri.module);
     let module = Pkcs11::new(&uri.module)
         .map_err(|error| Error::Module(format!("cannot load {}: {error}", uri.module.display())))?;
@@ -224,11 +301,50 @@ mod tests {
             use AttributeType::{Decrypt, Derive, SignRecover, Unwrap};
             generate(&uri, pin).unwrap();
             let key = ModuleKey::open(&uri, pin).unwrap();
-            let uses =
-                key.session.lock().get_attributes(key.private, &[Decrypt, Derive, SignRecover, Unwrap]);
+            let Opened { session, private, .. } = key.state.lock().opened.take().unwrap();
+            let uses = session.get_attributes(private, &[Decrypt, Derive, SignRecover, Unwrap]);
             let none = [Attribute::Decrypt, Attribute::Derive, Attribute::SignRecover, Attribute::Unwrap];
             assert_eq!(uses.unwrap(), none.map(|attribute| attribute(false)));
             key.sign(b"message").unwrap();
+        });
+    }
+
+    /// SoftHSM keeps each token in a folder.
+    fn without_the_token(act: impl FnOnce()) {
+        let mut files = std::fs::read_dir(".").unwrap().map(|file| file.unwrap().path());
+        let (token, away) = (files.find(|path| path.is_dir()).unwrap(), tempfile::tempdir().unwrap());
+        std::fs::rename(&token, away.path().join("token")).unwrap();
+        act();
+        std::fs::rename(away.path().join("token"), token).unwrap();
+    }
+
+    #[test]
+    fn each_key_signs_again_once_its_token_is_back() {
+        with_token("each_key_signs_again_once_its_token_is_back", |uri| {
+            let uris = ["a", "b"].map(|name| Uri { object: name.into(), ..uri.clone() });
+            let keys = uris.map(|uri| generate(&uri, pin).and_then(|_| ModuleKey::open(&uri, pin)).unwrap());
+            let sign = || keys.each_ref().map(|key| key.sign(b"message").unwrap());
+            let before = sign();
+            for key in &keys {
+                without_the_token(|| assert!(key.sign(b"message").is_err()));
+                assert_eq!([sign(), sign()], [before; 2]);
+            }
+        });
+    }
+
+    #[test]
+    fn a_pin_that_the_token_has_refused_is_not_tried_again() {
+        with_token("a_pin_that_the_token_has_refused_is_not_tried_again", |uri| {
+            let change = |old: &str, new: &str| {
+                let session = log_in(&uri, true, old).unwrap();
+                session.set_pin(&old.into(), &new.into()).and_then(|()| session.logout()).unwrap();
+            };
+            generate(&uri, pin).unwrap();
+            let key = ModuleKey::open(&uri, pin).unwrap();
+            for (old, new) in [("246810", "111111"), ("111111", "246810")] {
+                change(old, new);
+                assert!(key.sign(b"message").unwrap_err().contains("is wrong"));
+            }
         });
     }
 
@@ -248,7 +364,7 @@ mod tests {
     #[test]
     fn a_key_that_asks_for_the_pin_at_each_signature_is_refused_by_name() {
         with_token("a_key_that_asks_for_the_pin_at_each_signature_is_refused_by_name", |uri| {
-            let (session, label) = (log_in(&uri, true, pin).unwrap(), Attribute::Label("k".into()));
+            let (session, label) = (log_in(&uri, true, "246810").unwrap(), Attribute::Label("k".into()));
             let public = [label.clone(), Attribute::EcParams(ED25519.into())];
             let private = [label, Attribute::Private(true), Attribute::AlwaysAuthenticate(true)];
             session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private).unwrap();

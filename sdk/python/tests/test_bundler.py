@@ -96,3 +96,45 @@ def test_deadlines_part_bundles_and_neither_a_timeout_nor_a_failed_store_signs_a
 
     asyncio.run(pay())
     assert (offered, balance_of(client, 1) - before) == (["ac", "b", "d"], 2)
+
+
+def test_a_bundle_that_was_declined_is_sent_again_though_its_callers_have_gone(
+    localnet: Localnet, client: epochal.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    before, signer, submit = balance_of(client, 1), localnet.signer(client), AsyncClient.submit
+    failures, is_paid = [epochal.Declined("UNAUTHENTICATED", "the credential has lapsed")], asyncio.Event()
+
+    async def fail_first(self: AsyncClient, request: Request, deadline: float) -> epochal.Receipt:
+        if failures:
+            raise failures.pop()
+        receipt = await submit(self, request, deadline)
+        is_paid.set()
+        return receipt
+
+    async def pay() -> int:
+        async with await AsyncClient.connect(localnet.profile) as own, asyncio.timeout(60):
+            Bundler[str](own, signer, 0, lambda *_: asyncio.sleep(0)).add("a", Transfer(0, 1, 1))
+            await is_paid.wait()
+            return own.seen
+
+    monkeypatch.setattr(AsyncClient, "submit", fail_first)
+    client.seen = asyncio.run(pay())
+    assert balance_of(client, 1) - before == 1
+
+
+def test_a_full_bundler_takes_no_transfer_until_earlier_ones_have_receipts(
+    localnet: Localnet, client: epochal.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("epochal.bundler.MAX_HELD", 3, raising=False)
+    signer = localnet.signer(client)
+
+    async def pay() -> None:
+        async with await AsyncClient.connect(localnet.profile) as own:
+            bundler = Bundler[int](own, signer, 0, lambda *_: asyncio.sleep(0))
+            for _ in range(2):
+                added = [bundler.add(row, Transfer(0, 1, 1)) for row in range(3)]
+                with pytest.raises(epochal.EpochalError, match="was not taken"):
+                    bundler.add(3, Transfer(0, 1, 1))
+                assert [(await each.outcome(120)).refusal for each in added] == [None] * 3
+
+    asyncio.run(pay())

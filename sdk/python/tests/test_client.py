@@ -276,3 +276,9 @@ def test_an_exchange_that_fails_as_its_caller_is_cancelled_prints_nothing(
     monkeypatch.setattr(Endpoint, "_exchange", fail_late)
     asyncio.run(cancel_a_call())
     assert printed == []
+
+
+def test_a_minority_of_many_endpoints_cannot_decline_a_call(serve: Serve) -> None:
+    answers = 4 * [problem("MALFORMED")] + 5 * ["receipt in epoch 1"]
+    with Client(Profile([serve(validator(answer)) for answer in answers], GENESIS)) as client:
+        assert client.submit(REQUEST).entry.position == 3

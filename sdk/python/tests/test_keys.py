@@ -14,7 +14,7 @@ from pkcs11 import Attribute
 
 import epochal
 from epochal import Client, Done, KeyUnusable, Profile, Sender, Signer, Void, open_key
-from epochal.hardware import ModuleUri
+from epochal.hardware import ModuleKey, ModuleUri
 
 SECRET = "2468 é"
 MODULES = ["/usr/lib/softhsm", "/usr/lib64/pkcs11", "/usr/local/lib/softhsm"]
@@ -108,6 +108,19 @@ def test_a_key_file_opens_as_windows_saves_it_and_only_with_its_passphrase(
     saved.chmod(0o640)
     with pytest.raises(KeyUnusable, match="chmod 600"):
         open_key(saved)
+
+
+def test_each_key_signs_again_once_its_token_is_back(folder: Path, tmp_path: Path) -> None:
+    uri = ModuleUri.parse(str(Profile.read(folder / "module.toml").key))
+    keys = [ModuleKey(uri, SECRET) for _ in range(2)]
+    before = keys[0].sign(b"message")
+    [token] = Path((folder / "conf").read_text().partition(" = ")[2]).iterdir()
+    for key in keys:
+        away = token.rename(tmp_path / "away")
+        with pytest.raises(KeyUnusable):
+            key.sign(b"message")
+        away.rename(token)
+        assert [each.sign(b"message") for each in keys] == [before] * 2
 
 
 def test_a_faulty_signature_is_never_used_and_takes_no_sequence() -> None:

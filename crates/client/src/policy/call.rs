@@ -81,14 +81,15 @@ impl<V: Validator> Call<V> {
     }
 
     /// How many validators have turned the call down, if that is enough to give up. One validator's word is not,
-    /// unless there is no other to ask.
+    /// unless there is no other to ask. Nor is that of a minority of the client's own endpoints.
     pub fn declined_by(&self, validators: &[V]) -> Option<usize> {
         let history = self.history().filter(|history| !history.excluded.is_empty())?;
         let has_failed = |validator: &V| {
             self.excludes(validator) || self.has_tried(validator) || validator.health().fault().is_some()
         };
         let declines = history.declines[0].max(history.declines[1]);
-        let is_enough = declines >= super::limits::REFUSALS
+        let given = validators.iter().filter(|validator| !validator.is_listed()).count();
+        let is_enough = declines >= super::limits::REFUSALS.max(given.div_ceil(2))
             || validators.iter().all(|validator| self.excludes(validator))
             || (declines > 1 && validators.iter().all(has_failed));
         is_enough.then_some(history.excluded.len())

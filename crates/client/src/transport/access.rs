@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use epochal_protocol::{AccessKey, Audience};
+use rustls::RootCertStore;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 /// In a file of certificates, this and a URL make a line that says whose the next ones are.
 const LABEL: &str = "endpoint:";
@@ -62,10 +65,35 @@ impl Options {
         self.ca_pem.as_deref().map_or(Ok(()), |bytes| Sections::parse(bytes).map(drop))
     }
 
+    /// Fails, and says why, if no call to this endpoint could be made. Otherwise a slip in a spare endpoint shows only once the others fail.
+    pub fn check_endpoint(&self, url: &str) -> Result<(), String> {
+        let unusable = |why| format!("cannot use `{url}`: {why}");
+        check_url(url).map_err(|why| unusable(why) + "; write http://host:port or https://host:port")?;
+        let token = self.token_for(url).map_err(unusable)?.unwrap_or_default();
+        if token.chars().any(char::is_control) {
+            return Err(unusable("the token is not one line of text"));
+        }
+        let has_tls = url.to_ascii_lowercase().starts_with("https:");
+        if has_tls && let Some(pem) = self.certificates_for(url) {
+            let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+            if !found.is_ok_and(|found| RootCertStore::empty().add_parsable_certificates(found).0 > 0) {
+                return Err(unusable("its part of the file of certificates is empty or damaged"));
+            }
+        }
+        Ok(())
+    }
+
     /// One endpoint's part of a file of certificates.
     pub fn label_certificates(url: &str, pem: &str) -> String {
         format!("{LABEL} {url}\n{pem}")
     }
+}
+
+/// gRPC has paths of its own. One that was dropped in silence could lead to another service behind the same proxy.
+pub(super) fn check_url(url: &str) -> Result<(), &'static str> {
+    Audience::of(url).ok_or("it has no known scheme, or names no plain host")?;
+    let (address, _query) = url.split_once('?').unwrap_or((url, ""));
+    if address.split('/').skip(3).all(str::is_empty) { Ok(()) } else { Err("an endpoint cannot have a path") }
 }
 
 /// A file of certificates, cut at its labels.

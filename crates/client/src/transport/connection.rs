@@ -10,7 +10,7 @@ use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
 use crate::policy::Validator;
-use crate::transport::access::Access;
+use crate::transport::access::{Access, check_url};
 use crate::transport::attempt::AttemptError;
 use crate::transport::auth::{Api, Bearer};
 use crate::transport::endpoint::{Endpoint, Listed};
@@ -105,6 +105,9 @@ fn tls_for(endpoint: &Endpoint, access: &Access) -> ClientTlsConfig {
 
 fn prepare(endpoint: &Endpoint, access: &Access) -> Result<Api, Box<dyn std::error::Error>> {
     let url = &endpoint.url;
+    if endpoint.listed.is_none() {
+        check_url(url)?;
+    }
     let target = Channel::from_shared(url.to_owned())?
         .connect_timeout(limits::CONNECT_TIMEOUT)
         .http2_keep_alive_interval(limits::KEEP_ALIVE)

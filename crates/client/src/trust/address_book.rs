@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::{ApiEndpoint, Audience, Checkpoint, Hash, MemberId, NetworkId, Seat, codec};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
@@ -88,18 +89,30 @@ impl AddressBook {
 
     /// Keeps the listings beside this trust file, and starts from those there. They can be read again from the network, so a
     /// file that cannot be used counts as none.
+    ///
+    /// A client sees an endpoint depart only by comparing the directory with its own last reading, so each set of endpoints has a
+    /// file. The common file is for a set that is new, or of whose departures another client has seen more.
     pub fn keep_beside(&self, trust_file: &Path) {
-        let path = trust_file.with_extension("endpoints");
-        let bytes = std::fs::read(&path).unwrap_or_default();
-        let saved =
-            bytes.strip_prefix(MAGIC).and_then(|bytes| codec::decode::<(NetworkId, Listings)>(bytes).ok());
-        let saved =
-            saved.filter(|(network, _)| *network == self.network).map(|(_, saved)| saved).unwrap_or_default();
+        let own = BTreeSet::from_iter(
+            self.given.iter().filter_map(|each| Some(Audience::of(&each.url)?.to_string())),
+        );
+        let digest = Sha512::digest(Vec::from_iter(own.iter().map(String::as_str)).join(" "));
+        let name = Vec::from_iter(digest[..8].iter().map(|byte| format!("{byte:02x}"))).concat();
+        let paths = ["endpoints", &format!("endpoints-{name}")].map(|it| trust_file.with_extension(it));
+        let [common, saved] = paths.each_ref().map(|path| self.load(path));
         let state = &mut *self.state.lock();
         if state.listings.digests.is_empty() {
-            self.set(state, saved.clone());
+            let best = common.iter().chain(&saved).max_by_key(|it| it.departed.intersection(&own).count());
+            self.set(state, best.cloned().unwrap_or_default());
         }
-        state.files.insert(path, state.listings == saved);
+        let is_saved = state.listings == common.and(saved).unwrap_or_default();
+        state.files.extend(paths.map(|path| (path, is_saved)));
+    }
+
+    fn load(&self, path: &Path) -> Option<Listings> {
+        let bytes = std::fs::read(path).ok()?;
+        let (network, saved) = codec::decode::<(NetworkId, Listings)>(bytes.strip_prefix(MAGIC)?).ok()?;
+        (network == self.network).then_some(saved)
     }
 
     /// Whether it has the listings with these digests, and these seats.

@@ -2,7 +2,7 @@
 
 const USUAL_PAGE: u64 = 8;
 /// The page of this epoch is empty, and tells only which epoch the validator is in.
-const NEVER: u64 = i64::MAX as u64;
+pub const NEVER: u64 = i64::MAX as u64;
 
 /// Searches the first page, and then the rest from the newest back, since a digest soon expires.
 ///

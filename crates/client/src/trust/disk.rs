@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use epochal_protocol::{Hash, SavedTrust, codec};
@@ -15,7 +16,14 @@ pub const MAGIC: &[u8] = b"epochal trust 1\n";
 /// The trust file's own name, if this is a symbolic link to it. Its locks, position and renewal record are beside that name.
 ///
 /// It fails if the link dangles, or if the first release left a position beside the link, which nobody would read.
+/// It fails too if the file has a hard link, since a renewal under one name would not reach the programs that use the other.
 pub fn resolve(path: &Path) -> io::Result<PathBuf> {
+    if path.metadata().is_ok_and(|file| file.is_file() && file.nlink() > 1) {
+        return Err(io::Error::other(format!(
+            "{} has a hard link, which a renewal of trust would not reach; keep one name, and make the others symbolic links",
+            path.display()
+        )));
+    }
     if !path.is_symlink() {
         return Ok(path.into());
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use epochal_api::Problem;
 use epochal_api::problem::Code;
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{
@@ -25,8 +26,8 @@ use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::transport::pool::Pool;
 use crate::trust::address_book::AddressBook;
-use crate::trust::polls::CheckpointPoller;
-use crate::{Error, limits};
+use crate::trust::polls::{CheckpointPoller, enough_of};
+use crate::{Error, Stage, limits};
 
 /// The trust and the knowledge of validators that clients have in common.
 ///
@@ -94,6 +95,9 @@ impl Network {
     }
 
     /// Fetches the checkpoint with this digest, and returns trust that starts from it, even if that has expired.
+    ///
+    /// The error is [`Error::UnknownDigest`] only if enough endpoints that have caught up lack it. In an outage it is
+    /// [`Error::Unknown`], and the call may be repeated.
     pub async fn find_checkpoint(
         digest: Hash,
         endpoints: &[String],
@@ -112,12 +116,12 @@ impl Network {
         let mut searches =
             stream::iter(endpoints.to_vec()).map(search).buffer_unordered(limits::DISCOVERY_WIDTH);
         let mut reason = "no endpoints were given".to_owned();
-        let (mut rejections, mut rejected) = (0, None);
+        let (mut rejections, mut rejected, mut lacking) = (0, None, Vec::new());
         while let Some((found, endpoint)) = searches.next().await {
             let url = &endpoint.url;
             match found {
                 Ok(Some(light_client)) => return Ok(light_client),
-                Ok(None) => reason = format!("{url} has no such checkpoint"),
+                Ok(None) => lacking.push(format!("{url} has no such checkpoint")),
                 Err(error) => {
                     reason = format!("{url} {error}");
                     if let AttemptError::Rejected(why, message) = error {
@@ -129,7 +133,14 @@ impl Network {
         }
         match rejected {
             Some(rejected) if rejections == endpoints.len() => Err(rejected),
-            _ => Err(Error::UnknownDigest { digest, reason }),
+            _ if lacking.len() >= enough_of(endpoints.len() - rejections) => {
+                Err(Error::UnknownDigest { digest, reason: lacking.swap_remove(0) })
+            }
+            _ => {
+                let said = Vec::from_iter(lacking.into_iter().take(1).chain([reason])).join(", and ");
+                let reason = format!("too few endpoints could be searched for the digest {digest}: {said}");
+                Err(Error::Unknown { code: None, stage: Stage::NotSent, reason })
+            }
         }
     }
 
@@ -325,6 +336,13 @@ async fn find(digest: Hash, connection: &Connection) -> Result<Option<LightClien
     let is_missing = |error: &AttemptError| error.code() == Some(Code::HistoryMissing);
     let is_sought = |certified: &CertifiedCheckpoint| certified.checkpoint.digest() == digest;
     let found = discovery::search(fetch, is_missing, is_sought).await?;
+    if found.is_none() && !connection.latest_checkpoints(Epoch(discovery::NEVER)).await?.2 {
+        return Err(AttemptError::Refused(Problem {
+            code: Code::CatchingUp.into(),
+            message: "it has no such checkpoint, but has not caught up".into(),
+            ..Problem::default()
+        }));
+    }
     Ok(found.map(|found| LightClient::new(found.checkpoint)).transpose()?)
 }
 

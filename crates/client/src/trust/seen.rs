@@ -73,14 +73,24 @@ impl SeenFile {
         self.fence.clone()
     }
 
-    fn read_file(&self) -> Result<Seen> {
-        let content = match fs::read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Seen::default()),
-            bytes => serde_json::from_slice(&bytes?).map_err(|_| io::Error::other("it holds no position"))?,
-        };
-        let (Content::Plain(network, epoch, position) | Content::Renewed(network, epoch, position, ..)) =
-            content;
-        Ok(if network == self.network { Seen { epoch, position } } else { Seen::default() })
+    /// This network's position, and the file that holds it. The usual file belongs for good to the network that first wrote it,
+    /// and any other network has a file of its own, under the same lock.
+    fn read_file(&self) -> Result<(Seen, PathBuf)> {
+        let own = self.path.with_extension(format!("seen-{:.16}", self.network));
+        for path in [self.path.clone(), own] {
+            let content = match fs::read(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Seen::default(), path)),
+                bytes => {
+                    serde_json::from_slice(&bytes?).map_err(|_| io::Error::other("it holds no position"))?
+                }
+            };
+            let (Content::Plain(network, epoch, position) | Content::Renewed(network, epoch, position, ..)) =
+                content;
+            if network == self.network {
+                return Ok((Seen { epoch, position }, path));
+            }
+        }
+        Err(io::Error::other("it holds another network's position"))
     }
 
     fn read_with_notes(&self) -> Result<(Seen, Vec<PathBuf>)> {
@@ -88,7 +98,7 @@ impl SeenFile {
         let read = || {
             // A note is deleted only once the file has it, so the notes are read first.
             let (notes, noted): (Vec<_>, Vec<_>) = self.notes()?.into_iter().unzip();
-            Ok((noted.into_iter().fold(self.read_file()?, Seen::max), notes))
+            Ok((noted.into_iter().fold(self.read_file()?.0, Seen::max), notes))
         };
         let path = self.path.display();
         read().map_err(|error| {
@@ -236,7 +246,7 @@ impl SeenFile {
     /// The caller holds the lock, and has read these notes under it.
     fn write(&self, Seen { epoch, position }: Seen, notes: &[PathBuf]) -> Result<()> {
         let write = || {
-            disk::replace(&self.path, &serde_json::to_vec(&(self.network, epoch, position))?)?;
+            disk::replace(&self.read_file()?.1, &serde_json::to_vec(&(self.network, epoch, position))?)?;
             notes.iter().try_for_each(fs::remove_file)
         };
         write().map_err(|error| explain(error, format!("cannot write {}", self.path.display())))

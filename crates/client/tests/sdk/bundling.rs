@@ -155,3 +155,13 @@ async fn a_bundle_that_was_declined_is_sent_again_when_its_outcome_is_asked_for_
     let saved = bundled.outcome(DEADLINE).await.unwrap();
     assert_eq!(saved.bundle.entry.request().unwrap().0.id().sequence, Sequence(0));
 }
+
+#[tokio::test]
+async fn a_bundle_that_was_declined_is_sent_again_though_its_callers_have_gone() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Says(epochal_client::Code::Forbidden));
+    let bundler = bundler(&scene, BRIEF, |_| ready(Ok(())));
+    assert!(add(&bundler, 7, None).await.outcome(DEADLINE).await.is_err());
+    scene.validators[0].behave(Conduct::Honest);
+    until(|| logged(&scene) == [(None, vec![7])]).await;
+}

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use epochal_api::problem::Code;
-use epochal_client::{Client, Error, Options};
-use epochal_protocol::{AccountId, ApiEndpoint, MemberListing};
+use epochal_client::{Client, Error, Options, trust_file};
+use epochal_known_bug::known_bug;
+use epochal_protocol::{AccountId, ApiEndpoint, LightClient, MemberListing};
 
 use crate::history::History;
 use crate::validator::Conduct;
@@ -130,4 +131,61 @@ async fn a_member_of_the_profile_that_lists_a_second_address_cannot_decline_a_ca
     }
     let receipt = client.submit(&scene.request(), Duration::from_secs(5)).await;
     assert!(matches!(receipt, Err(Error::Unknown { .. })), "{receipt:?}");
+}
+
+#[tokio::test]
+async fn a_minority_of_many_endpoints_cannot_decline_a_call() {
+    let scene = Scene::new(9);
+    scene.validators[..4].iter().for_each(|liar| liar.behave(Conduct::Says(Code::Malformed)));
+    // After the first endpoint, a client picks at random.
+    for _ in 0..60 {
+        scene.client(0).submit(&scene.request(), DEADLINE).await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[known_bug("K214", fails_with = "retired keys are believed")]
+async fn half_of_a_retired_committee_does_not_vouch_for_endpoints_that_moved() {
+    let mut scene = founded();
+    let client = scene.client_that_saw_all_move().await;
+    scene.leave_only_forgers(&[6, 7], |_, _| {});
+    assert!(!is_vouched_for(&client).await, "retired keys are believed");
+}
+
+#[tokio::test]
+#[known_bug("K214", fails_with = "they count as departed")]
+async fn a_member_that_lists_and_unlists_anothers_address_does_not_make_it_depart() {
+    let mut scene = founded();
+    let client = scene.client_of(&[4, 5]);
+    for places in [[0, 1, 2, 4], [0, 1, 2, 5], [0, 1, 2, 3]] {
+        scene.list(&mut scene.chain.lock().history, places);
+        assert!(is_vouched_for(&client).await);
+    }
+    scene.leave_only_forgers(&[2, 3], |_, _| {});
+    assert!(!is_vouched_for(&client).await, "they count as departed");
+}
+
+#[tokio::test]
+#[known_bug("K215", fails_with = "the profile has stopped")]
+async fn a_profile_outlives_two_of_its_three_endpoints_that_move_between_two_uses() {
+    let mut scene = founded();
+    let client = scene.client_of(&[0, 1, 2]);
+    assert!(is_vouched_for(&client).await);
+    scene.validators[1..3].iter_mut().for_each(|gone| gone.kill());
+    scene.list(&mut scene.chain.lock().history, [0, 5, 6, 3]);
+    assert!(is_vouched_for(&client).await, "the profile has stopped");
+}
+
+#[tokio::test]
+#[known_bug("K212", fails_with = "a forged receipt was returned")]
+async fn a_renewal_reaches_a_program_that_has_a_copy_of_the_trust_file() {
+    let (mut scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let [original, copy] = ["original.trust", "copy.trust"].map(|name| folder.path().join(name));
+    trust_file::merge(&scene.network.light_client(), &original).unwrap();
+    std::fs::copy(&original, &copy).unwrap();
+    let client = scene.client(0);
+    client.keep_position_beside(&copy);
+    scene.leave_only_forgers(&[0], |_, _| {});
+    trust_file::save(&LightClient::new(scene.history().latest().clone()).unwrap(), &original).unwrap();
+    assert!(client.submit(&scene.request(), DEADLINE).await.is_err(), "a forged receipt was returned");
 }

@@ -5,7 +5,7 @@
 """
 
 from .blocking import Client
-from .bundler import Bundled, BundledReceipt, Bundler, BundlerStopped, refusal_of
+from .bundler import Bundled, BundledReceipt, Bundler, BundlerFull, BundlerStopped, refusal_of
 from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead, Seat
 from .client import AsyncClient, VerifiedBalance
 from .codec import decode, encode
@@ -106,6 +106,7 @@ __all__ = [
     "Bundled",
     "BundledReceipt",
     "Bundler",
+    "BundlerFull",
     "BundlerStopped",
     "CalledOff",
     "Caps",

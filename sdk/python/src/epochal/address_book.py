@@ -7,6 +7,7 @@ the client was given, nor another member's, and the token that goes there is goo
 import asyncio
 import contextlib
 import functools
+import hashlib
 import os
 import re
 import secrets
@@ -54,9 +55,15 @@ class AddressBook:
         """Where calls go: the endpoints that were given, and then the committee's. It changes in place."""
         self._given, self._token = given, profile.token
         self._ca_content = Path(profile.ca_file).read_bytes() if profile.ca_file else None
-        self._path = trust_file and trust_file.with_suffix(".endpoints")
+        own = set(filter(None, (audience(each.url) for each in given)))
+        name = hashlib.sha512(" ".join(sorted(own)).encode()).hexdigest()[:16]
+        suffixes = (f".endpoints-{name}", ".endpoints")
+        self._paths = list(map(trust_file.with_suffix, suffixes)) if trust_file else []
+        """The file of this set of endpoints, and then the common one."""
         self._members: list[dict[ApiEndpoint, Endpoint]] = []
-        self._listings = self._saved = self._load(network)
+        found, none = [_load(path, network) for path in self._paths], _Listings(network)
+        self._saved = (found[0] if found and all(found) else None) or none
+        self._listings = max(filter(None, found), key=lambda it: len(own & {*it.departed}), default=none)
         self._connect()
 
     @property
@@ -113,27 +120,11 @@ class AddressBook:
     def save(self) -> None:
         """It takes no lock, since any writer's listings will do. If it fails, the next call tries again."""
         listings = self._listings
-        if self._path and listings != self._saved:
-            draft = self._path.with_name(f".{secrets.token_hex(8)}.tmp")
+        if listings != self._saved:
             with contextlib.suppress(OSError):
-                try:
-                    with draft.open("xb") as file:
-                        file.write(_MAGIC + encode(listings))
-                        file.flush()
-                        os.fsync(file.fileno())
-                    draft.replace(self._path)
-                    self._saved = listings
-                finally:
-                    draft.unlink(missing_ok=True)
-
-    def _load(self, network: bytes) -> _Listings:
-        """They can be read again from the network, so a file that cannot be used counts as none."""
-        with contextlib.suppress(OSError, Malformed):
-            if self._path and (data := self._path.read_bytes()).startswith(_MAGIC):
-                saved = decode(_Listings, data.removeprefix(_MAGIC))
-                if saved.network == network:
-                    return saved
-        return _Listings(network)
+                for path in self._paths:
+                    _replace(path, _MAGIC + encode(listings))
+                self._saved = listings
 
     def _of(self, member: int) -> list[Endpoint]:
         return list(self._members[member].values()) if member < len(self._members) else []
@@ -170,6 +161,28 @@ class AddressBook:
             return Endpoint(origin, token, tls(pem or None), is_listed=True)
         except (ssl.SSLError, httpx.InvalidURL, ValueError):
             return None  # A member can list anything, and that must fail no call.
+
+
+def _replace(path: Path, content: bytes) -> None:
+    draft = path.with_name(f".{secrets.token_hex(8)}.tmp")
+    try:
+        with draft.open("xb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _load(path: Path, network: bytes) -> _Listings | None:
+    """They can be read again from the network, so a file that cannot be used counts as none."""
+    with contextlib.suppress(OSError, Malformed):
+        if (data := path.read_bytes()).startswith(_MAGIC):
+            saved = decode(_Listings, data.removeprefix(_MAGIC))
+            if saved.network == network:
+                return saved
+    return None
 
 
 def _is_plain(url: str) -> bool:

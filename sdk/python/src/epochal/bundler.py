@@ -14,7 +14,7 @@ from typing import Generic, TypeVar
 from .client import AsyncClient
 from .codec import encode
 from .entry import BatchRefused, PartlyRefused, Refusal, Refused
-from .errors import EpochalError, Malformed, OutcomeUnknown
+from .errors import CalledOff, EpochalError, Malformed, OutcomeUnknown, SequenceTaken
 from .limits import DEADLINE
 from .operations import Transfer, Transfers
 from .proofs import Receipt
@@ -24,6 +24,13 @@ T = TypeVar("T")
 
 MAX_BUNDLED = 64
 """The most transfers in a bundle. Each payee must download them all."""
+MAX_HELD = 1 << 18
+"""The most transfers without a receipt that a bundler holds."""
+_FIRST_PAUSE, _LONGEST_PAUSE = 1, 8
+
+
+class BundlerFull(EpochalError):
+    """The transfer was not taken. Add it again once some of the earlier ones have their outcomes."""
 
 
 class BundlerStopped(EpochalError):
@@ -70,12 +77,15 @@ class _Stored:
 
     async def send(self) -> None:
         """Its sequence must get an entry even if every caller has gone. Those that ask are told any error."""
-        with contextlib.suppress(EpochalError):
-            while self._saved is None:
-                try:
-                    await self.receipt(DEADLINE)
-                except OutcomeUnknown:
-                    await asyncio.sleep(1)
+        pause = _FIRST_PAUSE
+        while self._saved is None:
+            try:
+                await self.receipt(DEADLINE)
+            except (SequenceTaken, CalledOff):
+                return
+            except EpochalError:
+                await asyncio.sleep(pause)
+                pause = min(2 * pause, _LONGEST_PAUSE)
 
 
 class Bundled:
@@ -137,11 +147,12 @@ class Bundler(Generic[T]):
         self._client, self._signer, self._interval, self._store = client, signer, interval, store
         self._waiting: list[_Added[T]] = []
         self._is_full, self._due = asyncio.Event(), 0.0
+        self._held = 0
         self._failure: BaseException | None = None
         self._tasks: set[asyncio.Task[None]] = set()
 
     def add(self, name: T, transfer: Transfer, until: int | None = None) -> Bundled:
-        """Takes a transfer. Only those with equal deadlines, `until`, share a bundle."""
+        """Takes a transfer, or raises `BundlerFull`. Only those with an equal `until` share a bundle."""
         # A value that has no encoding must fail its own caller, and not the whole bundle.
         encode(Transfers.of([transfer]))
         if until is not None and not (isinstance(until, int) and 0 <= until < 1 << 64):
@@ -150,6 +161,9 @@ class Bundler(Generic[T]):
         if self._failure is not None:
             bundled._set(self._failure)
             return bundled
+        if self._held >= MAX_HELD:
+            raise BundlerFull(f"{MAX_HELD} transfers have no receipt yet, so this one was not taken")
+        self._held += 1
         if not self._waiting:
             self._keep(asyncio.create_task(self._seal_all()))
         self._waiting.append(_Added(name, transfer, until, bundled))
@@ -160,6 +174,12 @@ class Bundler(Generic[T]):
     def _keep(self, task: asyncio.Task[None]) -> None:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+
+    async def _send(self, stored: _Stored, transfers: int) -> None:
+        try:
+            await stored.send()
+        finally:
+            self._held -= transfers
 
     async def _seal_all(self) -> None:
         """Runs for as long as transfers wait. Each leaves the list only once it is stored."""
@@ -188,7 +208,7 @@ class Bundler(Generic[T]):
         await self._store(request, [added.name for added in alike])
         self._waiting[:count] = [added for added in self._waiting[:count] if added.until != until]
         stored = _Stored(self._client, request)
-        self._keep(asyncio.create_task(stored.send()))
+        self._keep(asyncio.create_task(self._send(stored, len(alike))))
         for index, added in enumerate(alike):
             added.bundled._set((stored, index))
         return len(alike)

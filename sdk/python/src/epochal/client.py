@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hash
 from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
-from .access import is_plain_token, tls_for, token_for
+from .access import audience, is_plain_token, tls_for, token_for
 from .address_book import AddressBook
 from .batched import Reading, Record, Submitting, Supply
 from .batched import VerifiedBalance as VerifiedBalance
@@ -159,6 +159,8 @@ class AsyncClient:
     async def connect(cls, profile: Profile, deadline: float = DEADLINE) -> Self:
         require(profile.endpoints, "the profile names no endpoints")
         urls = list(dict.fromkeys(profile.endpoints))
+        for url in urls:
+            require(audience(url), f"{url!r} is not like https://host:port")
         tokens = [token_for(url, profile.token, is_first=url == urls[0]) for url in urls]
         endpoints = list(map(Endpoint, urls, tokens, tls_for(urls, profile.ca_file)))
         try:

@@ -46,6 +46,11 @@ _parse = functools.lru_cache(maxsize=16)(Renewal.parse)
 def resolve(trust_file: str | os.PathLike[str]) -> Path:
     """The trust file's own name. Its locks, position and renewal record are beside that, and not a link."""
     path = Path(trust_file).absolute()
+    if path.is_file() and path.stat().st_nlink > 1:
+        raise OSError(
+            f"{path} has a hard link, which a renewal of trust would not reach; "
+            "keep one name, and make the others symbolic links"
+        )
     if not path.is_symlink():
         return path
     try:

@@ -61,39 +61,86 @@ class ModuleUri:
         return cls(found["module-path"], found["token"], found["object"], source)
 
 
+class _Module:
+    """What the keys of one module share."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.restarts = 0
+        """A handle from before a restart may name another key after it."""
+
+
+_MODULES: dict[tuple[int, str], _Module] = {}
+
+
 class ModuleKey:
-    """A key pair in a token, with a session that is logged in to it. `open_key` makes one."""
+    """A key pair in a token. It logs in again if its session is lost. `open_key` makes one."""
 
     def __init__(self, uri: ModuleUri, pin: str) -> None:
-        self._lock, self._pid = threading.Lock(), os.getpid()
-        try:
-            with _turn(uri.module):
-                session = _log_in(uri, pin)
-            self._private = _find_one(session, uri, ObjectClass.PRIVATE_KEY)
-            point = bytes(_find_one(session, uri, ObjectClass.PUBLIC_KEY)[Attribute.EC_POINT])
-            with contextlib.suppress(pkcs11.AttributeTypeInvalid):
-                if self._private[Attribute.ALWAYS_AUTHENTICATE]:
-                    raise KeyUnusable(
-                        f"the key {uri.label!r} asks for the PIN at each signature "
-                        "(CKA_ALWAYS_AUTHENTICATE), which is not supported; use a key without that"
-                    )
-        except pkcs11.PinIncorrect:
-            raise KeyUnusable(f"the PIN of the token {uri.token!r} is wrong") from None
-        except (pkcs11.PKCS11Error, RuntimeError) as error:
-            raise KeyUnusable(f"cannot use the module {uri.module}: {error!r}") from error
-        # Modules differ on whether the point is bare or wrapped in a DER octet string.
-        self.public = point if len(point) == 32 else point.removeprefix(b"\x04\x20")
-        if len(self.public) != 32:
-            raise KeyUnusable("the public key is not an Ed25519 point")
+        self._uri, self._pid = uri, os.getpid()
+        self._pin: str | None = pin
+        """It is forgotten once the token refuses it, since a token locks itself after a few tries."""
+        self._module = _MODULES.setdefault((self._pid, os.path.realpath(uri.module)), _Module())
+        with self._module.lock, _explained(f"cannot use the module {uri.module}"):
+            self._private, self.public = _find_pair(self._log_in(), uri)
+            self._restarts = self._module.restarts
 
     def sign(self, message: bytes) -> bytes:
         if self._pid != os.getpid():
             raise KeyUnusable("a module's session cannot cross a fork; open the key only in the workers")
-        with self._lock:  # A session takes one operation at a time.
-            try:
-                return bytes(self._private.sign(message, mechanism=Mechanism.EDDSA))
-            except pkcs11.PKCS11Error as error:
-                raise KeyUnusable(f"the module could not sign: {error!r}") from error
+        with self._module.lock, _explained("the module could not sign"):
+            if self._restarts == self._module.restarts:
+                with contextlib.suppress(pkcs11.PKCS11Error):
+                    return bytes(self._private.sign(message, mechanism=Mechanism.EDDSA))
+            self._reopen()
+            return bytes(self._private.sign(message, mechanism=Mechanism.EDDSA))
+
+    def _log_in(self) -> Any:
+        if self._pin is not None:
+            with contextlib.suppress(pkcs11.PinIncorrect), _turn(self._uri.module):
+                return _log_in(self._uri, self._pin)
+        self._pin = None
+        raise KeyUnusable(f"the PIN of the token {self._uri.token!r} is wrong")
+
+    def _reopen(self) -> None:
+        """Some modules find a token that came back only after a restart, which ends all their sessions."""
+        try:
+            session = self._log_in()
+        except (pkcs11.PKCS11Error, KeyUnusable):
+            if self._pin is None:
+                raise
+            self._module.restarts += 1
+            library: Any = pkcs11.lib(self._uri.module)
+            library.finalize()
+            session = self._log_in()
+        private, public = _find_pair(session, self._uri)
+        if public != self.public:
+            raise KeyUnusable(f"another key now has the name {self._uri.label!r}")
+        self._private, self._restarts = private, self._module.restarts
+
+
+@contextlib.contextmanager
+def _explained(what: str) -> Iterator[None]:
+    try:
+        yield
+    except (pkcs11.PKCS11Error, RuntimeError) as error:
+        raise KeyUnusable(f"{what}: {error!r}") from error
+
+
+def _find_pair(session: Any, uri: ModuleUri) -> tuple[Any, bytes]:
+    private = _find_one(session, uri, ObjectClass.PRIVATE_KEY)
+    point = bytes(_find_one(session, uri, ObjectClass.PUBLIC_KEY)[Attribute.EC_POINT])
+    with contextlib.suppress(pkcs11.AttributeTypeInvalid):
+        if private[Attribute.ALWAYS_AUTHENTICATE]:
+            raise KeyUnusable(
+                f"the key {uri.label!r} asks for the PIN at each signature "
+                "(CKA_ALWAYS_AUTHENTICATE), which is not supported; use a key without that"
+            )
+    # Modules differ on whether the point is bare or wrapped in a DER octet string.
+    public = point if len(point) == 32 else point.removeprefix(b"\x04\x20")
+    if len(public) != 32:
+        raise KeyUnusable("the public key is not an Ed25519 point")
+    return private, public
 
 
 @contextlib.contextmanager

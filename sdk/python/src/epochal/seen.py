@@ -60,18 +60,23 @@ class SeenFile:
         # A note is deleted only once the file has it, so the notes are read first.
         notes = [note for note in map(self._note_name.fullmatch, os.listdir(self._path.parent)) if note]
         found = [Seen(int(note[1]), int(note[2])) for note in notes]
-        return max([self._read_file(), *found]), [note[0] for note in notes]
+        return max([self._read_file()[0], *found]), [note[0] for note in notes]
 
-    def _read_file(self) -> Seen:
-        try:
-            saved = json.loads(self._path.read_bytes())
-        except FileNotFoundError:
-            return Seen()
-        match saved:
-            # The first release appended two elements after a renewal.
-            case [str(network), int(epoch), int(position), *rest] if len(rest) in (0, 2):
-                return Seen(epoch, position) if network == self._network else Seen()
-        raise ValueError("it holds no position")
+    def _read_file(self) -> tuple[Seen, Path]:
+        """This network's position, and its file. The usual one belongs to the network that first wrote it."""
+        for path in (self._path, self._path.with_suffix(f".seen-{self._network[:16]}")):
+            try:
+                saved = json.loads(path.read_bytes())
+            except FileNotFoundError:
+                return Seen(), path
+            match saved:
+                # The first release appended two elements after a renewal.
+                case [str(network), int(epoch), int(position), *rest] if len(rest) in (0, 2):
+                    if network == self._network:
+                        return Seen(epoch, position), path
+                case _:
+                    raise ValueError("it holds no position")
+        raise ValueError("it holds another network's position")
 
     def _raise(self, seen: Seen) -> None:
         with _TURN.locking(self._path.with_suffix(".seen.lock"), LOCK_TIMEOUT):
@@ -86,7 +91,7 @@ class SeenFile:
                 json.dump([self._network, *seen], file)
                 file.flush()
                 os.fsync(file.fileno())
-            draft.replace(self._path)
+            draft.replace(self._read_file()[1])
             sync_folder(self._path.parent)
             for note in notes:
                 self._path.with_name(note).unlink()

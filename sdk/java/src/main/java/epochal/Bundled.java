@@ -5,6 +5,8 @@ import epochal.ledger.Refusal;
 import epochal.ledger.Request;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 
 /** A transfer that a {@link Bundler} has taken. Dropping this does not call it off. */
 public final class Bundled {
@@ -32,6 +34,8 @@ public final class Bundled {
 
     /** A bundle that has been stored. Its transfers share one submission at a time. */
     static final class Stored {
+        private static final int MAX_PAUSE_SECONDS = 8;
+
         private final Client client;
         private final Request request;
         private CompletableFuture<Receipt> submission;
@@ -41,6 +45,22 @@ public final class Bundled {
             this.client = client;
             this.request = request;
             submit();
+        }
+
+        /** Its sequence must get an entry even if every caller has gone, so only a receipt or a close ends this. */
+        void sendUntilFinal(int pauseSeconds, Runnable whenEnded) {
+            receipt().whenComplete((receipt, failure) -> {
+                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                if (cause == null
+                        || cause instanceof SequenceTakenException
+                        || cause instanceof CalledOffException
+                        || client.isClosed) {
+                    whenEnded.run();
+                } else {
+                    CompletableFuture.delayedExecutor(pauseSeconds, TimeUnit.SECONDS, Bundler.THREADS)
+                            .execute(() -> sendUntilFinal(Math.min(2 * pauseSeconds, MAX_PAUSE_SECONDS), whenEnded));
+                }
+            });
         }
 
         synchronized CompletableFuture<Receipt> receipt() {

@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -30,6 +32,8 @@ import java.util.stream.Collectors;
  */
 public final class Bundler<T> {
     private static final int MAX_TRANSFERS = 64;
+    /** The most transfers without a receipt that a bundler holds. */
+    private static final int MAX_HELD = 1 << 18;
 
     /** A store may block, so it does not run on the common pool. */
     static final Executor THREADS = Executors.newCachedThreadPool(work -> {
@@ -59,6 +63,7 @@ public final class Bundler<T> {
     private final Signer signer;
     private final long intervalNanos;
     private final Store<T> store;
+    private final Semaphore room = new Semaphore(MAX_HELD);
     private List<Added<T>> waiting = new ArrayList<>();
     private long dueNanos = System.nanoTime();
     private long cuts;
@@ -77,7 +82,7 @@ public final class Bundler<T> {
         this.store = store;
     }
 
-    /** Takes a transfer. */
+    /** Takes a transfer, or throws a {@link RejectedExecutionException} while 262,144 have no receipt. */
     public Bundled add(T name, Transfer transfer) {
         return add(name, transfer, Optional.empty());
     }
@@ -90,6 +95,10 @@ public final class Bundler<T> {
     private synchronized Bundled add(T name, Transfer transfer, Optional<Instant> deadline) {
         // A value that has no encoding must fail its own caller, and not the whole bundle.
         Borsh.encode(new Request.Body(Sender.client(0), 0, Operation.transfer(transfer), deadline));
+        if (!room.tryAcquire()) {
+            throw new RejectedExecutionException(
+                    MAX_HELD + " transfers have no receipt yet, so this one was not taken");
+        }
         var added = new Added<>(name, transfer, deadline, new CompletableFuture<>());
         waiting.add(added);
         long left = dueNanos - System.nanoTime();
@@ -124,6 +133,7 @@ public final class Bundler<T> {
                 if (failure == null) {
                     alike.get(index).place().complete(new Bundled.Place(bundle, index));
                 } else {
+                    room.release();
                     alike.get(index).place().completeExceptionally(failure);
                 }
             }
@@ -139,6 +149,9 @@ public final class Bundler<T> {
         } catch (IOException e) {
             throw new CompletionException(e);
         }
-        return new Bundled.Stored(client, request);
+        var stored = new Bundled.Stored(client, request);
+        int count = alike.size();
+        stored.sendUntilFinal(1, () -> room.release(count));
+        return stored;
     }
 }

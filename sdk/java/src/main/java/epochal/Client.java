@@ -82,6 +82,7 @@ public final class Client implements AutoCloseable {
     private final List<Endpoint> endpoints;
     private final Bytes network;
     final Verifier verifier;
+    volatile boolean isClosed;
     final Duration timeout;
     private final Reads reads;
     private final Balances balances;
@@ -611,6 +612,7 @@ public final class Client implements AutoCloseable {
     /** Closes the connections. Submissions that have no receipt yet fail with {@link OutcomeUnknownException}. */
     @Override
     public void close() {
+        isClosed = true;
         submissions.close();
         endpoints.forEach(Endpoint::close);
         if (book != null) {

@@ -37,7 +37,10 @@ public final class ClientBuilder {
     /** Adds validators, as {@code https://host:port}. Name your own bank's, which is preferred, and then others'. */
     public ClientBuilder endpoints(String... urls) {
         for (String url : urls) {
-            addresses.add(Access.address(url));
+            URI address = Access.address(url);
+            // gRPC has paths of its own. One that was dropped could lead to another service behind the same proxy.
+            require(url.matches("[^/]*//[^/]*/*([?].*)?"), url + " has a path, which an endpoint cannot have");
+            addresses.add(address);
         }
         return this;
     }

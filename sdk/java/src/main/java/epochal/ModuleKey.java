@@ -17,6 +17,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.xipki.pkcs11.wrapper.AttributeVector;
 import org.xipki.pkcs11.wrapper.Mechanism;
 import org.xipki.pkcs11.wrapper.PKCS11Exception;
@@ -26,7 +30,7 @@ import org.xipki.pkcs11.wrapper.Slot;
 import org.xipki.pkcs11.wrapper.StaticLogger;
 import org.xipki.pkcs11.wrapper.Token;
 
-/** A key pair in a hardware module, with a session that is logged in to it. The JDK's own provider lacks Ed25519. */
+/** A key pair in a hardware module, which logs in again if its session is lost. The JDK's own provider lacks Ed25519. */
 final class ModuleKey implements SigningKey {
     /** A process loads and initialises a module only once, however many keys it opens. */
     private static final Map<String, PKCS11Module> MODULES = new HashMap<>();
@@ -35,39 +39,69 @@ final class ModuleKey implements SigningKey {
         StaticLogger.setLogger(new ModuleLog());
     }
 
-    private final Session session;
-    private final long handle;
-    private final Bytes publicKey;
+    /** How often a module has been restarted. A handle from before that may name another key after it. */
+    private static final AtomicLong RESTARTS = new AtomicLong();
+    /** Signatures share it. A login, which may restart the module, has it alone. */
+    private static final ReadWriteLock TURNS = new ReentrantReadWriteLock();
 
-    private ModuleKey(Session session, ModuleUri uri) throws PKCS11Exception {
-        this.session = session;
-        handle = findOne(uri, CKO_PRIVATE_KEY);
+    /** A session that is logged in, and the key pair as it was found there. */
+    private record Opened(Session session, long handle, Bytes publicKey, long restarts) {
+        byte[] sign(byte[] message) throws PKCS11Exception {
+            return session.signSingle(new Mechanism(CKM_EDDSA), handle, message);
+        }
+    }
+
+    private final ModuleUri uri;
+    private final Bytes publicKey;
+    /** It is forgotten once the token refuses it, since a token locks itself after a few tries. */
+    private Optional<String> pin;
+
+    private Opened opened;
+
+    private ModuleKey(ModuleUri uri, String pin) throws IOException, PKCS11Exception {
+        this.uri = uri;
+        this.pin = Optional.of(pin);
+        opened = findOrClose(logIn());
+        publicKey = opened.publicKey;
+    }
+
+    private Opened findOrClose(Session session) throws PKCS11Exception {
+        try {
+            return find(session);
+        } catch (KeyUnusableException | PKCS11Exception e) {
+            close(session);
+            throw e;
+        }
+    }
+
+    private Opened find(Session session) throws PKCS11Exception {
+        long handle = findOne(session, CKO_PRIVATE_KEY);
         if (Boolean.TRUE.equals(
                 session.getAttrValues(handle, CKA_ALWAYS_AUTHENTICATE).alwaysAuthenticate())) {
             throw new KeyUnusableException("the key " + uri.label() + " asks for the PIN at each signature"
                     + " (CKA_ALWAYS_AUTHENTICATE), which is not supported; use a key without that");
         }
-        byte[] point = session.getAttrValues(findOne(uri, CKO_PUBLIC_KEY), CKA_EC_POINT)
+        byte[] point = session.getAttrValues(findOne(session, CKO_PUBLIC_KEY), CKA_EC_POINT)
                 .ecPoint();
         // Modules differ on whether the point is bare or wrapped in a DER octet string.
         if (point == null || !(point.length == 32 || (point.length == 34 && point[0] == 4 && point[1] == 32))) {
             throw new KeyUnusableException("the public key is not an Ed25519 point");
         }
-        publicKey = Bytes.of(Arrays.copyOfRange(point, point.length - 32, point.length));
+        Bytes found = Bytes.of(Arrays.copyOfRange(point, point.length - 32, point.length));
+        if (opened != null && !found.equals(opened.publicKey)) {
+            throw new KeyUnusableException("another key now has the name " + uri.label());
+        }
+        return new Opened(session, handle, found, RESTARTS.get());
     }
 
-    static synchronized ModuleKey open(ModuleUri uri, String pin) {
+    static ModuleKey open(ModuleUri uri, String pin) {
+        TURNS.writeLock().lock();
         try {
-            Session session = token(uri).openSession(false);
-            try {
-                logIn(session, uri, pin);
-                return new ModuleKey(session, uri);
-            } catch (KeyUnusableException | PKCS11Exception e) {
-                session.closeSession();
-                throw e;
-            }
+            return new ModuleKey(uri, pin);
         } catch (IOException | PKCS11Exception | UnsatisfiedLinkError e) {
             throw new KeyUnusableException("cannot use the module " + uri.module() + ": " + e.getMessage());
+        } finally {
+            TURNS.writeLock().unlock();
         }
     }
 
@@ -79,10 +113,53 @@ final class ModuleKey implements SigningKey {
     /** A session takes one operation at a time. */
     @Override
     public synchronized byte[] sign(byte[] message) {
+        return signInSession(message).orElseGet(() -> reopenAndSign(message));
+    }
+
+    private Optional<byte[]> signInSession(byte[] message) {
+        TURNS.readLock().lock();
         try {
-            return session.signSingle(new Mechanism(CKM_EDDSA), handle, message);
+            return opened.restarts == RESTARTS.get() ? Optional.of(opened.sign(message)) : Optional.empty();
         } catch (PKCS11Exception e) {
+            close(opened.session);
+            opened = new Opened(opened.session, opened.handle, publicKey, -1);
+            return Optional.empty();
+        } finally {
+            TURNS.readLock().unlock();
+        }
+    }
+
+    private byte[] reopenAndSign(byte[] message) {
+        TURNS.writeLock().lock();
+        try {
+            opened = findOrClose(logInOrRestart());
+            return opened.sign(message);
+        } catch (IOException | PKCS11Exception e) {
             throw new KeyUnusableException("the module could not sign: " + e.getMessage());
+        } finally {
+            TURNS.writeLock().unlock();
+        }
+    }
+
+    /** Some modules find a token that came back only after a restart, which ends all their sessions. */
+    private Session logInOrRestart() throws IOException, PKCS11Exception {
+        try {
+            return logIn();
+        } catch (KeyUnusableException | PKCS11Exception e) {
+            if (pin.isEmpty() || !MODULES.containsKey(uri.module())) {
+                throw e;
+            }
+            RESTARTS.incrementAndGet();
+            MODULES.remove(uri.module()).finalize(null);
+            return logIn();
+        }
+    }
+
+    private static void close(Session session) {
+        try {
+            session.closeSession();
+        } catch (PKCS11Exception e) {
+            // The module has lost it already.
         }
     }
 
@@ -111,23 +188,34 @@ final class ModuleKey implements SigningKey {
         return tokens.get(0);
     }
 
-    private static void logIn(Session session, ModuleUri uri, String pin) throws PKCS11Exception {
+    private Session logIn() throws IOException, PKCS11Exception {
+        String known = pin.orElseThrow(this::wrongPin);
+        Token token = token(uri);
         // A token counts each wrong try, and locks itself after a few. Only one with a keypad needs no PIN.
-        if (pin.isEmpty() && !session.getToken().getTokenInfo().isProtectedAuthenticationPath()) {
+        if (known.isEmpty() && !token.getTokenInfo().isProtectedAuthenticationPath()) {
             throw new KeyUnusableException("the PIN is empty, so it was not tried");
         }
+        Session session = token.openSession(false);
         try {
-            session.login(CKU_USER, pin.isEmpty() ? null : pin.toCharArray());
+            session.login(CKU_USER, known.isEmpty() ? null : known.toCharArray());
         } catch (PKCS11Exception e) {
-            if (e.getErrorCode() == CKR_PIN_INCORRECT) {
-                throw new KeyUnusableException("the PIN of the token " + uri.token() + " is wrong");
-            } else if (e.getErrorCode() != CKR_USER_ALREADY_LOGGED_IN) {
+            if (e.getErrorCode() != CKR_USER_ALREADY_LOGGED_IN) {
+                close(session);
+                if (e.getErrorCode() == CKR_PIN_INCORRECT) {
+                    pin = Optional.empty();
+                    throw wrongPin();
+                }
                 throw e;
             }
         }
+        return session;
     }
 
-    private long findOne(ModuleUri uri, long kind) throws PKCS11Exception {
+    private KeyUnusableException wrongPin() {
+        return new KeyUnusableException("the PIN of the token " + uri.token() + " is wrong");
+    }
+
+    private long findOne(Session session, long kind) throws PKCS11Exception {
         long[] found = session.findAllObjectsSingle(
                 new AttributeVector().class_(kind).keyType(CKK_EC_EDWARDS).label(uri.label()));
         if (found.length != 1) {

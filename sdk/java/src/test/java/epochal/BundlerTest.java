@@ -6,18 +6,24 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import epochal.codec.Bytes;
 import epochal.ledger.Refusal;
 import epochal.ledger.Request;
+import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -51,6 +57,45 @@ class BundlerTest {
                     large.outcome().join().refusal());
             assertEquals(List.of(1, 63, 1), sizes);
             assertEquals(before.add(BigInteger.valueOf(63)), client.balance(1).balance());
+        }
+    }
+
+    @Test
+    void aBundleThatWasDeclinedIsSentAgainThoughItsCallersHaveGone() throws Exception {
+        try (Client client = net.connect()) {
+            var key = SecretKey.fromSeed(Bytes.fromHex("b7".repeat(32)).toArray());
+            String register = "member register-client %s --json --as 1 --key operator-1.key";
+            String made = net.command(register.formatted(net.command("keygen before-bundler.key")));
+            var sender = Sender.client(
+                    Vectors.JSON.readTree(made).findValue("created").asInt() + 1);
+            var signer = new Signer(client.network(), key, sender, 0);
+            var bundler = new Bundler<Integer>(client, signer, Duration.ZERO, (request, names) -> {});
+            var outcome = bundler.add(0, Transfer.of(0, 1, 1)).outcome();
+            assertInstanceOf(
+                    DeclinedException.class,
+                    assertThrows(CompletionException.class, outcome::join).getCause());
+
+            Path file = Files.writeString(Files.createTempFile(net.folder, "", ".key"), "b7".repeat(32));
+            net.command(register.formatted(net.command("keygen --show " + file)));
+            while (client.receipt(sender, 0).isEmpty()) {
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    @Test
+    void aBundlerWhoseStoreIsStuckTakesOnlySoManyTransfers() throws IOException {
+        var disk = new CompletableFuture<Void>();
+        try (Client client = net.connect()) {
+            var bundler = new Bundler<Integer>(
+                    client, client.signer(net.key, PAYER), Duration.ofDays(1), (request, names) -> disk.join());
+            var transfer = Transfer.of(0, 1, 1);
+            for (int row = 0; row < 1 << 18; row++) {
+                bundler.add(row, transfer);
+            }
+            assertThrows(RejectedExecutionException.class, () -> bundler.add(-1, transfer));
+        } finally {
+            disk.cancel(false);
         }
     }
 

@@ -83,16 +83,24 @@ class CommitteeTest {
         try (Client client = following(net, ALSO_GONE).connect()) {
             assertTrue(client.balance(0).account().isPresent());
         }
-        Files.delete(file);
+        forgetListings(net);
         try (Client client = following(net, net.endpoints[2]).connect()) {
             useUntilItKeeps(client, file, "https://[]:1");
         }
         byte[] written = Files.readAllBytes(file);
-        Files.delete(file);
+        forgetListings(net);
         while (!Files.exists(file)) {
             Localnet.run(net.folder, Localnet.EPOCHAL, "balance", "0");
         }
         assertArrayEquals(written, Files.readAllBytes(file));
+    }
+
+    private static void forgetListings(Localnet net) throws IOException {
+        try (var files = Files.newDirectoryStream(net.file(""), "epochal.endpoints*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
     }
 
     private static ClientBuilder following(Localnet net, String third) {

@@ -99,6 +99,11 @@ class KeysTest {
                 .openSession(true)
                 .generateKeyPair(new Mechanism(PKCS11Constants.CKM_EC_EDWARDS_KEY_PAIR_GEN), guarded);
         assertRefused("CKA_ALWAYS_AUTHENTICATE", () -> Keys.open(uri.replace("payments", "guarded"), PIN));
+        SigningKey second = profile.openKey(null);
+        Files.move(Path.of("tokens"), Path.of("away"));
+        assertThrows(KeyUnusableException.class, () -> key.sign(new byte[1]));
+        Files.move(Path.of("away"), Path.of("tokens"));
+        assertEquals(Bytes.of(key.sign(new byte[1])), Bytes.of(second.sign(new byte[1])));
         pay(profile, key);
         System.out.println("passed");
     }

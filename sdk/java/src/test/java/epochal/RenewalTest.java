@@ -93,7 +93,7 @@ class RenewalTest {
                 assertFenced(() -> client.submit(payment));
                 assertFenced(() -> client.balance(0));
                 assertFenced(() -> client.feed(0, 1));
-                assertFenced(() -> outbox.transfer("a", 0, 6, 1));
+                assertFenced(() -> outbox.transfer("fenced", 0, 6, 1));
                 assertFenced(log::next);
                 assertArrayEquals(seen, Files.readAllBytes(folder.resolve("epochal.seen")));
             }

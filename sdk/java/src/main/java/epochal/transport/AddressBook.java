@@ -14,6 +14,7 @@ import epochal.trust.DirectoryPage;
 import epochal.trust.LedgerHead;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.bouncycastle.jcajce.provider.digest.SHA512;
 
 /**
  * Where the members' nodes are, by the latest directory that was proved. A listing speaks only for its own member: it
@@ -72,8 +74,8 @@ public final class AddressBook implements AutoCloseable {
 
     private final List<Endpoint> given;
     private final Connector connector;
-    /** It is null if there is no trust file. */
-    private final Path file;
+    /** The file of this set of endpoints, and then the common one. There are none without a trust file. */
+    private final List<Path> files;
 
     private final List<Endpoint> inUse;
     /** Each member's place in that list. Calls name endpoints by their places, so a member keeps its own for good. */
@@ -88,10 +90,27 @@ public final class AddressBook implements AutoCloseable {
     public AddressBook(Checkpoint latest, List<Endpoint> given, Connector connector, Fence fence) {
         this.given = given;
         this.connector = connector;
-        file = fence == null ? null : SeenFile.withExtension(fence.trustFile(), "endpoints");
+        List<String> own =
+                given.stream().map(this::audienceOf).distinct().sorted().toList();
+        String name =
+                "%016x".formatted(ByteBuffer.wrap(sha512(String.join(" ", own))).getLong());
+        files = fence == null
+                ? List.of()
+                : Stream.of("endpoints-" + name, "endpoints")
+                        .map(extension -> SeenFile.withExtension(fence.trustFile(), extension))
+                        .toList();
         inUse = new CopyOnWriteArrayList<>(given);
-        saved = load(latest.network());
-        set(saved);
+        var none = new Listings(MAGIC, latest.network(), List.of(), List.of(), List.of(), List.of());
+        List<Optional<Listings>> found =
+                files.stream().map(file -> load(file, latest.network())).toList();
+        saved = found.isEmpty() || found.contains(Optional.empty())
+                ? none
+                : found.get(0).orElseThrow();
+        set(found.stream()
+                .flatMap(Optional::stream)
+                .max(Comparator.comparingLong(
+                        each -> own.stream().filter(each.departed::contains).count()))
+                .orElse(none));
         announce(latest);
     }
 
@@ -101,20 +120,25 @@ public final class AddressBook implements AutoCloseable {
     }
 
     /** They can be read again from the network, so a file that cannot be used counts as none. */
-    private Listings load(Bytes network) {
-        var none = new Listings(MAGIC, network, List.of(), List.of(), List.of(), List.of());
+    private static Optional<Listings> load(Path file, Bytes network) {
         try {
-            Listings found = file == null ? none : Borsh.decode(Listings.class, Files.readAllBytes(file));
-            return found.magic.equals(MAGIC) && found.network.equals(network) ? found : none;
+            return Optional.of(Borsh.decode(Listings.class, Files.readAllBytes(file)))
+                    .filter(found -> found.magic.equals(MAGIC) && found.network.equals(network));
         } catch (IOException | MalformedException e) {
-            return none;
+            return Optional.empty();
         }
     }
 
-    /** Writes the file if it lacks the listings. It takes no lock on that, since any writer's listings will do. */
+    private static byte[] sha512(String text) {
+        return new SHA512.Digest().digest(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Writes the files if they lack the listings. It takes no lock, since any writer's listings will do. */
     synchronized void save() throws IOException {
-        if (file != null && !isClosed && !listings.equals(saved)) {
-            DurableFiles.replace(file, Borsh.encode(listings));
+        if (!isClosed && !listings.equals(saved)) {
+            for (Path file : files) {
+                DurableFiles.replace(file, Borsh.encode(listings));
+            }
             saved = listings;
         }
     }

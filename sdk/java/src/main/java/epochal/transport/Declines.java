@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** Counts the validators that decline one call. One's word is not enough, unless there is no other to ask. */
 final class Declines {
     private final IntSupplier inUse;
+    private final LongSupplier given;
     private final long seen;
     private final Map<Integer, AttemptError> declined = new TreeMap<>();
     private final BitSet failed = new BitSet(0);
@@ -17,7 +19,8 @@ final class Declines {
     private final BitSet listed = new BitSet(0);
 
     /** {@code seen} is the highest position that the client had verified when the call began. */
-    Declines(IntSupplier inUse, long seen) {
+    Declines(IntSupplier inUse, LongSupplier given, long seen) {
+        this.given = given;
         this.inUse = inUse;
         this.seen = seen;
     }
@@ -48,6 +51,8 @@ final class Declines {
         }
         boolean othersFailed = count + failed.cardinality() >= validators;
         int members = Math.max(listed.cardinality(), count - listed.cardinality());
-        return count >= validators || members >= Limits.DECLINES || (members > 1 && othersFailed);
+        // A minority of the client's own endpoints must not stop it.
+        boolean areMany = members >= Limits.DECLINES && 2L * members >= given.getAsLong();
+        return count >= validators || areMany || (members > 1 && othersFailed);
     }
 }

@@ -149,6 +149,10 @@ final class Dispatcher {
         validators.stream().skip(lanes.size()).forEach(health -> lanes.add(new Lane(lanes.size(), health)));
     }
 
+    private long lanesGiven() {
+        return lanes.stream().filter(lane -> !lane.health.isListed).count();
+    }
+
     private int lanesInUse() {
         return (int) lanes.stream().filter(lane -> lane.health.isInUse).count();
     }
@@ -160,7 +164,8 @@ final class Dispatcher {
 
     /** Queues a submission, and returns its tag. Tags count from 0. */
     long submit(Request request, long seen, long deadline) {
-        var submission = new Submission(nextTag++, request, deadline, new Declines(this::lanesInUse, seen));
+        var submission =
+                new Submission(nextTag++, request, deadline, new Declines(this::lanesInUse, this::lanesGiven, seen));
         open.put(submission.tag, submission);
         queue.put(submission.tag, submission);
         deadlines.add(submission);

@@ -77,6 +77,8 @@ public final class Endpoint implements AutoCloseable {
         channel = builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
                 .maxInboundMessageSize(Limits.MAX_RESPONSE_BYTES)
                 .disableServiceConfigLookUp()
+                .keepAliveTime(Limits.KEEP_ALIVE, TimeUnit.MILLISECONDS)
+                .keepAliveTimeout(Limits.KEEP_ALIVE, TimeUnit.MILLISECONDS)
                 .disableRetry()
                 .build();
     }

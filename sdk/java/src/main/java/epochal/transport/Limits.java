@@ -25,7 +25,7 @@ final class Limits {
     static final int SPREAD_FROM = 4096;
     /** How many validators one read waits for at once. */
     static final int MAX_HEDGES = 3;
-    /** How many validators must decline a call before that is reported. */
+    /** The fewest validators that must decline a call before that is reported. */
     static final int DECLINES = 3;
     /** The longest response that is read: twice a page. An item of two bytes takes sixty once it is decoded. */
     static final int MAX_RESPONSE_BYTES = 2 << 20;
@@ -52,6 +52,8 @@ final class Limits {
     static final int QUEUE_TIMEOUTS = 4;
     /** How long one unary call may take. */
     static final long CALL_TIMEOUT = 15_000;
+    /** A connection that is silent for so long is pinged, and is given up after as long again. gRPC allows no less. */
+    static final long KEEP_ALIVE = 10_000;
     /** The least time between a reader's trials. */
     static final long TRIAL_GAP = 1_000;
     /** A stream that has been of no use for this long is closed. */

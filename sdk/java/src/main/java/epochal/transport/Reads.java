@@ -225,7 +225,12 @@ public final class Reads {
         Call(Context context, long seen, Function<Endpoint, T> attempt) {
             this.context = context;
             this.attempt = attempt;
-            this.declines = new Declines(() -> endpoints().size(), seen);
+            this.declines = new Declines(
+                    () -> endpoints().size(),
+                    () -> endpoints.stream()
+                            .filter(each -> !each.health.isListed)
+                            .count(),
+                    seen);
         }
 
         T run(long deadline) throws InterruptedException {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -26,6 +27,7 @@ final class SeenFile {
     private final Fence fence;
     private final LightClient trust;
     private final Path file;
+    private final Path otherFile;
     private final String network;
     private final Pattern noteName;
     private volatile Seen saved = Seen.NOTHING;
@@ -39,7 +41,8 @@ final class SeenFile {
         String name = file.getFileName().toString();
         this.trust = trust;
         this.network = trust.pinned().network().toString();
-        noteName = Pattern.compile(Pattern.quote(name + "-" + this.network.substring(0, 16)) + "-(\\d+)-(\\d+)");
+        otherFile = file.resolveSibling(name + "-" + network.substring(0, 16));
+        noteName = Pattern.compile(Pattern.quote(otherFile.getFileName().toString()) + "-(\\d+)-(\\d+)");
     }
 
     static Path beside(Path trustFile) {
@@ -107,7 +110,7 @@ final class SeenFile {
                     return;
                 }
                 String text = "[\"" + network + "\"," + seen.epoch() + "," + seen.position() + "]";
-                DurableFiles.replace(file, text.getBytes(StandardCharsets.US_ASCII));
+                DurableFiles.replace(readFile().getKey(), text.getBytes(StandardCharsets.US_ASCII));
                 for (Path note : notes.keySet()) {
                     Files.delete(note);
                 }
@@ -131,16 +134,24 @@ final class SeenFile {
     /** A note is deleted only once the file has it, so the notes are read first. */
     private Seen readAfter(Map<Path, Seen> notes) throws IOException {
         Seen noted = notes.values().stream().reduce(Seen.NOTHING, Seen::max);
-        Matcher content;
-        try {
-            content = CONTENT.matcher(Files.readString(file));
-        } catch (NoSuchFileException e) {
-            return noted;
+        return noted.max(readFile().getValue());
+    }
+
+    /** Returns this network's file and position. The usual file belongs to the network that first wrote it. */
+    private Map.Entry<Path, Seen> readFile() throws IOException {
+        for (Path path : List.of(file, otherFile)) {
+            Matcher content;
+            try {
+                content = CONTENT.matcher(Files.readString(path));
+            } catch (NoSuchFileException e) {
+                return Map.entry(path, Seen.NOTHING);
+            }
+            if (!content.matches()) {
+                throw new IOException("it holds no position");
+            } else if (content.group(1).equals(network)) {
+                return Map.entry(path, new Seen(Long.parseLong(content.group(2)), Long.parseLong(content.group(3))));
+            }
         }
-        if (!content.matches()) {
-            throw new IOException("it holds no position");
-        }
-        var seen = new Seen(Long.parseLong(content.group(2)), Long.parseLong(content.group(3)));
-        return content.group(1).equals(network) ? noted.max(seen) : noted;
+        throw new IOException("it holds another network's position");
     }
 }

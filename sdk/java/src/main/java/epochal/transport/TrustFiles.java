@@ -19,6 +19,12 @@ public final class TrustFiles {
 
     /** Returns the file's own name. Its locks, position and renewal record are beside that, and not beside a link. */
     public static Path resolve(Path file) throws IOException {
+        if (Files.isRegularFile(file)
+                && file.getFileSystem().supportedFileAttributeViews().contains("unix")
+                && (int) Files.getAttribute(file, "unix:nlink") > 1) {
+            throw new IOException(file + " has a hard link, which a renewal of trust would not reach;"
+                    + " keep one name, and make the others symbolic links");
+        }
         if (!Files.isSymbolicLink(file)) {
             return file;
         }

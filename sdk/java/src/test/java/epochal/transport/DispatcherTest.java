@@ -131,7 +131,7 @@ class DispatcherTest implements Dispatcher.Output {
 
     @Test
     void aGivenAndAListedEndpointMayBeOneMemberAndCannotDeclineACall() {
-        var declines = new Declines(() -> 4, 0);
+        var declines = new Declines(() -> 4, () -> 4, 0);
         var malformed = AttemptError.of(
                 Problem.newBuilder().setCode(Problem.Code.MALFORMED).build(), 0);
         var down = AttemptError.unnamed("it is down", Limits.EJECT_DOWN);
