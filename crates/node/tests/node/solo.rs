@@ -62,6 +62,8 @@ impl Solo {
             Config { admin_listen: Some(admin), localnet: true, threads: Some(1), ..Config::new(peer, api) };
         config.cosigner_shares_machine = true;
         adjust(&mut config);
+        // One that named nobody would be refused until the node had read its members.
+        config.credentials.values_mut().for_each(|grant| grant.own = true);
         let folder = TempDir::new().unwrap();
         let home = Home::at(folder.path().join("home"));
         home.create(&config, &key(1)).unwrap();
