@@ -1,4 +1,4 @@
-# K226. Waits of 21 s among a thousand seats with a silent region (not reproduced)
+# K226. Waits of 21 s among a thousand seats with a silent region (open)
 
 **Found by** a run on 120 machines (journal 1590). Its suspected cause was then mended, and `a_shard_that_reaches_its_relay_before_the_tc_is_still_relayed` covers that. The thousand have not been run since.
 
@@ -10,4 +10,8 @@
 | 150 µs | 5.4 s | 6.0 s |
 | 200 µs | 15.5 s (p99) | 22.9 s (p99) |
 
-The long waits come from overload, with or without the freeze, so a test of them would not be a test of this bug. It has no test, and is not shown to be gone.
+The long waits come from overload, with or without the freeze, so a test of them would not be a test of this bug.
+
+**What does show a wait.** The existing scenario of a frozen region passes only with some seeds. With seed 1 a transfer waits 7.4 s, against 2.5 s without the freeze. We did not trace it, so it may not have the cause of the 21 s.
+
+**Test.** `slow_machines_stay_prompt_when_a_region_freezes_in_a_less_lucky_run`, which is expected to fail.
