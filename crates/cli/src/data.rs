@@ -26,7 +26,7 @@ pub struct VerifyArgs {
     /// A folder, or s3://bucket/prefix with the usual AWS_* variables [default: the home's]
     #[arg(long, value_name = "LOCATION", num_args = 0..=1)]
     archive: Option<Option<String>>,
-    /// What `epochal backup` wrote. With --archive too, its pruned segments are looked for there
+    /// What `epochal backup` wrote. With --archive too, that is checked as well, and must hold its pruned segments
     #[arg(long, value_name = "DIR")]
     backup: Option<PathBuf>,
     /// The digest of a checkpoint, from a source that you trust [default: the one the home trusts]
@@ -43,8 +43,9 @@ impl VerifyArgs {
             None => Trusted::from(&must_have_home()?.trusted()?.checkpoint),
         };
         if !is_for_archive && self.backup.is_none() {
-            return report(must_have_home()?.verify(trusted)?, output);
+            return report(must_have_home()?.verify(trusted)?, false, output);
         }
+        let is_for_both = is_for_archive && self.backup.is_some();
         let mut location = self.archive.flatten();
         let is_backup = |location: &mut String| Path::new(location).join(BACKUP_LIST).exists();
         let backup = self.backup.or_else(|| location.take_if(is_backup).map(PathBuf::from));
@@ -52,18 +53,27 @@ impl VerifyArgs {
         if let Some(location) = location {
             archives.archive = Some(Home::archive_at(&location)?);
         }
-        if let Some(backup) = backup {
-            return report(Home::verify_backup(&backup, archives, trusted)?, output);
+        if let Some(backup) = &backup
+            && !is_for_both
+        {
+            return report(Home::verify_backup(backup, archives, trusted)?, false, output);
         }
-        let archive = archives.archive.context("the home has no archive; say where it is")?;
-        match home {
-            Some(home) => report(home.verify_archive(archive, trusted)?, output),
-            None => report(verify_archive(archive, trusted)?, output),
-        }
+        let archive = archives.archive.clone().context("the home has no archive; say where it is")?;
+        let verdict = match (backup, home) {
+            (Some(backup), _) => {
+                let mut verdict = Home::verify_backup(&backup, archives, trusted.clone())?;
+                let problems = verify_archive(archive, trusted).context("cannot check the archive")?.problems;
+                verdict.problems.extend(problems.iter().map(|problem| format!("in the archive: {problem}")));
+                verdict
+            }
+            (None, Some(home)) => home.verify_archive(archive, trusted)?,
+            (None, None) => verify_archive(archive, trusted)?,
+        };
+        report(verdict, true, output)
     }
 }
 
-fn report(verdict: Verdict, output: Output) -> Result<()> {
+fn report(verdict: Verdict, has_read_archive: bool, output: Output) -> Result<()> {
     let Verdict { problems, checkpoints, proved, unproved, pruned, state } = verdict;
     let [proved, unproved] = [proved, unproved].map(|ranges| {
         Vec::from_iter(ranges.into_iter().map(|Range { start, end }| (start, Position(end.0 - 1))))
@@ -79,7 +89,8 @@ fn report(verdict: Verdict, output: Output) -> Result<()> {
     if !unproved.is_empty() {
         lines.push(format!("unproved     positions {}; nothing here vouches for them", list(&unproved)));
     }
-    lines.extend((pruned > 0).then(|| format!("pruned       {pruned} segments; check them with --archive")));
+    let advice = if has_read_archive { "" } else { "; check them with --archive" };
+    lines.extend((pruned > 0).then(|| format!("pruned       {pruned} segments{advice}")));
     lines.extend(
         state.map(|position| format!("state        matches the certified root at position {position}")),
     );

@@ -3,6 +3,7 @@
 //! A manifest is no proof that its segment is anywhere, and the ledger's archived position is none that this node can reach
 //! the public archives. So whatever the folder does not hold counts only if an archive in the node's settings shows it now.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,10 +34,10 @@ pub fn missing_history(data: Arc<dyn Disk>, archives: Options) -> Result<Vec<Str
 pub(crate) fn missing(dir: &DataDir, ledger: &Ledger) -> Result<Vec<String>> {
     let (head, policy) = (ledger.tip().ledger_head, ledger.committed().history_policy());
     dir.catalog().set_written(head.position);
-    let mut missing = Vec::new();
+    let (names, mut missing) = (dir.disk().list()?, Vec::new());
     let mut add = |gaps: Vec<Range<Position>>, why: &str| {
         for gap in gaps {
-            let gap = gap.start.max(published_through(dir, policy, &gap).next())..gap.end;
+            let gap = gap.start.max(published_through(dir, &names, policy, &gap).next())..gap.end;
             if !gap.is_empty() && !policy.waives(&gap) {
                 missing.push(format!("positions {} to {}{why}", gap.start, gap.end.0 - 1));
             }
@@ -88,15 +89,35 @@ pub fn pruned_and_missing(
     Ok(merge(lacking.into_iter()))
 }
 
-/// The position up to which the node may leave a gap to the public archives. Each counts if it shows the gap's first and last volume.
-fn published_through(dir: &DataDir, policy: &HistoryPolicy, gap: &Range<Position>) -> Position {
+/// The position up to which the node may leave a gap to the public archives. Each counts if it shows every archived volume of the gap
+/// that is not waived, and `names`, a listing of the folder, records no loss of its.
+fn published_through(
+    dir: &DataDir,
+    names: &[String],
+    policy: &HistoryPolicy,
+    gap: &Range<Position>,
+) -> Position {
     let layout = Layout { level: dir.options().volume_level };
-    let Some(newest) = (policy.archived().0 / layout.entries()).checked_sub(1) else { return Position(0) };
-    let ends = [gap.start.0 - 1, gap.end.0 - 2].map(|leaf| layout.name(newest.min(leaf / layout.entries())));
+    let end = (gap.end.0 - 1).div_ceil(layout.entries()).min(policy.archived().0 / layout.entries());
+    let is_needed = |&volume: &u64| {
+        let leaves = layout.leaves(volume);
+        !policy.waives(&(Position(leaves.start + 1)..Position(leaves.end + 1)))
+    };
+    let needed = Vec::from_iter(
+        ((gap.start.0 - 1) / layout.entries()..end).filter(is_needed).map(|it| layout.name(it)),
+    );
     let standings = dir.options().public_archives.iter().map(|public| {
-        Standing::unchecked(ends.iter().all(|name| matches!(public.archive.size_of(name), Ok(Some(_)))))
+        Standing::unchecked(
+            public::recorded_loss(public, names).is_none() && has_all(&*public.archive, &needed),
+        )
     });
     public::exempt(dir, policy, &Vec::from_iter(standings))
+}
+
+/// A listing saves a question for each object, but another party's archive may refuse one.
+fn has_all(archive: &dyn Archive, names: &[String]) -> bool {
+    let listed = LazyCell::new(|| BTreeMap::from_iter(archive.objects().unwrap_or_default()));
+    names.iter().all(|name| listed.contains_key(name) || matches!(archive.size_of(name), Ok(Some(_))))
 }
 
 /// Ranges of leaves, as the fewest ranges of positions.

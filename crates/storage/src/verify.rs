@@ -28,6 +28,7 @@ use crate::state::redone_root::{MAX_EFFECTS_BYTES, redone_root};
 use crate::{Archive, Disk, DiskFile, StoreError, checkpoints, disk};
 
 /// The checkpoint that verification starts from, obtained out of band.
+#[derive(Clone)]
 pub enum Trusted {
     /// The checkpoint itself.
     Checkpoint(Box<Checkpoint>),

@@ -62,6 +62,17 @@ fn a_node_whose_archive_is_gone_gives_no_backup_and_its_last_one_no_longer_passe
 }
 
 #[test]
+fn a_backup_does_not_pass_together_with_an_archive_of_zeros() {
+    let cluster = stopped();
+    cluster.succeeds("backup --home node-0 --to backup");
+    let verify = format!("verify --backup backup --archive node-0/archive --digest {}", cluster.genesis);
+    cluster.succeeds(&verify);
+    let segment = &sealed(&cluster, "node-0/archive")[1];
+    fs::write(segment, vec![0; fs::read(segment).unwrap().len()]).unwrap();
+    cluster.fails(&verify, 1, "is damaged");
+}
+
+#[test]
 fn a_home_that_lacks_a_segment_and_its_index_does_not_pass() {
     let cluster = stopped();
     remove(&sealed(&cluster, "node-1/data")[1]);
@@ -174,4 +185,19 @@ fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_tw
     (config.history.public_archives, config.history.publish_to) = (Vec::new(), Vec::new());
     cluster.home(0).set_config(&config).unwrap();
     cluster.fails("backup --home node-0 --to none-listed", 1, "the node lacks positions 1 to");
+
+    config.history.public_archives = archives;
+    cluster.home(0).set_config(&config).unwrap();
+    let folder = cluster.path().to_owned();
+    let volume = |archive: &str, nth: u64| folder.join(format!("{archive}/volume-4-{nth:012}"));
+    remove(&sealed(&cluster, "node-0/data")[0]);
+    fs::rename(volume("second", 1), cluster.path().join("away")).unwrap();
+    cluster.fails("backup --home node-0 --to holed", 1, "the node lacks positions 1 to");
+    fs::rename(cluster.path().join("away"), volume("second", 1)).unwrap();
+
+    cluster.start(0);
+    assert_eq!(cluster.resolve("waive-history 1 16"), "done");
+    cluster.terminate(0);
+    ["first", "second"].iter().for_each(|archive| remove(&volume(archive, 0)));
+    cluster.succeeds("backup --home node-0 --to waived");
 }

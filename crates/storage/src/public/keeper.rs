@@ -130,11 +130,16 @@ fn loss_prefix(public: &PublicArchive) -> String {
     format!("lost-volume-{}-", &blake3::hash(public.name.as_bytes()).to_hex()[..16])
 }
 
+/// The volume that an archive was last known to have lost, by a listing of the folder.
+pub fn recorded_loss(public: &PublicArchive, names: &[String]) -> Option<u64> {
+    let prefix = loss_prefix(public);
+    names.iter().find_map(|name| name.strip_prefix(&prefix)?.parse().ok())
+}
+
 impl Keeper {
     /// Makes the keeper of one archive, which remembers any loss that `names`, a listing of the folder, records.
     pub fn new(dir: &DataDir, nth: usize, names: &[String]) -> Self {
-        let prefix = loss_prefix(&dir.options().public_archives[nth]);
-        let lost = names.iter().find_map(|name| name.strip_prefix(&prefix)?.parse().ok());
+        let lost = recorded_loss(&dir.options().public_archives[nth], names);
         Self {
             nth,
             seen: Seen { lost, is_untried: true, ..Seen::default() },

@@ -19,7 +19,7 @@ mod reading;
 mod requests;
 mod volume;
 
-pub use keeper::{Keeper, Standing, exempt, may_forget, report};
+pub use keeper::{Keeper, Standing, exempt, may_forget, recorded_loss, report};
 pub use order::ArchiveOrder;
 pub use reading::{is_volume_of, proved_entries};
 pub use requests::find_receipt;
