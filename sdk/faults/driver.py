@@ -2,6 +2,7 @@
 
 import base64
 import json
+import pickle
 import sys
 from pathlib import Path
 
@@ -17,6 +18,8 @@ def pay(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) 
     if "details" in call:
         text, reason = call["details"].encode(), call.get("reason")
         operation = epochal.seal(network, sender, operation, text, client.directory(), (0, 0), reason)
+        # S321: the seal may have been made in another process.
+        operation = pickle.loads(pickle.dumps(operation))
     elif "reason" in call:
         operation = epochal.Detailed(epochal.Details(call["reason"]), operation)
     outbox = epochal.Outbox(Path(call["profile"]).with_name("outbox"), network, profile.open_key(), sender)

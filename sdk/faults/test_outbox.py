@@ -94,7 +94,7 @@ def test_an_outbox_whose_volume_is_not_mounted_is_not_made_anew(
     assert (payer.pay("rent").verdict, net.paid(), mounted.exists()) == ("unknown", 100, False)
 
 
-@pytest.mark.parametrize("more", [{}, {"reference": OWN_REFERENCE}], ids=["by reference", "by nonce"])
+@pytest.mark.parametrize("more", [{}, {"reference": OWN_REFERENCE}], ids=["usual reference", "own reference"])
 def test_a_lost_outbox_finds_its_keys_in_the_log(
     net: Net, payer: Client, command: Command, more: dict[str, str]
 ) -> None:

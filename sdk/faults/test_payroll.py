@@ -88,3 +88,26 @@ def test_a_payer_can_spend_only_what_earlier_rows_have_brought_it(net: Net, comm
         assert (command.run(PAY).verdict, net.paid()) == ("failed", 0)
     write(command, "march.csv", credit, debit)
     assert command.run(PAY).verdict == "done"
+
+
+def test_a_finished_payroll_is_refused_with_other_options(command: Command) -> None:
+    """S320."""
+    write(command, "march.csv", WAGE, WAGE)
+    assert command.run(f"{PAY} --idempotency-key march").verdict == "done"
+    assert command.run(f"{PAY} --idempotency-key march --all-or-nothing").verdict == "reused"
+
+
+@pytest.mark.usefixtures("unfinished")
+def test_a_payroll_whose_outbox_is_lost_is_unknown_in_an_outage(net: Net, command: Command) -> None:
+    """S320."""
+    shutil.rmtree(command.outbox)
+    with net.losing_answers_after(b"client:0"):
+        assert command.run(PAY, timeout=2).verdict == "unknown"
+
+
+@pytest.mark.known_bug("S320")
+@pytest.mark.usefixtures("unfinished")
+def test_a_payroll_whose_outbox_is_lost_gives_its_results(command: Command) -> None:
+    shutil.rmtree(command.outbox)
+    command.run(PAY)
+    assert results(command) == ["paid"] * 2

@@ -7,7 +7,7 @@ use epochal_protocol::{
 
 use crate::credentials::RoleArgs;
 use crate::output::Output;
-use crate::rerun::Unstated;
+use crate::rerun::{self, Unstated};
 use crate::sending::SigningArgs;
 use crate::values::Expiry;
 use crate::{enrolling, keygen, publishing};
@@ -118,8 +118,11 @@ impl MemberCommand {
             Self::SetSettlementAccounts { accounts, signing } => {
                 (Operation::SetSettlementAccounts { accounts }, signing)
             }
-            Self::AddCredential { credential, role, expires, mut signing } => {
-                if expires.is_some_and(|it| it.is_from_now) {
+            Self::AddCredential { credential, role, mut expires, mut signing } => {
+                if let Some(Expiry { time, duration: Some(duration) }) = &mut expires
+                    && signing.idempotency_key.is_some()
+                {
+                    *time = rerun::stamped(*time, *duration);
                     signing.unstated = Some(Unstated::Expiry);
                 }
                 let key = publishing::credential_key(&credential)?;

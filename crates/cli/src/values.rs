@@ -82,16 +82,16 @@ pub fn parse_deadline(text: &str) -> Result<Time, String> {
     humantime::parse_duration(text).map(|span| epochal_client::now() + span).or_else(|_| parse_time(text))
 }
 
-/// When something expires, and whether that was given as a duration.
+/// When something expires, and the duration that this was given as, if any.
 #[derive(Clone, Copy)]
 pub struct Expiry {
     pub time: Time,
-    pub is_from_now: bool,
+    pub duration: Option<std::time::Duration>,
 }
 
 impl Expiry {
     pub fn parse(text: &str) -> Result<Self, String> {
-        Ok(Self { time: parse_deadline(text)?, is_from_now: humantime::parse_duration(text).is_ok() })
+        Ok(Self { time: parse_deadline(text)?, duration: humantime::parse_duration(text).ok() })
     }
 }
 

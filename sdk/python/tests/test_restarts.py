@@ -19,7 +19,7 @@ def pay(client: Client, localnet: Localnet, folder: Path) -> int:
     assert localnet.profile.key
     key, sender = epochal.SecretKey.read(localnet.profile.key), epochal.Sender.client(0)
     outbox = epochal.Outbox(folder, client.light_client.network, key, sender)
-    return client.submit_once(outbox, uuid.uuid4().hex, epochal.Void(), deadline=120).entry.position
+    return client.submit_once(outbox, uuid.uuid4().hex, epochal.Void()).entry.position
 
 
 def test_no_read_is_older_than_a_receipt_from_before_a_restart_or_of_another_client(

@@ -23,7 +23,7 @@ use crate::exit::{Repeated, Unsettled};
 use crate::output::{Output, money};
 use crate::sending::{SigningArgs, nth_reference};
 use crate::session::Session;
-use crate::{profile, sent};
+use crate::{doubt, profile, sent};
 
 /// How many parts are signed together, and are then in flight together.
 const PARTS_AT_ONCE: usize = 32;
@@ -39,7 +39,15 @@ pub struct Payroll {
 
 impl Payroll {
     pub async fn pay(self, output: Output) -> Result<()> {
-        self.signing.network.session(async |session| self.run(session, output).await).await?
+        let ended = self.signing.network.session(async |session| self.run(session, output).await).await;
+        // With or without a key, only the log can say whether a folder that is lost has paid it.
+        ended.map_err(|error| {
+            if doubt::is_unanswered(&error) && check_is_not_begun(&self.batch.path, &self.signing).is_ok() {
+                error.context(Unsettled::KeyInDoubt)
+            } else {
+                error
+            }
+        })?
     }
 
     /// The inner result is the verdict, once every row has its receipt.
@@ -96,6 +104,8 @@ impl Payroll {
         };
         let new = Record::new(name, (network, client), batch, &transfers);
         let record = register.begin(new, check_new, output)?;
+        // Other options make other parts, and a finished payroll stays finished when they are refused.
+        is_signed(&parts[0])?;
         sent::record(Some(Unsettled::Unfinished));
 
         // Requests that are in flight together commit in any order, which matters if one brings what another pays out.

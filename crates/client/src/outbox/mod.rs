@@ -63,6 +63,22 @@ pub enum OutboxError {
 }
 
 impl OutboxError {
+    /// The log has another order under the key. The folder's own may still wait for the sequence `live`.
+    fn used_for(logged: &Request, live: Option<Sequence>) -> Self {
+        let Some(live) = live else { return Self::KeyReused(logged.clone()) };
+        Self::InDoubt(format!(
+            "it was used for another operation, as {logged:?}, and this one was signed too; void sequence {live}, so that \
+             they cannot both settle"
+        ))
+    }
+
+    fn untagged(logged: &Request) -> Self {
+        Self::InDoubt(format!(
+            "{logged:?} is the same payment with this key's reference, and is older than the folder; a new key is safe \
+             only if your books show that it was another payment"
+        ))
+    }
+
     fn unsure_of(request: &Request) -> Self {
         Self::InDoubt(format!(
             "it was used for this operation as {request:?}, but the outbox cannot compare the sealed details; read that \
@@ -156,7 +172,8 @@ impl Outbox {
     /// Submits the key's request, as [`Client::submit`] does.
     ///
     /// If the sender's key has been replaced since it was signed, a twin under the present key is given its sequence. Only one
-    /// of the two can settle, and after [`Error::SequenceTaken`] the twin is found by its tag.
+    /// of the two can settle, and after [`Error::SequenceTaken`] the twin is found by its tag. A void counts as
+    /// that error too if the key has an entry under another sequence, since the key was then not called off.
     pub async fn send(
         &self,
         client: &Client,
@@ -183,7 +200,13 @@ impl Outbox {
             Err(Error::SequenceTaken(saved) | Error::CalledOff(saved)) => self.note(saved),
             Err(_) => {}
         }
-        result
+        let Err(Error::CalledOff(void)) = result else { return result };
+        Err(match self.is_logged(client, idempotency_key, timeout).await {
+            Ok(true) => Error::SequenceTaken(void),
+            Ok(false) => Error::CalledOff(void),
+            Err(OutboxError::Call(error)) => error,
+            Err(error) => Error::Unknown { code: None, stage: Stage::Pending, reason: error.to_string() },
+        })
     }
 
     /// The request that the folder or the log has under the key. If there is none, it is signed and stored first.
@@ -354,7 +377,6 @@ impl Outbox {
         Ok(request)
     }
 
-    /// A request needs no nonce if its reference has the key's tag, unless an external key would give it a random one.
     fn sign(
         &self,
         idempotency_key: Option<&str>,
@@ -363,12 +385,9 @@ impl Outbox {
         until: Option<Time>,
     ) -> Result<Request, SignError> {
         let signer = Signer::new(self.network, self.key.clone(), self.sender, sequence);
-        let is_external = matches!(self.key, SigningKey::External(_));
-        match idempotency_key.map(Tag::of_key) {
-            Some(tag) if is_external || Tag::of_operation(operation) != Some(tag) => {
-                signer.sign_tagged(sequence, operation, until, tag.0)
-            }
-            _ => signer.sign_until(operation, until),
+        match idempotency_key {
+            Some(key) => signer.sign_tagged(sequence, operation, until, Tag::of_key(key).0),
+            None => signer.sign_until(operation, until),
         }
     }
 

@@ -1,15 +1,15 @@
 //! Finding in the log the keys that the folder lacks, because it is new, behind, or another host's.
 
-use std::io;
 use std::time::Duration;
+use std::{fs, io};
 
 use epochal_protocol::{Operation, Request, RequestId, Sequence};
 use futures_util::future::join_all;
 
-use super::tag::Tag;
+use super::tag::{Place, Tag};
 use super::{Likeness, Outbox, OutboxError};
 use crate::durable::{read_if_any, replace_privately};
-use crate::{Client, Error, Sequences, VerifiedReceipt};
+use crate::{Client, Code, Error, Sequences, VerifiedReceipt};
 
 const RECEIPTS_AT_ONCE: usize = 64;
 
@@ -22,15 +22,49 @@ impl Outbox {
         used: Sequences,
         timeout: Duration,
     ) -> Result<(), OutboxError> {
-        let since = read_if_any(&self.folder.join("since"))?.map_or(Ok(0), |bytes| {
-            String::from_utf8_lossy(&bytes)
-                .trim()
-                .parse()
-                .map_err(|_| io::Error::other("`since` is no sequence"))
-        })?;
-        self.create()?;
+        if self.sequence_in("began")?.is_none() {
+            self.locked(timeout, || Ok(self.begin(used)?))?;
+        }
+        let since = self.sequence_in("since")?.map_or(0, |since| since.0);
         let reading = tokio::time::timeout(timeout, self.read_receipts(client, since, used, timeout));
-        reading.await.unwrap_or_else(|_| Err(self.behind("time ran out")))
+        let mut result = reading.await.unwrap_or_else(|_| Err(self.behind("time ran out")));
+        if let Err(OutboxError::InDoubt(why)) = &mut result
+            && let Some(unread) = self.used.lock().unknown(since..used.floor.0).next()
+        {
+            *why += &format!(
+                "; if the receipt of sequence {unread} is gone for good, and the folder has lost no key up to there, \
+                 write {} into {}",
+                unread.next(),
+                self.folder.join("since").display()
+            );
+        }
+        result
+    }
+
+    /// Records the sequence from which this folder's requests have tags.
+    ///
+    /// A folder that has requests already is an earlier release's, and knows its keys as far as its last signing. Its lowest
+    /// reservation is the floor of that moment, so even an old backup still reads all that came after it.
+    fn begin(&self, used: Sequences) -> io::Result<()> {
+        if self.sequence_in("began")?.is_some() {
+            return Ok(());
+        }
+        let write =
+            |name, sequence| replace_privately(&self.folder.join(name), format!("{sequence}\n").as_bytes());
+        let is_request = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "request");
+        if let Some(&floor) = self.reserved()?.first()
+            && self.sequence_in("since")?.is_none()
+            && fs::read_dir(&self.folder)?.flatten().any(is_request)
+        {
+            write("since", floor)?;
+        }
+        write("began", used.next.max(used.floor))
+    }
+
+    fn sequence_in(&self, name: &str) -> io::Result<Option<Sequence>> {
+        let bytes = read_if_any(&self.folder.join(name))?;
+        let parsed = bytes.map(|bytes| String::from_utf8_lossy(&bytes).trim().parse()).transpose();
+        parsed.map_err(|_| io::Error::other(format!("`{name}` is no sequence")))
     }
 
     async fn read_receipts(
@@ -45,16 +79,10 @@ impl Outbox {
         loop {
             let batch = Vec::from_iter(self.used.lock().load().unknown(since..end.0).take(RECEIPTS_AT_ONCE));
             let Some(&lowest) = batch.last() else { return Ok(()) };
-            let receipts =
-                join_all(batch.iter().map(|sequence| self.receipt(client, *sequence, timeout))).await;
-            let mut has_found = false;
-            for (sequence, receipt) in batch.into_iter().zip(receipts) {
-                match receipt? {
-                    Some(_) => has_found = true,
-                    None if sequence < used.floor => return Err(self.lacks_receipt(sequence)),
-                    None => {}
-                }
-            }
+            let reads =
+                batch.iter().map(|sequence| self.receipt(client, *sequence, *sequence < used.floor, timeout));
+            join_all(reads).await.into_iter().try_for_each(|read| read.map(drop))?;
+            let has_found = batch.iter().any(|sequence| self.used.lock().knows(*sequence));
             // A gap may be half a million sequences wide, and no proof says where it ends.
             end = if has_found { lowest } else { used.floor };
         }
@@ -80,15 +108,14 @@ impl Outbox {
         lost: Option<&Request>,
         timeout: Duration,
     ) -> Result<(), OutboxError> {
-        let (tag, path) = (Tag::of_key(idempotency_key), self.path_of(idempotency_key)?);
-        let Some(sequence) = self.used.lock().find(tag) else { return Ok(()) };
-        let saved =
-            self.receipt(client, sequence, timeout).await?.ok_or_else(|| self.lacks_receipt(sequence))?;
-        let (logged, _) = saved.entry.request().expect("a receipt is a request's");
-        if Tag::of_request(logged) != Some(tag) {
-            // The tag came from a history that a renewal of trust has given up.
-            return Ok(());
-        }
+        let path = self.path_of(idempotency_key)?;
+        let by_nonce = self.logged(client, idempotency_key, Place::Nonce, timeout).await?;
+        let is_certain = by_nonce.is_some();
+        let logged = match by_nonce {
+            None => self.logged(client, idempotency_key, Place::Reference, timeout).await?,
+            found => found,
+        };
+        let Some(logged) = &logged else { return Ok(()) };
         self.locked(timeout, || {
             let own = self.read_request(&path, operation)?;
             let live = own.as_ref().filter(|own| Some(*own) != lost).map(|own| own.id().sequence);
@@ -96,8 +123,9 @@ impl Outbox {
                 return Ok(());
             }
             match Likeness::of(logged, operation, &path)? {
-                Likeness::Other if live.is_some() => return Ok(()),
-                Likeness::Other => return Err(OutboxError::KeyReused(logged.clone())),
+                Likeness::Other if !is_certain => return Ok(()),
+                _ if !is_certain => return Err(OutboxError::untagged(logged)),
+                Likeness::Other => return Err(OutboxError::used_for(logged, live)),
                 Likeness::Unsure if own.is_none_or(|own| own.details() != logged.details()) => {
                     return Err(OutboxError::unsure_of(logged));
                 }
@@ -109,6 +137,39 @@ impl Outbox {
             }
             Ok(replace_privately(&path, logged.bytes())?)
         })
+    }
+
+    /// Whether some request under this key has an entry.
+    pub(super) async fn is_logged(
+        &self,
+        client: &Client,
+        idempotency_key: &str,
+        timeout: Duration,
+    ) -> Result<bool, OutboxError> {
+        self.catch_up(client, client.sequences(self.sender, timeout).await?, timeout).await?;
+        Ok(self.logged(client, idempotency_key, Place::Nonce, timeout).await?.is_some())
+    }
+
+    /// The first request that has the key's tag in that place. A reference counts only from before the folder began.
+    async fn logged(
+        &self,
+        client: &Client,
+        idempotency_key: &str,
+        place: Place,
+        timeout: Duration,
+    ) -> Result<Option<Request>, OutboxError> {
+        let tag = Tag::of_key(idempotency_key);
+        let Some(sequence) = self.used.lock().find(place, tag) else { return Ok(None) };
+        if place == Place::Reference && self.sequence_in("began")?.is_some_and(|began| began <= sequence) {
+            return Ok(None);
+        }
+        let saved = self
+            .receipt(client, sequence, true, timeout)
+            .await?
+            .ok_or_else(|| self.lacks_receipt(sequence))?;
+        let (logged, _) = saved.entry.request().expect("a receipt is a request's");
+        // The tag may have come from a history that a renewal of trust has given up.
+        Ok((place.tag_of(logged) == Some(tag)).then(|| logged.clone()))
     }
 
     /// Tells the outbox of a receipt that it would otherwise have to fetch.
@@ -124,10 +185,19 @@ impl Outbox {
         &self,
         client: &Client,
         sequence: Sequence,
+        is_used: bool,
         timeout: Duration,
     ) -> Result<Option<VerifiedReceipt>, OutboxError> {
         match client.receipt(RequestId { sender: self.sender, sequence }, timeout).await {
+            Ok(None) if is_used => Err(self.lacks_receipt(sequence)),
             Ok(saved) => Ok(saved.inspect(|saved| self.note(saved))),
+            // Whoever may read a sender's sequences is refused only its proofs and netted sets, which pay nothing anew.
+            Err(Error::Declined { code: Code::Forbidden, .. }) => {
+                if is_used {
+                    self.used.lock().pass_over(sequence);
+                }
+                Ok(None)
+            }
             Err(error @ (Error::Unknown { .. } | Error::Declined { .. })) => Err(self.behind(error)),
             Err(error) => Err(error.into()),
         }

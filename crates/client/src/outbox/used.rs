@@ -13,7 +13,10 @@ use std::path::PathBuf;
 use epochal_protocol::{Outcome, Request, Sequence};
 
 use super::lines;
-use super::tag::Tag;
+use super::tag::{Place, Tag};
+
+/// What a request has in each of [`Place::ALL`].
+type Tags = [Option<Tag>; 2];
 
 #[derive(Default)]
 pub struct Used {
@@ -23,7 +26,7 @@ pub struct Used {
     /// The start and the end of each run of sequences whose fate is known. No two runs touch.
     known: BTreeMap<u64, u64>,
     /// The lowest sequence with each tag.
-    tags: BTreeMap<Tag, u64>,
+    tags: BTreeMap<(Place, Tag), u64>,
 }
 
 impl Used {
@@ -36,8 +39,8 @@ impl Used {
         let bytes = self.appended().unwrap_or_default();
         let whole = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
         self.loaded += whole as u64;
-        for (run, tag) in lines::sound(&bytes[..whole]).filter_map(parse) {
-            self.learn(run, tag);
+        for (run, tags) in lines::sound(&bytes[..whole]).filter_map(parse) {
+            self.learn(run, tags);
         }
         self
     }
@@ -58,27 +61,33 @@ impl Used {
             });
             let mut start = found.floor.0;
             for end in used.filter(|used| *used < own.0).chain([own.0]) {
-                self.append(start..end, None);
+                self.append(start..end, Tags::default());
                 start = end + 1;
             }
         }
-        self.append(own.0..own.0 + 1, Tag::of_request(request));
+        self.append(own.0..own.0 + 1, Place::ALL.map(|place| place.tag_of(request)));
     }
 
-    fn append(&mut self, run: Range<u64>, tag: Option<Tag>) {
+    /// Stops asking for a sequence. No receipt backs that, so it stays out of the file.
+    pub fn pass_over(&mut self, sequence: Sequence) {
+        self.learn(sequence.0..sequence.0 + 1, Tags::default());
+    }
+
+    fn append(&mut self, run: Range<u64>, tags: Tags) {
         if run.is_empty() || self.start_of_run(run.end - 1).is_some_and(|start| start <= run.start) {
             return;
         }
-        let digits = tag.map_or("-".into(), |tag| format!("{:016x}", u64::from_be_bytes(tag.0)));
-        let line = lines::checked(&format!("{} {} {digits}", run.start, run.end));
+        let [nonce, reference] =
+            tags.map(|tag| tag.map_or("-".into(), |tag| format!("{:016x}", u64::from_be_bytes(tag.0))));
+        let line = lines::checked(&format!("{} {} {nonce} {reference}", run.start, run.end));
         let file = File::options().append(true).create(true).mode(0o600).open(&self.path);
         let _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
-        self.learn(run, tag);
+        self.learn(run, tags);
     }
 
-    fn learn(&mut self, Range { mut start, mut end }: Range<u64>, tag: Option<Tag>) {
-        if let Some(tag) = tag {
-            self.tags.entry(tag).and_modify(|lowest| *lowest = start.min(*lowest)).or_insert(start);
+    fn learn(&mut self, Range { mut start, mut end }: Range<u64>, tags: Tags) {
+        for found in Place::ALL.into_iter().zip(tags).filter_map(|(place, tag)| Some((place, tag?))) {
+            self.tags.entry(found).and_modify(|lowest| *lowest = start.min(*lowest)).or_insert(start);
         }
         while let Some((&from, &until)) = self.known.range(..=end).next_back()
             && until >= start
@@ -98,8 +107,8 @@ impl Used {
         (sequence < *end).then_some(*start)
     }
 
-    pub fn find(&self, tag: Tag) -> Option<Sequence> {
-        self.tags.get(&tag).copied().map(Sequence)
+    pub fn find(&self, place: Place, tag: Tag) -> Option<Sequence> {
+        self.tags.get(&(place, tag)).copied().map(Sequence)
     }
 
     /// The sequences of the range whose fate is not known, from the highest down.
@@ -118,17 +127,18 @@ impl std::fmt::Debug for Used {
     }
 }
 
-fn parse(line: &str) -> Option<(Range<u64>, Option<Tag>)> {
+fn parse(line: &str) -> Option<(Range<u64>, Tags)> {
     let mut words = line.split(' ');
     let run = words.next()?.parse().ok()?..words.next()?.parse().ok()?;
-    Some((run, u64::from_str_radix(words.next()?, 16).ok().map(|tag| Tag(tag.to_be_bytes()))))
+    let tag = |word| u64::from_str_radix(word, 16).ok().map(|tag| Tag(tag.to_be_bytes()));
+    Some((run, [words.next()?, words.next()?].map(tag)))
 }
 
 #[test]
 fn runs_join_up_in_any_order_and_only_the_rest_is_unknown() {
     let mut used = Used::default();
     for run in [7..8, 2..3, 4..5, 3..4, 2..4] {
-        used.learn(run, None);
+        used.learn(run, Tags::default());
     }
     assert_eq!(Vec::from_iter(used.unknown(0..10).map(|it| it.0)), [9, 8, 6, 5, 1, 0]);
     assert_eq!(Vec::from_iter(used.unknown(3..8).map(|it| it.0)), [6, 5]);

@@ -12,11 +12,11 @@ from typing import TYPE_CHECKING
 from .errors import CalledOff, Declined, OutcomeUnknown, SequenceTaken
 from .limits import MAX_RACES
 from .operations import Operation
-from .outbox import Outbox, in_doubt
+from .outbox import Outbox
 from .proofs import Receipt
 from .request import Request
 from .slots import Sequences
-from .used import tag_of_key, tag_of_request
+from .used import Place, tag_of_key
 
 if TYPE_CHECKING:
     from .client import AsyncClient
@@ -42,7 +42,7 @@ class KeyedCall:
                 receipt = await self._send(request)
             except (CalledOff, SequenceTaken) as error:
                 self.outbox.used.note(error.receipt.entry)
-                if isinstance(error, CalledOff):
+                if isinstance(error, CalledOff) and not await self._is_logged():
                     raise
                 lost = request
             else:
@@ -76,37 +76,59 @@ class KeyedCall:
         used = await self.client.sequences(outbox.sender, self.deadline)
         if live and live.sequence < used.floor:
             return live
-        try:
-            async with asyncio.timeout(self.deadline):
-                logged = await self._find_in_log(used)
-        except (TimeoutError, OutcomeUnknown, Declined) as error:
-            raise in_doubt(
-                f"the outbox has yet to read all that {outbox.sender} has sent; "
-                f"try again with the same key, and it reads on ({str(error) or 'time ran out'})"
-            ) from error
-        if logged:
+        if logged := await self._find_in_log(used, *Place):
             await asyncio.to_thread(outbox.adopt, self.key, self.operation, logged, lost, self.deadline)
         window = used.floor, used.next
         return await asyncio.to_thread(
             outbox.sign, self.key, self.operation, until, window, lost, self.deadline
         )
 
-    async def _find_in_log(self, used: Sequences) -> Request | None:
-        since, end, tag = self.outbox.since(), max(used.floor, used.next), tag_of_key(self.key)
+    async def _is_logged(self) -> bool:
+        """Whether some request under the key has an entry. A void of another then calls nothing off."""
+        used = await self.client.sequences(self.outbox.sender, self.deadline)
+        return await self._find_in_log(used, Place.NONCE) is not None
+
+    async def _find_in_log(self, used: Sequences, *places: Place) -> Request | None:
+        """The first request with the key's tag. A reference counts only from before the folder began."""
+        began = await asyncio.to_thread(self.outbox.began, max(used.floor, used.next), self.deadline)
+        tag = tag_of_key(self.key)
+        try:
+            async with asyncio.timeout(self.deadline):
+                await self._catch_up(used)
+                for place in places:
+                    sequence = self.outbox.used.find(place, tag)
+                    if sequence is None or (place is Place.REFERENCE and sequence >= began):
+                        continue
+                    logged = await self._logged(sequence, is_used=True)
+                    # The tag may have come from a history that a renewal of trust has given up.
+                    if logged and place.tag_of(logged) == tag:
+                        return logged
+        except (TimeoutError, OutcomeUnknown, Declined) as error:
+            raise self.outbox.behind(str(error) or "time ran out", used.floor) from error
+        return None
+
+    async def _catch_up(self, used: Sequences) -> None:
+        since, end = self.outbox.since(), max(used.floor, used.next)
         async with self.catching_up:
             while batch := self.outbox.used.unknown(range(since, end), _RECEIPTS_AT_ONCE):
-                reads = [asyncio.create_task(self._logged(each, is_used=each < used.floor)) for each in batch]
+                reads = [asyncio.create_task(self._has_entry(each, used.floor)) for each in batch]
                 try:
                     # A gap may be half a million sequences wide, and no proof says where it ends.
                     end = batch[-1] if any(await asyncio.gather(*reads)) else used.floor
                 finally:
                     for read in reads:
                         read.cancel()
-        if (sequence := self.outbox.used.find(tag)) is None:
-            return None
-        logged = await self._logged(sequence, is_used=True)
-        # The tag may have come from a history that a renewal of trust has given up.
-        return logged if logged and tag_of_request(logged) == tag else None
+
+    async def _has_entry(self, sequence: int, floor: int) -> bool:
+        try:
+            return await self._logged(sequence, is_used=sequence < floor) is not None
+        except Declined as declined:
+            if declined.code != "FORBIDDEN":
+                raise
+        # Whoever may read a sender's sequences is refused only its proofs and sets, which pay nothing anew.
+        if sequence < floor:
+            self.outbox.used.pass_over(sequence)
+        return sequence < floor
 
     async def _logged(self, sequence: int, *, is_used: bool) -> Request | None:
         if receipt := await self.client.receipt(self.outbox.sender, sequence, self.deadline):

@@ -17,9 +17,9 @@ from .errors import KeyReused, Malformed, OutcomeUnknown
 from .limits import DEADLINE
 from .operations import Detailed, Details, Operation, bare
 from .record_lock import Turn
-from .request import Request, SecretKey, Sender, Signer, SigningKey, sign_tagged
-from .sealing import TEXT_DIGESTS
-from .used import Used, checked_line, sound_lines, tag_of_key, tag_of_operation
+from .request import Request, Sender, SigningKey, sign_tagged
+from .sealing import text_digest
+from .used import Place, Used, checked_line, sound_lines, tag_of_key
 
 MAX_KEY_BYTES = 100
 
@@ -92,8 +92,20 @@ class Outbox:
         with self._locked(timeout):
             own, is_same = self._read(path, operation), _is_same(logged, operation, path)
             live = None if own == lost else own
-            if live and (self.used.knows(live.sequence) or is_same is False):
+            if live and self.used.knows(live.sequence):
                 return
+            if Place.NONCE.tag_of(logged) != tag_of_key(idempotency_key):
+                if is_same is False:
+                    return
+                raise in_doubt(
+                    f"{logged} is the same payment with this key's reference, and is older than the folder; "
+                    "a new key is safe only if your books show that it was another payment"
+                )
+            if live and is_same is False:
+                raise in_doubt(
+                    f"it was used for another operation, as {logged}, and this one was signed too; "
+                    f"void sequence {live.sequence}, so that they cannot both settle"
+                )
             if is_same is False:
                 raise _reused(logged)
             if is_same is None and (own is None or own.details != logged.details):
@@ -114,11 +126,35 @@ class Outbox:
         """The first sequence at which the log is searched for keys."""
         return min(self._numbers_in("since"), default=0)
 
+    def began(self, end: int, timeout: float) -> int:
+        """The sequence from which this folder's requests have tags. The first call makes it `end`.
+
+        A folder that has requests by then is an earlier release's, and knows its keys as far as its last
+        signing. Its lowest reservation is the floor of that moment, so even a backup reads all that followed.
+        """
+        with self._locked(timeout):
+            if began := self._numbers_in("began"):
+                return min(began)
+            reserved = self._numbers_in("reserved")
+            if reserved and not self._numbers_in("since") and any(self._folder.glob("*.request")):
+                self._write(self._folder / "since", b"%d\n" % min(reserved))
+            self._write(self._folder / "began", b"%d\n" % end)
+            return end
+
+    def behind(self, why: str, floor: int) -> OutcomeUnknown:
+        """The error of a call that could not read every receipt."""
+        advice = "".join(
+            f"; if the receipt of sequence {unread} is gone for good, and the folder has lost no key "
+            f"up to there, write {unread + 1} into {self._folder / 'since'}"
+            for unread in self.used.unknown(range(self.since(), floor), 1)
+        )
+        return in_doubt(
+            f"the outbox has yet to read all that {self.sender} has sent; "
+            f"try again with the same key, and it reads on ({why}){advice}"
+        )
+
     def _sign(self, idempotency_key: str, sequence: int, operation: Operation, until: int | None) -> Request:
-        """It needs no nonce if its reference has the tag, unless an external key would draw a random one."""
         tag = tag_of_key(idempotency_key)
-        if isinstance(self._key, SecretKey) and tag_of_operation(operation) == tag:
-            return Signer(self._network, self._key, self.sender, sequence).sign(operation, until)
         return sign_tagged(self._key, self._network, self.sender, sequence, operation, until, tag)
 
     def _read(self, path: Path, operation: Operation) -> Request | None:
@@ -142,7 +178,7 @@ class Outbox:
     def _keep_digest(self, path: Path, operation: Operation) -> None:
         """Earlier lines stay, since a crash may leave the earlier request in place."""
         if isinstance(operation, Detailed) and (sealed := operation.details.sealed):
-            path, digest = path.with_suffix(".details"), TEXT_DIGESTS.get(sealed)
+            path, digest = path.with_suffix(".details"), text_digest(sealed)
             line = checked_line(f"{sealed.commitment.hex()} {digest.hex()}") if digest else b""
             self._write(path, (_bytes_of(path) or b"") + line)
 
@@ -197,7 +233,7 @@ def _is_same(request: Request, operation: Operation, path: Path) -> bool | None:
         return False
     if encode(had.sealed) == encode(asked.sealed):
         return True
-    digest = TEXT_DIGESTS.get(asked.sealed)
+    digest = text_digest(asked.sealed)
     for commitment, kept in sound_lines(_bytes_of(path.with_suffix(".details")) or b""):
         if digest and commitment == had.sealed.commitment.hex():
             return kept == digest.hex()

@@ -2,7 +2,6 @@
 
 import hashlib
 import secrets
-import weakref
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
@@ -19,9 +18,6 @@ _SUITE = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEAD
 _PURPOSE = b"epochal/details"
 _NONCE = bytes(12)
 """Each content key encrypts one text."""
-
-TEXT_DIGESTS = weakref.WeakKeyDictionary[Sealed, bytes]()
-"""For each seal that was made here and is still in use. An outbox tells by it whether two hold the same."""
 
 
 def seal(
@@ -51,8 +47,14 @@ def seal(
     recipients = tuple(_wrap(content_key, key, binding) for key in sorted(keys))
     ciphertext = ChaCha20Poly1305(content_key).encrypt(_NONCE, text, binding)
     sealed = Sealed(recipients, hash_as("content key", content_key), ciphertext)
-    TEXT_DIGESTS[sealed] = hashlib.sha512(text).digest()[:32]
+    # It is no field, so it is neither encoded nor compared, but a copy or a pickle keeps it.
+    vars(sealed)["text_digest"] = hashlib.sha512(text).digest()[:32]
     return Detailed(Details(reason, sealed), operation)
+
+
+def text_digest(sealed: Sealed) -> bytes | None:
+    """An outbox tells by this whether two seals hold the same. One that was decoded has none."""
+    return vars(sealed).get("text_digest")
 
 
 class DecryptionKey:

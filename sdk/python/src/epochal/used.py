@@ -5,6 +5,7 @@ from the log again. It therefore needs neither a lock nor a sync.
 """
 
 import contextlib
+import enum
 import hashlib
 import os
 from collections.abc import Iterator
@@ -25,17 +26,26 @@ def reference_of(idempotency_key: str) -> bytes:
 
 
 def tag_of_key(idempotency_key: str) -> bytes:
-    """What the log shows of a key. A request carries it as its nonce or, if it has none, in its reference."""
+    """What the log shows of a key. A request carries it as its nonce."""
     return reference_of(idempotency_key)[:_TAG_BYTES]
 
 
-def tag_of_request(request: Request) -> bytes | None:
-    if request.nonce is None:
-        return tag_of_operation(request.operation)
-    return request.nonce.to_bytes(_TAG_BYTES, "little")
+class Place(enum.Enum):
+    """Where a request may show a tag."""
+
+    NONCE = enum.auto()
+    REFERENCE = enum.auto()
+    """Earlier releases left no other trace of a key. It proves nothing: a payment may have any reference."""
+
+    def tag_of(self, request: Request) -> bytes | None:
+        nonce = None if request.nonce is None else request.nonce.to_bytes(_TAG_BYTES, "little")
+        if self is Place.NONCE:
+            return nonce
+        tag = _tag_of_operation(request.operation)
+        return None if tag == nonce else tag
 
 
-def tag_of_operation(operation: Operation) -> bytes | None:
+def _tag_of_operation(operation: Operation) -> bytes | None:
     """Only a payment's own reference counts. That of a return or a message may be another payment's."""
     match bare(operation):
         case Transfers(transfers=[transfer, *_]) | Hold(transfer=transfer) | Queue(transfer=transfer):
@@ -63,7 +73,7 @@ class Used:
         self._path, self._loaded = path, 0
         self._known: list[range] = []
         """The runs of sequences whose fate is known, in order. No two touch."""
-        self._tags: dict[str, int] = {}
+        self._tags: dict[tuple[Place, str], int] = {}
         """The lowest sequence with each tag."""
 
     def load(self) -> None:
@@ -77,13 +87,13 @@ class Used:
     def note(self, entry: Entry) -> None:
         """Takes in a verified entry of the sender's."""
         assert entry.request is not None
-        own, tag, runs = entry.request.sequence, tag_of_request(entry.request), []
+        own, tags, runs = entry.request.sequence, [place.tag_of(entry.request) for place in Place], []
         if isinstance(found := entry.outcome, Fenced):
             bits = (64 * word.index + bit for word in found.used for bit in range(64) if word.bits >> bit & 1)
             used = [found.floor + bit for bit in bits if found.floor + bit < own]
             starts = [found.floor, *(each + 1 for each in used)]
-            runs = [(run, "-") for run in map(range, starts, [*used, own])]
-        runs.append((range(own, own + 1), tag.hex() if tag else "-"))
+            runs = [(run, "- -") for run in map(range, starts, [*used, own])]
+        runs.append((range(own, own + 1), " ".join(tag.hex() if tag else "-" for tag in tags)))
         data = b"".join(
             checked_line(f"{run.start} {run.stop} {word}") for run, word in runs if self.unknown(run, 1)
         )
@@ -93,11 +103,17 @@ class Used:
                 with open(self._path, "ab", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
                     file.write(data)
 
+    def pass_over(self, sequence: int) -> None:
+        """Stops asking for a sequence. No receipt backs that, so it stays out of the file."""
+        with _TURN:
+            self._learn(checked_line(f"{sequence} {sequence + 1} - -"))
+
     def _learn(self, data: bytes) -> None:
         runs, merged = list(self._known), list[range]()
-        for start, stop, tag in sound_lines(data):
+        for start, stop, *tags in sound_lines(data):
             runs.append(run := range(int(start), int(stop)))
-            self._tags[tag] = min(run.start, self._tags.get(tag, run.start))
+            for found in zip(Place, tags, strict=False):
+                self._tags[found] = min(run.start, self._tags.get(found, run.start))
         for run in sorted(runs, key=lambda run: run.start):
             if merged and run.start <= merged[-1].stop:
                 merged[-1] = range(merged[-1].start, max(run.stop, merged[-1].stop))
@@ -108,8 +124,8 @@ class Used:
     def knows(self, sequence: int) -> bool:
         return any(sequence in run for run in self._known)
 
-    def find(self, tag: bytes) -> int | None:
-        return self._tags.get(tag.hex())
+    def find(self, place: Place, tag: bytes) -> int | None:
+        return self._tags.get((place, tag.hex()))
 
     def unknown(self, among: range, most: int) -> list[int]:
         """The highest of those sequences whose fate is not known, from the highest down."""

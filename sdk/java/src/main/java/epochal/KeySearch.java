@@ -1,5 +1,6 @@
 package epochal;
 
+import epochal.UsedSequences.Place;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.transport.Scheduling;
@@ -28,10 +29,10 @@ final class KeySearch {
         this.used = used;
     }
 
-    /** Returns the request with this tag. If time runs out, the next call goes on from where this one got. */
-    Optional<Request> find(String tag, long since, Sequences window) {
+    /** Reads each receipt that the folder has not seen. If time runs out, the next call goes on from there. */
+    void catchUp(long since, Sequences window) {
         try {
-            catchUp(since, window);
+            readReceipts(since, window);
         } catch (ExecutionException e) {
             throw (RuntimeException) e.getCause();
         } catch (TimeoutException e) {
@@ -40,13 +41,18 @@ final class KeySearch {
             Thread.currentThread().interrupt();
             throw behind("the thread was interrupted");
         }
-        // The tag may have come from a history that a renewal of trust has given up.
-        return used.find(tag)
-                .flatMap(sequence -> logged(sequence, true))
-                .filter(request -> UsedSequences.tagOf(request).equals(tag));
     }
 
-    private void catchUp(long since, Sequences window)
+    /** Returns the first request that has the tag in that place, if its sequence is below {@code end}. */
+    Optional<Request> find(Place place, String tag, long end) {
+        // The tag may have come from a history that a renewal of trust has given up.
+        return used.find(place, tag)
+                .filter(sequence -> sequence < end)
+                .map(sequence -> logged(sequence, true).orElseThrow(() -> lacksReceipt(sequence)))
+                .filter(request -> place.tagIn(request).equals(tag));
+    }
+
+    private void readReceipts(long since, Sequences window)
             throws ExecutionException, InterruptedException, TimeoutException {
         long due = System.nanoTime() + client.timeout.toNanos();
         if (!turn.tryLock(client.timeout.toNanos(), TimeUnit.NANOSECONDS)) {
@@ -59,11 +65,10 @@ final class KeySearch {
                         .map(each -> CompletableFuture.supplyAsync(
                                 () -> logged(each, each < window.floor()), Scheduling.WORKERS))
                         .toList();
-                boolean hasFound = false;
                 for (var read : reads) {
-                    hasFound |= read.get(due - System.nanoTime(), TimeUnit.NANOSECONDS)
-                            .isPresent();
+                    read.get(due - System.nanoTime(), TimeUnit.NANOSECONDS);
                 }
+                boolean hasFound = batch.stream().anyMatch(used::knows);
                 // A gap may be half a million sequences wide, and no proof says where it ends.
                 batch = used.unknown(since, hasFound ? batch.get(batch.size() - 1) : window.floor(), RECEIPTS_AT_ONCE);
             }
@@ -77,13 +82,28 @@ final class KeySearch {
         try {
             receipt = client.receipt(sender, sequence);
         } catch (OutcomeUnknownException | DeclinedException e) {
+            // Whoever may read a sender's sequences is refused only its proofs and sets, which pay nothing anew.
+            if (isForbidden(e)) {
+                if (isUsed) {
+                    used.passOver(sequence);
+                }
+                return Optional.empty();
+            }
             throw behind(e.getMessage());
         }
         if (isUsed && receipt.isEmpty()) {
-            throw behind("no node gave the receipt of sequence " + sequence);
+            throw lacksReceipt(sequence);
         }
         receipt.ifPresent(used::note);
         return receipt.map(Receipt::request);
+    }
+
+    private static boolean isForbidden(EpochalException failure) {
+        return failure instanceof DeclinedException declined && declined.code().equals("FORBIDDEN");
+    }
+
+    private OutcomeUnknownException lacksReceipt(long sequence) {
+        return behind("no node gave the receipt of sequence " + sequence);
     }
 
     private OutcomeUnknownException behind(String why) {

@@ -2,6 +2,7 @@ package epochal;
 
 import static epochal.MalformedException.require;
 
+import epochal.UsedSequences.Place;
 import epochal.codec.Bytes;
 import epochal.ledger.Operation;
 import epochal.ledger.Request;
@@ -115,6 +116,13 @@ public final class Outbox {
             } catch (SequenceTakenException e) {
                 used.note(e.receipt());
                 lost = Optional.of(request);
+            } catch (CalledOffException e) {
+                // A void calls nothing off if the key has an entry under another sequence.
+                catchUp(client.sequences(sender));
+                if (search.find(Place.NONCE, call.tag, Long.MAX_VALUE).isEmpty()) {
+                    throw e;
+                }
+                lost = Optional.of(request);
             }
         }
         // That is final for these bytes, but another caller may sign again under the same key.
@@ -158,11 +166,20 @@ public final class Outbox {
         if (isLive && Long.compareUnsigned(stored.get().sequence(), window.floor()) < 0) {
             return stored.get();
         }
-        Optional<Request> logged =
-                search.find(call.tag, numbersIn("since").stream().findFirst().orElse(0L), window);
+        long began = catchUp(window);
+        Optional<Request> logged = search.find(Place.NONCE, call.tag, Long.MAX_VALUE);
+        Optional<Request> untagged =
+                logged.isPresent() ? Optional.empty() : search.find(Place.REFERENCE, call.tag, began);
         return locked(() -> {
             Optional<Request> own = read(call);
             Optional<Request> live = own.equals(lost) ? Optional.empty() : own;
+            if (live.isPresent() && used.knows(live.get().sequence())) {
+                return live.get();
+            }
+            if (untagged.isPresent() && Likeness.of(untagged.get(), call.operation, call.digests) != Likeness.OTHER) {
+                throw inDoubt(untagged.get() + " is the same payment with this key's reference, and is older than the"
+                        + " folder; a new key is safe only if your books show that it was another payment");
+            }
             if (logged.isPresent()) {
                 return adopt(call, logged.get(), own, live);
             }
@@ -170,11 +187,51 @@ public final class Outbox {
         });
     }
 
-    /** Stores a request that the log has under the key, unless the folder's own may have an entry. */
+    /** Reads the receipts that the folder has not seen, and returns the sequence from which its requests have tags. */
+    private long catchUp(Sequences window) throws IOException {
+        long began = locked(() -> begin(window));
+        long since = numbersIn("since").stream().findFirst().orElse(0L);
+        try {
+            search.catchUp(since, window);
+        } catch (OutcomeUnknownException e) {
+            throw used.unknown(since, window.floor(), 1).stream()
+                    .findFirst()
+                    .map(unread -> new OutcomeUnknownException(e.getMessage() + "; if the receipt of sequence " + unread
+                            + " is gone for good, and the folder has lost no key up to there, write " + (unread + 1)
+                            + " into " + folder.resolve("since")))
+                    .orElse(e);
+        }
+        return began;
+    }
+
+    /**
+     * A folder that has requests before it has begun is an earlier release's, and knows its keys as far as its last
+     * signing. Its lowest reservation is the floor of that moment, so even an old backup reads all that came after it.
+     */
+    private long begin(Sequences window) throws IOException {
+        NavigableSet<Long> began = numbersIn("began");
+        if (began.isEmpty()) {
+            NavigableSet<Long> reserved = numbersIn("reserved");
+            try (var requests = Files.newDirectoryStream(folder, "*.request")) {
+                if (!reserved.isEmpty()
+                        && numbersIn("since").isEmpty()
+                        && requests.iterator().hasNext()) {
+                    writeNumbers("since", reserved.headSet(reserved.first(), true));
+                }
+            }
+            began.add(Math.max(window.floor(), window.next()));
+            writeNumbers("began", began);
+        }
+        return began.first();
+    }
+
+    /** Stores a request that the log has under the key, in place of any that has no entry. */
     private Request adopt(Call call, Request logged, Optional<Request> own, Optional<Request> live) throws IOException {
         Likeness likeness = Likeness.of(logged, call.operation, call.digests);
-        if (live.isPresent() && (used.knows(live.get().sequence()) || likeness == Likeness.OTHER)) {
-            return live.get();
+        if (live.isPresent() && likeness == Likeness.OTHER) {
+            throw inDoubt(
+                    "it was used for another operation, as " + logged + ", and this one was signed too; void sequence "
+                            + live.get().sequence() + ", so that they cannot both settle");
         }
         if (likeness == Likeness.OTHER) {
             throw new KeyReusedException(logged);
@@ -186,7 +243,7 @@ public final class Outbox {
             // The next request takes its sequence, which would otherwise stay a gap.
             NavigableSet<Long> reserved = numbersIn("reserved");
             reserved.remove(live.get().sequence());
-            reserve(reserved);
+            writeNumbers("reserved", reserved);
         }
         DurableFiles.replace(call.file, logged.toBytes());
         return logged;
@@ -203,16 +260,13 @@ public final class Outbox {
         Likeness.keepDigest(call.operation, call.digests);
         // In the other order, a crash between the two would leave a gap that nothing fills.
         DurableFiles.replace(call.file, request.toBytes());
-        reserve(reserved);
+        writeNumbers("reserved", reserved);
         return request;
     }
 
-    /** A request needs no nonce if its reference has the tag, unless a module's key would give it a random one. */
     private Request sign(String tag, long sequence, Operation operation, Optional<Instant> deadline) {
         var signer = new Signer(client.network(), key, sender, sequence);
-        return key instanceof SecretKey && UsedSequences.tagOf(operation).equals(tag)
-                ? signer.sign(operation, deadline)
-                : signer.signTagged(operation, deadline, UsedSequences.nonceOf(tag));
+        return signer.signTagged(operation, deadline, UsedSequences.nonceOf(tag));
     }
 
     private NavigableSet<Long> numbersIn(String name) throws IOException {
@@ -228,11 +282,11 @@ public final class Outbox {
         return numbers;
     }
 
-    private void reserve(NavigableSet<Long> sequences) throws IOException {
+    private void writeNumbers(String name, NavigableSet<Long> sequences) throws IOException {
         String lines = sequences.stream()
                 .map(each -> Long.toUnsignedString(each) + "\n")
                 .collect(Collectors.joining());
-        DurableFiles.replace(folder.resolve("reserved"), lines.getBytes(StandardCharsets.US_ASCII));
+        DurableFiles.replace(folder.resolve(name), lines.getBytes(StandardCharsets.US_ASCII));
     }
 
     private Optional<Request> read(Call call) throws IOException {

@@ -1,0 +1,130 @@
+"""What an outbox makes of the requests that its client has signed elsewhere, or with an earlier release."""
+
+import base64
+import json
+import shutil
+from dataclasses import replace
+
+import pytest
+from epochal import reference_of
+
+from clients import Client, Command
+from network import PAYEE, PAYER, Net
+from test_outbox import OWN_REFERENCE, TRANSFER, file_of, position_of
+
+
+def sign_for_later(command: Command, *keys: str) -> None:
+    for key in keys:
+        if command.run(f"{TRANSFER} --idempotency-key {key} --sign-to {key}.json").verdict != "done":
+            pytest.fail("nothing was signed")
+
+
+def pay_untagged(net: Net, key: str, amount: int = 100) -> None:
+    """Pays with the key's reference and no nonce, as an earlier release does, or one who passes money on."""
+    reference = reference_of(key).hex()
+    net.run(f"transfer --from {PAYER} --to {PAYEE} --amount {amount}minor --reference {reference}")
+
+
+def test_a_reference_does_not_pass_for_a_key(net: Net, payer: Client) -> None:
+    """S317."""
+    for key, amount in ("invoice", 7), ("rent", 100):
+        pay_untagged(net, key, amount)
+        position_of(payer, key)
+    assert net.paid() == 307
+
+
+def test_a_like_payment_with_the_keys_reference_from_before_the_folder_is_in_doubt(
+    net: Net, payer: Client
+) -> None:
+    pay_untagged(net, "rent")
+    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
+
+
+def test_an_earlier_releases_folder_reads_only_what_followed_its_last_signing(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S318 and S319. The folder is a backup, and lacks the key "rent"."""
+    net.run(TRANSFER)
+    command.run(f"{TRANSFER} --sign-to {net.home}/old.json")
+    signed = json.loads((net.home / "old.json").read_text())["request"]
+    file_of(payer, "old").write_bytes(base64.b64decode(signed))
+    net.run("submit old.json")
+    pay_untagged(net, "rent")
+    position_of(payer, "wages")
+    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 400)
+    read = file_of(payer, "old").with_name("used").read_text().splitlines()
+    assert sorted(line.split()[0] for line in read) == ["2", "3", "4"]
+
+
+def test_a_key_that_another_folder_has_paid_is_not_called_off(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S314."""
+    sign_for_later(command, "wages", "rent")
+    first = position_of(Command(net.profile("second")), "rent")
+    net.run("void client:0 2 --key client.key")
+    assert (position_of(payer, "rent"), net.paid()) == (first, 100)
+
+
+def test_a_stored_order_is_not_sent_once_its_key_has_paid_another(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S322."""
+    sign_for_later(command, "wages", "rent")
+    assert Command(net.profile("second")).pay("rent", 90).verdict == "done"
+    answer = payer.pay("rent")
+    assert (answer.verdict, "void sequence 2" in answer.said) == ("unknown", True)
+    net.run("void client:0 2 --key client.key")
+    assert (payer.pay("rent").verdict, net.paid()) == ("reused", 90)
+
+
+def test_a_key_is_refused_for_another_duration_of_a_credential(net: Net, command: Command) -> None:
+    """S312."""
+    net.run("credential pay --out pay.token")
+    add = f"member add-credential {net.home}/pay.token --client 0 --as 0 --key {net.home}/operator-0.key"
+    answers = [
+        command.run(f"{add} --idempotency-key token --expires {it}") for it in ("1day", "300days", "24h")
+    ]
+    assert [answer.verdict for answer in answers] == ["done", "reused", "done"]
+    assert answers[0].position == answers[2].position
+
+
+@pytest.mark.known_bug("K209")
+def test_a_key_that_was_called_off_stays_so_when_its_folder_is_lost(
+    net: Net, payer: Client, command: Command
+) -> None:
+    sign_for_later(command, "rent")
+    net.run("void client:0 1 --key client.key")
+    shutil.rmtree(payer.outbox)
+    payer.pay("rent")
+    assert net.paid() == 0
+
+
+@pytest.mark.known_bug("S313")
+def test_a_key_is_found_below_a_wide_gap(net: Net, payer: Client, command: Command) -> None:
+    sign_for_later(command, "wages")
+    command.pay("rent")
+    net.run("void client:0 200 --key client.key")
+    shutil.rmtree(payer.outbox)
+    payer.pay("rent")
+    assert net.paid() == 100
+
+
+@pytest.mark.known_bug("S315")
+def test_two_hosts_that_send_a_key_at_once_pay_it_once(net: Net, payer: Client, command: Command) -> None:
+    """The first host has two requests in flight, so the hosts give the key different sequences."""
+    sign_for_later(command, "wages", "rent")
+    second = replace(payer, profile=net.profile("second"))
+    second.pay("rent")
+    command.submit(command.profile.with_name("rent.json"))
+    assert payer.pay("rent").position == second.pay("rent").position
+
+
+@pytest.mark.known_bug("S316")
+def test_a_lost_key_that_an_earlier_release_paid_with_its_own_reference_is_not_paid_again(
+    net: Net, payer: Client
+) -> None:
+    """That release signed such a key's request just as one with no key."""
+    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
+    payer.pay("rent", reference=OWN_REFERENCE)
+    assert net.paid() == 100
