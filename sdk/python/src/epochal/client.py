@@ -46,7 +46,7 @@ from .paging import Attempt, Page, Readers
 from .profile import Profile
 from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LogPage, Receipt, RecordsProof
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
-from .request import Request, Sender
+from .request import Request, Sender, unsigned_void
 from .resolver import Resolver, Waiting
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
 from .seen import Seen, SeenFile
@@ -214,6 +214,11 @@ class AsyncClient:
         """
         call = KeyedCall(self, self._catching_up[outbox.sender], outbox, idempotency_key, operation, deadline)
         return await call.submit(until)
+
+    @_fenced
+    async def _receipt_of_used(self, sender: Sender, sequence: int, deadline: float) -> Receipt:
+        """As `receipt`, for a sequence that is proved to be used. Unlike that, these travel in batches."""
+        return await self._submissions.ask(unsigned_void(sender, sequence), 1, deadline)
 
     @_fenced
     async def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from .client import AsyncClient
 
 _RECEIPTS_AT_ONCE = 64
+_BATCHED_AT_ONCE = 1024
 
 
 @dataclass(frozen=True)
@@ -110,6 +111,7 @@ class KeyedCall:
     async def _catch_up(self, used: Sequences) -> None:
         since, end = self.outbox.since(), max(used.floor, used.next)
         async with self.catching_up:
+            await self._read_backlog(since, used.floor)
             while batch := self.outbox.used.unknown(range(since, end), _RECEIPTS_AT_ONCE):
                 reads = [asyncio.create_task(self._has_entry(each, used.floor)) for each in batch]
                 try:
@@ -118,6 +120,18 @@ class KeyedCall:
                 finally:
                     for read in reads:
                         read.cancel()
+
+    async def _read_backlog(self, since: int, end: int) -> None:
+        """Reads most of the used sequences in batches, since single calls are slower than a busy signer."""
+
+        async def note(sequence: int) -> None:
+            receipt = await self.client._receipt_of_used(self.outbox.sender, sequence, self.deadline)
+            self.outbox.used.note(receipt.entry)
+
+        while len(batch := self.outbox.used.unknown(range(since, end), _BATCHED_AT_ONCE)) > _RECEIPTS_AT_ONCE:
+            # Whatever fails here is asked for again by itself.
+            await asyncio.gather(*map(note, reversed(batch)), return_exceptions=True)
+            end = batch[-1]
 
     async def _has_entry(self, sequence: int, floor: int) -> bool:
         try:

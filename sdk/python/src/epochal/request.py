@@ -211,6 +211,12 @@ def _sign(key: SigningKey, network: bytes, body: _Body) -> Request:
     return Request._of(key.public + encoded + signature, body)
 
 
+def unsigned_void(sender: Sender, sequence: int) -> Request:
+    """It can never settle. Under a used sequence it fetches the receipt, since nodes look for that first."""
+    body = _Body(sender, sequence, Void(), None)
+    return Request._of(bytes(_KEY_BYTES) + encode(body) + bytes(_SIGNATURE_BYTES), body)
+
+
 def sign_tagged(
     key: SigningKey,
     network: bytes,
