@@ -48,11 +48,6 @@ fn doubt(error: &anyhow::Error, matches: &ArgMatches) -> Option<Unsettled> {
         Some(Unsettled::Stored)
     } else {
         // The outbox may have forgotten the key, and the log could not be asked.
-        is_unanswered(error).then_some(Unsettled::KeyInDoubt)
+        exit::is_unanswered(error).then_some(Unsettled::KeyInDoubt)
     }
-}
-
-/// Whether the command failed because the network gave no answer.
-pub fn is_unanswered(error: &anyhow::Error) -> bool {
-    matches!(exit::reason(error).as_deref(), Some("timed_out" | "unknown_digest"))
 }

@@ -143,6 +143,11 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
     })
 }
 
+/// Whether the command failed because the network gave no answer.
+pub fn is_unanswered(error: &anyhow::Error) -> bool {
+    matches!(reason(error).as_deref(), Some("timed_out" | "unknown_digest"))
+}
+
 fn reason_of_call(error: &Error) -> String {
     let reason = match error {
         Error::Declined { code, .. } => return code.as_str_name().to_lowercase(),

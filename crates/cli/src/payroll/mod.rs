@@ -19,11 +19,11 @@ use serde_json::{Value, json};
 use self::register::{Name, Record, Register};
 use self::results::Results;
 use crate::batch::{self, Batch, Payers, Totals};
-use crate::exit::{Repeated, Unsettled};
+use crate::exit::{self, Repeated, Unsettled};
 use crate::output::{Output, money};
 use crate::sending::{SigningArgs, nth_reference};
 use crate::session::Session;
-use crate::{doubt, profile, sent};
+use crate::{profile, sent};
 
 /// How many parts are signed together, and are then in flight together.
 const PARTS_AT_ONCE: usize = 32;
@@ -42,7 +42,7 @@ impl Payroll {
         let ended = self.signing.network.session(async |session| self.run(session, output).await).await;
         // With or without a key, only the log can say whether a folder that is lost has paid it.
         ended.map_err(|error| {
-            if doubt::is_unanswered(&error) && check_is_not_begun(&self.batch.path, &self.signing).is_ok() {
+            if exit::is_unanswered(&error) && check_is_not_begun(&self.batch.path, &self.signing).is_ok() {
                 error.context(Unsettled::KeyInDoubt)
             } else {
                 error
