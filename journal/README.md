@@ -692,6 +692,29 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 1560 | [A node that was paused in the middle of a message blamed its caller](bugs/1560-a-pause-in-the-middle-of-a-message.md) | |
 | 1600 | [A second payment and three wrong answers, beside the fence and shared UETRs](bugs/1600-four-wrong-answers-of-the-gateway.md) | |
 
+## Designs that came from fixing bugs
+
+Each bug whose name has a number above 200 has its own file in [bugs/](bugs), under that name.
+
+| | Entry | Since then |
+|---|---|---|
+| 1700 | [A state is salvaged from unproved parts](1700-salvage.md) | |
+| 1701 | [Hashes that span a segment are kept apart from it](1701-bridges.md) | |
+| 1720 | [Tags in the gateway's requests](1720-tags-in-the-gateways-requests.md) | |
+| 1721 | [Two gateways that share no store](1721-two-gateways-that-share-no-store.md) | |
+| 1740 | [An ISO 20022 rejection ends the payment's key, in the log](1740-a-rejection-ends-its-key.md) | |
+| 1760 | [An outbox reads its keys from the log](1760-an-outbox-reads-its-keys-from-the-log.md) | |
+| 1761 | [The exit status follows from what was sent](1761-the-exit-status-follows-from-what-was-sent.md) | |
+| 1780 | [Who is a witness](1780-who-is-a-witness.md) | |
+| 1781 | [One check of the history, for `backup` and `verify`](1781-one-check-of-the-history.md) | |
+| 1782 | [What `spare` must know](1782-what-spare-must-know.md) | |
+| 1800 | [A folder store proves that it has all its commits](1800-a-folder-store-proves-itself.md) | |
+| 1801 | [A cursor is a place in the log](1801-a-cursor-is-a-place.md) | |
+| 1802 | [Each credential in a config has a member, and the ledger can end it](1802-a-config-line-has-a-member.md) | |
+| 1820 | [Senders take turns in the resolver](1820-senders-take-turns-in-the-resolver.md) | |
+| 1821 | [Protocol version 3](1821-protocol-version-3.md) | |
+| 1880 | [An archive's objects say whose it is](1880-whose-archive.md) | |
+
 ## Where the replaced designs are
 
 Each of these commits made the change that its entry describes, so its parent holds the design that lost. An option that was built and

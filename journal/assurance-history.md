@@ -92,7 +92,7 @@ Each seed was chosen before its result was known, and was run once at a commit. 
 | Receipts outlive every founder and its disk | `first_epoch_receipts_outlive_every_founder_and_their_disks` | Passed |
 | A rolling restart loses nothing, and the version moves only with a quorum | `cli/tests/processes/stopping.rs`; `node/tests/node/upgrade.rs` | Passed |
 | One honest peer is enough for state sync, which outlives a crash and a handover; a server keeps to its pace | `replica/src/sync/state/tests`; the simulator | Passed |
-| Old keys are erased, and prove nothing; a rival history stops a client until it has held the true checkpoint for a trusting period | `cli/tests/processes/stale_keys.rs` | Passed, but for [T1](../docs/known-issues.md) |
+| Old keys are erased, and prove nothing; a rival history stops a client until it has held the true checkpoint for a trusting period | `cli/tests/processes/stale_keys.rs` | Passed, but for [T1](../README.md#known-issues) |
 | Equivocation costs the seat and the stake | `sim/tests/attackers.rs` | Passed |
 | An honest validator cannot be framed with a key that still sits | The simulator's safety checker | Passed |
 | Agreement never rests on clocks: one that is far ahead does not carry the log with it, and correcting all of them does not stop the network | `sim/tests/scenarios/ordering.rs` and `halts.rs` | Passed |
@@ -114,7 +114,7 @@ Each seed was chosen before its result was known, and was run once at a commit. 
 | A call that expires says why, and how far it had got | `client/tests/sdk/reasons.rs`; `node/tests/node/credit.rs` | Passed |
 | A client that connects and writes without end, and never reads, is stopped at its own credential's share | `node/tests/node/quotas.rs` and `credit.rs`; `node/src/runtime/waiters.rs` | Passed. This row and the two above are held to 34 [planted bugs](112-checking-the-changed-tests.md) |
 | Most of a backlog that failed over comes home, and a client that withdraws its calls keeps its connection | `client/tests/sdk/overload.rs`; `node/src/runtime/http.rs` | Passed |
-| Every call within its credit is answered, or told why not, in five seconds: a node that is stuck on its disk still says "retry", and the SDK hears it | `node/tests/node/api.rs`, `client/tests/sdk/overload.rs` | Passed, but for [O8](../docs/known-issues.md) |
+| Every call within its credit is answered, or told why not, in five seconds: a node that is stuck on its disk still says "retry", and the SDK hears it | `node/tests/node/api.rs`, `client/tests/sdk/overload.rs` | Passed, but for [O8](../README.md#known-issues) |
 | An overload loses nothing, is told to retry, and leaves no after-effects | `bench/overload` | **The script fails its target of 80% of the rate.** In [three runs at b71afa59](985-an-overload-with-cores-to-spare.md) it kept **67 to 72%**, against 70 to 72% at 2c17eeb. Every transfer settled, and latency was normal within 1.2 s of the backlog's end. With the clients on one busy core, [one run](910-a-short-soak.md) **did not clear** in time. On older code nothing was lost, memory was flat after 20 s, and the rate kept **66 to 77%** by that script, and 87 to 91% by an independent method. In [one of those runs](performance-history.md) **latency stayed high** afterwards. At 2c17eeb, on busy cores, it kept **43%**, and later 28%, [of a best rate that it never had under load](540-every-lie-and-an-overload.md) |
 | Memory, open files and pruned disk stay flat for an hour of handovers and faults | `bench/large/soak`, judged by `bench/large/flat` | [Flat](../docs/sizing.md#measured-a-soak-of-one-hour) for one hour at 5024b9a, with 7.2 million transfers and 60 handovers |
 | One client's flood does not starve another, whatever age it claims | `cargo test -p epochal --test processes flooding -- --ignored --nocapture`; `replica/src/mempool/pool/tests.rs` | Passed. With four validators on eight cores, the other client waited 0.7 s at most |

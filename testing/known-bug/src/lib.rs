@@ -1,4 +1,4 @@
-//! Expected failures: tests that show a bug which `docs/known-issues.md` lists.
+//! Expected failures: tests that show a bug which the README's known issues list.
 
 use proc_macro::TokenStream;
 use quote::quote;

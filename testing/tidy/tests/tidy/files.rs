@@ -10,7 +10,7 @@ use crate::workspace::root;
 const LANGUAGES: [&str; 8] = ["rs", "py", "java", "go", "js", "ts", "css", "proto"];
 
 /// The path and the text of each source file and script that no `.gitignore` excludes.
-fn source_files() -> Vec<(PathBuf, String)> {
+pub fn source_files() -> Vec<(PathBuf, String)> {
     let walk = WalkBuilder::new(root()).require_git(false).parents(false).git_global(false).build();
     let files = Vec::from_iter(walk.filter_map(|entry| {
         let path = entry.ok()?.into_path();
