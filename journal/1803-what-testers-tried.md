@@ -24,7 +24,7 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 | The outboxes | S311 to S322 | 30 payrolls through 147 kills and damaged outboxes |
 | The operator's tools and access | R311 to R320 | `migrate` took 13 originals and refused 9 copies. `spare` passed in a sound network that was half upgraded |
 | Salvage and parity | C311 to C314 | 21 storms with rot at every node, and 8 in a network that was half upgraded |
-MORE
+| Netting and protocol version 3 | L311 to L314 | 4,900 random requests through mixed releases, the move from version 2, restarts and state syncs |
 
 ## Leads
 
@@ -54,6 +54,7 @@ MORE
 
 **The ledger and access**
 - Refusals still tell whether a hold's number is open, which bank an account is at, and whether two accounts share an owner.
+- No resolver knows `MAX_NETTED_CREDIT`, and a `Queue` of 2^63 or more is taken and can never settle. A flooder whose key is rotated, and not revoked, keeps its slots. One client may fill 62% of the queue, and not a third.
 - One client can fill its bank's table of pins with false `ProvePayment`s, and so stop its returns.
 - Within another bank's share, a credential is sure of 160 KiB and not P110's 2 MiB. Many members with 256 credentials each could pass a node's limit of open files.
 - A node that lags gives a final 401 to a newly listed token. `credential --out --home` for another bank counts as the node's own.

@@ -711,6 +711,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 1800 | [A folder store proves that it has all its commits](1800-a-folder-store-proves-itself.md) | |
 | 1801 | [A cursor is a place in the log](1801-a-cursor-is-a-place.md) | |
 | 1802 | [Each credential in a config has a member, and the ledger can end it](1802-a-config-line-has-a-member.md) | |
+| 1803 | [What testers tried on 02233261 and on the first fixes, and their leads](1803-what-testers-tried.md) | |
 | 1820 | [Senders take turns in the resolver](1820-senders-take-turns-in-the-resolver.md) | |
 | 1821 | [Protocol version 3](1821-protocol-version-3.md) | |
 | 1880 | [An archive's objects say whose it is](1880-whose-archive.md) | |

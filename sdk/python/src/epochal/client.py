@@ -332,6 +332,7 @@ class AsyncClient:
         }
         return Listing(own, notes.head.epoch, notes.head.position)
 
+    @_fenced
     async def request_of(self, payment: PaymentId, deadline: float = DEADLINE) -> Request | None:
         """The request that has the reason code and sealed details of a line of a feed or a statement.
 
