@@ -4,9 +4,12 @@ import base64
 import json
 import shutil
 from dataclasses import replace
+from unittest import mock
 
+import epochal
 import pytest
 from epochal import reference_of
+from epochal.request import sign_tagged
 
 from clients import Client, Command
 from network import PAYEE, PAYER, Net
@@ -54,6 +57,31 @@ def test_an_earlier_releases_folder_reads_only_what_followed_its_last_signing(
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 400)
     read = file_of(payer, "old").with_name("used").read_text().splitlines()
     assert sorted(line.split()[0] for line in read) == ["2", "3", "4"]
+
+
+def test_a_random_nonce_does_not_hide_an_earlier_releases_reference(net: Net, payer: Client) -> None:
+    """S316. A hardware key gave one to each request with a deadline."""
+    profile, sender = epochal.Profile.read(payer.profile), epochal.Sender.client(0)
+    rent = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, reference_of("rent"))])
+    with epochal.Client(profile) as client:
+        client.submit(
+            sign_tagged(profile.open_key(), client.light_client.network, sender, 1, rent, None, b"a random")
+        )
+    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
+
+
+def test_python_reads_a_backlog_in_batches(command: Command) -> None:
+    """S318."""
+    profile, sender = epochal.Profile.read(command.profile), epochal.Sender.client(0)
+    with epochal.Client(profile) as client:
+        signer = epochal.Signer(client.light_client.network, profile.open_key(), sender, 1)
+        for _ in range(100):
+            client.submit(signer.sign(epochal.Void()))
+        outbox = epochal.Outbox(command.outbox, client.light_client.network, profile.open_key(), sender)
+        read = epochal.AsyncClient.receipt
+        with mock.patch.object(epochal.AsyncClient, "receipt", autospec=True, side_effect=read) as single:
+            client.submit_once(outbox, "rent", epochal.Void())
+    assert (single.call_count, outbox.used.unknown(range(102), 1)) == (0, [])
 
 
 def test_a_key_that_another_folder_has_paid_is_not_called_off(

@@ -105,9 +105,9 @@ def test_a_payroll_whose_outbox_is_lost_is_unknown_in_an_outage(net: Net, comman
         assert command.run(PAY, timeout=2).verdict == "unknown"
 
 
-@pytest.mark.known_bug("S320")
 @pytest.mark.usefixtures("unfinished")
 def test_a_payroll_whose_outbox_is_lost_gives_its_results(command: Command) -> None:
+    """S320."""
     shutil.rmtree(command.outbox)
     command.run(PAY)
     assert results(command) == ["paid"] * 2

@@ -27,8 +27,6 @@ use crate::{profile, sent};
 
 /// How many parts are signed together, and are then in flight together.
 const PARTS_AT_ONCE: usize = 32;
-const IN_THE_LOG: &str = "nothing was signed; the log has these rows from a file of this name, as a payroll which is \
-                          finished; to pay them as a new payroll, give a new --idempotency-key";
 
 pub struct Payroll {
     pub batch: Batch,
@@ -78,6 +76,9 @@ impl Payroll {
             (key, Operation::Transfers { all_or_nothing: self.all_or_nothing, transfers: transfers.to_vec() })
         }));
         let register = Register::in_outbox(&folder, session.timeout);
+        let is_signed =
+            |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
+        let mut new = Record::new(name.clone(), (network, client), batch, &transfers);
         if !register.has(&name, (network, client))? {
             // The outbox may have been lost, or be another host's.
             let Session { client: calls, timeout, .. } = session;
@@ -87,22 +88,27 @@ impl Payroll {
             for (key, operation) in &parts {
                 outbox.recall(calls, key, operation, *timeout).await?;
             }
-        }
-        let is_signed =
-            |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
-        let check_new = || {
-            if !is_signed(&parts[0])? {
-                return check_payers(&transfers, &payers, client).context(batch::unusable(&batch.path));
+            // It gets no record, or next month's like file could resume it. An overlapping run may have written one.
+            if signing.idempotency_key.is_none()
+                && parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))?
+                && !register.has(&name, (network, client))?
+            {
+                read_results(session, &outbox, &parts, &mut results).await.context(Unsettled::KeyInDoubt)?;
+                results.write(&mut new).context(Unsettled::KeyInDoubt)?;
+                bail!(Repeated::Payroll(format!(
+                    "nothing was signed; the log has these rows from a file of this name, as a finished payroll that paid \
+                     {} of them, and each row's result is in {}; only to pay them all once more, give a new --idempotency-key",
+                    results.paid(),
+                    self.results.display()
+                )));
             }
-            let are_all_signed =
-                parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))?;
-            ensure!(
-                signing.idempotency_key.is_some() || !are_all_signed,
-                Repeated::Payroll(IN_THE_LOG.into())
-            );
-            Ok(())
+        }
+        let check_new = || {
+            if is_signed(&parts[0])? {
+                return Ok(());
+            }
+            check_payers(&transfers, &payers, client).context(batch::unusable(&batch.path))
         };
-        let new = Record::new(name, (network, client), batch, &transfers);
         let record = register.begin(new, check_new, output)?;
         // Other options make other parts, and a finished payroll stays finished when they are refused.
         is_signed(&parts[0])?;
@@ -176,6 +182,23 @@ impl Payroll {
         }
         Ok(())
     }
+}
+
+/// Reads the receipt of each part, and sends none.
+async fn read_results(
+    session: &Session,
+    outbox: &Outbox,
+    parts: &[(String, Operation)],
+    results: &mut Results<'_>,
+) -> Result<()> {
+    for (nth, (key, operation)) in parts.iter().enumerate() {
+        let request = outbox.stored(key, operation)?.context("a part has left the outbox")?;
+        let saved = session.client.receipt(request.id(), session.timeout).await?;
+        let own = saved.filter(|saved| saved.entry.request().is_some_and(|(logged, _)| *logged == request));
+        results.settle(nth, &own.with_context(|| format!("{request:?} was signed, and has no receipt"))?);
+    }
+    session.save_progress()?;
+    session.stop_on_conflict()
 }
 
 /// Makes the checks that come before a first run, and shows the totals.
