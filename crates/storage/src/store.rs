@@ -731,7 +731,9 @@ impl Store {
     ) -> Result<Option<RecoveredState>> {
         self.log.lock().0.write(true)?;
         Journal::remove(self.dir.disk())?;
-        salvage.write(state_file)?;
+        if !salvage.write(state_file)? {
+            return Ok(None);
+        }
         let marks = Watermarks::all_at(head.position());
         let redo = Redo { dir: &self.dir, segments: &[], marks, tip: &head.tip };
         let Some((ledger, marks)) = redo.run(state_file)? else { return Ok(None) };

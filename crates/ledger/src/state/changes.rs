@@ -54,6 +54,13 @@ impl Changes {
         size_of_val(&*self.records)
     }
 
+    /// Each word of the changed records, with its offset in the page.
+    pub fn words(&self) -> impl Iterator<Item = (usize, [u8; 8])> {
+        self.which.places().zip(&self.records).flat_map(|(place, record)| {
+            (place * size_of::<Record>()..).step_by(8).zip(record.as_chunks().0.iter().copied())
+        })
+    }
+
     /// Brings the file's page up to date.
     pub fn apply(&self, page: &mut Page) {
         self.which

@@ -136,6 +136,11 @@ impl DirtyWords {
         (fresh, all - fresh)
     }
 
+    /// Sets words that could not be written.
+    pub fn keep(&self, words: impl Iterator<Item = Word>) {
+        self.set(words.map(placed).collect());
+    }
+
     /// Sets words, of which later ones replace earlier ones. Says how many were clean before.
     fn set(&self, mut words: Vec<Placed>) -> usize {
         keep_latest(&mut words);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
-use epochal_ledger::{Flush, PAGE_BYTES, Page, PageIndex};
+use epochal_ledger::{Flush, PAGE_BYTES, Page, PageIndex, Update};
 use epochal_protocol::{Hash, Position, codec};
 
 use crate::Disk;
@@ -19,7 +19,7 @@ use crate::state::dirty_words::Word;
 use crate::state::hash_journal::{self, HashJournal};
 use crate::state::pages::{self, ChunkBuffer, Pages};
 use crate::state::sync_effects;
-use crate::state::watermarks::Watermarks;
+use crate::state::watermarks::{Watermarks, band_of};
 use crate::state::write_back::{ChangeQueue, WriteBack, Writes};
 
 const REDO_FILE: &str = "state.redo";
@@ -102,10 +102,9 @@ impl StateFile {
         self.marks.map(|marks| marks.oldest())
     }
 
-    /// Ends any write-back, syncs the files, and then sets every watermark to `position`.
+    /// Ends any write-back, syncs the files, and then sets every watermark to `position`. No word may be dirty.
     pub fn set_redo_from(&mut self, position: Option<Position>) -> Result<()> {
         self.end_write_back();
-        self.pages.write_all_dirty()?;
         self.save(position.map(Watermarks::all_at))
     }
 
@@ -192,7 +191,13 @@ impl StateFile {
                 );
             })
         })?;
-        // Such a page may be sound, and must not be overwritten. With its new hash it counts as damaged.
+        // Such a page may be sound, and must not be overwritten. Its changes wait as dirty words.
+        for (index, update, _) in flush.pages.iter().filter(|(index, ..)| unread.contains(index)) {
+            if let (Update::Changes(changes), Some(write_back)) = (update, &mut self.write_back) {
+                self.pages.dirty.keep(changes.words().map(|(offset, value)| (*index, offset, value)));
+                write_back.hold(band_of(*index));
+            }
+        }
         let unread = pages.extract_if(.., |(index, ..)| unread.contains(index));
         self.pages.write_hashes(&Vec::from_iter(unread.map(|(index, _, hash)| (index, hash))))?;
         self.write(pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)))?;

@@ -128,27 +128,35 @@ impl Pages {
         self.regions.iter().for_each(|region| region.pages.advise(Advice::Done));
     }
 
-    /// Puts all the dirty words of one chunk, ascending, into the file, and says how many pages it wrote.
-    pub fn write_dirty(&self, words: &[Word], buffer: &mut ChunkBuffer) -> Result<usize> {
-        let written = self.write_words(words, buffer, |_, _| Ok(()))?;
-        if let Some(&(page, ..)) = words.first() {
-            self.dirty.forget_chunk(page);
+    /// Puts all the dirty words of one chunk, ascending, into the file. Says how many pages it wrote, and whether those
+    /// were all: the words of a page that cannot be read stay dirty.
+    pub fn write_dirty(&self, words: &[Word], buffer: &mut ChunkBuffer) -> Result<(usize, bool)> {
+        let mut unread = Vec::new();
+        let written = self.write_words(words, buffer, |words, pages| {
+            unread.extend(pages_of(words).filter(|page| is_unread(&pages[(page.0 - words[0].0.0) as usize])));
+            Ok(())
+        })?;
+        match words.first() {
+            Some(&(page, ..)) if unread.is_empty() => self.dirty.forget_chunk(page),
+            _ => pages_of(words)
+                .filter(|page| !unread.contains(page))
+                .for_each(|page| self.dirty.forget_page(page)),
         }
-        Ok(written)
+        Ok((written, unread.is_empty()))
     }
 
     /// Puts the ascending words of one chunk into the file, saves the hashes of their pages, and says how many pages
     /// it wrote.
     pub fn write_and_hash(&self, words: &[Word], buffer: &mut ChunkBuffer) -> Result<usize> {
         self.write_words(words, buffer, |words, pages| {
-            let changed: Vec<_> = words.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
+            let changed: Vec<_> = pages_of(words).collect();
             let hashes = page_hashes(changed.iter().map(|page| &pages[(page.0 - changed[0].0) as usize]));
             self.write_hashes(&Vec::from_iter(changed.iter().copied().zip(hashes)))
         })
     }
 
     /// Rewrites each stretch of nearby pages that has words, and shows it to `written` with those words. A page that cannot be
-    /// read is left as it is: it then lacks some effects, which the log has, and nothing else.
+    /// read is left as it is.
     fn write_words(
         &self,
         words: &[Word],
@@ -179,14 +187,17 @@ impl Pages {
         stretches(words).for_each(|words| self.announce_run(words[0].0, length(words)));
     }
 
-    /// Writes every dirty word to the files.
-    pub fn write_all_dirty(&self) -> Result<()> {
-        let mut buffer = ChunkBuffer::default();
+    /// Writes every dirty word whose page can be read, and says whether none is left.
+    pub fn write_all_dirty(&self) -> Result<bool> {
+        let (mut buffer, mut is_whole) = (ChunkBuffer::default(), true);
         for band in 0..BANDS {
-            let next = || self.dirty.next_chunk(band, PageIndex(0));
-            while self.write_dirty(&next(), &mut buffer)? > 0 {}
+            let mut words = self.dirty.next_chunk(band, PageIndex(0));
+            while let Some(&(last, ..)) = words.last() {
+                is_whole &= self.write_dirty(&words, &mut buffer)?.1;
+                words = self.dirty.next_chunk(band, PageIndex(last.0 + 1));
+            }
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     /// Prefetches some ascending pages.
@@ -370,6 +381,11 @@ fn set_word(page: &mut Page, offset: usize, value: [u8; 8]) {
     if !is_unread(page) {
         page[offset..][..value.len()].copy_from_slice(&value);
     }
+}
+
+/// The pages of ascending words, each once.
+fn pages_of(words: &[Word]) -> impl Iterator<Item = PageIndex> {
+    words.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0)
 }
 
 /// Divides ascending words into stretches of nearby pages, each of which is worth one write.

@@ -51,10 +51,12 @@ impl Redo<'_> {
             ledger = self.open(file)?;
         }
         let Some(ledger) = ledger else { return Ok(None) };
-        if file.outgrows(options.cache_bytes)? || pages.dirty.spans_more_than(options.rewritten_pages) {
+        if file.outgrows(options.cache_bytes)?
+            || pages.dirty.spans_more_than(options.rewritten_pages)
+            || !pages.write_all_dirty()?
+        {
             return Ok(Some((ledger, Watermarks { hashes: self.position(), ..self.marks })));
         }
-        pages.write_all_dirty()?;
         Ok(Some((ledger, Watermarks::all_at(self.position()))))
     }
 

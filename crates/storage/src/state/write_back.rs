@@ -7,6 +7,8 @@
 //! - In a state that is far larger than its cache, nearly every transfer evicts two pages, each with one changed account,
 //!   and disks are at their worst with small scattered writes. So writes are *deferred*: evicted pages are dropped, and
 //!   only their hashes are saved. Rounds keep a pace that leaves a few words for each page by the time they reach it.
+//!
+//! The words of a page that cannot be read stay dirty, and hold its band's watermark back, so that the log keeps their effects.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -88,6 +90,10 @@ pub struct WriteBack {
     /// least once in each cycle through its cache.
     unflushed: VecDeque<(Position, Effects)>,
     round: Option<Round>,
+    /// Where each band's last round began. The band that has waited longest is next, so a held one starves no other.
+    visited: [Position; BANDS],
+    /// The bands that have had an unreadable page since their last whole round began.
+    held: [bool; BANDS],
     /// How many pages the rounds are due to advance.
     owed: f64,
     buffer: ChunkBuffer,
@@ -98,13 +104,24 @@ struct Round {
     band: usize,
     next: PageIndex,
     began_at: Position,
+    is_whole: bool,
 }
 
 impl WriteBack {
     /// Starts the write-back at the watermark for the hashes. The words that the file lacks there must be dirty.
     pub fn new(marks: Watermarks, writes: Writes) -> Self {
         let (unflushed, buffer) = Default::default();
-        Self { marks, writes, position: marks.hashes, unflushed, round: None, owed: 0.0, buffer }
+        Self {
+            marks,
+            writes,
+            position: marks.hashes,
+            unflushed,
+            round: None,
+            visited: marks.bands,
+            held: [false; BANDS],
+            owed: 0.0,
+            buffer,
+        }
     }
 
     /// Takes what has committed.
@@ -142,12 +159,20 @@ impl WriteBack {
     fn follow_flushes(&mut self) {
         if let Writes::Direct { .. } = self.writes {
             let Watermarks { hashes, bands } = &mut self.marks;
-            bands.iter_mut().filter(|band| **band >= self.position).for_each(|band| *band = *hashes);
+            let free =
+                bands.iter_mut().zip(self.held).filter(|(band, is_held)| !is_held && **band >= self.position);
+            free.for_each(|(band, _)| *band = *hashes);
         }
     }
 
+    /// Keeps a band's watermark where it is until a later round has written all its words.
+    pub fn hold(&mut self, band: usize) {
+        self.held[band] = true;
+        self.round.iter_mut().for_each(|round| round.is_whole &= round.band != band);
+    }
+
     /// Writes one chunk if one is due, and says how many pages that was. A band's watermark moves when its round
-    /// ends.
+    /// ends, unless the band is held.
     pub fn write_next(&mut self, pages: &Pages) -> Result<Option<usize>> {
         // A deferred round keeps its pace through the file, however few of a chunk's pages it has to write.
         let least_cost = match self.writes {
@@ -156,26 +181,36 @@ impl WriteBack {
         };
         while self.owed >= least_cost as f64 {
             let bands = &mut self.marks.bands;
-            let Some(oldest) =
-                (0..BANDS).filter(|&band| bands[band] < self.position).min_by_key(|&band| bands[band])
+            let Some(oldest) = (0..BANDS)
+                .filter(|&band| self.held[band] || bands[band] < self.position)
+                .min_by_key(|&band| self.visited[band])
             else {
                 self.owed = 0.0;
                 break;
             };
-            let round =
-                self.round.get_or_insert(Round { band: oldest, next: PageIndex(0), began_at: self.position });
+            let round = self.round.get_or_insert(Round {
+                band: oldest,
+                next: PageIndex(0),
+                began_at: self.position,
+                is_whole: true,
+            });
             let words = pages.dirty.next_chunk(round.band, round.next);
             if let Some(&(last, ..)) = words.last() {
                 round.next = PageIndex(last.0 + 1);
                 // The disk reads the next chunk while this one is written, and while the lane does other work.
                 let upcoming = pages.dirty.next_chunk(round.band, round.next);
                 pages.announce_words(&upcoming);
-                let written = pages.write_dirty(&words, &mut self.buffer)?;
+                let (written, is_whole) = pages.write_dirty(&words, &mut self.buffer)?;
+                round.is_whole &= is_whole;
                 self.owed -= written.max(least_cost) as f64;
                 return Ok(Some(written));
             }
-            bands[round.band] = round.began_at;
-            self.round = None;
+            let Round { band, began_at, is_whole, .. } = *round;
+            (self.round, self.visited[band], self.held[band]) = (None, began_at, !is_whole);
+            if !is_whole {
+                break;
+            }
+            bands[band] = bands[band].max(began_at);
             self.follow_flushes();
         }
         Ok(None)

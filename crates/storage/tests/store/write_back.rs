@@ -87,16 +87,17 @@ impl Busy {
 
     /// A block takes a second.
     pub fn run(&mut self, blocks: usize) -> Result<(), StoreError> {
-        for _ in 0..blocks {
-            self.commit()?;
-            let (now, state) = (Time(self.position() / PER_BLOCK * 1_000_000), self.ledger.state());
-            while let Some(flush) = state.flush(now) {
-                self.store.run::<u64>(Lane::Background, vec![Task::Flush(flush)], |task_result| {
-                    if let TaskResult::Flushed(done) = task_result {
-                        state.flushed(done);
-                    }
-                })?;
-            }
+        (0..blocks).try_for_each(|_| self.commit().and_then(|()| self.flush()))
+    }
+
+    fn flush(&mut self) -> Result<(), StoreError> {
+        let (now, state) = (Time(self.position() / PER_BLOCK * 1_000_000), self.ledger.state());
+        while let Some(flush) = state.flush(now) {
+            self.store.run::<u64>(Lane::Background, vec![Task::Flush(flush)], |task_result| {
+                if let TaskResult::Flushed(done) = task_result {
+                    state.flushed(done);
+                }
+            })?;
         }
         Ok(())
     }
@@ -305,4 +306,26 @@ fn rounds_that_wait_for_many_words_a_page_move_a_fraction_of_the_bytes() {
     };
     let (eager, patient) = (moved_by_rounds(1), moved_by_rounds(Options::default().words_per_page));
     assert!(3 * patient < eager, "{patient} bytes, against {eager}");
+}
+
+/// The first state's writes are deferred, and the second's shed pages are completed from the file.
+#[test]
+fn read_errors_that_only_write_back_meets_lose_no_word_and_hold_the_log_only_while_they_last() {
+    for (accounts, cache) in [(1 << 13, 64 << 10), (1 << 13, 192 << 10)] {
+        let (disk, _) = founded_with(accounts);
+        let mut node = Busy { among: accounts, ..Busy::open(&disk, cache).unwrap() };
+        for _ in 0..20 {
+            node.commit().unwrap();
+            disk.fail_reads_of(|name| name == "accounts.pages");
+            node.flush().unwrap();
+            disk.fail_reads_of(|_| false);
+        }
+        node.assert_whole();
+        Busy::open(&disk.synced_copy(), cache).unwrap().assert_whole();
+
+        let old = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+        node.run(60).unwrap();
+        old.for_each(|name| disk.remove(&name).unwrap());
+        Busy::open(&disk.copy(0), cache).unwrap().assert_whole();
+    }
 }

@@ -196,8 +196,8 @@ impl Salvage {
     }
 
     /// Makes the file the state that was found, durably. Each word that it writes has its value at the tip, so a crash leaves
-    /// the file no worse than it was. The log must have been synced.
-    pub fn write(mut self, state: &mut StateFile) -> Result<()> {
+    /// the file no worse than it was. The log must have been synced. Says whether it could read every page that it had to change.
+    pub fn write(mut self, state: &mut StateFile) -> Result<bool> {
         state.pages.dirty.clear();
         let mut replaced = 0;
         for (index, content, hash) in self.versions.taken_from_peers() {
@@ -208,10 +208,13 @@ impl Salvage {
                 .and_modify(|hashes| hashes[usize::from(index.0 as u8)] = hash);
             replaced += 1;
         }
-        self.pages.write_all_dirty()?;
+        if !self.pages.write_all_dirty()? {
+            return Ok(false);
+        }
         self.pages.forget_hashes()?;
         self.own.iter().try_for_each(|(chunk, hashes)| self.pages.save_hashes(chunk.first_page(), hashes))?;
         tracing::warn!(pages_from_peers = replaced, "salvaged the state; check the disk");
-        state.set_redo_from(Some(self.tip.ledger_head.position))
+        state.set_redo_from(Some(self.tip.ledger_head.position))?;
+        Ok(true)
     }
 }

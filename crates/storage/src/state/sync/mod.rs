@@ -109,6 +109,8 @@ impl StateSync {
                 let sync = Self::new(Journal::create(disk)?);
                 state.end_write_back();
                 state.pages.write_all_dirty()?;
+                // Any that are left would hide the newer words of fetched pages. The watermarks still cover them.
+                state.pages.dirty.clear();
                 state.pages.forget_hashes()?;
                 (sync, None)
             }
