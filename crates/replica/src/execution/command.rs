@@ -70,8 +70,8 @@ pub enum Report {
     Balances(Vec<(CallId, Result<Response, CallError>)>),
     /// The answer to [`Query::Pages`].
     Pages(Vec<(PageIndex, Box<Page>)>),
-    /// The answer to [`Query::Suspects`].
-    Suspects(Vec<(PageIndex, Box<Page>)>),
+    /// The answer to [`Query::Suspects`]: the sound copies that the ledger has, and the pages of which it has none.
+    Suspects(Vec<(PageIndex, Box<Page>)>, Vec<PageIndex>),
     /// The answer to [`Command::Draft`]. There is no draft unless some commit proof covers the ledger.
     Drafted(ChunkRequest, Option<(DraftChunk, Delivery)>),
     /// Dirty pages that are due to be written.

@@ -255,7 +255,7 @@ impl Executor {
             }
             (Query::Balances(_), None) => refuse(&waiting.work, &mut self.out),
             (Query::Pages(pages), _) => self.out.report(Report::Pages(open.copies_of(pages)?)),
-            (Query::Suspects(pages), _) => self.out.report(Report::Suspects(open.copies_of(pages)?)),
+            (Query::Suspects(pages), _) => self.out.report(open.judge_suspects(pages)),
         }
         self.queries.remove(place);
         Ok(())
@@ -363,6 +363,18 @@ impl OpenLedger {
 
     fn copies_of(&mut self, pages: &[PageIndex]) -> Result<Vec<(PageIndex, Box<Page>)>, Fatal> {
         pages.iter().map(|&page| Ok((page, self.ledger.state().committed_copy(page)?))).collect()
+    }
+
+    /// Nothing needs these pages yet, so their damage does not close the ledger.
+    fn judge_suspects(&mut self, pages: &[PageIndex]) -> Report {
+        let (mut copies, mut rotten) = (Vec::new(), Vec::new());
+        for &page in pages {
+            match self.ledger.state().committed_copy(page) {
+                Ok(copy) => copies.push((page, copy)),
+                Err(_) => rotten.push(page),
+            }
+        }
+        Report::Suspects(copies, rotten)
     }
 
     fn fetches_for(&mut self, query: &Query) -> Vec<PageFetch> {

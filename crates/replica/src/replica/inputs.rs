@@ -233,6 +233,11 @@ impl Replica {
                 );
                 refusal.into_iter().for_each(|refusal| refusal.emit(&mut self.out));
             }
+            Message::StateSync(StateSyncMessage::Answer { id, answer })
+                if self.catch_up.mender.has_asked(id) =>
+            {
+                self.catch_up.mender.on_answer(from, id, answer, &mut self.out)
+            }
             Message::StateSync(StateSyncMessage::Answer { .. }) if !self.catch_up.is_fetching_state() => {}
             Message::StateSync(StateSyncMessage::Answer { id, answer }) => {
                 if let Some(commit_proof) = answer.commit_proof() {
@@ -391,7 +396,10 @@ impl Replica {
                 pages.into_iter().for_each(|(page, content)| executor.directory().supply(page, content));
                 self.reads.mark_dirty();
             }
-            (Report::Suspects(copies), Some(_)) => self.out.store(Task::RestorePages(copies)),
+            (Report::Suspects(copies, rotten), Some(_)) => {
+                self.out.store(Task::RestorePages(copies));
+                self.catch_up.mender.ask(&rotten, &self.peers, &mut self.out);
+            }
             (Report::Flush(flush), Some(executor)) => executor.on_flush(flush),
             (Report::Room { is_congested, block_pages, state_bytes }, Some(executor)) => {
                 executor.on_room(is_congested, block_pages, state_bytes)

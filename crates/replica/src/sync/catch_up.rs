@@ -18,7 +18,7 @@ use epochal_storage::ArchiveReport;
 use super::backfill::{Backfill, Vouchable};
 use super::mode::{Mode, ReplayEnd};
 use super::replay::Replay;
-use super::state::{Repairs, Salvager, StateSyncClient, StateSyncJobResult};
+use super::state::{Mender, Repairs, Salvager, StateSyncClient, StateSyncJobResult};
 use crate::blocks::HeldBlocks;
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, Fatal, Lag};
@@ -41,6 +41,8 @@ pub(crate) struct CatchUp {
     repairs: Repairs,
     /// There is one while the node lacks a state, unless it gave up a sound one because that was too old.
     salvager: Option<Salvager>,
+    /// Fetches the pages in which the scrub has found rot.
+    pub mender: Mender,
     last_state_sync: Option<StateSyncProgress>,
     /// No block has been committed since that sync.
     has_just_synced: bool,
@@ -66,6 +68,7 @@ impl CatchUp {
             }
         }
         let catch_up = Self {
+            mender: Mender::default(),
             salvager: mode.executor().is_none().then(|| Salvager::new(cx.now)),
             mode,
             lag: Lag::default(),

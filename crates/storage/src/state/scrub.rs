@@ -1,7 +1,7 @@
 //! Reads the state's pages, slowly and for ever. A page that is cached is never read otherwise, so its rot would wait for a restart.
 //!
 //! A page that differs from its saved hash is only a suspect, since it may be in the middle of a write. The ledger settles that:
-//! it gives the true page from its cache, or else reads the page against its tree, and so meets the damage in the usual way.
+//! it gives the true page from its cache, or else reads the page against its tree, and has peers asked for it if it is rotten.
 
 use epochal_ledger::{ChunkIndex, Page, PageIndex, page_hash};
 
@@ -38,7 +38,7 @@ impl PageScrub {
     }
 }
 
-/// Writes the ledger's copy of a suspect in its place, if that is the version which the file should hold. A newer one is left to
+/// Writes the ledger's or a peer's copy of a suspect in its place, if that is the version which the file should hold. A newer one is left to
 /// the next flush.
 pub fn restore(pages: &Pages, index: PageIndex, content: &Page) -> Result<()> {
     let hash = page_hash(content);
@@ -46,10 +46,7 @@ pub fn restore(pages: &Pages, index: PageIndex, content: &Page) -> Result<()> {
     {
         pages.write([(index, content, hash)])?;
         pages.sync_contents()?;
-        tracing::warn!(
-            "page {} of the state had rotted, and was mended from memory; check the disk",
-            index.0
-        );
+        tracing::warn!("page {} of the state had rotted, and was mended; check the disk", index.0);
     }
     Ok(())
 }

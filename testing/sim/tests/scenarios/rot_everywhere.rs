@@ -6,6 +6,8 @@ use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 use crate::script::*;
 
 const ALL: [MachineId; 4] = [0, 1, 2, 3];
+/// An offset in a page of accounts that no scenario uses.
+const DORMANT: u64 = 600 * 4096;
 
 /// A network with a dozen transfers, each in a block of its own, and none in the state's files yet.
 fn with_history(seed: u64, stakes: &[u64]) -> Verdict<World> {
@@ -138,4 +140,34 @@ fn a_node_without_a_state_tells_a_bare_quorum_of_the_commit_that_it_alone_has_lo
     }));
     world.start_cosigner(0);
     heals(&mut world, &ALL[..3])
+}
+
+/// A network whose state is far larger than its caches, some passes of the scrub after the same dormant page rotted at `ids`.
+fn after_a_dormant_page_rots(stakes: &[u64], ids: &[MachineId]) -> Verdict<World> {
+    let mut plan = Plan { load: None, audit: 0, accounts: 100_000, ..Plan::calm(stakes) };
+    plan.store.cache_bytes = 128 << 10;
+    let mut world = running(plan)?;
+    ids.iter().for_each(|&id| world.corrupt_at(id, "accounts.pages", DORMANT));
+    for _ in 0..200 {
+        world.run_for(ms(100))?;
+        assert!(world.machines().all(|id| world.status(id).is_some_and(|it| it.role == Role::Voting)));
+    }
+    settle(&mut world, None)?;
+    Ok(world)
+}
+
+#[test]
+fn rot_in_a_page_that_nobody_needs_stops_no_node_even_if_none_can_mend_it() -> Verdict {
+    after_a_dormant_page_rots(&[100], &[0])?;
+    after_a_dormant_page_rots(&[25; 4], &ALL).map(drop)
+}
+
+/// A wrong saved hash has a start read every page.
+#[test]
+fn a_dormant_page_is_mended_from_a_peer_before_that_copy_rots_too() -> Verdict {
+    let mut world = after_a_dormant_page_rots(&[50; 2], &[0])?;
+    stop_everyone(&mut world);
+    world.corrupt_at(1, "accounts.pages", DORMANT);
+    world.machines().for_each(|id| world.corrupt_at(id, "accounts.hashes", 300 * 32));
+    heals(&mut world, &ALL[..2])
 }
