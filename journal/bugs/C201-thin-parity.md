@@ -8,4 +8,4 @@
 
 **Tests.** `a_short_stripe_survives_32_bad_sectors_too` and `thin_parity_is_intact_and_mends_but_is_due_to_be_written_again`. `the_code_is_pinned` pins both layouts.
 
-**Cost.** Up to 120 KiB more for each file. The last release does not understand a short stripe of the new layout: after a rollback its `verify` calls that parity damaged until its scrub has written it again.
+**Cost.** Up to 120 KiB more for each file. The last release does not understand a short stripe of the new layout: after a rollback its `verify` calls that parity damaged until its scrub has written it again. That was bug [C311](C311-parity-after-a-rollback.md), whose fix changed the layout.

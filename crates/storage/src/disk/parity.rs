@@ -4,14 +4,14 @@
 //! For each stripe the parity holds:
 //!
 //! ```text
-//! table | 32 recovery shards, or one for each sector of a shorter stripe, and at least two | table again
+//! table | recovery shards, one for every 32 sectors and at least two | table again
 //! ```
 //!
 //! A table is a frame with the checksum of each sector and each shard. So rot is located, and any damaged sectors and shards
 //! of a stripe can be rebuilt, up to the number of its shards. A file shorter than a sector is in effect kept three times.
 //!
-//! Earlier releases gave a short stripe only one shard for every 32 sectors. A table's length tells which layout a stripe has. Such
-//! a *thin* stripe mends what it can, and is written again when it is next checked.
+//! That is *thin* for a short last stripe. So a second part of the same form follows, with 32 shards, or one for each sector if those
+//! are fewer. Earlier releases read and write only the thin part. Their parity gets its second part when it is next checked.
 //!
 //! Parity never harms a good file. A table counts only for the name and the size that it was made for, a rebuilt sector only
 //! if it has its checksum, and a file is written to only if its own frames show damage.
@@ -76,9 +76,19 @@ impl Stripe {
         Self { bytes, unit, sectors, shards: sectors.clamp(MIN_SHARDS, MAX_SHARDS) }
     }
 
-    /// The same stripe as earlier releases laid it out.
+    /// The same stripe with only the shards of its thin part.
     fn thin(&self) -> Self {
         Self { shards: self.sectors.div_ceil(SECTORS_PER_THIN_SHARD).max(MIN_SHARDS), ..self.clone() }
+    }
+
+    /// Whether it has more shards than its thin part, and so lies behind that.
+    fn is_second(&self) -> bool {
+        self.shards > self.thin().shards
+    }
+
+    /// The one or two parts of its parity.
+    fn parts(&self) -> impl Iterator<Item = Self> + use<> {
+        std::iter::once(self.thin()).chain(self.is_second().then(|| self.clone()))
     }
 
     fn table_bytes(&self) -> u64 {
@@ -92,6 +102,7 @@ impl Stripe {
     /// The offsets in the parity of the first table, the shards and the second table.
     fn offsets(&self) -> [u64; 3] {
         let start = self.bytes.start / STRIPE_BYTES * Self::new(0, STRIPE_BYTES).parity_bytes();
+        let start = start + if self.is_second() { self.thin().parity_bytes() } else { 0 };
         [start, start + self.table_bytes(), start + self.parity_bytes() - self.table_bytes()]
     }
 
@@ -158,6 +169,10 @@ impl Parity {
 
     /// Writes the parity of one stripe, without syncing.
     pub fn write(&self, Sectors { stripe, bytes }: &Sectors) -> Result<()> {
+        stripe.parts().try_for_each(|part| self.write_part(&part, bytes))
+    }
+
+    fn write_part(&self, stripe: &Stripe, bytes: &[u8]) -> Result<()> {
         let shards = reed_solomon_simd::encode(stripe.sectors, stripe.shards, bytes.chunks(stripe.unit));
         let shards = shards.expect("the library supports every stripe's shape").concat();
         let table: Table =
@@ -183,15 +198,22 @@ impl Parity {
 
     /// Whether the parity of a stripe is intact, and was made of these very bytes.
     pub fn matches(&self, Sectors { stripe, bytes }: &Sectors) -> Result<bool> {
-        let checksums = self.intact_checksums(stripe)?;
-        Ok(checksums.is_some_and(|all| stripe.checksums(bytes).eq(all[..stripe.sectors].iter().copied())))
+        let of_sectors = Vec::from_iter(stripe.checksums(bytes));
+        for part in stripe.parts() {
+            if !self.intact_checksums(&part)?.is_some_and(|all| all.starts_with(&of_sectors)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether no table or shard has rotted. It does not read the protected file.
     pub fn is_intact(&self) -> Result<bool> {
         for nth in 0..self.stripes() {
-            if self.intact_checksums(&self.stored_stripe(nth)?)?.is_none() {
-                return Ok(false);
+            for part in self.stored_stripe(nth)?.parts() {
+                if self.intact_checksums(&part)?.is_none() {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)
@@ -203,7 +225,7 @@ impl Parity {
         Ok(self.stored_stripe(last)?.shards < Stripe::new(last, self.size).shards)
     }
 
-    /// A stripe, in the layout in which it was written.
+    /// A stripe, as the strongest part of its parity that has a table lays it out.
     fn stored_stripe(&self, nth: u64) -> Result<Stripe> {
         let stripe = Stripe::new(nth, self.size);
         let thin = stripe.thin();
@@ -440,11 +462,20 @@ mod tests {
         let stripe = Stripe::new(0, 300_001);
         let digests = [stripe.thin(), stripe].map(|stripe| {
             let parity = Parity::new(disk.create(PARITY).unwrap(), "file", 300_001);
-            parity.write(&Sectors { stripe: stripe.clone(), ..Sectors::first_of(&bytes) }).unwrap();
+            parity.write(&Sectors::first_of(&bytes)).unwrap();
             let stored = (parity.name, parity.shards(&stripe).unwrap(), parity.checksums(&stripe).unwrap());
             xxh3_64(&borsh::to_vec(&stored).unwrap())
         });
         assert_eq!(digests, [8_886_047_435_833_356_176, 16_998_212_383_347_603_918]);
+    }
+
+    #[test]
+    fn parity_begins_with_the_very_bytes_that_the_last_release_writes() {
+        let disk = protected(97 * SECTOR_BYTES, 0);
+        let (sectors, thin) = (Sectors::first_of(&file_on(&disk)), disk.create("thin").unwrap());
+        let sectors = Sectors { stripe: sectors.stripe.thin(), ..sectors };
+        Parity::new(thin.clone(), "file", 97 * SECTOR_BYTES).write(&sectors).unwrap();
+        assert!(contents(&*disk.open(PARITY).unwrap().unwrap()).starts_with(&contents(&*thin)));
     }
 
     #[test]
