@@ -1,9 +1,11 @@
 //! Chooses among the versions that several nodes hold of each page, until together they give a state root.
 //!
 //! A root says only whether all the pages are right. So each page first gets the version that most nodes hold. If that fails,
-//! the search departs from it in one page, then in two, and so on.
+//! the search departs from it in one place, then in two, and so on. Rot comes in bursts, so a place is at first a whole run of
+//! adjacent pages on which the nodes divide alike, and only then a single page.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use epochal_ledger::{ChunkIndex, Page, PageIndex, RootBuilder, page_hash};
 use epochal_protocol::Hash;
@@ -12,8 +14,8 @@ use crate::salvage_task::OfferedPages;
 
 /// How many pages may have several versions. Half of that room is kept for those in which this node is outvoted.
 const MAX_DISPUTES: usize = 1 << 15;
-/// How many versions a search tries, which takes about a second.
-const MAX_TRIES: u32 = 1 << 16;
+/// How many versions each of the two searches tries, which takes about a second.
+const MAX_TRIES: usize = 1 << 16;
 
 /// The versions of the pages, and the root that the chosen ones give.
 #[derive(Default)]
@@ -30,9 +32,20 @@ struct Dispute {
     chosen: usize,
 }
 
+impl Dispute {
+    /// Whether one burst of rot may have caused both this dispute and the next.
+    fn runs_into(&self, next: &Self) -> bool {
+        let division = |version: &Version| (version.first_holder, version.holders);
+        self.page.0 + 1 == next.page.0
+            && self.versions.iter().map(division).eq(next.versions.iter().map(division))
+    }
+}
+
 struct Version {
     hash: Hash,
     holders: usize,
+    /// The first offer that has it, unless it is this node's own.
+    first_holder: Option<usize>,
     /// There is none for this node's own.
     content: Option<Box<Page>>,
 }
@@ -57,12 +70,12 @@ impl Versions {
     pub fn compare(&mut self, chunk: ChunkIndex, own: &[Hash], mut offers: Vec<OfferedPages>) -> Hash {
         let mut chosen = Hash::ZERO;
         for (nth, &own) in (0..=u8::MAX).zip(own) {
-            let mut versions = vec![Version { hash: own, holders: 1, content: None }];
-            for content in offers.iter_mut().map(|pages| pages.remove(&nth)) {
+            let mut versions = vec![Version { hash: own, holders: 1, first_holder: None, content: None }];
+            for (peer, content) in offers.iter_mut().map(|pages| pages.remove(&nth)).enumerate() {
                 let hash = content.as_deref().map_or(own, page_hash);
                 match versions.iter_mut().find(|version| version.hash == hash) {
                     Some(version) => version.holders += 1,
-                    None => versions.push(Version { hash, holders: 1, content }),
+                    None => versions.push(Version { hash, holders: 1, first_holder: Some(peer), content }),
                 }
             }
             versions.sort_by_key(|version| Reverse(version.holders));
@@ -78,26 +91,41 @@ impl Versions {
 
     /// Looks for a choice that gives this root, and keeps it.
     pub fn search(&mut self, root: &Hash) -> bool {
-        self.disputes.sort_by_key(|dispute| dispute.versions[0].holders - dispute.versions[1].holders);
-        let mut tries = MAX_TRIES;
-        (0..=self.disputes.len()).any(|departures| self.depart(0, departures, root, &mut tries))
+        self.disputes.sort_by_key(|dispute| dispute.page);
+        self.search_by(Dispute::runs_into, root) || self.search_by(|_, _| false, root)
     }
 
-    /// Tries each way to depart from the first version in so many of the disputes from `first` on.
-    fn depart(&mut self, first: usize, departures: usize, root: &Hash, tries: &mut u32) -> bool {
+    /// Searches with the same choice throughout each run of disputes that go `together`.
+    fn search_by(&mut self, together: fn(&Dispute, &Dispute) -> bool, root: &Hash) -> bool {
+        let (mut end, mut tries) = (0, MAX_TRIES);
+        let mut runs = Vec::from_iter(self.disputes.chunk_by(together).map(|run| {
+            end += run.len();
+            end - run.len()..end
+        }));
+        runs.sort_by_key(|run| {
+            let versions = &self.disputes[run.start].versions;
+            versions[0].holders - versions[1].holders
+        });
+        (0..=runs.len()).any(|departures| self.depart(&runs, departures, root, &mut tries))
+    }
+
+    /// Tries each way to depart from the first version in so many of these runs. A failure leaves the first versions chosen.
+    fn depart(&mut self, runs: &[Range<usize>], departures: usize, root: &Hash, tries: &mut usize) -> bool {
         if departures == 0 {
             return self.root() == *root;
         }
-        for dispute in first..=self.disputes.len() - departures {
-            for version in 1..self.disputes[dispute].versions.len() {
-                let Some(left) = tries.checked_sub(1) else { return false };
-                *tries = left;
-                self.choose(dispute, version);
-                if self.depart(dispute + 1, departures - 1, root, tries) {
+        for (nth, run) in runs[..=runs.len() - departures].iter().enumerate() {
+            if *tries == 0 {
+                break;
+            }
+            for version in 1..self.disputes[run.start].versions.len() {
+                *tries = tries.saturating_sub(run.len());
+                run.clone().for_each(|dispute| self.choose(dispute, version));
+                if self.depart(&runs[nth + 1..], departures - 1, root, tries) {
                     return true;
                 }
             }
-            self.choose(dispute, 0);
+            run.clone().for_each(|dispute| self.choose(dispute, 0));
         }
         false
     }
@@ -133,6 +161,24 @@ mod tests {
         versions.search(&state_root(
             (0..own.len() as u64).map(|nth| (PageIndex(nth), page_hash(&[1; PAGE_BYTES]))),
         ))
+    }
+
+    /// A node's 200 pages, of which the chosen ones are rotten.
+    fn rotten(chosen: impl Fn(usize) -> bool) -> Vec<u8> {
+        (0..200).map(|page| 1 + u8::from(chosen(page))).collect()
+    }
+
+    #[test]
+    fn two_holders_mend_each_others_long_bursts() {
+        let ours = rotten(|page| matches!(page, 10..22 | 90..130 | 150));
+        assert!(is_found(&[&ours, &rotten(|page| matches!(page, 40..52 | 160..200))]));
+    }
+
+    #[test]
+    #[epochal_known_bug::known_bug("C312", fails_with = "the search gave up")]
+    fn two_holders_mend_each_others_scattered_pages() {
+        let found = is_found(&[&rotten(|page| page % 20 == 0), &rotten(|page| page % 20 == 10)]);
+        assert!(found, "the search gave up");
     }
 
     #[test]
