@@ -8,6 +8,6 @@
 
 The same note said that a claim to hold history cannot be withdrawn. It can: see `a_claim_to_hold_the_history_does_not_outlive_the_disk_that_held_it`. The open segment still has no parity, which would put a second write before every vote. Its rot is mended from peers (D202), so an entry is lost only if it rots at every holder first.
 
-**Tests.** The store's `archive_rot` tests.
+**Tests.** The store's `archive_rot` tests. `a_sector_that_rots_in_the_open_segment_of_the_only_holder_is_mended` shows what is left, and is expected to fail.
 
 **Cost.** About 70 small requests for each read of an object that is refused altogether.

@@ -99,3 +99,22 @@ fn a_node_with_a_closed_segment_that_was_cut_short_never_takes_its_history_for_w
         assert!(node.gap.is_some(), "{name}");
     }
 }
+
+#[test]
+#[epochal_known_bug::known_bug("K219", fails_with = "an entry of the open segment is lost")]
+fn a_sector_that_rots_in_the_open_segment_of_the_only_holder_is_mended() {
+    let disk = crate::node::founded(0);
+    let options = epochal_storage::Options { segment_bytes: 1 << 20, ..crate::node::options() };
+    let mut node = Node::open_with(&disk, options.clone()).unwrap();
+    node.run_to(BLOCKS).unwrap();
+    while node.store.protect().unwrap() {}
+    assert!(node.serves_all(BLOCKS));
+    drop(node);
+    let segments = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    let open = segments.max_by_key(|name| disk.open(name).unwrap().unwrap().size().unwrap()).unwrap();
+    (4096..8192).for_each(|offset| assert!(disk.corrupt(&open, offset)));
+    assert!(
+        Node::open_with(&disk, options).unwrap().serves_all(BLOCKS),
+        "an entry of the open segment is lost"
+    );
+}
