@@ -201,3 +201,20 @@ fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_tw
     ["first", "second"].iter().for_each(|archive| remove(&volume(archive, 0)));
     cluster.succeeds("backup --home node-0 --to waived");
 }
+
+#[test]
+#[epochal_known_bug::known_bug("R320", fails_with = "the archive lacks positions 1 to")]
+fn an_archive_that_lacks_only_waived_history_passes() {
+    let mut cluster = stopped();
+    let last = files(&cluster.path().join("node-0/archive"))
+        .into_iter()
+        .find_map(|file| file.to_str()?.strip_suffix(".index")?.rsplit_once(".1-")?.1.parse::<u64>().ok());
+    (1..4).for_each(|node| cluster.start(node));
+    assert_eq!(cluster.resolve(&format!("waive-history 1 {}", last.unwrap())), "done");
+    cluster.start(0);
+    cluster.await_role(0, epochal_replica::Role::Voting);
+    cluster.terminate(0);
+    remove(&sealed(&cluster, "node-0/archive")[0]);
+    let (status, said, _) = command::run(cluster.path(), "verify --home node-0 --archive");
+    assert_eq!(status, 0, "{said}");
+}
