@@ -97,6 +97,9 @@ pub struct Scenario {
     /// Each node archives to a folder in its home, and prunes all but this many segments
     #[arg(long)]
     pub keep_segments: Option<usize>,
+    /// The protocol version with which the network begins
+    #[arg(long, default_value_t = epochal_protocol::VERSION)]
+    pub protocol_version: u32,
 }
 
 impl Scenario {

@@ -252,7 +252,7 @@ impl Plan {
         Genesis {
             name: "lab".into(),
             time: self.founded,
-            version: epochal_protocol::VERSION,
+            version: self.scenario.protocol_version,
             directory: Default::default(),
             rules,
             governors: (0..GOVERNORS).map(|governor| self.key(Holder::Governor(governor)).public()).collect(),
