@@ -105,7 +105,7 @@ impl Start {
     async fn follow(
         &mut self,
         resolver: &mut Resolver,
-        follow: impl Fn(&mut Resolver, &Entry),
+        mut follow: impl FnMut(&mut Resolver, &Entry),
         Session { client, timeout, .. }: &Session,
     ) -> Result<()> {
         let head = client.balance(AccountId(0), *timeout).await?;
@@ -175,30 +175,45 @@ impl AddArgs {
     }
 }
 
-/// Keeps a payment that protocol version 2 queued beyond its deadline, since another's set may still settle it.
-fn follow_as_the_ledger(queue: &mut Resolver, entry: &Entry, session: &Session) {
-    queue.follow(entry);
-    if let Some((request, _)) = entry.request()
-        && request.deadline().is_some()
-        && let Operation::Queue { seconds, .. } = request.operation()
-    {
-        let trust = session.client.network().light_client();
-        if trust.known(Epoch(entry.epoch.0 - 1)).unwrap_or(trust.pinned()).next_version < 3 {
+/// The whole queue. It keeps a payment that protocol version 2 queued beyond its deadline, since a set may still settle it.
+async fn all_waiting(mut start: Start, session: &Session) -> Result<Vec<Waiting>> {
+    // By payer, the payments with a deadline from epochs whose version this client does not know.
+    let (mut queue, mut unsure) = (Resolver::default(), BTreeMap::<_, Vec<_>>::new());
+    let follow = |queue: &mut Resolver, entry: &Entry| {
+        queue.follow(entry);
+        if let Some((request, _)) = entry.request()
+            && request.deadline().is_some()
+            && let Operation::Queue { seconds, transfer, .. } = request.operation()
+        {
+            let trust = session.client.network().light_client();
+            match trust.known(Epoch(entry.epoch.0 - 1)).map(|checkpoint| checkpoint.next_version) {
+                Some(3..) => return,
+                Some(_) => {}
+                None => unsure.entry(transfer.from).or_default().push(entry.position),
+            }
             queue.set_expiry(entry.position, entry.time + Duration::from_secs(seconds.into()));
         }
+    };
+    start.follow(&mut queue, follow, session).await?;
+    let left = BTreeSet::from_iter(queue.waiting().map(|it| it.payment.position));
+    unsure.retain(|_, positions| positions.iter().any(|position| left.contains(position)));
+    for (payer, positions) in unsure {
+        let in_state = session.client.queued(payer, session.timeout).await?.items;
+        let expiries = BTreeMap::from_iter(in_state.iter().map(|it| (it.payment.position, it.expires)));
+        for position in positions {
+            match expiries.get(&position) {
+                Some(&expires) => queue.set_expiry(position, expires),
+                None => queue.forget(position),
+            }
+        }
     }
+    Ok(queue.waiting().copied().collect())
 }
 
-async fn list(account: Option<AccountId>, mut start: Start, session: &Session, output: Output) -> Result<()> {
+async fn list(account: Option<AccountId>, start: Start, session: &Session, output: Output) -> Result<()> {
     let waiting = match account {
         Some(account) => session.client.queued(account, session.timeout).await?.items,
-        None => {
-            let mut queue = Resolver::default();
-            start
-                .follow(&mut queue, |queue, entry| follow_as_the_ledger(queue, entry, session), session)
-                .await?;
-            queue.waiting().copied().collect()
-        }
+        None => all_waiting(start, session).await?,
     };
     session.save_progress()?;
     for Waiting { payment: QueuedPayment { position, transfer }, expires, set, .. } in waiting {

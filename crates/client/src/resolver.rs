@@ -38,8 +38,10 @@ pub struct Resolver {
     signers: BTreeMap<Position, (Sender, PublicKey)>,
     /// The key of each client that was seen to be rotated or revoked.
     keys: BTreeMap<Sender, Option<PublicKey>>,
-    /// How many turns each has had. Those who have had the fewest go first.
+    /// The place in line of each that was sent to the back since lone payments last settled. The others go first.
     turns: BTreeMap<Party, u64>,
+    /// The payments that were above a daily cap together with others. Each is tried once more, apart from those.
+    crowded_out: BTreeSet<Position>,
     /// The sets that were refused as a whole. Each is tried only once more.
     refused: BTreeSet<Hash>,
 }
@@ -98,6 +100,7 @@ impl Resolver {
     pub fn forget(&mut self, position: Position) {
         self.queue.remove(&position);
         self.signers.remove(&position);
+        self.crowded_out.remove(&position);
     }
 
     /// Leaves out the payments that cannot settle because one of these accounts is frozen or closed.
@@ -118,7 +121,11 @@ impl Resolver {
                 // A deal takes a whole request, so many of them would keep the lone payments waiting.
                 let is_deal = self.queue.get(&last.position).is_some_and(|leg| leg.set.is_some());
                 set.iter().for_each(|payment| self.forget(payment.position));
-                if is_deal { Vec::from_iter(parties) } else { Vec::new() }
+                if !is_deal {
+                    // Those in front have been served. If they stayed there, their new payments would starve the rest.
+                    return self.turns.clear();
+                }
+                Vec::from_iter(parties)
             }
             Outcome::BatchRefused(index, refusal) => {
                 let refused = set.get(index as usize).unwrap_or(last);
@@ -130,11 +137,19 @@ impl Resolver {
                 };
                 // The payments before it were within the allowance.
                 let passed = BTreeSet::from_iter(set.iter().take(index as usize).map(|it| it.position));
-                self.forget_if(|this, Waiting { payment, .. }| {
+                let allowance = self.allowance(refused);
+                let is_crowded = refusal == Refusal::AboveDailyCap
+                    && set.iter().take(index as usize).any(|it| self.allowance(it) == allowance);
+                let failing = self.waiting().map(|waiting| waiting.payment).filter(|payment| {
                     let is_alike = least.is_some_and(|least| payment.transfer.amount >= least)
-                        && (this.party(payment), payment.transfer.from) == (party, refused.transfer.from);
+                        && self.allowance(payment) == allowance;
                     payment == refused || (is_alike && !passed.contains(&payment.position))
                 });
+                for QueuedPayment { position, .. } in Vec::from_iter(failing) {
+                    if !(is_crowded && self.crowded_out.insert(position)) {
+                        self.forget(position);
+                    }
+                }
                 vec![party]
             }
             // The ledger does not say whose balance has fallen. Trying half of them finds that out.
@@ -145,7 +160,8 @@ impl Resolver {
                 parties.into_iter().step_by(2).collect()
             }
         };
-        behind.into_iter().for_each(|party| *self.turns.entry(party).or_default() += 1);
+        let back = self.turns.values().max().map_or(1, |last| last + 1);
+        self.turns.extend(behind.into_iter().map(|party| (party, back)));
     }
 
     /// Drops the payments whose time is up.
@@ -168,12 +184,28 @@ impl Resolver {
         let turns = |waiting: &Waiting| self.turns.get(&self.party(&waiting.payment));
         for most in BTreeSet::from_iter(live.iter().copied().map(turns)) {
             let ahead = Vec::from_iter(live.iter().copied().filter(|waiting| turns(waiting) <= most));
-            let set = self.find_among(&ahead, balances);
+            let set = self.find_within_caps(&ahead, balances);
             if !set.is_empty() {
                 return set;
             }
         }
         Vec::new()
+    }
+
+    /// A payment that was crowded out takes part only if the set would otherwise leave its allowance unused.
+    fn find_within_caps(
+        &self,
+        queue: &[&Waiting],
+        balances: &BTreeMap<AccountId, u64>,
+    ) -> Vec<QueuedPayment> {
+        let is_clear = |waiting: &&Waiting| !self.crowded_out.contains(&waiting.payment.position);
+        let clear = Vec::from_iter(queue.iter().copied().filter(is_clear));
+        let set = self.find_among(&clear, balances);
+        let used = BTreeSet::from_iter(set.iter().map(|payment| self.allowance(payment)));
+        let has_room = |it: &&Waiting| is_clear(it) || !used.contains(&self.allowance(&it.payment));
+        let wider = Vec::from_iter(queue.iter().copied().filter(has_room));
+        let retried = if wider.len() > clear.len() { self.find_among(&wider, balances) } else { Vec::new() };
+        if retried.is_empty() { set } else { retried }
     }
 
     fn find_among(&self, queue: &[&Waiting], balances: &BTreeMap<AccountId, u64>) -> Vec<QueuedPayment> {
@@ -208,6 +240,10 @@ impl Resolver {
     fn party(&self, payment: &QueuedPayment) -> Party {
         let signer = self.signers.get(&payment.position);
         signer.map_or(Party::Account(payment.transfer.from), |&(sender, _)| Party::Sender(sender))
+    }
+
+    fn allowance(&self, payment: &QueuedPayment) -> (Party, AccountId) {
+        (self.party(payment), payment.transfer.from)
     }
 
     fn has_lost_its_key(&self, payment: &QueuedPayment) -> bool {
@@ -363,17 +399,24 @@ mod tests {
         Transfer { from: AccountId(from), to: AccountId(to), amount, reference: Reference::ZERO }
     }
 
+    fn add(resolver: &mut Resolver, first: u64, payments: &[(u64, u64, u64)], set: Option<Hash>) {
+        for (position, &payment) in (first..).map(Position).zip(payments) {
+            let payment = QueuedPayment { position, transfer: transfer(payment) };
+            resolver.add(Waiting { payment, expires: Time(1), set, copies: 1 });
+        }
+    }
+
+    /// Finds a set while accounts 0 and 1 have 50 and 100, and learns that it had this outcome.
+    fn round(resolver: &mut Resolver, outcome: &Outcome) -> Vec<u64> {
+        let set = resolver.find(&[(AccountId(0), 50), (AccountId(1), 100)].into());
+        resolver.learn(&set, outcome);
+        set.iter().map(|payment| payment.position.0).collect()
+    }
+
     /// Which of the payments are found, if account 0 has 10 and the others have nothing.
     fn found(payments: &[(u64, u64, u64)], set: Option<Hash>) -> Vec<u64> {
         let mut resolver = Resolver::default();
-        for (position, &payment) in (0..).map(Position).zip(payments) {
-            resolver.add(Waiting {
-                payment: QueuedPayment { position, transfer: transfer(payment) },
-                expires: Time(1),
-                set,
-                copies: 1,
-            });
-        }
+        add(&mut resolver, 0, payments, set);
         resolver.find(&[(AccountId(0), 10)].into()).iter().map(|payment| payment.position.0).collect()
     }
 
@@ -393,6 +436,33 @@ mod tests {
         let legs = [(0, 1, 5), (1, 2, 5)];
         let set = Some(set_digest(legs.map(transfer)));
         assert_eq!([found(&legs, set), found(&legs[..1], set)], [vec![0, 1], vec![]]);
+    }
+
+    #[test]
+    fn a_sender_of_many_deals_waits_one_round_for_a_busy_newcomer() {
+        let (ours, theirs) = ([(2, 3, 5), (3, 2, 5)], [(4, 5, 1), (5, 4, 1)]);
+        for their_deal in [None, Some(set_digest(theirs.map(transfer)))] {
+            let mut resolver = Resolver::default();
+            for first in [0, 2, 4, 6] {
+                round(&mut resolver, &Outcome::Done);
+                add(&mut resolver, first, &ours, Some(set_digest(ours.map(transfer))));
+            }
+            for (first, due) in [(8, [8, 9]), (10, [6, 7])] {
+                add(&mut resolver, first, &theirs, their_deal);
+                assert_eq!(round(&mut resolver, &Outcome::Done), due);
+            }
+        }
+    }
+
+    #[test]
+    fn a_payment_that_was_above_a_daily_cap_only_with_others_is_tried_without_them() {
+        let mut resolver = Resolver::default();
+        add(&mut resolver, 0, &[(0, 4, 90), (0, 6, 20), (1, 0, 100)], None);
+        assert_eq!(round(&mut resolver, &Outcome::BatchRefused(1, Refusal::AboveDailyCap)), [0, 1, 2]);
+        assert_eq!(resolver.find(&[(AccountId(0), 110)].into()).len(), 1);
+        assert_eq!(round(&mut resolver, &Outcome::BatchRefused(0, Refusal::NotOwner)), [2]);
+        assert_eq!(round(&mut resolver, &Outcome::BatchRefused(0, Refusal::AboveDailyCap)), [1]);
+        assert_eq!(round(&mut resolver, &Outcome::Done), [0u64; 0]);
     }
 
     #[test]

@@ -6,7 +6,8 @@ use epochal_ledger::limits::MAX_EXPIRIES_PER_BLOCK;
 use epochal_ledger::{Damage, Ledger, Tip};
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::{
-    CertifiedCheckpoint, CommitProof, Committee, Content, CurrencyStatus, Entry, Epoch, Hash, Position,
+    CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Content, CurrencyStatus, Entry, Epoch, Hash,
+    Position, VERSION,
 };
 
 use super::base::Base;
@@ -36,8 +37,21 @@ pub enum Wrong {
          after that checkpoint"
     )]
     Unreached(Hash),
+    /// This program lacks the rules by which to judge the rest.
+    #[error(
+        "the log moves to protocol version {1} after position {0}, and this program can audit only up to version {VERSION}; \
+         upgrade it"
+    )]
+    LaterVersion(Position, u32),
     #[error(transparent)]
     Damage(#[from] Damage),
+}
+
+fn check_version(checkpoint: &Checkpoint) -> Result<(), Wrong> {
+    if checkpoint.next_version > VERSION {
+        return Err(Wrong::LaterVersion(checkpoint.ledger_head.position, checkpoint.next_version));
+    }
+    Ok(())
 }
 
 #[derive(serde::Serialize)]
@@ -76,6 +90,7 @@ pub struct Replay {
 impl Replay {
     /// Fails unless the base's pages are the state that its checkpoint certifies.
     pub fn new(base: Base, recoveries: Vec<Hash>) -> anyhow::Result<Self> {
+        check_version(&base.checkpoint)?;
         let ledger_head = base.checkpoint.ledger_head;
         let tip = Tip { ledger_head, frontier: base.frontier.clone() };
         let recoveries =
@@ -175,6 +190,10 @@ impl Replay {
     fn pass_checkpoint(&mut self, certified: CertifiedCheckpoint) -> Result<(), Wrong> {
         self.authenticate(&certified)?;
         let checkpoint = certified.checkpoint;
+        // Anyone could claim a version in a checkpoint that nothing vouches for.
+        if !self.awaits_recovery {
+            check_version(&checkpoint)?;
+        }
         let due = self.ledger.committed().checkpoint(self.committee.network(), checkpoint.previous);
         if due.as_ref() != Some(&checkpoint) || !checkpoint.descends_from(self.base.checkpoint.digest()) {
             return Err(

@@ -57,6 +57,11 @@ impl Cluster {
 
     /// Three governors, of whom two must agree. `rules` are more options for `genesis assemble`.
     pub fn found(stakes: &[u64], rules: &str) -> Self {
+        Self::found_with(stakes, rules, |genesis| genesis)
+    }
+
+    /// The same, with an edit to the text of genesis.json.
+    pub fn found_with(stakes: &[u64], rules: &str, edit: impl FnOnce(String) -> String) -> Self {
         let mut this = Self::empty();
         let mut assemble =
             format!("genesis assemble --name test {rules} --accounts {}", ACCOUNTS.join(" --accounts "));
@@ -73,6 +78,8 @@ impl Cluster {
         (0..3).for_each(|n| assemble += &format!(" --governor {}", this.keygen(&format!("governor-{n}"))));
         (0..2).for_each(|n| assemble += &format!(" --client 0:{}", this.keygen(&format!("client-{n}"))));
         this.succeeds(&assemble);
+        let file = this.path().join("genesis.json");
+        fs::write(&file, edit(fs::read_to_string(&file).unwrap())).unwrap();
         this.genesis =
             serde_json::from_value(this.json("genesis digest genesis.json")["digest"].take()).unwrap();
         for n in 0..stakes.len() {

@@ -1,11 +1,12 @@
 //! `queue resolve` settles a funded payment, whatever else is queued.
 
 use epochal_client::Signer;
-use epochal_protocol::{AccountId, Operation, Outcome, Reference, Transfer};
+use epochal_protocol::{AccountId, Operation, Outcome, Reference, Transfer, VERSION};
+use epochal_replica::Role;
 use futures_util::future::try_join_all;
 
 use crate::cluster::Cluster;
-use crate::command::DEADLINE;
+use crate::command::{DEADLINE, until};
 
 /// Has client 1 queue so many payments from its account 4 to account 5.
 fn queue_many(cluster: &Cluster, signer: &Signer, amount: u64, count: usize) {
@@ -41,4 +42,25 @@ fn the_payments_of_a_frozen_account_or_a_revoked_key_spoil_no_set() {
         assert_eq!(settled["position"], queued["position"].as_u64().unwrap() + 1, "after {stop}");
         assert_eq!(cluster.json("balance 1")["balance"], 1_000_500);
     }
+}
+
+#[test]
+fn a_client_that_trusts_only_a_later_epoch_lists_what_the_ledger_would_still_settle() {
+    let version = |number| format!("\"version\": {number}");
+    let mut cluster =
+        Cluster::found_with(&[1000], "", |genesis| genesis.replace(&version(VERSION), &version(2)));
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    let add = "queue add --from 0 --to 1 --amount 5.00 --deadline 5s";
+    let under_version_2 = cluster.json(add);
+    cluster.resolve("allow-version 3");
+    cluster.close_epoch();
+    cluster.succeeds(add);
+    cluster.close_epoch();
+    until("the second ends", || cluster.succeeds("queue list --account 0").lines().count() == 1);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+    cluster.succeeds(&format!("trust renew {}", cluster.json("trust show")["digest"].as_str().unwrap()));
+    let listed = cluster.json("queue list");
+    assert_eq!(listed["position"], under_version_2["position"]);
+    assert_eq!(listed, cluster.json("queue list --account 0"));
 }

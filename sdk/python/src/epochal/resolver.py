@@ -61,7 +61,10 @@ class Resolver:
         """The client and the key that signed each payment that was seen in the log."""
         self._keys: dict[int, bytes | None] = {}
         """The key of each client that was seen to be rotated or revoked."""
-        self._turns = Counter[_Party]()
+        self._turns: dict[_Party, int] = {}
+        """The place in line of each that was sent to the back since lone payments last settled."""
+        self._crowded_out = set[int]()
+        """The payments that were above a daily cap together with others. Each is tried once more."""
         self._refused = set[bytes]()
         """The sets that were refused as a whole. Each is tried only once more."""
 
@@ -96,6 +99,7 @@ class Resolver:
         """Leaves a payment out from now on."""
         self._queue.pop(position, None)
         self._signers.pop(position, None)
+        self._crowded_out.discard(position)
 
     def forget_stopped(self, accounts: Mapping[int, Account]) -> None:
         """Leaves out the payments that cannot settle because one of these accounts is frozen or closed."""
@@ -110,30 +114,39 @@ class Resolver:
             case Done():
                 # A deal takes a whole request, so many of them would keep the lone payments waiting.
                 if (last := self._queue.get(found[-1].position)) and last.set:
-                    self._turns.update(parties)
+                    self._send_back(parties)
+                else:
+                    # If those in front stayed there, their new payments would starve the rest.
+                    self._turns.clear()
                 for payment in found:
                     self.forget(payment.position)
             case BatchRefused(index, refusal):
-                # The payments before it were within the allowance.
-                refused, party, passed = found[index].transfer, self._party(found[index]), set(found[:index])
-                if refusal in (Refusal.NOT_OWNER, Refusal.ABOVE_PAYMENT_CAP, Refusal.ABOVE_DAILY_CAP):
-                    least = 0 if refusal == Refusal.NOT_OWNER else refused.amount
-                    self._forget_if(
-                        lambda each: (
-                            (self._party(each), each.transfer.payer) == (party, refused.payer)
-                            and each.transfer.amount >= least
-                            and each not in passed
-                        )
-                    )
-                self.forget(found[index].position)
-                self._turns[party] += 1
+                self._send_back([self._party(found[index])])
+                self._leave_out(found[index], refusal, set(found[:index]))
             case _:
                 # The ledger does not say whose balance has fallen. Trying half of them finds that out.
                 name = set_digest(each.transfer for each in found)
                 if len(parties) == 1 or name in self._refused:
                     self.forget(found[-1].position)
                 self._refused.add(name)
-                self._turns.update(parties[::2])
+                self._send_back(parties[::2])
+
+    def _send_back(self, parties: Iterable[_Party]) -> None:
+        self._turns |= dict.fromkeys(parties, max(self._turns.values(), default=0) + 1)
+
+    def _leave_out(self, refused: QueuedPayment, refusal: Refusal, passed: set[QueuedPayment]) -> None:
+        """Leaves out a payment and what its allowance would also refuse, but for those that have passed."""
+        failing, allowance = {refused}, self._allowance(refused)
+        if refusal in (Refusal.NOT_OWNER, Refusal.ABOVE_PAYMENT_CAP, Refusal.ABOVE_DAILY_CAP):
+            least = 0 if refusal == Refusal.NOT_OWNER else refused.transfer.amount
+            alike = (each.payment for each in self.waiting if self._allowance(each.payment) == allowance)
+            failing |= {each for each in alike if each.transfer.amount >= least} - passed
+        is_crowded = refusal == Refusal.ABOVE_DAILY_CAP and allowance in map(self._allowance, passed)
+        for payment in failing:
+            if is_crowded and payment.position not in self._crowded_out:
+                self._crowded_out.add(payment.position)
+            else:
+                self.forget(payment.position)
 
     def expire(self, now: int) -> None:
         """Drops the payments whose time is up."""
@@ -153,12 +166,25 @@ class Resolver:
         payments. Search again once it has settled.
         """
         live = [each for each in self.waiting if self._has_its_key(each.payment)]
-        turns = [self._turns[self._party(each.payment)] for each in live]
+        turns = [self._turns.get(self._party(each.payment), 0) for each in live]
         for most in sorted(set(turns)):
             ahead = [each for each, had in zip(live, turns, strict=True) if had <= most]
-            if found := self._find_among(ahead, balances):
+            if found := self._find_within_caps(ahead, balances):
                 return tuple(found)
         return ()
+
+    def _find_within_caps(self, queue: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
+        """A crowded-out payment takes part only if the set would otherwise leave its allowance unused."""
+        clear = [each for each in queue if each.payment.position not in self._crowded_out]
+        found = self._find_among(clear, balances)
+        used = set(map(self._allowance, found))
+        wider = [
+            each
+            for each in queue
+            if each.payment.position not in self._crowded_out or self._allowance(each.payment) not in used
+        ]
+        retried = self._find_among(wider, balances) if len(wider) > len(clear) else []
+        return retried or found
 
     def _find_among(self, queue: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
         deals = defaultdict[bytes | None, _Unit](list)
@@ -188,6 +214,9 @@ class Resolver:
     def _party(self, payment: QueuedPayment) -> _Party:
         signer = self._signers.get(payment.position)
         return ("client", signer[0]) if signer else ("payer", payment.transfer.payer)
+
+    def _allowance(self, payment: QueuedPayment) -> tuple[_Party, int]:
+        return self._party(payment), payment.transfer.payer
 
     def _has_its_key(self, payment: QueuedPayment) -> bool:
         signer = self._signers.get(payment.position)

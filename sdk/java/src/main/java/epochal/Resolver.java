@@ -60,6 +60,8 @@ public final class Resolver {
 
     private record Signed(int client, Bytes key) {}
 
+    private record Allowance(long party, long account) {}
+
     private record Leg(Bytes set, Transfer transfer) {}
 
     private record Legs(List<Transfer> legs) {}
@@ -75,8 +77,10 @@ public final class Resolver {
     private final Map<Long, Signed> signers = new HashMap<>();
     /** The key of each client that was seen to be rotated or revoked. */
     private final Map<Integer, Optional<Bytes>> keys = new HashMap<>();
-    /** How many turns each {@link #party} has had. Those who have had the fewest go first. */
+    /** The place in line of each {@link #party} that was sent to the back since lone payments last settled. */
     private final Map<Long, Integer> turns = new HashMap<>();
+    /** The payments that were above a daily cap together with others. Each is tried once more. */
+    private final Collection<Long> crowdedOut = new HashSet<>();
     /** The sets that were refused as a whole. Each is tried only once more. */
     private final Collection<Bytes> tried = new HashSet<>();
 
@@ -126,6 +130,7 @@ public final class Resolver {
     public void forget(long position) {
         queue.remove(position);
         signers.remove(position);
+        crowdedOut.remove(position);
     }
 
     /** Leaves out the payments that cannot settle because one of these accounts is frozen or closed. */
@@ -142,21 +147,24 @@ public final class Resolver {
     public void learn(List<QueuedPayment> set, Outcome outcome) {
         List<Long> parties = set.stream().map(this::party).distinct().sorted().toList();
         long last = set.get(set.size() - 1).position();
+        int back = turns.values().stream().reduce(0, Math::max) + 1;
         if (outcome instanceof Outcome.Done) {
             // A deal takes a whole request, so many of them would keep the lone payments waiting.
             if (queue.containsKey(last) && queue.get(last).set.isPresent()) {
-                parties.forEach(party -> turns.merge(party, 1, Integer::sum));
+                parties.forEach(party -> turns.put(party, back));
+            } else {
+                // If those in front stayed there, their new payments would starve the rest.
+                turns.clear();
             }
             set.forEach(payment -> forget(payment.position()));
         } else if (outcome instanceof Outcome.BatchRefused refused) {
             QueuedPayment payment = set.get(refused.index());
-            turns.merge(party(payment), 1, Integer::sum);
-            forgetAlike(payment, refused.refusal(), new HashSet<>(set.subList(0, refused.index())));
-            forget(payment.position());
+            turns.put(party(payment), back);
+            leaveOut(payment, refused.refusal(), new HashSet<>(set.subList(0, refused.index())));
         } else {
             // The ledger does not say whose balance has fallen. Trying half of them finds that out.
             for (int nth = 0; nth < parties.size(); nth += 2) {
-                turns.merge(parties.get(nth), 1, Integer::sum);
+                turns.put(parties.get(nth), back);
             }
             if (parties.size() == 1
                     || !tried.add(
@@ -166,18 +174,32 @@ public final class Resolver {
         }
     }
 
-    /** Forgets the payments that the same allowance would refuse, but for those that have passed its test. */
-    private void forgetAlike(QueuedPayment refused, Refusal refusal, Collection<QueuedPayment> passed) {
+    /** Leaves out a payment and what its allowance would also refuse, but for those that have passed its test. */
+    private void leaveOut(QueuedPayment refused, Refusal refusal, Collection<QueuedPayment> passed) {
+        var failing = new HashSet<>(List.of(refused));
+        Predicate<QueuedPayment> isAlike = payment -> allowance(payment).equals(allowance(refused));
         if (List.of(Refusal.NOT_OWNER, Refusal.ABOVE_PAYMENT_CAP, Refusal.ABOVE_DAILY_CAP)
                 .contains(refusal)) {
             BigInteger least = refusal == Refusal.NOT_OWNER
                     ? BigInteger.ZERO
                     : refused.transfer().amount();
-            forgetIf(payment -> party(payment) == party(refused)
-                    && payment.transfer().from() == refused.transfer().from()
-                    && payment.transfer().amount().compareTo(least) >= 0
-                    && !passed.contains(payment));
+            queue.values().stream()
+                    .map(Waiting::payment)
+                    .filter(isAlike)
+                    .filter(payment -> payment.transfer().amount().compareTo(least) >= 0 && !passed.contains(payment))
+                    .forEach(failing::add);
         }
+        boolean isCrowded =
+                refusal == Refusal.ABOVE_DAILY_CAP && passed.stream().anyMatch(isAlike);
+        for (QueuedPayment payment : failing) {
+            if (!isCrowded || !crowdedOut.add(payment.position())) {
+                forget(payment.position());
+            }
+        }
+    }
+
+    private Allowance allowance(QueuedPayment payment) {
+        return new Allowance(party(payment), payment.transfer().from());
     }
 
     private void forgetIf(Predicate<QueuedPayment> isDead) {
@@ -208,7 +230,7 @@ public final class Resolver {
     public List<QueuedPayment> find(Map<Long, BigInteger> balances) {
         List<Waiting> live = queue.values().stream().filter(this::hasItsKey).toList();
         for (int most : new TreeSet<>(live.stream().map(this::turnsOf).toList())) {
-            var set = findAmong(
+            var set = findWithinCaps(
                     live.stream().filter(waiting -> turnsOf(waiting) <= most).toList(), balances);
             if (!set.isEmpty()) {
                 return set;
@@ -232,6 +254,19 @@ public final class Resolver {
         return signed == null
                 || !keys.containsKey(signed.client)
                 || keys.get(signed.client).equals(Optional.of(signed.key));
+    }
+
+    /** A payment that was crowded out takes part only if the set would otherwise leave its allowance unused. */
+    private List<QueuedPayment> findWithinCaps(List<Waiting> ahead, Map<Long, BigInteger> balances) {
+        Predicate<Waiting> isClear = waiting -> !crowdedOut.contains(waiting.payment.position());
+        var clear = ahead.stream().filter(isClear).toList();
+        var set = findAmong(clear, balances);
+        var used = new HashSet<>(set.stream().map(this::allowance).toList());
+        var wider = ahead.stream()
+                .filter(isClear.or(waiting -> !used.contains(allowance(waiting.payment))))
+                .toList();
+        var retried = wider.size() > clear.size() ? findAmong(wider, balances) : set;
+        return retried.isEmpty() ? set : retried;
     }
 
     private List<QueuedPayment> findAmong(List<Waiting> ahead, Map<Long, BigInteger> balances) {

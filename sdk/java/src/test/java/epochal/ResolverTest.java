@@ -1,0 +1,58 @@
+package epochal;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import epochal.ledger.Operation.QueuedPayment;
+import epochal.ledger.Outcome;
+import epochal.ledger.Refusal;
+import epochal.ledger.Transfer;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** No sender's payments keep another's waiting. */
+class ResolverTest {
+    private static void add(Resolver resolver, long first, boolean isDeal, Transfer... legs) {
+        var set = Optional.of(Resolver.setDigest(List.of(legs))).filter(unused -> isDeal);
+        for (int nth = 0; nth < legs.length; nth++) {
+            resolver.add(new Resolver.Waiting(new QueuedPayment(first + nth, legs[nth]), Instant.MAX, set, 1));
+        }
+    }
+
+    private static List<Long> play(Resolver resolver, Outcome outcome) {
+        var set = resolver.find(Map.of(0L, BigInteger.valueOf(50), 1L, BigInteger.valueOf(100)));
+        resolver.learn(set, outcome);
+        return set.stream().map(QueuedPayment::position).toList();
+    }
+
+    @Test
+    void aSenderOfManyDealsWaitsOneRoundForABusyNewcomer() {
+        for (boolean isDeal : List.of(false, true)) {
+            var resolver = new Resolver();
+            for (int first = 0; first < 8; first += 2) {
+                add(resolver, first, true, Transfer.of(2, 3, 5), Transfer.of(3, 2, 5));
+            }
+            for (int round = 0; round < 3; round++) {
+                play(resolver, new Outcome.Done());
+            }
+            add(resolver, 8, isDeal, Transfer.of(4, 5, 1), Transfer.of(5, 4, 1));
+            assertEquals(List.of(8L, 9L), play(resolver, new Outcome.Done()));
+            add(resolver, 10, isDeal, Transfer.of(4, 5, 1), Transfer.of(5, 4, 1));
+            assertEquals(List.of(6L, 7L), play(resolver, new Outcome.Done()));
+        }
+    }
+
+    @Test
+    void aPaymentThatWasAboveADailyCapOnlyWithOthersIsTriedWithoutThem() {
+        var resolver = new Resolver();
+        add(resolver, 0, false, Transfer.of(0, 4, 90), Transfer.of(0, 6, 20), Transfer.of(1, 0, 100));
+        assertEquals(List.of(0L, 1L, 2L), play(resolver, new Outcome.BatchRefused(1, Refusal.ABOVE_DAILY_CAP)));
+        assertEquals(1, resolver.find(Map.of(0L, BigInteger.valueOf(110))).size());
+        assertEquals(List.of(2L), play(resolver, new Outcome.BatchRefused(0, Refusal.NOT_OWNER)));
+        assertEquals(List.of(1L), play(resolver, new Outcome.BatchRefused(0, Refusal.ABOVE_DAILY_CAP)));
+        assertEquals(List.of(), resolver.find(Map.of(0L, BigInteger.valueOf(50))));
+    }
+}

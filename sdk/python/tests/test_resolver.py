@@ -1,0 +1,43 @@
+"""No sender's payments keep another's waiting."""
+
+import pytest
+
+from epochal import BatchRefused, Done, QueuedPayment, Refusal, Resolver, Transfer, Waiting
+from epochal.entry import Outcome
+from epochal.resolver import set_digest
+
+
+def add(resolver: Resolver, first: int, legs: list[Transfer], *, is_deal: bool) -> None:
+    for position, leg in enumerate(legs, first):
+        resolver.add(Waiting(QueuedPayment(position, leg), 1, set_digest(legs) if is_deal else None))
+
+
+def play(resolver: Resolver, outcome: Outcome) -> list[int]:
+    resolver.learn(found := resolver.find({0: 50, 1: 100}), outcome)
+    return [each.position for each in found]
+
+
+@pytest.mark.parametrize("is_deal", [False, True])
+def test_a_sender_of_many_deals_waits_one_round_for_a_busy_newcomer(*, is_deal: bool) -> None:
+    resolver = Resolver()
+    for first in (0, 2, 4, 6):
+        add(resolver, first, [Transfer(2, 3, 5), Transfer(3, 2, 5)], is_deal=True)
+    for _ in range(3):
+        play(resolver, Done())
+    for first, due in ((8, [8, 9]), (10, [6, 7])):
+        add(resolver, first, [Transfer(4, 5, 1), Transfer(5, 4, 1)], is_deal=is_deal)
+        assert play(resolver, Done()) == due
+
+
+def test_a_payment_that_was_above_a_daily_cap_only_with_others_is_tried_without_them() -> None:
+    add(
+        resolver := Resolver(),
+        0,
+        [Transfer(0, 4, 90), Transfer(0, 6, 20), Transfer(1, 0, 100)],
+        is_deal=False,
+    )
+    assert play(resolver, BatchRefused(1, Refusal.ABOVE_DAILY_CAP)) == [0, 1, 2]
+    assert len(resolver.find({0: 110})) == 1
+    assert play(resolver, BatchRefused(0, Refusal.NOT_OWNER)) == [2]
+    assert play(resolver, BatchRefused(0, Refusal.ABOVE_DAILY_CAP)) == [1]
+    assert not resolver.find({0: 50})
