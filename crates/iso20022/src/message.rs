@@ -97,7 +97,7 @@ fn split(Parsed { name, document, business_header }: Parsed) -> Result<Message, 
     }
     let id = head.text_at(layout.stamp[0]).expect("the header was checked");
     let addressee = business_header.as_ref().and_then(|header| header.get("To"));
-    let is_payee_in_doubt = layout.amount.is_some() && addressee.is_some_and(|party| bic_of(party).is_none());
+    let is_payee_in_doubt = kind.is_payment() && addressee.is_some_and(|party| bic_of(party).is_none());
 
     let read = |(index, mut body): (usize, Element)| {
         defaults.iter().for_each(|default| layout.shape.fill(&mut body, default.iter().cloned()));
@@ -108,15 +108,11 @@ fn split(Parsed { name, document, business_header }: Parsed) -> Result<Message, 
             mandate.children = vec![Element::new("DrctDbtMndt").with_all(mandate.children.drain(..))];
         }
         let uetr = layout.shape.check_content(&body).and_then(|()| {
-            if is_payee_in_doubt && body.get("InstdAgt").is_none() {
-                let problem = "it is needed, since the business header's To names no bank by a BIC";
-                return Err(Flaw::new("InstdAgt", problem).coded("RC01"));
-            }
             let uetr = body.text_at(layout.uetr).and_then(Uetr::parse);
             uetr.ok_or_else(|| Flaw::new(layout.uetr, "it is missing, and payments are known by it"))
         });
         match uetr {
-            Ok(uetr) => Ok(Transaction { kind, uetr, head: head.clone(), body }),
+            Ok(uetr) => Ok(Transaction { kind, uetr, head: head.clone(), body, is_payee_in_doubt }),
             Err(flaw) => {
                 let flaw = flaw.within(&format!("{}[{}]", layout.transaction, index + 1));
                 Err(Box::new(Refused { ids: Ids::of(kind, id, &body), flaw }))

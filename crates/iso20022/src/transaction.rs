@@ -26,6 +26,8 @@ pub struct Transaction {
     /// The message's root, without transactions.
     pub(crate) head: Element,
     pub(crate) body: Element,
+    /// Whether its business header has an addressee with no BIC. That stops a new payment, but not a repeat.
+    pub(crate) is_payee_in_doubt: bool,
 }
 
 /// The paths at which a later transaction gives a payment's ids, and those ids.
@@ -57,7 +59,7 @@ impl Transaction {
             .with(Element::leaf("IntrBkSttlmDt", date(stamp.time)))
             .with(reason.named("RtrRsnInf"));
         let head = Element::new(Kind::Return.layout().root).with(header);
-        Some(Self { kind: Kind::Return, uetr: original.uetr?, head, body })
+        Some(Self { kind: Kind::Return, uetr: original.uetr?, head, body, is_payee_in_doubt: false })
     }
 
     /// The kind of its message.
@@ -75,9 +77,11 @@ impl Transaction {
         Ids::of(self.kind, self.head.text_at(self.kind.layout().stamp[0]).unwrap_or_default(), &self.body)
     }
 
-    /// When its sender says that its message was made. A time with no zone is taken for UTC.
+    /// When its sender says that its message was made. A time with no zone is local, and so says nothing.
     pub fn created(&self) -> Option<Time> {
-        epochal_input::parse_time(self.head.text_at(self.kind.layout().stamp[1])?).ok()
+        let text = self.head.text_at(self.kind.layout().stamp[1])?;
+        let has_zone = text.split_once('T')?.1.contains(['Z', '+', '-']);
+        epochal_input::parse_time(text).ok().filter(|_| has_zone)
     }
 
     /// The id at a path within the transaction, unless it says that it has none.
@@ -123,6 +127,10 @@ impl Transaction {
 
     /// The bank that a payment is for, and the element that names it: the first agent on the way to the creditor.
     pub fn next_agent(&self) -> Result<(Bic, &'static str), Flaw> {
+        if self.is_payee_in_doubt && self.body.get("InstdAgt").is_none() {
+            let problem = "it is needed, since the business header's To names no bank by a BIC";
+            return Err(self.flaw("RC01", "InstdAgt", problem));
+        }
         let way = ["InstdAgt", "IntrmyAgt1", "CdtrAgt", "Cdtr"];
         let name = way.into_iter().find(|name| self.body.get(name).is_some()).unwrap_or(way[0]);
         match self.body.get(name).and_then(|agent| agent.text_at("FinInstnId/BICFI")) {

@@ -165,13 +165,16 @@ impl Desk {
         for payment in
             self.histories.read(gateway, &self.whole_bank, uetr.reference(), |it| it.payments(side)).await?
         {
-            if self.reaches(&payment)
-                || gateway.ledger().bank_of(payment.placed.account).await? == gateway.bank().await?
-            {
+            if self.reaches(&payment) || self.is_at_own_bank(&payment.placed).await? {
                 own.push(payment);
             }
         }
         Ok(own)
+    }
+
+    /// A caller may also watch an account at another bank, whose details are not sealed to this one.
+    async fn is_at_own_bank(&self, event: &Event) -> Result<bool, Error> {
+        Ok(self.gateway.ledger().bank_of(event.account).await? == self.gateway.bank().await?)
     }
 
     /// The payment that the bank sent under a UETR, as far as the stream has come.
@@ -242,25 +245,25 @@ impl Desk {
     }
 
     /// Whether an event is sealed to a key of the bank's that the gateway was not given. The ledger lets no sender leave a bank out.
-    pub fn lacks_key(&self, event: &Event) -> bool {
-        self.details(event).is_err()
+    pub async fn lacks_key(&self, event: &Event) -> bool {
+        self.details(event).await.is_err()
     }
 
     /// An event's details, if it has any, or what their sender did wrong. Without the key, nothing can be said of them.
-    pub fn details(&self, event: &Event) -> Result<Option<Result<Vec<u8>, SealError>>, Error> {
+    pub async fn details(&self, event: &Event) -> Result<Option<Result<Vec<u8>, SealError>>, Error> {
         match self.gateway.details(event) {
+            Some(Err(SealError::NotARecipient)) if !Box::pin(self.is_at_own_bank(event)).await? => Ok(None),
             Some(Err(SealError::NotARecipient)) => Err(Error::Unavailable(format!(
-                "{}, at the cursor {}, is sealed to none of the gateway's `decryption_keys`; add the key that its bank had listed then",
-                event.id(),
-                event.cursor.0
+                "{} is sealed to none of the gateway's `decryption_keys`; add the key that its bank had listed then",
+                event.id()
             ))),
             opened => Ok(opened),
         }
     }
 
     /// The message that is sealed in an event, if that claims to have one. It is well formed, and may be false.
-    pub fn sealed_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
-        let Some(Ok(details)) = self.details(event)? else { return Ok(None) };
+    pub async fn sealed_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
+        let Some(Ok(details)) = self.details(event).await? else { return Ok(None) };
         Ok(Message::unpack(&details))
     }
 
@@ -291,7 +294,7 @@ impl Desk {
         let (mut ids, flaw) = match remembered {
             Some(ids) => (ids, None),
             None => {
-                let Some(Ok(mut message)) = self.sealed_in(&payment.placed)? else { return Ok(None) };
+                let Some(Ok(mut message)) = self.sealed_in(&payment.placed).await? else { return Ok(None) };
                 (
                     message.ids(),
                     Stop::verdict(Box::pin(self.check_payment(&mut message, payment)).await)?.err(),
@@ -437,7 +440,7 @@ impl Desk {
         kind: Kind,
         payment: &Payment,
     ) -> Result<Option<Transaction>, Error> {
-        let Some(Ok(mut message)) = self.sealed_in(event)? else { return Ok(None) };
+        let Some(Ok(mut message)) = self.sealed_in(event).await? else { return Ok(None) };
         let when = When::At(event.position);
         let is_true = message.kind() == kind
             && Stop::verdict(self.check_sequel(&mut message, payment, when).await)?.is_ok();
@@ -459,8 +462,9 @@ impl Desk {
 
     /// The same, or the ledger's part alone if the gateway lacks a key. It is for a caller who can ask again.
     pub async fn status(&self, payment: &Payment) -> Result<Status, Error> {
+        let last = payment.end.as_ref().unwrap_or(&payment.placed);
         match self.full_status(payment).await {
-            Err(_) if payment.end.iter().chain([&payment.placed]).any(|it| self.lacks_key(it)) => {
+            Err(_) if self.lacks_key(&payment.placed).await || self.lacks_key(last).await => {
                 Ok(proved_status(payment))
             }
             status => status,

@@ -29,6 +29,14 @@ impl Onward {
     }
 }
 
+/// Whether an enquiry goes by ids or an amount alone, which an onward leg that was never placed may or may not have had.
+fn may_mean_either(message: &Transaction, onward: Option<&Onward>) -> bool {
+    matches!(onward, Some(Onward::Rejected(_) | Onward::Ordered(_)))
+        && message.given_id(ORIGINAL_MESSAGE).is_none()
+        && message.next_agent().is_err()
+        && (!message.names_only(&Ids::default()) || message.text("OrgnlTxRef/IntrBkSttlmAmt").is_some())
+}
+
 impl Sender {
     pub async fn enquire(&self, message: Transaction) -> Result<Status, Stop> {
         let (desk, ids) = (&self.desk, Ids { uetr: Some(message.uetr()), ..Ids::default() });
@@ -49,7 +57,11 @@ impl Sender {
     async fn onward(&self, message: &Transaction) -> Result<Option<Onward>, Error> {
         let (desk, key) = (&self.desk, payment_key(message.uetr()));
         let under_key = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
-            Ok(Some(order)) => Some(Onward::Ordered(order.into())),
+            Ok(Some(order)) => {
+                let unit = desk.unit(order.currency).await?;
+                let is_meant = message.check_original(&Ids::default(), unit, order.transfer.amount).is_ok();
+                is_meant.then(|| Onward::Ordered(order.into()))
+            }
             Ok(None) => desk.rejections.of(&desk.gateway, &key).await?.map(Onward::Rejected),
             Err(Error::Ended(number)) => Some(Onward::Rejected(rejected_before(number))),
             Err(error) => return Err(error),
@@ -68,10 +80,23 @@ impl Sender {
     ) -> Result<Option<Payment>, Stop> {
         let (desk, mut fitting) = (&self.desk, Vec::new());
         for payment in self.candidates(message, Side::Payee).await? {
-            if !self.means_onward(message, onward, &payment).await?
+            // Anyone can place a hold with a UETR. One that was never delivered is no payment of the caller's.
+            if named_delivery(message).is_none()
+                && !desk.lacks_key(&payment.placed).await
+                && !matches!(desk.ids(&payment).await?, Some((_, None)))
+            {
+                continue;
+            }
+            let means_onward = self.means_onward(message, onward, &payment).await?;
+            if (!means_onward || may_mean_either(message, onward))
                 && desk.fits_agents(message, &payment).await?
                 && desk.has_all_of(message, &payment).await?
             {
+                if means_onward {
+                    let problem =
+                        "it fits a leg received and a leg sent, so name one by InstdAgt or OrgnlMsgId";
+                    return Err(Stop::Ambiguous(message.flaw("RC01", "OrgnlUETR", problem)));
+                }
                 fitting.push(payment);
             }
         }

@@ -75,7 +75,15 @@ pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) 
         let page =
             gateway.events(caller, after, size, until.saturating_duration_since(Instant::now())).await?;
         let is_drained = page.events.is_empty();
-        let deliver = |desk, event: Event| async move { Ok((event.cursor, deliver(&desk, &event).await?)) };
+        let deliver = |desk, event: Event| async move {
+            match deliver(&desk, &event).await {
+                Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
+                    "the inbox stops at the cursor {}: {why}",
+                    event.cursor.0
+                ))),
+                delivery => Ok((event.cursor, delivery?)),
+            }
+        };
         let mut each = pin!(desk.each(page.events, deliver));
         while let Some(delivered) = each.next().await {
             match delivered {
@@ -108,7 +116,7 @@ async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> 
         _ if !event.is_incoming() => Ok(None),
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
         (kind @ (Hold | MovementKind::Message), _) => {
-            match desk.details(event)?.map(|opened| opened.map(|details| Message::unpack(&details))) {
+            match desk.details(event).await?.map(|opened| opened.map(|details| Message::unpack(&details))) {
                 None | Some(Ok(None)) => Ok(None),
                 Some(Err(why)) => Ok(Delivery::withheld(event, why)),
                 Some(Ok(Some(message))) => {

@@ -67,7 +67,7 @@ impl Sender {
             let Some(end) = &payment.end else { continue };
             for event in &desk.sent_about(&payment).await? {
                 if event.movement.original == Some(end.id())
-                    && let Some(Ok(sent)) = desk.sealed_in(event)?
+                    && let Some(Ok(sent)) = desk.sealed_in(event).await?
                     && sent.text("RtrId") == message.text("RtrId")
                 {
                     let mut referring = message.clone();

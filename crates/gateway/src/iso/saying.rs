@@ -29,7 +29,7 @@ impl Sender {
             }
             "RJCT" => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;
-                (self.key_by_content(&order, &payment)?, order, State::Rejected)
+                (self.key_by_content(&order, &payment).await?, order, State::Rejected)
             }
             "RCVD" | "ACTC" | "PDNG" => return Ok(desk.status(&payment).await?),
             other => {
@@ -76,7 +76,7 @@ impl Sender {
         if let (None, Some((id, _))) = (&ids.transaction, &ids.message) {
             order = carrying(action, message, &Stamp { id: id.clone(), time: payment.placed.time })?;
         }
-        let outcome = self.say(&self.key_by_content(&order, &payment)?, &order).await?;
+        let outcome = self.say(&self.key_by_content(&order, &payment).await?, &order).await?;
         Ok(status_of(ids, outcome, State::Passed))
     }
 
@@ -99,7 +99,7 @@ impl Sender {
         desk.gateway.catch_up().await?;
         for event in desk.sent_about(payment).await? {
             if event.movement.kind == MovementKind::Message
-                && matches!(desk.details(&event)?, Some(Ok(sent)) if sent == details)
+                && matches!(desk.details(&event).await?, Some(Ok(sent)) if sent == details)
             {
                 return Ok(Some(stamp(&event)));
             }
@@ -134,8 +134,8 @@ impl Sender {
     }
 
     /// The payment's own details are hashed too, so that nobody but its two banks can confirm a guess of the words.
-    fn key_by_content(&self, order: &Order, payment: &Payment) -> Result<String, Error> {
-        let secret = self.desk.details(&payment.placed)?.and_then(Result::ok).unwrap_or_default();
+    async fn key_by_content(&self, order: &Order, payment: &Payment) -> Result<String, Error> {
+        let secret = self.desk.details(&payment.placed).await?.and_then(Result::ok).unwrap_or_default();
         let words = order.details.as_deref().unwrap_or_default();
         let hash = blake3::keyed_hash(blake3::hash(&secret).as_bytes(), words);
         Ok(format!("{SHARED}iso20022/say/{}/{hash}", payment.hold.id))

@@ -86,9 +86,17 @@ impl Fate {
 }
 
 impl Sender {
-    /// Rejects whatever has this key for good, unless it has an order. A caller that may only read can decide nothing.
+    /// Rejects whatever has this key for good, unless it has an order. A caller without the right to pay decides nothing.
     pub async fn reject(&self, key: &str, flaw: Flaw) -> Result<Fate, Stop> {
         let (Desk { gateway, caller, .. }, number) = (&self.desk, number_of(flaw.code));
+        if flaw.code == "AG01" && flaw != rejected_before(number) && !caller.is_read_only() {
+            return match Box::pin(gateway.status(&self.desk.whole_bank, key, self.wait())).await {
+                Ok(None) => Err(flaw.into()),
+                Ok(Some(status)) => Ok(Fate::Ordered(status.state)),
+                Err(Error::Ended(first)) => Ok(Fate::Rejected(rejected_before(first))),
+                Err(other) => Err(other.into()),
+            };
+        }
         match Box::pin(gateway.end(caller, key, number, self.wait())).await {
             Ok(Ending::Ended(first)) if first == number => Ok(Fate::Rejected(flaw)),
             Ok(Ending::Ended(first)) => Ok(Fate::Rejected(rejected_before(first))),

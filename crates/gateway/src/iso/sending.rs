@@ -139,7 +139,7 @@ impl Sender {
     }
 
     async fn repeat(&self, message: &Transaction, payment: &Payment) -> Result<Status, Stop> {
-        let is_same = match self.desk.sealed_in(&payment.placed) {
+        let is_same = match self.desk.sealed_in(&payment.placed).await {
             Ok(sent) => matches!(sent, Some(Ok(sent)) if message.repeats(&sent)),
             Err(_) if Box::pin(self.is_stored(message.clone())).await? => true,
             Err(no_key) => return Err(no_key.into()),

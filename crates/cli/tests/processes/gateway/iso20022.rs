@@ -556,8 +556,10 @@ fn a_bad_message_or_a_caller_without_the_right_moves_nothing_and_is_told_why() {
     let refusal = post(&api, "wait=60", &one(3, "1.00").replace(B, "BANKITMM"));
     assert_eq!(all(&refusal, "AddtlInf"), ["CdtTrfTxInf/CdtrAgt: no bank has the BIC BANKITMMXXX"]);
     assert_eq!(send(&api, &one(4, "1.00").replace("EUR", "XXX")), "RJCT AM03");
-    assert_eq!(send(&gateway.as_caller("reader"), &message), "RJCT AG01");
-    assert_eq!(send(&gateway.as_caller("other"), &one(5, "1.00")), "RJCT AG01");
+    for name in ["reader", "other"] {
+        let refusal = post(&gateway.as_caller(name), "wait=60", &message);
+        assert_eq!((&*statuses(&refusal), all(&refusal, "OrgnlUETR").len()), ("RJCT AG01", 0));
+    }
     assert_eq!(gateway.as_caller("nobody").send(MESSAGES, &[], Some(&message)).unwrap().0, 401);
     assert_eq!(banks.balance(0), before);
 

@@ -36,7 +36,7 @@ fn recalls_and_answers_that_differ_only_in_their_assignment_are_each_delivered_o
 }
 
 /// Bank 0's gateway, with just these decryption keys.
-fn payer_with(banks: &Banks, keys: &str) -> Gateway {
+pub fn payer_with(banks: &Banks, keys: &str) -> Gateway {
     let caller = banks.caller("bank", "clients = [0]");
     Gateway::new(
         banks.path(),

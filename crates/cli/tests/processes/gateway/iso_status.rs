@@ -22,7 +22,7 @@ fn lose_store(banks: &Banks, gateway: &mut Gateway, bank: usize) {
     gateway.start();
 }
 
-fn naming(ids: &str, message: &str) -> String {
+pub fn naming(ids: &str, message: &str) -> String {
     message.replace("<OrgnlUETR>", &format!("{ids}<OrgnlUETR>"))
 }
 

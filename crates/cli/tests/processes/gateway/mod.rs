@@ -10,6 +10,7 @@ mod guide;
 pub mod harness;
 mod iso20022;
 mod iso_delivery;
+mod iso_doubts;
 mod iso_status;
 mod kills;
 mod netted;
