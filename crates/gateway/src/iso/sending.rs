@@ -72,7 +72,12 @@ impl Sender {
         if !desk.gateway.is_following() {
             desk.gateway.catch_up().await?;
         }
-        if let Some(payment) = desk.sent_so_far(uetr).await? {
+        if let Some(mut payment) = desk.sent_so_far(uetr).await? {
+            // The other bank may already have been told of its end.
+            if payment.end.is_none() {
+                desk.gateway.catch_up().await?;
+                payment = desk.sent_so_far(uetr).await?.unwrap_or(payment);
+            }
             return self.repeat(&message, &payment).await;
         }
         let key = payment_key(uetr);
