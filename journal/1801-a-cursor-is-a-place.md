@@ -7,7 +7,7 @@
 integer columns and in `gateway.toml`, and compare them. As a number it also leaves the stored events, webhooks' progress and the page's sums in their formats.
 
 **Horizons.** A count hid that a newly followed feed begins far behind the others. With places, a reader could pass events that have yet to be stored. So each feed's position is stored for all that was read of it,
-and no page goes beyond the lowest of its caller's. That is read from the store and not kept in memory, since PostgreSQL can go back under a running gateway.
+and no page goes beyond the lowest of its caller's. That is read from the store and not kept in memory, since PostgreSQL can go back under a running gateway. At first a last page gave the horizon as `next`. The same page then differed after a failover, if a fence had come between, and a test failed now and then.
 
 **Old cursors.** The first plan mapped a number to its event's place. That is wrong wherever the old order was not the log's: within a batch that two clients share, and after any feed that was added late.
 So the numbered events keep their order for whoever reads after a number. A store that does not have the number refuses it by name.

@@ -169,11 +169,12 @@ impl Stream {
             if is_last && is_numbered {
                 page.next = numbers::end(&self.store, &self.client, &self.feeds_of(caller).0).await?;
             } else if is_last {
-                page.next = horizon;
+                // The horizon depends on when the copier ran, so only an event moves the cursor.
+                break;
             }
         }
         // A store that went back meanwhile has not shown all that it had.
-        if self.store.is_shared() && page.next > after {
+        if self.store.is_shared() && after < horizon {
             self.horizon(caller).await?;
         }
         Ok(page)

@@ -95,7 +95,7 @@ pub async fn flows(
         for event in &page.events {
             count.add(&gateway, &caller, event).await?;
         }
-        count.through = page.next;
+        count.through = if page.events.len() < PAGE { page.next.max(goal) } else { page.next };
         tokio::task::yield_now().await;
     }
     if count.through > from {
