@@ -40,7 +40,7 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 - The page's limits leave out the treasury, which may sweep every account.
 
 **ISO 20022**
-- A repeat got `ACSP` a millisecond after the payee had got `ACSC`.
+- A caller without the account can still end a UETR with a message that has another flaw. A stranger's valid pacs.008 still answers an enquiry that gives only its UETR.
 - A recall with one `CxlId` is delivered twice if its assignee is spelled with 8 and then with 11 characters.
 - After an upgrade and a lost store, a new partial return for the amount of an old one gets `RJCT`.
 
@@ -50,6 +50,8 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 - The check of a payroll's funds counts a credit in another currency, and is skipped if its first 1,024 rows were paid as a short batch under the key.
 - On a new folder, a finished payroll that has grown is not refused, and a paid key exits 1 if the profile has a wrong scheme.
 - Python's `refusal_of` and Java's `Bundled.Result` say "made" of the receipt of a void or a fence.
+- A fast enough signer can outrun an outbox's reading. A key is unknown if the very same payment, with that key's reference, is older than the folder.
+- Three listed members can decline a call that the client's own endpoints have failed. Restarting a PKCS#11 module ends the host program's other sessions.
 - With a lapsed credential, the one validator that still takes it is believed alone. Python was declined once after all four certificates had changed.
 
 **The ledger and access**
@@ -57,9 +59,10 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 - No resolver knows `MAX_NETTED_CREDIT`, and a `Queue` of 2^63 or more is taken and can never settle. A flooder whose key is rotated, and not revoked, keeps its slots. One client may fill 62% of the queue, and not a third.
 - One client can fill its bank's table of pins with false `ProvePayment`s, and so stop its returns.
 - Within another bank's share, a credential is sure of 160 KiB and not P110's 2 MiB. Many members with 256 credentials each could pass a node's limit of open files.
-- A node that lags gives a final 401 to a newly listed token. `credential --out --home` for another bank counts as the node's own.
+- A home that is restored whole from a snapshot takes a revoked token until it has caught up. A node that lags gives a final 401 to a newly listed token. `credential --out --home` for another bank counts as the node's own.
 
 **The log and the operator's tools**
+- A page that nobody can mend shows in the log and not in the status, and serving it to a peer closes the ledger. Mending a page from peers has run only in the simulator.
 - An unread sector of `bridges` is remembered as read. `whole` does not find rot that nothing has read yet. Members do not check that public volumes have parity.
 - Replacing a public archive never ends if the old one is dead. A publisher finds rot only by its own samples.
 - Validators report a gap that nobody can fill while their own archive holds it, if the manifests are gone.

@@ -716,6 +716,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 1821 | [Protocol version 3](1821-protocol-version-3.md) | |
 | 1880 | [An archive's objects say whose it is](1880-whose-archive.md) | |
 | 1900 | [Only a nonce is a tag, and an old folder skips its past](1900-only-a-nonce-is-a-tag.md) | |
+| 1930 | [A caller without the paying account ends no UETR](1930-a-caller-without-the-account-ends-no-uetr.md) | |
 
 ## Where the replaced designs are
 

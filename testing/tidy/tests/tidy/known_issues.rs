@@ -24,5 +24,8 @@ fn each_known_issue_has_a_marked_test_and_each_mark_a_known_issue() {
     let section = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap();
     let listed = BTreeSet::from_iter(section.lines().filter_map(|row| name_at(row.strip_prefix("| [")?)));
     let [unlisted, unmarked] = [&marked - &listed, &listed - &marked];
-    assert!(unlisted.is_empty() && unmarked.is_empty(), "the README lacks {unlisted:?}, and no test has {unmarked:?}");
+    assert!(
+        unlisted.is_empty() && unmarked.is_empty(),
+        "the README lacks {unlisted:?}, and no test has {unmarked:?}"
+    );
 }

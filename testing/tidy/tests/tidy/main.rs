@@ -3,5 +3,6 @@
 mod circles;
 mod crates;
 mod files;
+mod known_issues;
 mod sdk;
 mod workspace;
