@@ -25,6 +25,7 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 | The operator's tools and access | R311 to R320 | `migrate` took 13 originals and refused 9 copies. `spare` passed in a sound network that was half upgraded |
 | Salvage and parity | C311 to C314 | 21 storms with rot at every node, and 8 in a network that was half upgraded |
 | Netting and protocol version 3 | L311 to L314 | 4,900 random requests through mixed releases, the move from version 2, restarts and state syncs |
+| The later fixes, to clients, archives and the gateway's database | V311 to V314 | 8,479 keys through 13 failovers of PostgreSQL under load, five of them behind PgBouncer |
 
 ## Leads
 
@@ -36,6 +37,7 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 - A site of 02233261 can still number events after the other has migrated a store that had none.
 - An answer to a hold may get 503 for ever if the store is lost and no caller has its account. Events wait if the `Queue` entry of a netted payment was waived.
 - A rollback of PostgreSQL's memory and disk that breaks no connection would pass unseen at an idle site.
+- Behind PgBouncer in transaction mode, every order got 503 while the load lasted.
 - Behind Pgpool-II's balancing, reads go to the standby. With signatures of 0.25 s, a group of 32 orders outlasts the limit on an idle transaction.
 - The page's limits leave out the treasury, which may sweep every account.
 
@@ -52,6 +54,7 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 - Python's `refusal_of` and Java's `Bundled.Result` say "made" of the receipt of a void or a fence.
 - A fast enough signer can outrun an outbox's reading. A key is unknown if the very same payment, with that key's reference, is older than the folder.
 - Three listed members can decline a call that the client's own endpoints have failed. Restarting a PKCS#11 module ends the host program's other sessions.
+- An outbox passes over a sequence on the last decliner's word that it is forbidden, so a liar might hide a paid key. A bundle that is declined for good is sent for ever.
 - With a lapsed credential, the one validator that still takes it is believed alone. Python was declined once after all four certificates had changed.
 
 **The ledger and access**
@@ -73,5 +76,6 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 - Three runs with a whispering liar ended with a leave still waiting.
 
 **The tests**
+- The outside checker's client changed its route after K236, whose 31 s were never reproduced. `bench/day` no longer sends recalls with no id.
 - The upgrade's tests pass `migrate --moved`, since their homes come from an archive. No test runs the runbook's own command on an original.
 - `slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call` went from 1.97 s to 2.69 s with the fix of A204, against its limit of 2.5. It has 2.28 s under protocol version 3, whose genesis draws other leaders. Three other seeds moved by under 0.2 s.

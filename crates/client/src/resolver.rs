@@ -455,6 +455,18 @@ mod tests {
     }
 
     #[test]
+    #[epochal_known_bug::known_bug("V312", fails_with = "the lone payment never had a turn")]
+    fn a_lone_payment_settles_while_its_sender_keeps_queuing_deals() {
+        let (mut resolver, legs) = (Resolver::default(), [(0, 3, 5), (3, 0, 5)]);
+        add(&mut resolver, 0, &[(0, 4, 10)], None);
+        let has_settled = (1..20).any(|nth| {
+            add(&mut resolver, 2 * nth, &legs, Some(set_digest(legs.map(transfer))));
+            round(&mut resolver, &Outcome::Done).contains(&0)
+        });
+        assert!(has_settled, "the lone payment never had a turn");
+    }
+
+    #[test]
     fn a_payment_that_was_above_a_daily_cap_only_with_others_is_tried_without_them() {
         let mut resolver = Resolver::default();
         add(&mut resolver, 0, &[(0, 4, 90), (0, 6, 20), (1, 0, 100)], None);

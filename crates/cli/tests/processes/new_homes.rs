@@ -41,3 +41,15 @@ fn a_reload_while_the_node_starts_does_not_stop_it() {
         fs::read_to_string(cluster.path().join("node-0.log")).unwrap().contains("started")
     });
 }
+
+#[test]
+#[epochal_known_bug::known_bug("V314", fails_with = "exited with 0")]
+fn a_founder_cannot_give_a_url_that_the_other_banks_profiles_would_refuse() {
+    let mut cluster = Cluster::found(&[1000], "");
+    let (key, cosigner) = (cluster.keygen("other"), cluster.founders_cosigner(0));
+    let founder = format!(
+        "genesis founder --home new --name new --address a:1 --operator-key {key} {cosigner} --stake 1 --out new.json \
+         --api-url https://a:7200/ledger"
+    );
+    cluster.fails(&founder, 1, "cannot have a path");
+}

@@ -1,0 +1,11 @@
+# V313. The audit cannot read its log from a pipe
+
+**Found by** a tester of the later fixes.
+
+**How it showed.** It said that a sound export was none, and hung on a named pipe. 02233261 read both.
+
+**Cause.** The fix of U307 opens the log twice.
+
+**It is open,** and no fix has been tried. It should hold back the first items, and read once.
+
+**Test.** `an_audit_reads_its_log_from_a_pipe`, which is expected to fail.
