@@ -6,6 +6,8 @@
 
 **Cause.** [An older folder](../1900-only-a-nonce-is-a-tag.md) is read from its lowest reservation on, and signing drops the reservations below the floor before that has been noted.
 
-**It is open,** and no fix has been tried. `sign_and_reserve` should write `since` before it drops any.
+**Fix.** Signing writes `since` before it drops any reservation. Python and Java sign nothing without a key in their outboxes.
 
-**Test.** `a_restored_outbox_of_the_last_release_reads_the_log_though_it_first_signs_for_later`, which is expected to fail.
+**Test.** `a_restored_outbox_of_the_last_release_reads_the_log_though_it_first_signs_for_later`.
+
+**Cost.** Each signing reads one more small file.

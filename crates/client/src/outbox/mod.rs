@@ -365,6 +365,7 @@ impl Outbox {
         pick: Pick,
         keep: impl FnOnce(&Request) -> io::Result<()>,
     ) -> Result<Request, OutboxError> {
+        self.keep_last_floor()?;
         let mut reserved = self.reserved()?.split_off(&used.floor);
         let sequence = match pick {
             Pick::FirstFree => first_free(&reserved, used),

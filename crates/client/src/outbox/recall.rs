@@ -42,23 +42,32 @@ impl Outbox {
     }
 
     /// Records the sequence from which this folder's requests have tags.
-    ///
-    /// A folder that has requests already is an earlier release's, and knows its keys as far as its last signing. Its lowest
-    /// reservation is the floor of that moment, so even an old backup still reads all that came after it.
     fn begin(&self, used: Sequences) -> io::Result<()> {
         if self.sequence_in("began")?.is_some() {
             return Ok(());
         }
-        let write =
-            |name, sequence| replace_privately(&self.folder.join(name), format!("{sequence}\n").as_bytes());
+        self.keep_last_floor()?;
+        self.write_sequence("began", used.next.max(used.floor))
+    }
+
+    /// Call it before any reservation is dropped.
+    ///
+    /// A folder that has requests and has not begun is an earlier release's, and knows its keys as far as its last signing. Its
+    /// lowest reservation is the floor of that moment, so even an old backup still reads all that came after it.
+    pub(super) fn keep_last_floor(&self) -> io::Result<()> {
         let is_request = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "request");
-        if let Some(&floor) = self.reserved()?.first()
+        if self.sequence_in("began")?.is_none()
             && self.sequence_in("since")?.is_none()
+            && let Some(&floor) = self.reserved()?.first()
             && fs::read_dir(&self.folder)?.flatten().any(is_request)
         {
-            write("since", floor)?;
+            self.write_sequence("since", floor)?;
         }
-        write("began", used.next.max(used.floor))
+        Ok(())
+    }
+
+    fn write_sequence(&self, name: &str, sequence: Sequence) -> io::Result<()> {
+        replace_privately(&self.folder.join(name), format!("{sequence}\n").as_bytes())
     }
 
     fn sequence_in(&self, name: &str) -> io::Result<Option<Sequence>> {
