@@ -2,10 +2,10 @@
 
 A tester of the ISO 20022 fixes found it. A new recall in New York time got `ACTC` and was not delivered, and a repeat in Paris time came twice.
 
-**Cause.** Release 02233261 did not seal the id of the assignment, so `CreDtTm` decides. A time with no zone was taken for UTC.
+**Cause.** Release 02233261 did not seal the id of the assignment, so the gateway guessed by `CreDtTm`.
 
-**Fix.** It is partial. A time with no zone decides nothing, so the recall is sent.
+**Fix.** No guess can be right: the log and the store are the same whichever id the old recall had. A first fix guessed "new" and so doubled repeats. The gateway now sends nothing when it cannot tell, and answers `PDNG AM05` with the line of the old recall and the advice to give a new one an id.
 
-**Tests,** in `gateway/iso_doubts.rs`: `a_new_recall_in_local_time_is_not_taken_for_one_from_before_the_upgrade`, and the expected failure `a_recall_in_local_time_that_is_repeated_across_the_upgrade_comes_once`.
+**Test,** in `gateway/iso_doubts.rs`: `a_recall_like_one_from_before_the_upgrade_is_neither_doubled_nor_confirmed_in_doubt`. It replaces two tests that asked for opposite guesses from the same evidence, of which one was an expected failure.
 
-**Cost and limits.** A repeat with no zone or a fresh time comes once more. No exact fix exists, since the old entry lacks what tells the two apart. A doubled recall does less harm than a lost one.
+**Cost.** Such a message needs a person, or a `CxlId`.

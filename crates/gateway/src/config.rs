@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use epochal_protocol::{AccountId, ClientId, is_name};
+use epochal_protocol::{AccountId, ClientId, EncryptionKey, is_name};
 use serde::{Deserialize, Deserializer};
 
 /// A gateway's settings. Relative paths start from the file's folder.
@@ -20,6 +20,9 @@ pub struct Config {
     /// The files of the bank's encryption keys, old ones included.
     #[serde(default)]
     pub decryption_keys: Vec<PathBuf>,
+    /// The public halves of those that are gone for good. Nothing waits for what is sealed to them.
+    #[serde(default)]
+    pub(crate) lost_keys: Vec<EncryptionKey>,
     pub(crate) callers: Vec<CallerConfig>,
 }
 

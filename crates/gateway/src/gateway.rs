@@ -9,8 +9,8 @@ use epochal_client::{
     AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
 };
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, Mark, MemberId, Position, Receipt, Reference, Request,
-    Sender, Time,
+    Account, AccountId, AccountStatement, ClientId, EncryptionKey, Mark, MemberId, Position, Receipt,
+    Reference, Request, Sender, Time,
 };
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
@@ -71,6 +71,7 @@ pub struct Gateway(Arc<Parts>);
 struct Parts {
     sender: Sender,
     decryption_keys: Vec<DecryptionKey>,
+    lost_keys: Vec<EncryptionKey>,
     callers: Callers,
     ledger: Arc<Ledger>,
     outbox: Arc<Outbox>,
@@ -109,6 +110,7 @@ impl Gateway {
         let is_stopping = watch::Sender::new(false);
         let parts = Parts {
             sender,
+            lost_keys: config.lost_keys.clone(),
             decryption_keys,
             callers,
             ledger,
@@ -274,6 +276,13 @@ impl Gateway {
     /// Opens an event's details, if it has any.
     pub fn details(&self, event: &Event) -> Option<Result<Vec<u8>, SealError>> {
         Some(self.open(event.sealed.as_ref()?))
+    }
+
+    /// Whether only a key that is lost for good would open an event's details.
+    pub(crate) fn is_lost(&self, event: &Event) -> bool {
+        let Parts { lost_keys, decryption_keys, .. } = &*self.0;
+        lost_keys.iter().any(|lost| event.recipients().any(|key| key == *lost))
+            && !event.recipients().any(|key| decryption_keys.iter().any(|held| held.public() == key))
     }
 
     /// Opens the details that are sealed in a request.

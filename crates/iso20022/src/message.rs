@@ -9,7 +9,7 @@ use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
 use crate::status::{self, Ids};
-use crate::transaction::{MAX_UNPACKED_BYTES, Transaction};
+use crate::transaction::{Envelope, MAX_UNPACKED_BYTES, Transaction};
 use crate::values::{Bic, Uetr};
 use crate::xml::{self, Parsed};
 
@@ -18,6 +18,11 @@ const MAX_TRANSACTIONS: usize = 10_000;
 /// Each transaction gets a copy of the header. This is the most that the copies may take together.
 const MAX_COPIED_BYTES: usize = 16 << 20;
 const GZIP: [u8; 2] = [0x1f, 0x8b];
+/// The parties of a business header, and the agent for which each stands.
+const PARTIES: [(&str, &str); 2] = [("Fr", "InstgAgt"), ("To", "InstdAgt")];
+/// Where such a party may have its BIC.
+const BANK: &str = "FIId/FinInstnId/BICFI";
+const ORGANISATION: &str = "OrgId/Id/OrgId/AnyBIC";
 
 /// A message whose header is sound. Each of its transactions is judged by itself.
 #[derive(Debug)]
@@ -71,12 +76,13 @@ impl Message {
             let message = Self::read(bytes).map_err(|unreadable| unreadable.flaw)?;
             let several = |_| Flaw::new("Document", "it has several transactions");
             let [only] = <[_; 1]>::try_from(message.transactions).map_err(several)?;
-            only.map_err(|refused| refused.flaw)
+            let mut only = only.map_err(|refused| refused.flaw)?;
+            only.take_doubt().map(|()| only)
         })
     }
 }
 
-fn split(Parsed { name, document, business_header }: Parsed) -> Result<Message, Flaw> {
+fn split(Parsed { name, document, business_header, doubt }: Parsed) -> Result<Message, Flaw> {
     let Some(kind) = Kind::ALL.into_iter().find(|kind| name.starts_with(kind.family())) else {
         let known = Kind::ALL.map(Kind::family).join(", ");
         return Err(Flaw::new("Document", format_args!("{name} is none of {known}")));
@@ -97,10 +103,20 @@ fn split(Parsed { name, document, business_header }: Parsed) -> Result<Message, 
     }
     let id = head.text_at(layout.stamp[0]).expect("the header was checked");
     let addressee = business_header.as_ref().and_then(|header| header.get("To"));
-    let is_payee_in_doubt = kind.is_payment() && addressee.is_some_and(|party| bic_of(party).is_none());
+    let is_payee_in_doubt = kind.is_payment()
+        && addressee.is_some_and(|party| party.get(BANK).or(party.get(ORGANISATION)).is_none());
 
     let read = |(index, mut body): (usize, Element)| {
         defaults.iter().for_each(|default| layout.shape.fill(&mut body, default.iter().cloned()));
+        let organisations = PARTIES.map(|(party, agent)| {
+            let bic = business_header
+                .as_ref()?
+                .get(party)?
+                .text_at(ORGANISATION)
+                .filter(|_| body.get(agent).is_none())?;
+            layout.shape.fill(&mut body, [Bic::new(bic).agent(agent)]);
+            Some(agent)
+        });
         // CBPR+ still uses this version, whose one element that moved in the next is this.
         if let Some(mandate) = body.get_mut("OrgnlTxRef/MndtRltdInf")
             && name == "pacs.004.001.09"
@@ -112,7 +128,11 @@ fn split(Parsed { name, document, business_header }: Parsed) -> Result<Message, 
             uetr.ok_or_else(|| Flaw::new(layout.uetr, "it is missing, and payments are known by it"))
         });
         match uetr {
-            Ok(uetr) => Ok(Transaction { kind, uetr, head: head.clone(), body, is_payee_in_doubt }),
+            Ok(uetr) => {
+                let envelope =
+                    Envelope { doubt: doubt.clone().map(Box::new), is_payee_in_doubt, organisations };
+                Ok(Transaction { kind, uetr, head: head.clone(), body, envelope })
+            }
             Err(flaw) => {
                 let flaw = flaw.within(&format!("{}[{}]", layout.transaction, index + 1));
                 Err(Box::new(Refused { ids: Ids::of(kind, id, &body), flaw }))
@@ -182,11 +202,6 @@ fn check_totals(kind: Kind, head: &Element, bodies: &[Element]) -> Result<(), Fl
     Ok(())
 }
 
-/// The BIC by which a business header names its sender or its addressee.
-fn bic_of(party: &Element) -> Option<Bic> {
-    party.text_at("FIId/FinInstnId/BICFI").or(party.text_at("OrgId/Id/OrgId/AnyBIC")).map(Bic::new)
-}
-
 /// Makes the head that of one transaction, and returns what it said for all of them, in the order of precedence.
 fn take_defaults(kind: Kind, head: &mut Element, business_header: Option<&Element>) -> Vec<Vec<Element>> {
     head.take("CtrlData");
@@ -198,9 +213,9 @@ fn take_defaults(kind: Kind, head: &mut Element, business_header: Option<&Elemen
     }
     let mut defaults =
         Vec::from(["IntrBkSttlmDt", "PmtTpInf", "InstgAgt", "InstdAgt"].map(|name| header.take(name)));
-    for (party, agent) in [("Fr", "InstgAgt"), ("To", "InstdAgt")] {
-        let bic = business_header.and_then(|header| bic_of(header.get(party)?));
-        defaults.extend(bic.map(|bic| vec![bic.agent(agent)]));
+    for (party, agent) in PARTIES {
+        let bic = business_header.and_then(|header| header.get(party)?.text_at(BANK));
+        defaults.extend(bic.map(|bic| vec![Bic::new(bic).agent(agent)]));
     }
     let groups = [head.take("OrgnlGrpInfAndSts"), head.take("OrgnlGrpInf")].concat();
     if let Ok([mut group]) = <[_; 1]>::try_from(groups) {

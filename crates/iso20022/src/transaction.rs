@@ -26,8 +26,18 @@ pub struct Transaction {
     /// The message's root, without transactions.
     pub(crate) head: Element,
     pub(crate) body: Element,
-    /// Whether its business header has an addressee with no BIC. That stops a new payment, but not a repeat.
-    pub(crate) is_payee_in_doubt: bool,
+    pub(crate) envelope: Envelope,
+}
+
+/// What a transaction has from outside its document. That can stop it from being sent, but never hides that it was sent before.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Envelope {
+    /// Why its sender may have meant something else than was read.
+    pub doubt: Option<Box<Flaw>>,
+    /// Whether its business header has an addressee with no BIC.
+    pub is_payee_in_doubt: bool,
+    /// The agents that only an `AnyBIC` of that header names.
+    pub organisations: [Option<&'static str>; 2],
 }
 
 /// The paths at which a later transaction gives a payment's ids, and those ids.
@@ -59,7 +69,7 @@ impl Transaction {
             .with(Element::leaf("IntrBkSttlmDt", date(stamp.time)))
             .with(reason.named("RtrRsnInf"));
         let head = Element::new(Kind::Return.layout().root).with(header);
-        Some(Self { kind: Kind::Return, uetr: original.uetr?, head, body, is_payee_in_doubt: false })
+        Some(Self { kind: Kind::Return, uetr: original.uetr?, head, body, envelope: Envelope::default() })
     }
 
     /// The kind of its message.
@@ -127,7 +137,7 @@ impl Transaction {
 
     /// The bank that a payment is for, and the element that names it: the first agent on the way to the creditor.
     pub fn next_agent(&self) -> Result<(Bic, &'static str), Flaw> {
-        if self.is_payee_in_doubt && self.body.get("InstdAgt").is_none() {
+        if self.envelope.is_payee_in_doubt && self.body.get("InstdAgt").is_none() {
             let problem = "it is needed, since the business header's To names no bank by a BIC";
             return Err(self.flaw("RC01", "InstdAgt", problem));
         }
@@ -196,6 +206,15 @@ impl Transaction {
 
     /// Whether it is one that was sent, once more. It may have come in a new message, and spell numbers and BICs otherwise.
     pub fn repeats(&self, sent: &Self) -> bool {
+        let mut plain = self.clone();
+        self.envelope.organisations.into_iter().flatten().for_each(|agent| _ = plain.body.take(agent));
+        // Release 02233261 went by no `AnyBIC`, and paid the bank that the document names.
+        let bank = |it: &Self| it.next_agent().ok().map(|(bic, _)| bic.head_office());
+        self.has_body_of(sent)
+            || plain.has_body_of(sent) && (!self.kind.is_payment() || bank(&plain) == bank(sent))
+    }
+
+    fn has_body_of(&self, sent: &Self) -> bool {
         let mut body = self.body.clone();
         for agent in ["InstgAgt", "InstdAgt"] {
             self.kind.layout().shape.fill(&mut body, sent.body.get(agent).cloned());
@@ -229,8 +248,16 @@ impl Transaction {
         xml::file("Document", self.kind.name(), &[self.head.clone().with(body)])
     }
 
+    /// Fails if its sender may have meant something else than was read. Until this is called, [`Self::pack`] fails too.
+    pub fn take_doubt(&mut self) -> Result<(), Flaw> {
+        self.envelope.doubt.take().map_or(Ok(()), |doubt| Err(*doubt))
+    }
+
     /// The details to seal: its XML, which is compressed with gzip only if it must be, so that any tool can read most.
     pub fn pack(&self) -> Result<Vec<u8>, Flaw> {
+        if let Some(doubt) = &self.envelope.doubt {
+            return Err(*doubt.clone());
+        }
         let xml = self.to_xml().into_bytes();
         if xml.len() <= MAX_DETAILS_BYTES {
             return Ok(xml);

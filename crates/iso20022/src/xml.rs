@@ -23,6 +23,8 @@ pub struct Parsed {
     pub name: String,
     pub document: Element,
     pub business_header: Option<Element>,
+    /// Why its sender may have meant something else than was read.
+    pub doubt: Option<Flaw>,
 }
 
 #[derive(Default)]
@@ -35,6 +37,7 @@ struct Builder {
     document_depth: Option<usize>,
     document: Option<Element>,
     business_header: Option<Element>,
+    doubt: Option<Flaw>,
 }
 
 pub fn parse(bytes: &[u8]) -> Result<Parsed, Flaw> {
@@ -54,19 +57,22 @@ pub fn parse(bytes: &[u8]) -> Result<Parsed, Flaw> {
         document: builder.document.ok_or_else(absent)?,
         name: builder.namespace.split_off(NAMESPACE.len()),
         business_header: builder.business_header,
+        doubt: builder.doubt,
     })
 }
 
 type Problem = Box<dyn std::error::Error>;
 
 /// Some libraries declare UTF-16 whatever they write. That misleads nobody, since UTF-16 would not have been read this far.
-fn check_encoding(declaration: &BytesDecl) -> Result<(), Problem> {
-    match declaration.encoding().transpose()? {
-        Some(name) if !["UTF-8", "UTF8", "UTF-16"].iter().any(|known| name.eq_ignore_ascii_case(known)) => {
-            Err(format!("it declares the encoding {name}; save it as UTF-8, and declare that").into())
-        }
-        _ => Ok(()),
-    }
+fn other_encoding(declaration: &BytesDecl) -> Result<Option<Flaw>, Problem> {
+    let is_known =
+        |name: &str| ["UTF-8", "UTF8", "UTF-16"].iter().any(|known| name.eq_ignore_ascii_case(known));
+    Ok(declaration.encoding().transpose()?.filter(|name| !is_known(name)).map(|name| {
+        Flaw::new(
+            "Document",
+            format_args!("it declares the encoding {name}; save it as UTF-8, and declare that"),
+        )
+    }))
 }
 
 impl Builder {
@@ -82,7 +88,9 @@ impl Builder {
                     Some(character) => self.text(character.encode_utf8(&mut [0; 4]))?,
                     None => self.text(resolve_xml_entity(&name).ok_or("it has an unknown entity")?)?,
                 },
-                (_, Event::Decl(declaration)) if self.is_taken_for_utf8 => check_encoding(&declaration)?,
+                (_, Event::Decl(declaration)) if self.is_taken_for_utf8 => {
+                    self.doubt = other_encoding(&declaration)?
+                }
                 (_, Event::DocType(_)) => return Err("a message may have no DOCTYPE".into()),
                 (_, Event::Eof) if self.open.is_empty() => return Ok(()),
                 (_, Event::Eof) => return Err("the message is cut short".into()),
@@ -99,7 +107,8 @@ impl Builder {
         }
         if self.document_depth.is_none() {
             if name == "AppHdr" && self.business_header.is_some() {
-                return Err("there is a second AppHdr, so it is in doubt whom the message is for".into());
+                self.doubt =
+                    Some(Flaw::new("AppHdr", "there are two, so it is in doubt whom the message is for"));
             }
             if name == "Document" && namespace.starts_with(NAMESPACE) {
                 if self.document.is_some() {

@@ -23,6 +23,11 @@ fn read(bytes: impl AsRef<[u8]>) -> Result<Transaction, Flaw> {
     message.transactions.remove(0).map_err(|refused| refused.flaw)
 }
 
+/// A transaction that can be sent.
+fn read_to_send(bytes: impl AsRef<[u8]>) -> Result<Transaction, Flaw> {
+    read(bytes).and_then(|it| it.pack().map(|_| it))
+}
+
 fn with_remittance(lines: impl Iterator<Item = String>) -> String {
     payment().replace(
         "<RmtInf>",
@@ -160,7 +165,7 @@ fn zeros_that_pad_an_amount_change_nothing_and_are_passed_on() {
 #[test]
 fn a_business_header_is_followed_by_its_any_bic_and_is_never_passed_over() {
     let next = |party: &str, document: String| {
-        let message = read(format!("<E><AppHdr><To>{party}</To></AppHdr>{document}</E>"));
+        let message = read_to_send(format!("<E><AppHdr><To>{party}</To></AppHdr>{document}</E>"));
         message.and_then(|it| it.next_agent()).map(|(bic, _)| bic).map_err(|flaw| flaw.code)
     };
     let by_bic = "<OrgId><Id><OrgId><AnyBIC>BANKITMM</AnyBIC></OrgId></Id></OrgId>";
@@ -176,7 +181,8 @@ fn a_business_header_is_followed_by_its_any_bic_and_is_never_passed_over() {
 
 #[test]
 fn a_message_is_refused_if_its_declared_encoding_would_read_it_as_other_text() {
-    let declared = |name, document: &str| read(format!("<?xml version='1.0' encoding='{name}'?>{document}"));
+    let declared =
+        |name, document: &str| read_to_send(format!("<?xml version='1.0' encoding='{name}'?>{document}"));
     for name in ["GBK", "windows-1252", "ISO-8859-1"] {
         assert!(declared(name, &payment()).unwrap_err().problem.contains(name));
         assert!(declared(name, &pacs028(&uetr(1))).is_ok());

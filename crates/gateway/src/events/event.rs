@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    AccountId, ClientId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Request, Time, codec,
+    AccountId, ClientId, Currency, EncryptionKey, Hold, Movement, MovementKind, PaymentId, Position, Request,
+    Time, codec,
 };
 
 use crate::error::Error;
@@ -49,6 +50,12 @@ impl Event {
     /// Whether the account is the payee. For each step of a hold, that is the hold's payee.
     pub fn is_incoming(&self) -> bool {
         self.movement.to == Some(self.account)
+    }
+
+    /// The keys to which its details are sealed.
+    pub(crate) fn recipients(&self) -> impl Iterator<Item = EncryptionKey> {
+        let sealed = self.sealed.as_ref().and_then(|request| request.details()?.sealed);
+        sealed.into_iter().flat_map(|sealed| sealed.recipients).map(|recipient| recipient.key)
     }
 
     /// Its row in the index by reference.

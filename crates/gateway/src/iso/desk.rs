@@ -32,7 +32,7 @@ const ITEMS_PER_TASK: usize = 32;
 pub enum Stop {
     /// It breaks a rule.
     Flaw(Flaw),
-    /// It fits several payments. It may have been carried out before the second came.
+    /// It can be taken in two ways, and may have been carried out in one of them.
     Ambiguous(Flaw),
     /// Something did not answer, so nothing can be said of it.
     NoAnswer(String),
@@ -245,8 +245,9 @@ impl Desk {
     }
 
     /// Whether an event is sealed to a key of the bank's that the gateway was not given. The ledger lets no sender leave a bank out.
-    pub async fn lacks_key(&self, event: &Event) -> bool {
-        self.details(event).await.is_err()
+    pub async fn lacks_key(&self, event: &Event) -> Result<bool, Error> {
+        let is_closed = matches!(self.gateway.details(event), Some(Err(SealError::NotARecipient)));
+        Ok(is_closed && Box::pin(self.is_at_own_bank(event)).await?)
     }
 
     /// An event's details, if it has any, or what their sender did wrong. Without the key, nothing can be said of them.
@@ -254,8 +255,10 @@ impl Desk {
         match self.gateway.details(event) {
             Some(Err(SealError::NotARecipient)) if !Box::pin(self.is_at_own_bank(event)).await? => Ok(None),
             Some(Err(SealError::NotARecipient)) => Err(Error::Unavailable(format!(
-                "{} is sealed to none of the gateway's `decryption_keys`; add the key that its bank had listed then",
-                event.id()
+                "{} is sealed to none of the gateway's `decryption_keys`; add the one of {} that its bank had listed then, \
+                 or name that in `lost_keys` if it is gone for good",
+                event.id(),
+                Vec::from_iter(event.recipients().map(|key| key.to_string())).join(", ")
             ))),
             opened => Ok(opened),
         }
@@ -265,6 +268,11 @@ impl Desk {
     pub async fn sealed_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
         let Some(Ok(details)) = self.details(event).await? else { return Ok(None) };
         Ok(Message::unpack(&details))
+    }
+
+    /// The same, but none if its key is lost for good. So `None` does not show that no such message was sent.
+    pub async fn left_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
+        if self.gateway.is_lost(event) { Ok(None) } else { self.sealed_in(event).await }
     }
 
     /// Checks that a message describes this hold and no other.
@@ -310,7 +318,15 @@ impl Desk {
 
     /// The same ids, or else the UETR alone.
     pub async fn any_ids(&self, payment: &Payment) -> Result<Ids, Error> {
-        Ok(self.ids(payment).await?.map_or_else(|| payment.bare_ids(), |(ids, _)| ids))
+        Ok(payment.ids_or_bare(self.ids(payment).await?))
+    }
+
+    /// The ids under which a payment's later events are told. Those are true without its message, so they need no key for it.
+    pub async fn told_ids(&self, payment: &Payment) -> Result<Option<(Ids, Option<Flaw>)>, Error> {
+        match self.ids(payment).await {
+            Err(_) if self.lacks_key(&payment.placed).await? => Ok(Some((payment.bare_ids(), None))),
+            ids => ids,
+        }
     }
 
     /// Which of the payments with its UETR a message of the caller's is about.
@@ -383,7 +399,8 @@ impl Desk {
         payment: &Payment,
         when: When,
     ) -> Result<(), Stop> {
-        let (transfer, ids) = (payment.hold.transfer, self.any_ids(payment).await?);
+        let ids = if when == When::Now { self.ids(payment).await? } else { self.told_ids(payment).await? };
+        let (transfer, ids) = (payment.hold.transfer, payment.ids_or_bare(ids));
         if message.uetr().reference() != transfer.reference {
             return Err(message.flaw("NOOR", "OrgnlUETR", "it is not the payment's").into());
         }
@@ -440,7 +457,7 @@ impl Desk {
         kind: Kind,
         payment: &Payment,
     ) -> Result<Option<Transaction>, Error> {
-        let Some(Ok(mut message)) = self.sealed_in(event).await? else { return Ok(None) };
+        let Some(Ok(mut message)) = self.left_in(event).await? else { return Ok(None) };
         let when = When::At(event.position);
         let is_true = message.kind() == kind
             && Stop::verdict(self.check_sequel(&mut message, payment, when).await)?.is_ok();
@@ -449,7 +466,8 @@ impl Desk {
 
     /// How a payment stands. The state and the reason's code are the ledger's, and the rest is from its messages.
     pub async fn full_status(&self, payment: &Payment) -> Result<Status, Error> {
-        let mut status = Status { ids: self.any_ids(payment).await?, ..proved_status(payment) };
+        let mut status =
+            Status { ids: payment.ids_or_bare(self.told_ids(payment).await?), ..proved_status(payment) };
         if let Some(end) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Reject)
             && let Some(answer) = Box::pin(self.sequel(end, Kind::Status, payment)).await?
             && answer.reason_code() == end.reason.as_deref()
@@ -464,9 +482,7 @@ impl Desk {
     pub async fn status(&self, payment: &Payment) -> Result<Status, Error> {
         let last = payment.end.as_ref().unwrap_or(&payment.placed);
         match self.full_status(payment).await {
-            Err(_) if self.lacks_key(&payment.placed).await || self.lacks_key(last).await => {
-                Ok(proved_status(payment))
-            }
+            Err(_) if self.lacks_key(last).await? => Ok(proved_status(payment)),
             status => status,
         }
     }

@@ -38,7 +38,8 @@ fn may_mean_either(message: &Transaction, onward: Option<&Onward>) -> bool {
 }
 
 impl Sender {
-    pub async fn enquire(&self, message: Transaction) -> Result<Status, Stop> {
+    pub async fn enquire(&self, mut message: Transaction) -> Result<Status, Stop> {
+        message.take_doubt()?;
         let (desk, ids) = (&self.desk, Ids { uetr: Some(message.uetr()), ..Ids::default() });
         let onward = self.onward(&message).await?;
         if let Some(payment) = self.received(&message, onward.as_ref()).await? {
@@ -82,7 +83,7 @@ impl Sender {
         for payment in self.candidates(message, Side::Payee).await? {
             // Anyone can place a hold with a UETR. One that was never delivered is no payment of the caller's.
             if named_delivery(message).is_none()
-                && !desk.lacks_key(&payment.placed).await
+                && !desk.lacks_key(&payment.placed).await?
                 && !matches!(desk.ids(&payment).await?, Some((_, None)))
             {
                 continue;

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use epochal_iso20022::{Ids, Uetr};
+use epochal_iso20022::{Flaw, Ids, Uetr};
 use epochal_protocol::{Hold, MemberId, PaymentId, Position, Reference};
 use parking_lot::Mutex;
 
@@ -60,6 +60,11 @@ impl Payment {
     /// Its UETR alone.
     pub fn bare_ids(&self) -> Ids {
         Ids { uetr: Uetr::of(self.hold.transfer.reference), ..Ids::default() }
+    }
+
+    /// The ids of its message, or else its UETR alone.
+    pub fn ids_or_bare(&self, read: Option<(Ids, Option<Flaw>)>) -> Ids {
+        read.map_or_else(|| self.bare_ids(), |(ids, _)| ids)
     }
 }
 

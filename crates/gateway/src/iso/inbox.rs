@@ -115,6 +115,9 @@ async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> 
         (Accept | Reject | Expire, _) => ending(desk, event).await,
         _ if !event.is_incoming() => Ok(None),
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
+        (Hold | MovementKind::Message, _) if desk.gateway.is_lost(event) => {
+            Ok(Delivery::withheld(event, "it is sealed to one of the gateway's `lost_keys`"))
+        }
         (kind @ (Hold | MovementKind::Message), _) => {
             match desk.details(event).await?.map(|opened| opened.map(|details| Message::unpack(&details))) {
                 None | Some(Ok(None)) => Ok(None),
@@ -207,7 +210,9 @@ async fn offered(
 /// The pacs.002 that tells each bank how a payment ended.
 async fn ending(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
     let Some(payment) = desk.payment_of(&event.movement, Side::of(event)).await? else { return Ok(None) };
-    match desk.ids(&payment).await? {
+    // A missing key stops the inbox at a payment's first message, which is this one for its payer.
+    let is_first = payment.side == Side::Payer && !desk.gateway.is_lost(&payment.placed);
+    match if is_first { desk.ids(&payment).await? } else { desk.told_ids(&payment).await? } {
         None => Ok(None),
         Some((_, Some(_))) if payment.side == Side::Payee => Ok(None),
         Some(_) => {
@@ -222,7 +227,7 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     let Some(payment) = desk.settled_as(original, event.movement.reference, Side::Payer).await? else {
         return Ok(None);
     };
-    let Some((ids, _)) = desk.ids(&payment).await? else { return Ok(None) };
+    let Some((ids, _)) = desk.told_ids(&payment).await? else { return Ok(None) };
     let (unit, amount) = (desk.unit(event.currency).await?, event.movement.amount);
     let sealed = desk.sequel(event, Kind::Return, &payment).await?;
     if let Some(message) = sealed.filter(|message| message.minor_units(unit) == Ok(amount)) {

@@ -18,9 +18,12 @@ impl Sender {
     pub async fn answer(&self, mut message: Transaction) -> Result<Status, Stop> {
         let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee).await?);
         desk.check_sequel(&mut message, &payment, When::Now).await?;
+        if payment.end.is_some() {
+            return Ok(desk.status(&payment).await?);
+        }
+        message.take_doubt()?;
         let hold = payment.hold.id;
         let (key, order, state) = match message.text("TxSts").unwrap_or_default() {
-            _ if payment.end.is_some() => return Ok(desk.status(&payment).await?),
             "ACCP" | "ACSP" | "ACSC" | "ACCC" | "ACWC" | "ACWP" => {
                 if !matches!(desk.ids(&payment).await?, Some((_, None))) {
                     return Err(message.flaw("NOOR", "OrgnlUETR", "its hold carries no true payment").into());
@@ -67,23 +70,33 @@ impl Sender {
         let (from, to) =
             if side == Side::Payer { (transfer.from, transfer.to) } else { (transfer.to, transfer.from) };
         let action = Action::Message { from, to: Payee::Account(to), reference: Some(transfer.reference) };
-        let mut order = carrying(action.clone(), message.clone(), &stamp(&payment.placed))?;
-        if let Some(line) = self.passed_without_assignment(&order, &payment).await?
-            && (ids.transaction.is_some() || message.created().is_some_and(|created| created <= line.time))
-        {
-            return Ok(Status { ids, state: State::Passed, reasons: Vec::new(), line: Some(line) });
+        let doubt = message.take_doubt();
+        let words = carrying(action.clone(), message.clone(), &stamp(&payment.placed))?;
+        let order = match (&ids.transaction, &ids.message) {
+            (None, Some((id, _))) => {
+                carrying(action, message.clone(), &Stamp { id: id.clone(), time: payment.placed.time })?
+            }
+            _ => words.clone(),
+        };
+        if let Some(line) = self.passed_without_assignment(&words, &payment).await? {
+            if order.details == words.details || message.created().is_some_and(|created| created <= line.time)
+            {
+                return Ok(Status { ids, state: State::Passed, reasons: Vec::new(), line: Some(line) });
+            }
+            let name = if side == Side::Payer { "CxlId" } else { "CxlStsId" };
+            let problem =
+                format!("these words were delivered as {}, so give it one if it is another", line.id);
+            return Err(Stop::Ambiguous(message.flaw("AM05", name, problem)));
         }
-        if let (None, Some((id, _))) = (&ids.transaction, &ids.message) {
-            order = carrying(action, message, &Stamp { id: id.clone(), time: payment.placed.time })?;
-        }
+        doubt?;
         let outcome = self.say(&self.key_by_content(&order, &payment).await?, &order).await?;
         Ok(status_of(ids, outcome, State::Passed))
     }
 
     /// The line of a message that was sealed with its payment's id in place of its assignment's, under whatever key.
     ///
-    /// Release 02233261 sealed every message so, under a key of its caller's. Only the time at which a message was made can
-    /// then tell a repetition from a new one.
+    /// Release 02233261 sealed every message so, under a key of its caller's. A message that was made no later than that line is then
+    /// a repetition. Any other may be one or not.
     async fn passed_without_assignment(
         &self,
         order: &Order,

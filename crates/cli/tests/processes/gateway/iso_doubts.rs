@@ -1,13 +1,14 @@
 //! ISO 20022 where the gateway knows only a part: after an upgrade, without a key, or of a leg that was never placed.
 
 use epochal_iso20022::samples::*;
-use epochal_known_bug::known_bug;
 use serde_json::json;
 
 use super::harness::{Banks, Gateway, column, payment, text, with};
 use super::iso_delivery::payer_with;
 use super::iso_status::naming;
-use super::iso20022::{A, B, MESSAGES, STRANGER, hold_as_stranger, inbox, one, send, to, two_banks};
+use super::iso20022::{
+    A, B, MESSAGES, STRANGER, all, hold_as_stranger, inbox, one, report, send, to, two_banks,
+};
 use crate::command::{succeeds, until};
 
 #[test]
@@ -22,7 +23,6 @@ fn a_header_with_no_bic_stops_a_new_payment_but_no_repeat_and_no_return() {
 }
 
 #[test]
-#[known_bug("I312", fails_with = "the repeat was refused")]
 fn a_payment_that_was_taken_under_a_false_encoding_can_be_repeated() {
     let (_banks, _gateways, [a, _]) = two_banks();
     // Release 02233261 sealed the same for both of these.
@@ -31,6 +31,33 @@ fn a_payment_that_was_taken_under_a_false_encoding_can_be_repeated() {
     let declared = format!(r#"<?xml version="1.0" encoding="ISO-8859-1"?>{document}"#);
     assert_eq!(send(&a, &message), "ACSP");
     assert_eq!(a.send(MESSAGES, &[], Some(&declared)).unwrap().0, 200, "the repeat was refused");
+    let headed = format!("<E><AppHdr/><AppHdr/>{document}</E>");
+    for (number, doubtful) in [(2, declared), (3, headed)] {
+        assert_eq!(send(&a, &doubtful), "ACSP");
+        assert_eq!(send(&a, &doubtful.replace(&uetr(1), &uetr(number))), "RJCT FF01");
+    }
+}
+
+#[test]
+fn a_payment_or_return_that_was_taken_without_regard_to_an_any_bic_can_be_repeated() {
+    let (_banks, _gateways, [a, b]) = two_banks();
+    let headed = |bic: &str, xml: String| {
+        format!(
+            "<E><AppHdr><To><OrgId><Id><OrgId><AnyBIC>{bic}</AnyBIC></OrgId></Id></OrgId></To></AppHdr>{xml}</E>"
+        )
+    };
+    let (paid, returned) = (one(1, "5.00"), pacs004("R-1", &uetr(1), "1.00"));
+    assert_eq!(
+        [send(&a, &paid), send(&b, &pacs002(&[uetr(1)], None)), send(&b, &returned)],
+        ["ACSP", "ACSC", "ACSC"]
+    );
+    assert_eq!([send(&a, &headed(STRANGER, paid)), send(&b, &headed(STRANGER, returned))], ["ACSC"; 2]);
+    // Where the header chose the bank, another header makes another payment.
+    let routed = one(2, "5.00").replace(B, STRANGER);
+    assert_eq!(
+        [send(&a, &headed(B, routed.clone())), send(&a, &headed(STRANGER, routed))],
+        ["ACSP", "RJCT AM05"]
+    );
 }
 
 #[test]
@@ -95,30 +122,51 @@ fn the_cursor_that_a_stopped_inbox_names_leads_past_the_stop() {
 }
 
 #[test]
-#[known_bug("I314", fails_with = "it stopped again")]
 fn a_payment_under_a_lost_key_stops_the_inbox_once_at_most() {
     assert!(stops_after_a_lost_key() <= 1, "it stopped again");
 }
 
-/// How many recalls are delivered, if one with no `CxlId` is sealed as by release 02233261, and its like is made at this time.
-fn recalls_across_the_upgrade(case: &str, created: &str) -> usize {
+#[test]
+fn nothing_waits_for_a_key_that_is_declared_lost() {
+    let (banks, [mut payer, _payee], [a, b]) = two_banks();
+    assert_eq!([send(&a, &one(1, "5.00")), send(&b, &pacs002(&[uetr(1)], None))], ["ACSP", "ACSC"]);
+    assert_eq!(
+        [send(&b, &pacs004("R-1", &uetr(1), "1.00")), send(&b, &pacs009(&uetr(2), "1.00", B, A))],
+        ["ACSC", "ACSP"]
+    );
+    payer.kill();
+    let mut keyless = payer_with(&banks, "");
+    let error = keyless.api().get(503, "/v1/iso20022/accounts/2/camt.054").to_string();
+    let named =
+        error.split_once("the one of ").unwrap().1.split_once(" that").unwrap().0.replace(", ", "', '");
+    keyless.kill();
+    let settings =
+        format!("store = 'lost'\nlost_keys = ['{named}']\n{}", banks.caller("bank", "clients = [0]"));
+    let gateway = Gateway::new(banks.path(), "bank-0.toml", &settings);
+    let a = gateway.api();
+    assert_eq!(column(&inbox(&a), "type"), ["pacs.002", "pacs.004", "withheld"]);
+    assert_eq!(all(&report(&a, 2, "camt.054"), "Ntry").len(), 2);
+    // It cannot tell a repeat from another payment, and so must not reject it.
+    assert_eq!([send(&a, &one(1, "5.00")), send(&a, &pacs028(&uetr(1)))], ["PDNG NARR", "ACSC"]);
+}
+
+#[test]
+fn a_recall_like_one_from_before_the_upgrade_is_neither_doubled_nor_confirmed_in_doubt() {
     let (_banks, _gateways, [a, b]) = two_banks();
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
-    let recall = camt056(&uetr(1), A, B).replace("<CxlId>CXL-1</CxlId>", "");
-    // That release put the payment's id in place of the assignment's.
+    let named = camt056(&uetr(1), A, B);
+    let recall = named.replace("<CxlId>CXL-1</CxlId>", "");
+    // Release 02233261 put the payment's id in place of the assignment's.
     assert_eq!(send(&a, &recall.replace("CASE-1", text(&inbox(&b)[0]["id"]))), "ACTC");
-    assert_eq!(send(&a, &recall.replace("CASE-1", case).replace("2027-01-08T09:30:00Z", created)), "ACTC");
-    inbox(&b).len() - 1
-}
-
-#[test]
-fn a_new_recall_in_local_time_is_not_taken_for_one_from_before_the_upgrade() {
-    assert_eq!(recalls_across_the_upgrade("CASE-1", "2020-01-08T09:30:00Z"), 1);
-    assert_eq!(recalls_across_the_upgrade("CASE-2", "2020-01-08T09:30:00"), 2);
-}
-
-#[test]
-#[known_bug("I313", fails_with = "it came twice")]
-fn a_recall_in_local_time_that_is_repeated_across_the_upgrade_comes_once() {
-    assert_eq!(recalls_across_the_upgrade("CASE-1", "2020-01-08T09:30:00"), 1, "it came twice");
+    for (created, answer) in [
+        ("2020-01-08T09:30:00Z", "ACTC"),
+        ("2020-01-08T09:30:00", "PDNG AM05"),
+        ("2999-01-08T09:30:00Z", "PDNG AM05"),
+    ] {
+        assert_eq!(send(&a, &recall.replace("2027-01-08T09:30:00Z", created)), answer);
+        assert_eq!(inbox(&b).len(), 2, "it came twice");
+    }
+    // That answer advises an id for a new one.
+    assert_eq!([send(&a, &named), send(&a, &named)], ["ACTC"; 2]);
+    assert_eq!(column(&inbox(&b), "type"), ["pacs.008", "camt.056", "camt.056"]);
 }
