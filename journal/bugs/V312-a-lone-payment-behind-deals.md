@@ -6,6 +6,8 @@
 
 **Cause.** Any covered deal comes before any lone payment of the same sender. Since the fix of L212, the command takes in new deals after each round.
 
-**It is open,** and no fix has been tried. `find_among` should take the older kind first.
+**Fix.** In all three SDKs, each payment is in exactly one line, and lines are served by round robin ([2060](../2060-one-line-for-each-payment.md)).
 
-**Test.** `a_lone_payment_settles_while_its_sender_keeps_queuing_deals`, which is expected to fail.
+**Tests.** `a_lone_payment_settles_while_its_sender_keeps_queuing_deals`, and `payments_settle_while_their_senders_keep_dealing_with_others` in Python and Java.
+
+**Cost.** One sort of the deals in each round.

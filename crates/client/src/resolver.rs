@@ -4,7 +4,9 @@
 //! queue and drops payments of accounts that would be short, until none is. The queue has no order, so it drops the smallest
 //! payment that ends the shortfall, or else the largest. It then adds back whatever still fits.
 //!
-//! Anyone can queue anything at no cost, so senders take turns. One whose payment spoils a set waits behind the others, and
+//! Anyone can queue anything at no cost, so requests are given out by round robin. Each payment is in one *line*: the lone payments
+//! share one, and each sender has one for the deals that it began. The line that was served longest ago goes next, so whatever is
+//! covered has its turn, however much is queued later. Among lone payments, a sender that spoils a set waits behind the others, and
 //! each gets an equal share of a set that cannot hold all that is covered.
 
 use std::cmp::Reverse;
@@ -38,8 +40,12 @@ pub struct Resolver {
     signers: BTreeMap<Position, (Sender, PublicKey)>,
     /// The key of each client that was seen to be rotated or revoked.
     keys: BTreeMap<Sender, Option<PublicKey>>,
-    /// The place in line of each that was sent to the back since lone payments last settled. The others go first.
-    turns: BTreeMap<Party, u64>,
+    /// When each line was last served. A line of deals has the name of its party.
+    served: BTreeMap<Option<Party>, u64>,
+    /// When each party last spoilt a set of lone payments, if none has settled since.
+    spoilers: BTreeMap<Party, u64>,
+    /// How many sets were tried, which is the clock of those two.
+    rounds: u64,
     /// The payments that were above a daily cap together with others. Each is tried once more, apart from those.
     crowded_out: BTreeSet<Position>,
     /// The sets that were refused as a whole. Each is tried only once more.
@@ -115,17 +121,14 @@ impl Resolver {
     /// Takes in what the ledger made of a set that was found, so that the next one differs.
     pub fn learn(&mut self, set: &[QueuedPayment], outcome: &Outcome) {
         let parties = BTreeSet::from_iter(set.iter().map(|payment| self.party(payment)));
-        let Some(last) = set.last() else { return };
-        let behind = match *outcome {
+        let (Some(first), Some(last)) = (set.first(), set.last()) else { return };
+        let line = self.line(first);
+        self.rounds += 1;
+        self.served.insert(line, self.rounds);
+        let spoilers = match *outcome {
             Outcome::Done => {
-                // A deal takes a whole request, so many of them would keep the lone payments waiting.
-                let is_deal = self.queue.get(&last.position).is_some_and(|leg| leg.set.is_some());
                 set.iter().for_each(|payment| self.forget(payment.position));
-                if !is_deal {
-                    // Those in front have been served. If they stayed there, their new payments would starve the rest.
-                    return self.turns.clear();
-                }
-                Vec::from_iter(parties)
+                Vec::new()
             }
             Outcome::BatchRefused(index, refusal) => {
                 let refused = set.get(index as usize).unwrap_or(last);
@@ -160,8 +163,12 @@ impl Resolver {
                 parties.into_iter().step_by(2).collect()
             }
         };
-        let back = self.turns.values().max().map_or(1, |last| last + 1);
-        self.turns.extend(behind.into_iter().map(|party| (party, back)));
+        if line.is_none() {
+            if spoilers.is_empty() {
+                self.spoilers.clear();
+            }
+            self.spoilers.extend(spoilers.into_iter().map(|party| (party, self.rounds)));
+        }
     }
 
     /// Drops the payments whose time is up.
@@ -177,19 +184,36 @@ impl Resolver {
     /// A set for [`Operation::SettleNet`], which is empty if none was found. An account that `balances` lacks has nothing.
     /// The best set is NP-hard to find, so this one may leave out payments that another would settle.
     ///
-    /// The ledger settles a deal only by itself. So a set is the oldest deal that is covered, or else lone payments. Search
-    /// again once it has settled.
+    /// The ledger settles a deal only by itself. So a set is one deal, or else lone payments. Give its outcome to
+    /// [`Self::learn`], and search again.
     pub fn find(&self, balances: &BTreeMap<AccountId, u64>) -> Vec<QueuedPayment> {
         let live = Vec::from_iter(self.waiting().filter(|waiting| !self.has_lost_its_key(&waiting.payment)));
-        let turns = |waiting: &Waiting| self.turns.get(&self.party(&waiting.payment));
-        for most in BTreeSet::from_iter(live.iter().copied().map(turns)) {
-            let ahead = Vec::from_iter(live.iter().copied().filter(|waiting| turns(waiting) <= most));
+        let lone = Vec::from_iter(live.iter().copied().filter(|waiting| waiting.set.is_none()));
+        let mut candidates = Vec::from_iter(Self::deals(&live).into_iter().map(Some).chain([None]));
+        candidates
+            .sort_by_cached_key(|deal| self.served.get(&deal.as_ref().and_then(|legs| self.line(&legs[0]))));
+        let found = candidates.into_iter().find_map(|deal| match deal {
+            Some(legs) => covered(std::slice::from_ref(&legs), balances)[0].then_some(legs),
+            None => self.find_lone(&lone, balances),
+        });
+        found.unwrap_or_default()
+    }
+
+    /// A spoiler's payments take part only if there is no set without them.
+    fn find_lone(
+        &self,
+        lone: &[&Waiting],
+        balances: &BTreeMap<AccountId, u64>,
+    ) -> Option<Vec<QueuedPayment>> {
+        let spoilt = |waiting: &Waiting| self.spoilers.get(&self.party(&waiting.payment));
+        for latest in BTreeSet::from_iter(lone.iter().copied().map(spoilt)) {
+            let ahead = Vec::from_iter(lone.iter().copied().filter(|waiting| spoilt(waiting) <= latest));
             let set = self.find_within_caps(&ahead, balances);
             if !set.is_empty() {
-                return set;
+                return Some(set);
             }
         }
-        Vec::new()
+        None
     }
 
     /// A payment that was crowded out takes part only if the set would otherwise leave its allowance unused.
@@ -209,13 +233,7 @@ impl Resolver {
     }
 
     fn find_among(&self, queue: &[&Waiting], balances: &BTreeMap<AccountId, u64>) -> Vec<QueuedPayment> {
-        if let Some(deal) =
-            Self::deals(queue).into_iter().find(|deal| covered(std::slice::from_ref(deal), balances)[0])
-        {
-            return deal;
-        }
-        let lone = queue.iter().filter(|waiting| waiting.set.is_none());
-        let units = Vec::from_iter(lone.map(|waiting| vec![waiting.payment]));
+        let units = Vec::from_iter(queue.iter().map(|waiting| vec![waiting.payment]));
         let (mut netted, mut others) = (Vec::new(), Vec::new());
         for (unit, is_covered) in units.iter().zip(covered(&units, balances)) {
             if is_covered { &mut netted } else { &mut others }.push(unit[0]);
@@ -235,6 +253,11 @@ impl Resolver {
             ((rank, payment.position), payment)
         });
         BTreeMap::from_iter(ranked).into_values().collect()
+    }
+
+    /// The line of the set that begins with this payment.
+    fn line(&self, first: &QueuedPayment) -> Option<Party> {
+        self.queue.get(&first.position)?.set.map(|_| self.party(first))
     }
 
     fn party(&self, payment: &QueuedPayment) -> Party {
@@ -455,7 +478,6 @@ mod tests {
     }
 
     #[test]
-    #[epochal_known_bug::known_bug("V312", fails_with = "the lone payment never had a turn")]
     fn a_lone_payment_settles_while_its_sender_keeps_queuing_deals() {
         let (mut resolver, legs) = (Resolver::default(), [(0, 3, 5), (3, 0, 5)]);
         add(&mut resolver, 0, &[(0, 4, 10)], None);
@@ -464,6 +486,24 @@ mod tests {
             round(&mut resolver, &Outcome::Done).contains(&0)
         });
         assert!(has_settled, "the lone payment never had a turn");
+    }
+
+    #[test]
+    fn a_deal_settles_while_each_of_its_parties_keeps_dealing_with_another() {
+        let mut resolver = Resolver::default();
+        let deal = |resolver: &mut Resolver, first, one, other| {
+            let legs = [(one, other, first), (other, one, first)];
+            add(resolver, first, &legs, Some(set_digest(legs.map(transfer))));
+        };
+        let has_settled = (1..20).any(|nth| {
+            deal(&mut resolver, 10 * nth, 2, 3);
+            deal(&mut resolver, 10 * nth + 2, 4, 5);
+            if nth == 3 {
+                deal(&mut resolver, 34, 2, 4);
+            }
+            round(&mut resolver, &Outcome::Done).contains(&34)
+        });
+        assert!(has_settled, "the deal never had a turn");
     }
 
     #[test]

@@ -41,3 +41,16 @@ def test_a_payment_that_was_above_a_daily_cap_only_with_others_is_tried_without_
     assert play(resolver, BatchRefused(0, Refusal.NOT_OWNER)) == [2]
     assert play(resolver, BatchRefused(0, Refusal.ABOVE_DAILY_CAP)) == [1]
     assert not resolver.find({0: 50})
+
+
+@pytest.mark.parametrize("is_deal", [False, True])
+def test_payments_settle_while_their_senders_keep_dealing_with_others(*, is_deal: bool) -> None:
+    resolver, settled = Resolver(), list[int]()
+    for first in range(10, 200, 10):
+        add(resolver, first, [Transfer(2, 3, first), Transfer(3, 2, first)], is_deal=True)
+        add(resolver, first + 2, [Transfer(4, 5, first), Transfer(5, 4, first)], is_deal=True)
+        if first == 30:
+            add(resolver, 34, [Transfer(2, 4, 1), Transfer(4, 2, 1)], is_deal=is_deal)
+            add(resolver, 36, [Transfer(2, 9, 0)], is_deal=False)
+        settled += play(resolver, Done())
+    assert {34, 36} <= set(settled)

@@ -4,8 +4,10 @@ The search is the Rust SDK's, after Bech and Soramäki (2001). It starts from th
 would be short, it drops that account's smallest payment that ends the shortfall, or else its largest. It then
 adds back whatever still fits.
 
-Anyone can queue anything at no cost, so senders take turns. One whose payment spoils a set waits behind the
-others, and each gets an equal share of a set that cannot hold all that is covered.
+Anyone can queue anything at no cost, so requests are given out by round robin. Each payment is in one line:
+the lone payments share one, and each sender has one for the deals that it began. The line that was served
+longest ago goes next. Among lone payments, a sender that spoils a set waits behind the others, and each gets
+an equal share of a set that cannot hold all that is covered.
 """
 
 import bisect
@@ -61,8 +63,12 @@ class Resolver:
         """The client and the key that signed each payment that was seen in the log."""
         self._keys: dict[int, bytes | None] = {}
         """The key of each client that was seen to be rotated or revoked."""
-        self._turns: dict[_Party, int] = {}
-        """The place in line of each that was sent to the back since lone payments last settled."""
+        self._served: dict[_Party | None, int] = {}
+        """When each line was last served. A line of deals has the name of its party."""
+        self._spoilers: dict[_Party, int] = {}
+        """When each party last spoilt a set of lone payments, if none has settled since."""
+        self._rounds = 0
+        """How many sets were tried, which is the clock of those two."""
         self._crowded_out = set[int]()
         """The payments that were above a daily cap together with others. Each is tried once more."""
         self._refused = set[bytes]()
@@ -110,18 +116,15 @@ class Resolver:
     def learn(self, found: Sequence[QueuedPayment], outcome: Outcome | None) -> None:
         """Takes in what the ledger made of a set that was found, so that the next one differs."""
         parties = sorted(set(map(self._party, found)))
+        line, spoilers = self._line(found), list[_Party]()
+        self._rounds += 1
+        self._served[line] = self._rounds
         match outcome:
             case Done():
-                # A deal takes a whole request, so many of them would keep the lone payments waiting.
-                if (last := self._queue.get(found[-1].position)) and last.set:
-                    self._send_back(parties)
-                else:
-                    # If those in front stayed there, their new payments would starve the rest.
-                    self._turns.clear()
                 for payment in found:
                     self.forget(payment.position)
             case BatchRefused(index, refusal):
-                self._send_back([self._party(found[index])])
+                spoilers = [self._party(found[index])]
                 self._leave_out(found[index], refusal, set(found[:index]))
             case _:
                 # The ledger does not say whose balance has fallen. Trying half of them finds that out.
@@ -129,10 +132,11 @@ class Resolver:
                 if len(parties) == 1 or name in self._refused:
                     self.forget(found[-1].position)
                 self._refused.add(name)
-                self._send_back(parties[::2])
-
-    def _send_back(self, parties: Iterable[_Party]) -> None:
-        self._turns |= dict.fromkeys(parties, max(self._turns.values(), default=0) + 1)
+                spoilers = parties[::2]
+        if line is None:
+            if not spoilers:
+                self._spoilers.clear()
+            self._spoilers |= dict.fromkeys(spoilers, self._rounds)
 
     def _leave_out(self, refused: QueuedPayment, refusal: Refusal, passed: set[QueuedPayment]) -> None:
         """Leaves out a payment and what its allowance would also refuse, but for those that have passed."""
@@ -162,16 +166,25 @@ class Resolver:
 
         The best set is NP-hard to find, so this one may leave out payments that another would settle.
 
-        The ledger settles a deal only by itself. So a set is the oldest deal that is covered, or else lone
-        payments. Search again once it has settled.
+        The ledger settles a deal only by itself. So a set is one deal, or else lone payments. Give its
+        outcome to `learn`, and search again.
         """
         live = [each for each in self.waiting if self._has_its_key(each.payment)]
-        turns = [self._turns.get(self._party(each.payment), 0) for each in live]
-        for most in sorted(set(turns)):
-            ahead = [each for each, had in zip(live, turns, strict=True) if had <= most]
-            if found := self._find_within_caps(ahead, balances):
+        for deal in sorted([*_deals(live), []], key=lambda legs: self._served.get(self._line(legs), 0)):
+            if deal and _covered([deal], balances):
+                return tuple(deal)
+            if not deal and (found := self._find_lone([each for each in live if not each.set], balances)):
                 return tuple(found)
         return ()
+
+    def _find_lone(self, lone: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
+        """A spoiler's payments take part only if there is no set without them."""
+        spoilt = [self._spoilers.get(self._party(each.payment), 0) for each in lone]
+        for latest in sorted(set(spoilt)):
+            ahead = [each for each, when in zip(lone, spoilt, strict=True) if when <= latest]
+            if found := self._find_within_caps(ahead, balances):
+                return found
+        return []
 
     def _find_within_caps(self, queue: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
         """A crowded-out payment takes part only if the set would otherwise leave its allowance unused."""
@@ -187,17 +200,7 @@ class Resolver:
         return retried or found
 
     def _find_among(self, queue: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
-        deals = defaultdict[bytes | None, _Unit](list)
-        queued = Counter[tuple[bytes | None, Transfer]]()
-        for each in queue:
-            queued[each.set, each.payment.transfer] += 1
-            if each.set is None or queued[each.set, each.payment.transfer] <= each.copies:
-                deals[each.set].append(each.payment)
-        lone = deals.pop(None, [])
-        for name, legs in deals.items():
-            is_whole = len(legs) <= MAX_NETTED and name == set_digest(leg.transfer for leg in legs)
-            if is_whole and _covered([legs], balances):
-                return legs
+        lone = [each.payment for each in queue]
         netted = [payment for (payment,) in _covered([[payment] for payment in lone], balances)]
         if len(netted) <= MAX_NETTED:
             return netted
@@ -210,6 +213,10 @@ class Resolver:
             counts[party := self._party(payment)] += 1
             ranked[counts[party], payment.position] = payment
         return [ranked[rank] for rank in sorted(ranked)]
+
+    def _line(self, found: Sequence[QueuedPayment]) -> _Party | None:
+        first = self._queue.get(found[0].position) if found else None
+        return self._party(first.payment) if first and first.set else None
 
     def _party(self, payment: QueuedPayment) -> _Party:
         signer = self._signers.get(payment.position)
@@ -241,6 +248,21 @@ class _Positions:
             for account, direction in ((transfer.payer, -sign), (transfer.payee, sign)):
                 self.after[account] += direction * transfer.amount
                 (self.short.add if self.after[account] < 0 else self.short.discard)(account)
+
+
+def _deals(queue: list[Waiting]) -> list[_Unit]:
+    """Those that have all their legs, oldest first, without any leg that was queued too often."""
+    deals, queued = defaultdict[bytes, _Unit](list), Counter[tuple[bytes, Transfer]]()
+    for each in queue:
+        if each.set:
+            queued[each.set, each.payment.transfer] += 1
+            if queued[each.set, each.payment.transfer] <= each.copies:
+                deals[each.set].append(each.payment)
+    return [
+        legs
+        for name, legs in deals.items()
+        if len(legs) <= MAX_NETTED and name == set_digest(leg.transfer for leg in legs)
+    ]
 
 
 def _size(payment: QueuedPayment) -> tuple[int, int]:

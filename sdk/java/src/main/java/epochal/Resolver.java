@@ -36,8 +36,10 @@ import java.util.function.Predicate;
  * would be short, it drops that account's smallest payment that ends the shortfall, or else its largest. It then adds
  * back whatever still fits.
  *
- * <p>Anyone can queue anything at no cost, so senders take turns. One whose payment spoils a set waits behind the others,
- * and each gets an equal share of a set that cannot hold all that is covered.
+ * <p>Anyone can queue anything at no cost, so requests are given out by round robin. Each payment is in one line: the
+ * lone payments share one, and each sender has one for the deals that it began. The line that was served longest ago
+ * goes next. Among lone payments, a sender that spoils a set waits behind the others, and each gets an equal share of a
+ * set that cannot hold all that is covered.
  */
 public final class Resolver {
     private static final Comparator<Transfer> LEG_ORDER = Comparator.comparing(Transfer::from, Long::compareUnsigned)
@@ -77,8 +79,12 @@ public final class Resolver {
     private final Map<Long, Signed> signers = new HashMap<>();
     /** The key of each client that was seen to be rotated or revoked. */
     private final Map<Integer, Optional<Bytes>> keys = new HashMap<>();
-    /** The place in line of each {@link #party} that was sent to the back since lone payments last settled. */
-    private final Map<Long, Integer> turns = new HashMap<>();
+    /** When each {@link #line} was last served. */
+    private final Map<Optional<Long>, Long> served = new HashMap<>();
+    /** When each {@link #party} last spoilt a set of lone payments, if none has settled since. */
+    private final Map<Long, Long> spoilers = new HashMap<>();
+    /** How many sets were tried, which is the clock of those two. */
+    private long rounds;
     /** The payments that were above a daily cap together with others. Each is tried once more. */
     private final Collection<Long> crowdedOut = new HashSet<>();
     /** The sets that were refused as a whole. Each is tried only once more. */
@@ -147,30 +153,32 @@ public final class Resolver {
     public void learn(List<QueuedPayment> set, Outcome outcome) {
         List<Long> parties = set.stream().map(this::party).distinct().sorted().toList();
         long last = set.get(set.size() - 1).position();
-        int back = turns.values().stream().reduce(0, Math::max) + 1;
+        Optional<Long> line = line(set);
+        rounds++;
+        served.put(line, rounds);
+        var blamed = new ArrayList<Long>();
         if (outcome instanceof Outcome.Done) {
-            // A deal takes a whole request, so many of them would keep the lone payments waiting.
-            if (queue.containsKey(last) && queue.get(last).set.isPresent()) {
-                parties.forEach(party -> turns.put(party, back));
-            } else {
-                // If those in front stayed there, their new payments would starve the rest.
-                turns.clear();
-            }
             set.forEach(payment -> forget(payment.position()));
         } else if (outcome instanceof Outcome.BatchRefused refused) {
             QueuedPayment payment = set.get(refused.index());
-            turns.put(party(payment), back);
+            blamed.add(party(payment));
             leaveOut(payment, refused.refusal(), new HashSet<>(set.subList(0, refused.index())));
         } else {
             // The ledger does not say whose balance has fallen. Trying half of them finds that out.
             for (int nth = 0; nth < parties.size(); nth += 2) {
-                turns.put(parties.get(nth), back);
+                blamed.add(parties.get(nth));
             }
             if (parties.size() == 1
                     || !tried.add(
                             setDigest(set.stream().map(QueuedPayment::transfer).toList()))) {
                 forget(last);
             }
+        }
+        if (line.isEmpty()) {
+            if (blamed.isEmpty()) {
+                spoilers.clear();
+            }
+            blamed.forEach(party -> spoilers.put(party, rounds));
         }
     }
 
@@ -224,14 +232,41 @@ public final class Resolver {
      * Returns a set for {@link Operation.SettleNet}, which is empty if none was found. An account that is not given has
      * nothing. The best set is NP-hard to find, so this one may leave out payments that another would settle.
      *
-     * <p>The ledger settles a deal only by itself. So a set is the oldest deal that is covered, or else lone payments.
-     * Search again once it has settled.
+     * <p>The ledger settles a deal only by itself. So a set is one deal, or else lone payments. Give its outcome to
+     * {@link #learn}, and search again.
      */
     public List<QueuedPayment> find(Map<Long, BigInteger> balances) {
         List<Waiting> live = queue.values().stream().filter(this::hasItsKey).toList();
-        for (int most : new TreeSet<>(live.stream().map(this::turnsOf).toList())) {
+        var candidates = new ArrayList<>(deals(live));
+        candidates.add(List.of());
+        candidates.sort(Comparator.comparing(legs -> served.getOrDefault(line(legs), 0L)));
+        for (List<QueuedPayment> deal : candidates) {
+            var set = deal.isEmpty()
+                    ? findLone(live.stream().filter(each -> each.set.isEmpty()).toList(), balances)
+                    : covered(List.of(deal), balances).stream()
+                            .flatMap(List::stream)
+                            .toList();
+            if (!set.isEmpty()) {
+                return set;
+            }
+        }
+        return List.of();
+    }
+
+    /** Returns the party that began this deal, or nothing for lone payments. */
+    private Optional<Long> line(List<QueuedPayment> set) {
+        return set.stream()
+                .findFirst()
+                .map(first -> queue.get(first.position()))
+                .filter(first -> first.set.isPresent())
+                .map(first -> party(first.payment));
+    }
+
+    /** A spoiler's payments take part only if there is no set without them. */
+    private List<QueuedPayment> findLone(List<Waiting> lone, Map<Long, BigInteger> balances) {
+        for (long latest : new TreeSet<>(lone.stream().map(this::spoilt).toList())) {
             var set = findWithinCaps(
-                    live.stream().filter(waiting -> turnsOf(waiting) <= most).toList(), balances);
+                    lone.stream().filter(waiting -> spoilt(waiting) <= latest).toList(), balances);
             if (!set.isEmpty()) {
                 return set;
             }
@@ -245,8 +280,8 @@ public final class Resolver {
         return signed == null ? payment.transfer().from() : Long.MIN_VALUE + Integer.toUnsignedLong(signed.client);
     }
 
-    private int turnsOf(Waiting waiting) {
-        return turns.getOrDefault(party(waiting.payment), 0);
+    private long spoilt(Waiting waiting) {
+        return spoilers.getOrDefault(party(waiting.payment), 0L);
     }
 
     private boolean hasItsKey(Waiting waiting) {
@@ -269,26 +304,23 @@ public final class Resolver {
         return retried.isEmpty() ? set : retried;
     }
 
-    private List<QueuedPayment> findAmong(List<Waiting> ahead, Map<Long, BigInteger> balances) {
-        var lone = new ArrayList<List<QueuedPayment>>();
+    /** Returns those that have all their legs, oldest first, without any leg that was queued too often. */
+    private static List<List<QueuedPayment>> deals(List<Waiting> live) {
         var deals = new LinkedHashMap<Bytes, List<QueuedPayment>>();
         var queued = new HashMap<Leg, Integer>();
-        for (Waiting waiting : ahead) {
-            if (waiting.set.isEmpty()) {
-                lone.add(List.of(waiting.payment));
-                continue;
-            }
-            Bytes set = waiting.set.get();
-            if (queued.merge(new Leg(set, waiting.payment.transfer()), 1, Integer::sum) <= waiting.copies) {
-                deals.computeIfAbsent(set, unused -> new ArrayList<>()).add(waiting.payment);
-            }
+        for (Waiting waiting : live) {
+            waiting.set.ifPresent(set -> {
+                if (queued.merge(new Leg(set, waiting.payment.transfer()), 1, Integer::sum) <= waiting.copies) {
+                    deals.computeIfAbsent(set, unused -> new ArrayList<>()).add(waiting.payment);
+                }
+            });
         }
-        for (var deal : deals.entrySet()) {
-            if (isWhole(deal.getKey(), deal.getValue())
-                    && !covered(List.of(deal.getValue()), balances).isEmpty()) {
-                return List.copyOf(deal.getValue());
-            }
-        }
+        deals.entrySet().removeIf(deal -> !isWhole(deal.getKey(), deal.getValue()));
+        return List.copyOf(deals.values());
+    }
+
+    private List<QueuedPayment> findAmong(List<Waiting> ahead, Map<Long, BigInteger> balances) {
+        var lone = ahead.stream().map(waiting -> List.of(waiting.payment)).toList();
         var netted = covered(lone, balances).stream().flatMap(List::stream).toList();
         if (netted.size() <= Operation.SettleNet.MAX_PAYMENTS) {
             return netted;

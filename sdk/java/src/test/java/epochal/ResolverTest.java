@@ -8,6 +8,7 @@ import epochal.ledger.Refusal;
 import epochal.ledger.Transfer;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,24 @@ class ResolverTest {
             assertEquals(List.of(8L, 9L), play(resolver, new Outcome.Done()));
             add(resolver, 10, isDeal, Transfer.of(4, 5, 1), Transfer.of(5, 4, 1));
             assertEquals(List.of(6L, 7L), play(resolver, new Outcome.Done()));
+        }
+    }
+
+    @Test
+    void paymentsSettleWhileTheirSendersKeepDealingWithOthers() {
+        for (boolean isDeal : List.of(false, true)) {
+            var resolver = new Resolver();
+            var waiting = new HashSet<>(List.of(34L, 36L));
+            for (int first = 10; first < 200; first += 10) {
+                add(resolver, first, true, Transfer.of(2, 3, first), Transfer.of(3, 2, first));
+                add(resolver, first + 2, true, Transfer.of(4, 5, first), Transfer.of(5, 4, first));
+                if (first == 30) {
+                    add(resolver, 34, isDeal, Transfer.of(2, 4, 1), Transfer.of(4, 2, 1));
+                    add(resolver, 36, false, Transfer.of(2, 9, 0));
+                }
+                play(resolver, new Outcome.Done()).forEach(waiting::remove);
+            }
+            assertEquals(List.of(), List.copyOf(waiting));
         }
     }
 
