@@ -6,6 +6,8 @@
 
 **Cause.** The fixes of M201 and Q309 check a profile's endpoints, and not `--api-url`.
 
-**It is open,** and no fix has been tried. That option should be checked too, and so should another bank's endpoint before it is written.
+**Fix.** `--api-url` gets the same check, and so does a config's `api_url` before it is handed to another bank. One that comes from another bank all the same is left out of the profile.
 
-**Test.** `a_founder_cannot_give_a_url_that_the_other_banks_profiles_would_refuse`, which is expected to fail.
+**Tests.** `a_founder_cannot_give_a_url_that_the_other_banks_profiles_would_refuse` and `another_banks_url_with_a_path_stays_out_of_the_profile`.
+
+**Cost.** None.

@@ -14,7 +14,7 @@ use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
-use crate::home::OWN_TOKEN;
+use crate::home::{OWN_TOKEN, check_url};
 use crate::profile::{FILE_NAME, Profile};
 
 const CA_FILE: &str = "banks.pem";
@@ -35,6 +35,7 @@ impl Endpoint {
     pub fn of(home: &Home) -> Result<Option<Self>> {
         let config = home.config()?;
         let Some(url) = config.api_url else { return Ok(None) };
+        check_url(&url).context("`api_url` in config.toml is wrong")?;
         // The config chooses this path, so it is never read with root's rights.
         let read = |path: PathBuf| fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
         let pem = config.api_tls.map(|tls| home.path().join(tls.certificate)).map(read).transpose()?;
@@ -106,7 +107,7 @@ fn own_token(home: &Home) -> Result<Option<String>> {
 }
 
 /// Writes the profile in a home. Its first endpoint should be the home's own, which is the one that `status` asks.
-/// Its other settings are those of `own`.
+/// Its other settings are those of `own`. An endpoint that no client can call is left out, so that it stops no other.
 pub fn write_profile(
     home: &Home,
     endpoints: &[Endpoint],
@@ -119,7 +120,11 @@ pub fn write_profile(
         files::write_text(&home.path().join(CA_FILE), certificates)?;
     }
     let profile = Profile {
-        endpoints: endpoints.iter().map(|endpoint| endpoint.url.clone()).collect(),
+        endpoints: endpoints
+            .iter()
+            .map(|endpoint| endpoint.url.clone())
+            .filter(|url| check_url(url).is_ok())
+            .collect(),
         digest: Some(digest),
         token_file: home.path().join(token_file).exists().then(|| token_file.into()),
         ca_file: certificates.map(|_| CA_FILE.into()),
@@ -127,6 +132,17 @@ pub fn write_profile(
     };
     let text = toml::to_string(&profile).context("cannot write the profile")?;
     files::write_text(&home.path().join(FILE_NAME), &text)
+}
+
+#[test]
+fn another_banks_url_with_a_path_stays_out_of_the_profile() {
+    let folder = tempfile::tempdir().unwrap();
+    let endpoints =
+        ["http://a:1", "http://b:1/ledger"].map(|url| Endpoint { url: url.into(), certificates: None });
+    write_profile(&Home::at(folder.path()), &endpoints, Hash([0; _]), "token".as_ref(), Profile::default())
+        .unwrap();
+    let written = fs::read_to_string(folder.path().join(FILE_NAME)).unwrap();
+    assert!(written.contains(r#"endpoints = ["http://a:1"]"#), "{written}");
 }
 
 #[test]

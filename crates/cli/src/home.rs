@@ -59,6 +59,11 @@ pub struct ConfigArgs {
     pub pairing: PairingArgs,
 }
 
+/// Fails if a profile with this endpoint would be refused.
+pub fn check_url(url: &str) -> Result<()> {
+    epochal_client::Options::default().check_endpoint(url).map_err(anyhow::Error::msg)
+}
+
 impl ConfigArgs {
     /// Makes a home whose API is ready for use: it has a certificate, and lists a token of its own. `host` is the name
     /// by which others reach the machine, if that is known.
@@ -82,7 +87,9 @@ impl ConfigArgs {
         );
         (config.admin_listen, config.site, config.localnet) = (self.admin_listen, self.site, self.localnet);
         let url = self.api_url.clone().or_else(|| self.usual_url(host, config.api_listen));
-        config.api_url = Some(url.context("give --api-url, with the name that the certificate is for")?);
+        let url = url.context("give --api-url, with the name that the certificate is for")?;
+        check_url(&url)?;
+        config.api_url = Some(url);
         config.cosigner_shares_machine = self.localnet;
         begin(home).with_context(|| format!("cannot create {}", home.path().display()))?;
         // This fails if there is a home already, before anything of it is overwritten.

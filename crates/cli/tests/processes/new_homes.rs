@@ -43,7 +43,6 @@ fn a_reload_while_the_node_starts_does_not_stop_it() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("V314", fails_with = "exited with 0")]
 fn a_founder_cannot_give_a_url_that_the_other_banks_profiles_would_refuse() {
     let mut cluster = Cluster::found(&[1000], "");
     let (key, cosigner) = (cluster.keygen("other"), cluster.founders_cosigner(0));
