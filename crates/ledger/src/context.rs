@@ -5,6 +5,7 @@ use std::sync::Arc;
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{Outcome, Refusal, Time};
 
+use crate::epoch::overrun;
 use crate::postings::Postings;
 use crate::registry::Registry;
 use crate::salt::Salt;
@@ -39,9 +40,14 @@ impl<'a> ExecutionContext<'a> {
         self.salt.map(|salt| salt.derive(address)).unwrap_or_default()
     }
 
+    /// The block's time, unless its epoch has [overrun].
+    pub fn counted_time(&self) -> Time {
+        overrun::counted_time(&self.registry.header, self.time)
+    }
+
     /// When stake that starts unbonding now can be withdrawn.
     pub fn unbonded_at(&self) -> Time {
-        self.time + self.registry.header.rules.unbonding()
+        self.counted_time() + self.registry.header.rules.unbonding()
     }
 }
 

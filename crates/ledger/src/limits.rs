@@ -38,3 +38,7 @@ pub const PIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 pub fn max_seats(version: u32) -> usize {
     if version == 1 { MAX_SEATS_IN_VERSION_1 } else { MAX_SEATS }
 }
+/// An epoch that outlasts its length by more than this counts toward no unbonding, and no change of key.
+pub const MAX_OVERRUN: Duration = Duration::from_secs(60 * 60);
+/// How many of a member's latest revocations of credentials the ledger keeps.
+pub const KEPT_REVOCATIONS: u64 = 4096;

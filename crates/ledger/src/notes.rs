@@ -4,13 +4,13 @@
 //! itself. A table is a few segments, each four times as large as the one before, and a key has one bucket in each. Nothing is
 //! ever moved or rehashed, so a request reads at most one bucket of each segment. A slot whose note has expired is free.
 //!
-//! A member's clients share its tables of queued payments and approvals. Each such note's value begins with its sender, which
+//! A member's clients share its tables of returns, queued payments and approvals. Each such note names its sender, which
 //! may take only half of the room that the others leave in a bucket of the last segment.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epochal_protocol::notes::Key;
 use epochal_protocol::notes::{BUCKET_SLOTS, LIMITS_TABLE, SLOT_RECORDS, WAITING_TABLE, buckets_in};
-use epochal_protocol::{ClientId, Domain, MemberId, Refusal, Time, codec};
+use epochal_protocol::{AccountId, ClientId, Domain, Hash, MemberId, Refusal, Time, codec};
 
 use crate::context::{ExecutionContext, Failure, require};
 use crate::layout::{Records, spread};
@@ -21,6 +21,24 @@ use crate::state::Damage;
 pub const NEVER: Time = Time(u64::MAX);
 
 const APPROVALS_TABLE: usize = 3;
+
+/// A peak that the log tree once had above an entry. Peaks merge as the log grows, so the proof of a recent entry could
+/// otherwise be out of date every time that it arrives.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Pin {
+    pub level: u32,
+    pub hash: Hash,
+    pub sender: Option<ClientId>,
+}
+
+/// What is left to return of a payment.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Returnable {
+    pub payer: AccountId,
+    pub payee: AccountId,
+    pub left: u64,
+    pub sender: Option<ClientId>,
+}
 
 /// The number of the table to which this protocol version adds a key, and the most segments that this may have.
 fn table_of(key: Key, version: u32) -> (usize, usize) {
@@ -108,7 +126,7 @@ pub fn get<T: BorshDeserialize>(
 }
 
 /// Adds a note under a key that has none. If there is no room, it is refused and nothing has changed.
-pub fn add(
+fn add(
     context: &mut ExecutionContext,
     member: MemberId,
     key: Key,
@@ -158,7 +176,8 @@ pub fn add_for(
     }
 }
 
-/// A free slot of the bucket, if more are free than the sender holds there. A revoked client's are free too, and are taken last.
+/// A free slot of the bucket, if more are free than the sender holds there. A revoked client's are free too, and are taken last,
+/// but for those that count a payment's returns.
 fn slot_within_share(
     context: &mut ExecutionContext,
     sender: ClientId,
@@ -167,20 +186,32 @@ fn slot_within_share(
 ) -> Result<u64, Failure> {
     let (mut own, mut free, mut revoked) = (0, Vec::new(), Vec::new());
     for &address in bucket {
-        let (expires, key, holder): (Time, Key, ClientId) = context.state.gather(address, SLOT_RECORDS)?;
+        let (expires, key): (Time, Key) = context.state.gather(address, SLOT_RECORDS)?;
         if expires <= context.time {
             free.push(address);
-        } else if table_of(key, 3).0 != table {
-            // It is an approval of version 2, which names no sender.
-        } else if holder == sender {
+            continue;
+        }
+        let holder = match key {
+            Key::Pin(_) => value_at::<Pin>(context, address)?.sender,
+            Key::Payment(_) => value_at::<Returnable>(context, address)?.sender,
+            // An approval of version 2 names no sender.
+            _ if table_of(key, 3).0 != table => None,
+            _ => Some(value_at(context, address)?),
+        };
+        let Some(holder) = holder else { continue };
+        if holder == sender {
             own += 1;
-        } else if clients::key(context, holder)?.is_none() {
+        } else if !matches!(key, Key::Payment(_)) && clients::key(context, holder)?.is_none() {
             revoked.push(address);
         }
     }
     free.extend(revoked);
     require(own < free.len(), Refusal::TooMany)?;
     Ok(free[0])
+}
+
+fn value_at<T: BorshDeserialize>(context: &mut ExecutionContext, address: u64) -> Result<T, Damage> {
+    context.state.gather(address, SLOT_RECORDS).map(|(_, _, value): (Time, Key, T)| value)
 }
 
 /// Takes a power of two of records from the heap, as one half of a subtree whose other half holds a salt. In a proof of
@@ -220,6 +251,7 @@ mod tests {
     use epochal_protocol::{Position, PublicKey, Stake};
 
     use super::*;
+    use crate::operations::returns;
     use crate::registry::Registry;
     use crate::state::State;
     use crate::{MemoryPages, Rules};
@@ -255,6 +287,20 @@ mod tests {
                     .filter(|&&key| add_for(context, MemberId(0), Some(client), key, NEVER, client).is_ok())
                     .count()
             });
+            assert_eq!(taken, expected, "under version {version}");
+        }
+    }
+
+    #[test]
+    fn a_client_that_floods_the_table_of_returns_leaves_room_for_others() {
+        for (version, expected) in [(2, [144, 0]), (3, [136, 4])] {
+            let (mut state, mut registry) = empty_ledger();
+            registry.header.version = version;
+            (0..2).for_each(|_| _ = clients::enrol(&mut registry.header, MemberId(0), PublicKey::ZERO));
+            let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
+            // One position stands for many whose keys collide.
+            let mut pin = |client| returns::pin(context, client, Position(1), 0, Hash::ZERO).is_ok();
+            let taken = [0, 1].map(|client| (0..200).filter(|_| pin(ClientId(client))).count());
             assert_eq!(taken, expected, "under version {version}");
         }
     }

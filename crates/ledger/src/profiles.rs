@@ -10,10 +10,11 @@ use epochal_protocol::notes::PROFILE_RECORDS;
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
     ClientId, DIRECTORY_RECORD, Domain, EncryptionKey, Hash, ListedCredential, MemberId, MemberListing,
-    Overseer, directory_digest,
+    Overseer, PublicKey, directory_digest,
 };
 
 use crate::layout::{Heap, Records, Table, differences, list_differences};
+use crate::limits::KEPT_REVOCATIONS;
 use crate::state::Damage;
 
 const OVERSEER_RECORDS: u64 = 16;
@@ -53,6 +54,33 @@ pub struct Profile {
     pub credentials: Vec<ListedCredential>,
     /// For each table of [notes](crate::notes), the addresses of its segments.
     pub notes: [Vec<u64>; 4],
+    pub revocations: Revocations,
+}
+
+/// The keys of the credentials that a member has revoked, so that a node whose config lists one need not have seen that happen.
+/// They are in a ring, since a revocation must never be refused for want of room.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Revocations {
+    count: u64,
+    address: u64,
+    #[borsh(skip)]
+    pub keys: Arc<Vec<PublicKey>>,
+}
+
+impl Revocations {
+    /// Adds a key, and returns the address at which to write it.
+    pub fn add(&mut self, key: PublicKey, heap: &mut Heap) -> u64 {
+        if self.count == 0 {
+            self.address = heap.take(KEPT_REVOCATIONS);
+        }
+        let (place, keys) = (self.count % KEPT_REVOCATIONS, Arc::make_mut(&mut self.keys));
+        match keys.get_mut(place as usize) {
+            Some(oldest) => *oldest = key,
+            None => keys.push(key),
+        }
+        self.count += 1;
+        self.address + place
+    }
 }
 
 impl Default for Profile {
@@ -64,11 +92,21 @@ impl Default for Profile {
             listing,
             credentials: Vec::new(),
             notes: Default::default(),
+            revocations: Revocations::default(),
         }
     }
 }
 
 impl Profile {
+    fn load(slot: u64, records: &mut impl Records) -> Result<Arc<Self>, Damage> {
+        let mut profile: Self = records.gather(slot, PROFILE_RECORDS)?;
+        let Revocations { count, address, .. } = profile.revocations;
+        let keys =
+            (address..address + count.min(KEPT_REVOCATIONS)).map(|at| records.record(at).map(PublicKey));
+        profile.revocations.keys = Arc::new(keys.collect::<Result<_, _>>()?);
+        Ok(Arc::new(profile))
+    }
+
     pub fn listing(&self) -> &MemberListing {
         &self.listing
     }
@@ -92,7 +130,7 @@ impl Profiles {
             0 => Oversight::default(),
             address => records.gather(address, OVERSEER_RECORDS)?,
         };
-        let members = table.slots.slots().map(|slot| records.gather(slot, PROFILE_RECORDS));
+        let members = table.slots.slots().map(|slot| Profile::load(slot, records));
         Ok(Self { oversight, members: members.collect::<Result<_, _>>()? })
     }
 

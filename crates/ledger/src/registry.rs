@@ -94,6 +94,8 @@ pub struct Header {
     /// The least that it has been since the latest ordinary roll call opened, which is what the close goes by. A later
     /// rise may count on stake that was asked for too late to be called, and so cannot be found missing.
     pub least_spare: Stake,
+    /// The length of all the closed epochs that [overran](crate::epoch::overrun).
+    pub uncounted_micros: u64,
 }
 
 impl Header {
@@ -181,6 +183,7 @@ impl Registry {
             spare_stake: Stake(0),
             spare_revision: 0,
             least_spare: Stake(0),
+            uncounted_micros: 0,
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),
@@ -277,6 +280,12 @@ impl Registry {
     pub fn profile_mut(&mut self, id: MemberId) -> &mut Profile {
         let Header { profiles, heap, .. } = &mut self.header;
         Arc::make_mut(&mut self.profiles).get_mut(id, profiles, heap)
+    }
+
+    /// Notes that a member has revoked a credential, and returns the address at which to write its key.
+    pub fn add_revocation(&mut self, id: MemberId, key: PublicKey) -> u64 {
+        let Header { profiles, heap, .. } = &mut self.header;
+        Arc::make_mut(&mut self.profiles).get_mut(id, profiles, heap).revocations.add(key, heap)
     }
 
     pub fn oversight_mut(&mut self) -> &mut Oversight {

@@ -96,6 +96,11 @@ impl Rules {
         u64::try_from((now + day - since_cutoff) * u128::from(MICROS)).map_or(Time::NEVER, Time)
     }
 
+    /// [`Self::recovery_seconds`] as a duration.
+    pub fn recovery(&self) -> Duration {
+        Duration::from_secs(self.recovery_seconds)
+    }
+
     /// [`Self::unbonding_seconds`] as a duration.
     pub fn unbonding(&self) -> Duration {
         Duration::from_secs(self.unbonding_seconds)

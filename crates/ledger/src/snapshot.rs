@@ -76,7 +76,12 @@ impl Snapshot {
         overseers.chain(members).collect()
     }
 
-    /// The members whose credentials [that](Self::credentials) leaves out.
+    /// For each member, the keys of the latest credentials that it has revoked. It may have listed some again.
+    pub fn revocations(&self) -> BTreeMap<MemberId, Arc<Vec<PublicKey>>> {
+        self.registry.profiles.iter().map(|(id, profile)| (id, profile.revocations.keys.clone())).collect()
+    }
+
+    /// The members whose credentials [`Self::credentials`] leaves out.
     pub fn expelled(&self) -> impl Iterator<Item = MemberId> {
         self.registry.profiles.iter().map(|(id, _)| id).filter(|id| self.registry[*id].is_expelled())
     }

@@ -22,6 +22,7 @@ mod seating;
 mod stamps;
 mod summons;
 mod trust;
+mod unbonding;
 mod witness;
 
 use std::{env, process::ExitCode, time::Instant};
@@ -37,6 +38,7 @@ fn main() -> ExitCode {
     check_node_keys(&mut cases);
     check_keys(&mut cases);
     check_block_time(&mut cases);
+    check_unbonding(&mut cases);
     check_closing(&mut cases);
     check_restart(&mut cases);
     check_stamps(&mut cases);
@@ -147,6 +149,14 @@ fn check_block_time(cases: &mut Cases) {
     cases.check("block_time", BlockTime(None), None);
     for (flaw, failure) in [(StandsStill, STALL), (DriftOnEachStep, GAINS), (WaitIsCountedAgain, GAINS)] {
         cases.check(&format!("block_time/{flaw:?}"), BlockTime(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_unbonding(cases: &mut Cases) {
+    use unbonding::{EARLY, Flaw::*, Unbonding};
+    cases.check("unbonding", Unbonding(None), None);
+    for flaw in [EveryEpochCounts, CountsUntilItsClose, CountsAfterItsClose] {
+        cases.check(&format!("unbonding/{flaw:?}"), Unbonding(Some(flaw)), Some(EARLY));
     }
 }
 

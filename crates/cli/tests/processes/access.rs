@@ -90,7 +90,7 @@ fn sdk(cluster: &Cluster, token: &str) -> Client {
     sdk_at(cluster, urls(cluster), token)
 }
 
-fn sdk_at(cluster: &Cluster, urls: Vec<String>, token: &str) -> Client {
+pub fn sdk_at(cluster: &Cluster, urls: Vec<String>, token: &str) -> Client {
     let genesis = Home::at(cluster.path().join("node-0")).trusted().unwrap().checkpoint;
     let _entered = cluster.runtime.enter();
     Client::new(Network::new(LightClient::new(genesis).unwrap()), urls, options(cluster, token))

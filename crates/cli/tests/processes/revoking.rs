@@ -123,7 +123,6 @@ fn a_credential_from_elsewhere_is_listed_only_with_its_owner_and_a_bank_is_invit
 }
 
 #[test]
-#[epochal_known_bug::known_bug("L301", fails_with = "it never saw the credential listed")]
 fn a_revocation_ends_a_credential_at_a_node_that_was_down_for_as_long_as_it_was_listed() {
     let mut cluster = secured();
     list(&cluster, "by-hand", "by-hand", Some(3));

@@ -11,11 +11,12 @@ use epochal_protocol::state_tree::Record;
 use epochal_protocol::{Domain, Evidence, MemberId, Outcome, Seat, Time, VotingKey};
 
 use crate::context::Verdict;
+use crate::epoch::overrun::counted_time;
 use crate::layout::{Records, spread};
 use crate::registry::{Header, Registry};
 use crate::state::Damage;
 
-/// When an epoch began, and which range of the table of seats was its committee.
+/// When an epoch began, less the epochs before it that overran, and which range of the table of seats was its committee.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct PastCommittee {
     since: Time,
@@ -31,8 +32,8 @@ struct PastSeat {
 
 /// The records that remember the committee of the epoch that has just opened.
 pub fn remember_committee(header: &mut Header, seats: &[Seat]) -> Vec<(u64, Record)> {
-    let committee =
-        PastCommittee { since: header.since, first: header.seats.len(), count: seats.len() as u64 };
+    let since = Time(header.since.0 - header.uncounted_micros);
+    let committee = PastCommittee { since, first: header.seats.len(), count: seats.len() as u64 };
     let mut records = vec![(header.committees.push(&mut header.heap), spread(&committee, 1)[0])];
     for seat in seats {
         let seat = PastSeat { member: seat.member, key: fingerprint(&seat.voting_key) };
@@ -78,6 +79,7 @@ fn signer(
     let Some(slot) = epoch.checked_sub(1).and_then(|index| header.committees.slot(index)) else {
         return Ok(None);
     };
+    let now = Time(counted_time(header, now).0.saturating_sub(header.uncounted_micros));
     if let Some(successor) = header.committees.slot(epoch)
         && now >= records.gather::<PastCommittee>(successor, 1)?.since + header.rules.unbonding()
     {

@@ -7,5 +7,6 @@
 pub mod disaster;
 pub mod evidence;
 pub mod history;
+pub mod overrun;
 pub mod roll_call;
 pub mod seating;

@@ -16,7 +16,7 @@ use epochal_protocol::{Content, Epoch, MemberId, Outcome, Position, Refusal, Sta
 use crate::RollCall;
 use crate::context::{ExecutionContext, Verdict, require};
 use crate::epoch::seating::{self, Candidate, Decision, NEVER};
-use crate::epoch::{evidence, history};
+use crate::epoch::{evidence, history, overrun};
 use crate::member::{Awaited, Call, Departure, Member, Offer, Removal, Sanction, Tenure};
 use crate::registry::{Phase, Registry};
 use crate::state::Damage;
@@ -202,6 +202,7 @@ pub fn open_next_epoch(
     let now = context.time;
     let registry = context.edit();
     history::relieve_leavers(registry);
+    overrun::discount(registry, now);
     // New rules wait for a close at which members can leave, and a seat that ends there unbonds under the old ones.
     if !rekeys_only {
         registry.adopt_next_rules();

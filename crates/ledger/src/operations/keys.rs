@@ -5,8 +5,6 @@
 //! other, that is a dispute, and only a request that the governors have upheld can be completed. Taking a member from
 //! an owner who is watching thus takes two of three parties, and the governors alone can do nothing.
 
-use std::time::Duration;
-
 use epochal_protocol::{KeyRole, MemberId, Outcome, PublicKey, Refusal};
 
 use crate::KeyChange;
@@ -34,11 +32,11 @@ pub fn replace(context: &mut ExecutionContext, id: MemberId, replaces: KeyRole, 
     match member.key_change(replaces) {
         _ if member.recovery_key.is_none() => {}
         Some(change) if change.key == key => {
-            require(context.time >= change.due, Refusal::NotDue)?;
+            require(context.counted_time() >= change.due, Refusal::NotDue)?;
             require(change.upheld || member.key_change(replaces.other()).is_none(), Refusal::Disputed)?;
         }
         _ => {
-            let due = context.time + Duration::from_secs(context.registry.header.rules.recovery_seconds);
+            let due = context.time + context.registry.header.rules.recovery();
             let changes = &mut context.edit()[id].key_changes;
             changes.retain(|change| change.replaces != replaces);
             changes.push(KeyChange { replaces, key, due, upheld: false });

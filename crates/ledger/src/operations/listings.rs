@@ -75,6 +75,10 @@ pub fn set_credential(
 pub fn revoke_credential(context: &mut ExecutionContext, member: MemberId, key: PublicKey) -> Verdict {
     let place = place_of(&context.registry, member, key).ok_or(Refusal::UnknownCredential)?;
     context.edit().profile_mut(member).credentials.remove(place);
+    if context.registry.header.version >= 3 {
+        let address = context.edit().add_revocation(member, key);
+        context.state.put(address, key.0)?;
+    }
     Ok(Outcome::Done)
 }
 

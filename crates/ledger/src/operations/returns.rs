@@ -4,30 +4,37 @@
 //! proves the payment's entry against the log's frontier, and the ledger then counts its returns in a note. The note lasts
 //! exactly as long as the payment can be proved, so proving it again never starts the count afresh.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::log_tree::{Frontier, RangeProof};
 use epochal_protocol::{
-    AccountId, ClientId, Domain, Entry, Hash, Outcome, PaymentId, Position, Refusal, Transfer, codec,
+    ClientId, Domain, Entry, Hash, Outcome, PaymentId, Position, Refusal, Transfer, codec,
 };
 
-use crate::context::{ExecutionContext, Verdict, require};
+use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::limits::{PIN_LIFETIME, RETURN_PERIOD};
-use crate::notes::{self, Key};
+use crate::notes::{self, Key, Pin, Returnable};
 use crate::operations::{accounts, clients};
 
-/// A peak that the log tree once had above an entry. Peaks merge as the log grows, so the proof of a recent entry could
-/// otherwise be out of date every time that it arrives.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Pin {
-    level: u32,
-    hash: Hash,
+/// In whose share of the table a note of this client's is. Protocol version 2 has no shares.
+fn share_of(context: &ExecutionContext, client: ClientId) -> Option<ClientId> {
+    (context.registry.header.version >= 3).then_some(client)
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Returnable {
-    payer: AccountId,
-    payee: AccountId,
-    left: u64,
+pub fn pin(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    position: Position,
+    level: u32,
+    hash: Hash,
+) -> Result<(), Failure> {
+    let (member, sender) = (clients::member(context, client)?, share_of(context, client));
+    notes::add_for(
+        context,
+        member,
+        sender,
+        Key::Pin(position),
+        context.time + PIN_LIFETIME,
+        Pin { level, hash, sender },
+    )
 }
 
 /// Notes a payment that the client received. `log` is the tree of all the entries before this request's.
@@ -43,7 +50,7 @@ pub fn prove(
     let paid = entry.payment(index).ok_or(Refusal::UnknownPayment)?;
     let leaf = entry.position.0.checked_sub(1).ok_or(Refusal::UnknownPayment)?;
     let peak = log.peaks().find(|(peak, _)| leaf >> peak.level == peak.index);
-    let peak = peak.map(|(peak, hash)| Pin { level: peak.level, hash }).ok_or(Refusal::UnknownPayment)?;
+    let (peak, peak_hash) = peak.ok_or(Refusal::UnknownPayment)?;
     require(accounts::read(context, paid.to)?.owner == client, Refusal::NotPayee)?;
     let (position, expires) = (entry.position, entry.time + RETURN_PERIOD);
     require(
@@ -53,22 +60,18 @@ pub fn prove(
 
     let (member, hash) = (clients::member(context, client)?, Domain::ENTRY.hash(encoded));
     let reaches = |pin: Pin| proof.climb(leaf, hash, pin.level) == Some(pin.hash);
-    if !reaches(peak) {
+    if !reaches(Pin { level: peak.level, hash: peak_hash, sender: None }) {
         let Some(pinned) = notes::get(context, member, Key::Pin(position))? else {
-            notes::add(context, member, Key::Pin(position), context.time + PIN_LIFETIME, peak)?;
+            pin(context, client, position, peak.level, peak_hash)?;
             return Ok(Outcome::Pinned);
         };
         require(reaches(pinned.value), Refusal::NotProved)?;
     }
     let key = Key::Payment(PaymentId { position, index });
     if notes::get::<Returnable>(context, member, key)?.is_none() {
-        notes::add(
-            context,
-            member,
-            key,
-            expires,
-            Returnable { payer: paid.from, payee: paid.to, left: paid.amount },
-        )?;
+        let sender = share_of(context, client);
+        let note = Returnable { payer: paid.from, payee: paid.to, left: paid.amount, sender };
+        notes::add_for(context, member, sender, key, expires, note)?;
     }
     Ok(Outcome::Done)
 }
@@ -88,7 +91,7 @@ pub fn pay_back(
     let member = clients::member(context, client)?;
     let note = notes::get::<Returnable>(context, member, Key::Payment(original))?;
     let mut note = note.ok_or(Refusal::UnknownPayment)?;
-    let Returnable { payer, payee, left } = note.value;
+    let Returnable { payer, payee, left, .. } = note.value;
     require((transfer.from, transfer.to) == (payee, payer), Refusal::UnknownPayment)?;
     require(accounts::read(context, payee)?.owner == client, Refusal::NotPayee)?;
     note.value.left = left.checked_sub(transfer.amount).ok_or(Refusal::ReturnTooLarge)?;

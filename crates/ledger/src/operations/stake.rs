@@ -53,7 +53,7 @@ pub fn cancel_join(member: &mut Member, until: Time) {
 /// Pays out the stake whose unbonding period has ended.
 pub fn withdraw(context: &mut ExecutionContext, id: MemberId, to: AccountId) -> Verdict {
     require(!context.registry[id].accused, Refusal::BondFrozen)?;
-    let now = context.time;
+    let now = context.counted_time();
     let is_free = |parcel: &Unbonding| parcel.until <= now;
     let amount =
         context.registry[id].unbonding.iter().copied().filter(is_free).map(|parcel| parcel.amount).sum();

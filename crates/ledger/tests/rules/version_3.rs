@@ -21,7 +21,7 @@ fn moved() -> Net {
 }
 
 #[track_caller]
-fn holds_from_version_3(property: impl Fn(fn() -> Net) -> bool) {
+pub fn holds_from_version_3(property: impl Fn(fn() -> Net) -> bool) {
     assert_eq!([version_2, moved, Net::newest].map(property), [false, true, true]);
 }
 

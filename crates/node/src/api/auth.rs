@@ -9,7 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::Ordering::Release;
+use std::time::{Instant, SystemTime};
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
@@ -29,14 +30,16 @@ use super::ledger_credentials::{self, Share};
 use super::members::{Members, Standing, Tie, key_digits};
 use super::revocations::{Configured, Revocations};
 use super::roster::KeptRoster;
+use super::start::Start;
 use crate::access::{Access, Noted, ReadLog};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
 use crate::runtime::dispatcher::Caller;
 use crate::{ApiTls, Config, Credential, Error, Grant, Home, Result, limits};
 
-/// Room for two calls with the largest requests. A member may list 256 credentials, so it cannot be much more.
-const LEAST_BYTES_IN_A_SHARE: usize = 160 << 10;
+/// What the credentials of one share are sure of between them. Each of a member's 256 then has room for two of the largest requests.
+/// With 2 MiB for each, a few members could exhaust the node's memory.
+const LEAST_BYTES_OF_A_SHARE: usize = 40 << 20;
 
 const NO_CREDENTIAL: &str =
     "this node serves only callers with a credential; send `Authorization: Bearer TOKEN`";
@@ -188,7 +191,7 @@ impl Budgets {
     /// The same budgets for another credential, which ends by itself.
     fn shared(&self, name: &str) -> Arc<Self> {
         let connections = self.connections.shared(limits::LEAST_CREDENTIAL_CONNECTIONS);
-        let (memory, credit) = (self.memory.shared(LEAST_BYTES_IN_A_SHARE), self.credit.clone());
+        let (memory, credit) = (self.memory.shared(0), self.credit.clone());
         let access = self.access.as_ref().map(|access| Access::new(name, access.log.clone()));
         Arc::new(Self { connections, memory, credit, access, ended: SetOnce::new() })
     }
@@ -304,7 +307,9 @@ impl Auth {
     /// Keeps the credentials in step with the ledger's members, for as long as the node runs.
     pub async fn follow_members(self: Arc<Self>, caller: Caller) {
         let (mut members, mut revocations) = (Members::default(), self.revocations.clone());
-        let mut roster = self.roster.clone();
+        let (mut roster, mut start) = (self.roster.clone(), Start::new(Instant::now()));
+        let knows_callers = &caller.dispatcher.knows_callers;
+        knows_callers.store(self.started_open, Release);
         loop {
             let ties =
                 Vec::from_iter(self.current.read().credentials.values().flat_map(|it| it.ties.clone()));
@@ -314,6 +319,7 @@ impl Auth {
                 revocations.review(&self.configured(&members), &members);
                 members.revoked = revocations.revoked();
                 self.set_members(&members);
+                knows_callers.store(self.started_open || !start.must_wait(status, Instant::now()), Release);
                 roster.save().await;
                 revocations.save().await;
             }
@@ -437,7 +443,13 @@ impl Auth {
         let on_ledger = current.on_ledger.iter().filter(|(digest, listing)| {
             current.anyone.is_none() && is_valid(listing) && !current.credentials.contains_key(digest)
         });
-        let shares = BTreeSet::from_iter(on_ledger.map(|(_, listing)| &listing.share));
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        for (_, listing) in on_ledger {
+            shares.entry(&listing.share).or_default().extend(listing.budgets.as_ref().map(|it| &it.memory));
+        }
+        for sharers in shares.values() {
+            Budget::assure(sharers, limits::LEAST_CREDENTIAL_BYTES, LEAST_BYTES_OF_A_SHARE);
+        }
         let holders =
             (current.credentials.values().filter(|listing| is_valid(listing)).count() + shares.len()).max(1);
         self.connections.divide(holders);
@@ -484,7 +496,7 @@ impl Auth {
         let refuse =
             |why| if may_be_good { Status::unavailable(UNREAD_LEDGER) } else { Status::unauthenticated(why) };
         let listing = current.credentials.get(&digest).or_else(|| current.on_ledger.get(&digest));
-        if listing.is_none() && signed.is_some() && !current.members.has_caught_up {
+        if listing.is_none() && signed.is_some() && !current.members.is_caught_up {
             return Err(Status::unavailable(UNREAD_LEDGER));
         }
         let listing @ Listing { budgets, verified, .. } =
@@ -538,4 +550,26 @@ fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<RangeInc
             .map_err(|flaw| Error::bad_file(&chain_file, format!("it does not go with its key: {flaw}")))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok((Arc::new(config).into(), validity))
+}
+
+#[test]
+fn each_of_another_banks_credentials_has_its_own_memory_whatever_the_others_hold() {
+    use epochal_protocol::{AccessRole, ListedCredential, PublicKey};
+
+    let address = ([127, 0, 0, 1], 1).into();
+    let config = Config { localnet: true, call_memory_mib: 8, ..Config::new(address, address) };
+    let auth = Auth::new(&Home::at("unused"), &config, 8, tokio::sync::mpsc::unbounded_channel().0).unwrap();
+    auth.set_credentials(&[("own".into(), Hash::ZERO.into())].into());
+    for (last, least) in [(19, 2 << 20), (255, 160 << 10)] {
+        let list =
+            |key| ListedCredential { key: PublicKey([key; 32]), role: AccessRole::Member, expires: None };
+        let mut members = Members::default();
+        members.credentials = Some((0..=last).map(|key| (Some(MemberId(1)), list(key))).collect());
+        auth.set_members(&members);
+        let current = auth.current.read();
+        let held = Vec::from_iter(current.on_ledger.values().map(|listing| {
+            Vec::from_iter(std::iter::from_fn(|| listing.budgets.as_ref()?.memory.charge(1 << 10)))
+        }));
+        assert!(held[1..].iter().all(|charges| charges.len() << 10 == least), "with {last} others");
+    }
 }

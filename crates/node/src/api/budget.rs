@@ -73,6 +73,11 @@ impl Budget {
         Self { own: Part::of(least), ..self.clone() }
     }
 
+    /// Makes these [sharers](Self::shared) sure of `each`, or of equal parts of `in_all` if those are less.
+    pub fn assure(sharers: &[&Self], each: usize, in_all: usize) {
+        sharers.iter().for_each(|budget| budget.own.size.store(each.min(in_all / sharers.len()), Relaxed));
+    }
+
     /// Takes `amount`, from the reserved part if it has room. It never waits.
     pub fn charge(&self, amount: usize) -> Option<Charge> {
         self.reserved.take(amount).or_else(|| self.shared.take(amount)).or_else(|| self.own.take(amount))

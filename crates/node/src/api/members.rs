@@ -4,6 +4,7 @@
 //! that a removal takes effect at every node with no edit. It asks the replica as any caller could.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use epochal_ledger::MemberStatus;
 use epochal_protocol::{Audience, Epoch, Hash, ListedCredential, MemberId, PublicKey};
@@ -74,8 +75,10 @@ pub(super) struct Members {
     pub sanctioned: BTreeSet<MemberId>,
     /// The digests of the config's credentials that their members have revoked.
     pub revoked: BTreeSet<Hash>,
-    /// Whether the node has caught up since it started. Until then the ledger may list credentials that it has not seen.
-    pub has_caught_up: bool,
+    /// The keys that the ledger shows each member to have revoked.
+    pub revoked_on_ledger: BTreeMap<MemberId, Arc<Vec<PublicKey>>>,
+    /// Whether the node is caught up. Otherwise the ledger may list credentials that it has not seen.
+    pub is_caught_up: bool,
     admitted: BTreeSet<MemberId>,
     /// By the first digits of each node key that has been seen. A key keeps the member that it was first seen with.
     by_node_key: BTreeMap<String, MemberId>,
@@ -129,7 +132,7 @@ impl Members {
         let roster = kept.newest(ledger.tip().ledger_head.position, seen, status.serving);
         (self.credentials, self.sanctioned) = (Some(roster.credentials), roster.sanctioned);
         self.expelled = roster.expelled.into_iter().filter(|(id, _)| Some(*id) != status.member).collect();
-        self.has_caught_up |= status.serving;
+        (self.revoked_on_ledger, self.is_caught_up) = (ledger.revocations(), status.serving);
         let listed =
             status.member.and_then(|own| ledger.listing(own)).into_iter().flat_map(|it| &it.endpoints);
         self.listed_at = listed.filter_map(|endpoint| Audience::of(&endpoint.url)).collect();

@@ -21,6 +21,7 @@ pub mod reload;
 mod responses;
 mod revocations;
 mod roster;
+mod start;
 mod streams;
 
 use std::convert::Infallible;

@@ -1,6 +1,7 @@
 //! Ends a credential of the config once its member has taken it off the ledger.
 //!
-//! The ledger keeps no trace of a revoked credential, so the node notes in its home which of the config's it has seen there.
+//! The ledger keeps only the latest revocations, and none before protocol version 3, so the node also notes in its home which of
+//! the config's credentials it has seen there.
 //! An invitation needs no such note: it only stands in for the ledger until its member lists any credential.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,12 +63,16 @@ impl Revocations {
         for Configured { digest, member, is_invitation } in configured {
             let mut own = on_ledger.iter().filter(|(lister, _)| *lister == Some(*member)).peekable();
             let has_listed = own.peek().is_some();
+            let is_revoked = || {
+                let mut keys = members.revoked_on_ledger.get(member).into_iter().flat_map(|keys| keys.iter());
+                keys.any(|&key| Credential::digest_of_key(key) == *digest)
+            };
             let state = if own.any(|(_, listed)| Credential::digest_of_key(listed.key) == *digest) {
                 OnLedger::Listed
             } else if members.sanctioned.contains(member) {
                 // The ledger does not show what such a member lists.
                 continue;
-            } else if self.known.contains_key(digest) || (*is_invitation && has_listed) {
+            } else if self.known.contains_key(digest) || (*is_invitation && has_listed) || is_revoked() {
                 OnLedger::Revoked
             } else {
                 continue;

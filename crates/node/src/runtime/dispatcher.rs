@@ -4,7 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use epochal_flow::CreditAccount;
@@ -46,6 +47,8 @@ pub struct Dispatcher {
     pub stalls: Arc<Stalls>,
     /// The address of the node to which this one's seat has gone, if it has.
     pub successor: parking_lot::Mutex<Option<String>>,
+    /// False while a starting node may be about to learn that a credential was revoked. No credential sees a payment meanwhile.
+    pub knows_callers: AtomicBool,
 }
 
 /// One connection's handle on the dispatcher. Its clones share its credit.
@@ -102,6 +105,7 @@ impl Dispatcher {
             statements,
             stalls: Arc::default(),
             successor: Default::default(),
+            knows_callers: false.into(),
         };
         (Arc::new(dispatcher), replies)
     }
@@ -149,7 +153,7 @@ impl Dispatcher {
 
     /// Whether clients get answers here, as they do from a validator that is still fetching its history.
     pub fn is_serving(&self, status: &Status) -> bool {
-        status.serving && !self.metrics.stopping.load(Relaxed)
+        status.serving && self.knows_callers.load(Acquire) && !self.metrics.stopping.load(Relaxed)
     }
 }
 
@@ -161,12 +165,19 @@ impl Caller {
 
     /// Fails unless the credential may make this call.
     pub fn check(&self, call: &Call) -> Result<(), CallError> {
-        self.access.as_ref().map_or(Ok(()), |access| access.check(Need::of(call)))
+        self.access.as_ref().map_or(Ok(()), |access| self.check_need(access, Need::of(call)))
+    }
+
+    fn check_need(&self, access: &Access, need: Need) -> Result<(), CallError> {
+        if !matches!(need, Need::Nothing) && !self.dispatcher.knows_callers.load(Acquire) {
+            return Err(CallError::CatchingUp);
+        }
+        access.check(need)
     }
 
     /// If the credential may make this read, returns a caller with which the account index can fetch whatever that takes.
     pub fn for_index(&self, read: Read) -> Result<Self, CallError> {
-        self.access.as_ref().map_or(Ok(()), |access| access.check(Need::Read(read)))?;
+        self.access.as_ref().map_or(Ok(()), |access| self.check_need(access, Need::Read(read)))?;
         Ok(self.clone().with_access(None))
     }
 

@@ -46,6 +46,13 @@ impl Epochs {
         }
     }
 
+    /// The time that delays go by. From version 3, an epoch counts for nothing once it is over an hour too long.
+    pub fn counted(&self, now: Time, version: u32) -> Time {
+        let opened = self.reseated_at.max(self.rekeyed_at);
+        let is_too_long = now - opened > Duration::from_secs(self.rules.epoch.saturating_add(3600));
+        if version >= 3 && is_too_long { opened } else { now }
+    }
+
     /// Takes the next entry, and says what is wrong with it.
     pub fn follow(
         &mut self,

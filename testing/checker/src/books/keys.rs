@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochal_protocol::{
-    KeyRole, KeyUse, MemberId, Motion, Operation, Outcome, PublicKey, Refusal, Request, Sender, Time,
+    Content, Entry, KeyRole, KeyUse, MemberId, Motion, Operation, Outcome, PublicKey, Refusal, Request,
+    Sender, Time,
 };
 
 use super::payments::unless;
 
 pub struct Keys {
     delay: Duration,
+    counted: Time,
     /// The keys that the log has set. The history does not give the founders' first operator keys.
     current: BTreeMap<(MemberId, KeyRole), PublicKey>,
     /// By the key that is to be replaced.
@@ -25,7 +27,22 @@ struct Pending {
 
 impl Keys {
     pub fn new(delay_seconds: u64) -> Self {
-        Self { delay: Duration::from_secs(delay_seconds), current: BTreeMap::new(), pending: BTreeMap::new() }
+        Self {
+            delay: Duration::from_secs(delay_seconds),
+            counted: Time(0),
+            current: BTreeMap::new(),
+            pending: BTreeMap::new(),
+        }
+    }
+
+    /// Takes in the time that counts at this entry. A close puts each change off by the rest, but by no more than its whole delay.
+    pub fn pass_time(&mut self, entry: &Entry, counted: Time) {
+        self.counted = counted;
+        if matches!(entry.content, Content::Close { .. }) {
+            for pending in self.pending.values_mut() {
+                pending.due = (pending.due + (entry.time - counted)).min(entry.time + self.delay);
+            }
+        }
     }
 
     /// Objects to a member's request that is signed with any key but its current one.
@@ -92,7 +109,7 @@ impl Keys {
                 self.pending.insert((member, role), Pending { key, due, upheld: false });
                 return Ok(Outcome::Scheduled { due });
             };
-            unless(now < pending.due, Refusal::NotDue)?;
+            unless(self.counted < pending.due, Refusal::NotDue)?;
             unless(self.pending.contains_key(&(member, role.other())) && !pending.upheld, Refusal::Disputed)?;
         }
         self.pending.retain(|(owner, _), _| *owner != member);

@@ -125,6 +125,7 @@ impl Books {
             self.state.mandates.end_day();
         }
         let is_timely = self.timetable.follow(entry, self.holds.first_due());
+        self.keys.pass_time(entry, self.epochs.counted(entry.time, self.state.version));
         let is_in_turn = self.epochs.follow(entry, || self.members.cuts(self.state.version));
         let is_right = match &entry.content {
             Content::Request { request, outcome: logged } => {

@@ -148,6 +148,12 @@ impl World {
         id
     }
 
+    /// Submits a void of that client's, which is late after so long by the true time.
+    pub fn void_within(&mut self, span: Duration) -> RequestId {
+        let key = self.participants.payers[0].clone();
+        self.submit_until(Sender::Client(ClientId(0)), &key, &Operation::Void, Some(self.now + span))
+    }
+
     /// Signs one transfer of another client than [`Self::pay`]'s, and submits it nowhere.
     pub fn sign_payment(&mut self) -> Request {
         self.draw_payment(1, 1)

@@ -1,6 +1,8 @@
 //! Every clock was a month ahead, and has been put right. Block time cannot follow them back.
 
-use epochal_protocol::Epoch;
+use std::time::Duration;
+
+use epochal_protocol::{Entry, Epoch, Outcome};
 use epochal_replica::Tuning;
 use epochal_sim::{Crash, LinkFaults, Plan, Verdict, World, ms, seconds};
 
@@ -48,5 +50,25 @@ fn a_bare_quorum_pays_promptly_after_an_outage_while_block_time_is_far_ahead() -
         world.run_until("a transfer is saved", seconds(5), |world| world.saved(payment).is_some())?;
         world.run_for(seconds(1))?;
     }
+    Ok(())
+}
+
+fn outcome_within(world: &mut World, span: Duration) -> Verdict<Outcome> {
+    let id = world.void_within(span);
+    world.run_until("the request is saved", seconds(60), |world| world.saved(id).is_some())?;
+    Ok(world.saved(id).and_then(Entry::request).expect("it is a request").1.clone())
+}
+
+#[test]
+#[epochal_known_bug::known_bug("K211", fails_with = "Refused(Late)")]
+fn true_deadlines_hold_after_every_node_was_started_with_a_clock_that_was_far_ahead() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    for ahead in [MONTH_US / 30, 0] {
+        world.crash_everyone(Crash::Kill);
+        world.machines().for_each(|id| world.skew_clock(id, ahead));
+        start_everyone(&mut world)?;
+        settle(&mut world, Some(1))?;
+    }
+    assert_eq!(outcome_within(&mut world, seconds(60))?, Outcome::Done);
     Ok(())
 }

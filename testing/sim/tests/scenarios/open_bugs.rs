@@ -37,7 +37,6 @@ fn a_leavers_stake_stays_bonded_although_every_clock_leaps_a_second() -> Verdict
 }
 
 #[test]
-#[epochal_known_bug::known_bug("K211", fails_with = "the stake was paid out")]
 fn a_leavers_stake_stays_bonded_although_every_clock_leaps_a_month() -> Verdict {
     stake_stays_bonded(MONTH_US)
 }

@@ -93,7 +93,7 @@ async fn ready(State(caller): State<Caller>) -> Result<String, Failure> {
         _ if caller.dispatcher.is_serving(&status) => {
             "it serves clients, but is still fetching its history; replace no other validator's disk"
         }
-        _ if status.serving => "it is stopping",
+        _ if status.serving => "it is starting or stopping",
         Some(trouble) => trouble,
         None => "it has no recent certificate",
     };
