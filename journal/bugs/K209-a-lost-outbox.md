@@ -6,10 +6,10 @@
 
 **Cause.** Only the folder knew which sequence a key had.
 
-**Fix.** Each keyed request carries a tag of its key, and an outbox reads its sender's receipts before it sends a request that has no entry. See [1760](../1760-an-outbox-reads-its-keys-from-the-log.md).
+**Fix.** The first fix had an outbox [search the log](../1760-an-outbox-reads-its-keys-from-the-log.md). That missed a request in flight, and a call-off. From protocol version 3 on, the ledger executes each key once ([2000](../2000-the-ledger-keeps-keys.md)). `void` gives its request the tag of the key that its outbox has under that sequence. An outbox that meets a plain void sends a tagged one before it reports the call-off.
 
-**Still open.** A request that another folder has signed above a gap, and that has no entry yet, can settle after this folder has paid the key. No client can see it, so only a rule of the ledger could stop it. A key that was called off is also free again once its folder is lost, since a void has no tag.
+**Still open.** If the void comes from another folder, and the key's folder is lost before its next call, the key is free. No fix is possible: `--sign-to` has sent nothing, so the log and every folder that is left are the same whichever key was signed. To refuse that key would be to refuse all keys after any void. Nothing pays twice, and no call under the key has had an outcome. Version 2's rules cannot change, so there a void has no tag.
 
-**Test.** `test_a_lost_outbox_finds_its_keys_in_the_log` in `sdk/faults/test_outbox.py`. The open part is `test_a_key_that_is_in_flight_above_a_gap_is_not_paid_by_another_host`, which is expected to fail.
+**Test.** In `sdk/faults`, `test_a_key_that_is_in_flight_above_a_gap_is_not_paid_by_another_host`, and the tests of `test_ledger_keys.py` that name K209. The open part is `test_a_key_that_was_called_off_stays_so_when_its_folder_is_lost`, which is expected to fail.
 
-**Cost.** See [1760](../1760-an-outbox-reads-its-keys-from-the-log.md).
+**Cost.** See [2000](../2000-the-ledger-keeps-keys.md).

@@ -6,6 +6,8 @@ Found by a tester of the clients.
 
 **Cause.** The hosts give one key different sequences, and the log shows neither until it has settled.
 
-**Still open.** Journal 1760 weighs the two cures, of which neither was built: one request in flight for each client, or a ledger that keeps every tag.
+**Fix.** From protocol version 3 on, the ledger executes each key once. [2000](../2000-the-ledger-keeps-keys.md) gives the cost.
 
-**Test.** In `sdk/faults`, `test_two_hosts_that_send_a_key_at_once_pay_it_once` is expected to fail. It fixes the order of the race with `--sign-to`.
+**Still open** under version 2. No client can see another's request in flight, and that version's rules cannot change.
+
+**Test.** In `sdk/faults`, `test_two_hosts_that_send_a_key_at_once_pay_it_once` and `test_three_hosts_that_run_payrolls_at_once_pay_each_row_once`. `test_protocol_2.py` runs the first under version 2, where it is expected to fail.

@@ -6,6 +6,8 @@ Found by a tester of the clients.
 
 **Cause.** (a) The random nonce hid the reference. (b) The request has no trace of its key.
 
-**Still open.** (a) is fixed, since `used` records both the nonce and the reference. (b) is not: nothing tells such a request from one with no key. To doubt every like payment would stop a standing order that keeps its reference.
+**Fix.** `used` records a hash of the whole payment, and no longer its reference. A key is unknown if the same payment is older than the folder and shows no key, unless the folder holds it under another. So a standing order that keeps its reference goes on in its own folder.
 
-**Test.** In `sdk/faults`, `test_a_lost_key_that_an_earlier_release_paid_with_its_own_reference_is_not_paid_again` is expected to fail. `test_a_random_nonce_does_not_hide_an_earlier_releases_reference` shows (a).
+**Test.** In `sdk/faults`, the tests that name S316, and `test_a_lost_key_that_an_earlier_release_paid_with_its_own_reference_is_not_paid_again`.
+
+**Cost.** A new folder also doubts a payment that was once made with no key and the same reference. Its error says which sequence to write into `since`, once. A standing order with such a past reads its folder at each call.

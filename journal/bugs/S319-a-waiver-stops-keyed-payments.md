@@ -6,6 +6,10 @@ Found by a tester of the clients.
 
 **Cause.** An outbox needs each receipt that it has not seen, and those are gone.
 
-**Still open.** An earlier release's folder now skips what came before its last signing, and the error says which sequence to write into `since`. A folder that has not seen a waived request still stops until a person does that. To skip it in silence could pay a lost key again, which is worse.
+**Fix.** From protocol version 3 on, the state keeps the keys ([2000](../2000-the-ledger-keeps-keys.md)), and a folder reads nothing that follows its first call. On a network that began with version 3, it also stops at receipts that nodes say are gone. Only a release that is older than the network could have left a key there.
 
-**Test.** In `sdk/faults`, `test_a_new_folder_takes_a_key_after_a_waiver_of_history` is expected to fail, and `test_the_error_after_a_waiver_of_history_says_how_to_go_on` follows the advice.
+**Still open** for a new folder on an older network. A waived request may be the only trace of a key, so no rule can both take every new key and refuse that one. The error says which sequence to write into `since`.
+
+**Test.** In `sdk/faults`, `test_a_new_folder_takes_a_key_after_a_waiver_of_history`. `test_a_new_folder_takes_a_key_after_a_waiver_under_version_2` is expected to fail, and `test_the_error_after_a_waiver_of_history_says_how_to_go_on` follows the advice.
+
+**Cost.** That first call waits for up to its timeout.

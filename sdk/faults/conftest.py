@@ -10,9 +10,16 @@ from network import Net, running
 
 
 @pytest.fixture
-def net(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Net]:
+def protocol(request: pytest.FixtureRequest) -> list[str]:
+    """The localnet's option for the version that the scenario asks for."""
+    version = request.node.get_closest_marker("protocol")
+    return [f"--protocol-version={version.args[0]}"] if version else []
+
+
+@pytest.fixture
+def net(request: pytest.FixtureRequest, tmp_path: Path, protocol: list[str]) -> Iterator[Net]:
     size = request.node.get_closest_marker("validators")
-    with running(tmp_path, size.args[0] if size else 1) as net:
+    with running(tmp_path, size.args[0] if size else 1, *protocol) as net:
         yield net
 
 

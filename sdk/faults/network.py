@@ -96,6 +96,11 @@ class Net:
         """What the payee has got, in minor units."""
         return int(self.run(f"balance {PAYEE}")["balance"]) - OPENING_BALANCE
 
+    def move_to_version_3(self) -> None:
+        for motion in "allow-version 3", "close":
+            self.run(f"governor {motion} --as 0 --key governor.key")
+        wait_until(lambda: self.run("transfer --from 8 --to 9 --amount 1minor")["epoch"] > 1, "the close")
+
     def losing_answers_after(self, sent: bytes) -> contextlib.AbstractContextManager[None]:
         return self._mute_after(sent, holds=False)
 
@@ -112,14 +117,14 @@ class Net:
 
 
 @contextlib.contextmanager
-def running(folder: Path, validators: int) -> Iterator[Net]:
+def running(folder: Path, validators: int, *options: str) -> Iterator[Net]:
     home = folder / "localnet"
     line = (
         f"localnet --no-gateway --validators {validators} --epoch-length 1h --listen 127.0.0.1:{free_ports()}"
     )
     first = [EPOCHAL, "receipt", "get", "client:0", "0", "--timeout", "2s"]
     with contextlib.ExitStack() as stack:
-        process = stack.enter_context(subprocess.Popen([EPOCHAL, *line.split()], cwd=folder))
+        process = stack.enter_context(subprocess.Popen([EPOCHAL, *line.split(), *options], cwd=folder))
         stack.callback(process.terminate)
 
         def is_ready() -> bool:

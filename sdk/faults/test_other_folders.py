@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import shutil
 from dataclasses import replace
 from unittest import mock
@@ -43,6 +44,7 @@ def test_a_like_payment_with_the_keys_reference_from_before_the_folder_is_in_dou
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
 
 
+@pytest.mark.protocol(2)
 def test_an_earlier_releases_folder_reads_only_what_followed_its_last_signing(
     net: Net, payer: Client, command: Command
 ) -> None:
@@ -65,11 +67,12 @@ def test_a_random_nonce_does_not_hide_an_earlier_releases_reference(net: Net, pa
     rent = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, reference_of("rent"))])
     with epochal.Client(profile) as client:
         client.submit(
-            sign_tagged(profile.open_key(), client.light_client.network, sender, 1, rent, None, b"a random")
+            sign_tagged(profile.open_key(), client.light_client.network, sender, 1, rent, 2**52, b"a random")
         )
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
 
 
+@pytest.mark.protocol(2)
 def test_python_reads_a_backlog_in_batches(command: Command) -> None:
     """S318."""
     profile, sender = epochal.Profile.read(command.profile), epochal.Sender.client(0)
@@ -94,6 +97,7 @@ def test_a_key_that_another_folder_has_paid_is_not_called_off(
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
 
 
+@pytest.mark.protocol(2)
 def test_a_stored_order_is_not_sent_once_its_key_has_paid_another(
     net: Net, payer: Client, command: Command
 ) -> None:
@@ -128,7 +132,6 @@ def test_a_key_that_was_called_off_stays_so_when_its_folder_is_lost(
     assert net.paid() == 0
 
 
-@pytest.mark.known_bug("S313")
 def test_a_key_is_found_below_a_wide_gap(net: Net, payer: Client, command: Command) -> None:
     sign_for_later(command, "wages")
     command.pay("rent")
@@ -138,7 +141,6 @@ def test_a_key_is_found_below_a_wide_gap(net: Net, payer: Client, command: Comma
     assert net.paid() == 100
 
 
-@pytest.mark.known_bug("S315")
 def test_two_hosts_that_send_a_key_at_once_pay_it_once(net: Net, payer: Client, command: Command) -> None:
     """The first host has two requests in flight, so the hosts give the key different sequences."""
     sign_for_later(command, "wages", "rent")
@@ -148,7 +150,6 @@ def test_two_hosts_that_send_a_key_at_once_pay_it_once(net: Net, payer: Client, 
     assert payer.pay("rent").position == second.pay("rent").position
 
 
-@pytest.mark.known_bug("S316")
 def test_a_lost_key_that_an_earlier_release_paid_with_its_own_reference_is_not_paid_again(
     net: Net, payer: Client
 ) -> None:
@@ -156,3 +157,26 @@ def test_a_lost_key_that_an_earlier_release_paid_with_its_own_reference_is_not_p
     net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
     payer.pay("rent", reference=OWN_REFERENCE)
     assert net.paid() == 100
+
+
+def test_a_standing_order_goes_on_in_the_folder_of_an_earlier_release(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S316. The like payment is the folder's own, under last month's key."""
+    command.run(f"{TRANSFER} --reference {OWN_REFERENCE} --sign-to {net.home}/old.json")
+    signed = json.loads((net.home / "old.json").read_text())["request"]
+    file_of(payer, "may").write_bytes(base64.b64decode(signed))
+    net.run("submit old.json")
+    position_of(payer, "june", reference=OWN_REFERENCE)
+    assert net.paid() == 200
+
+
+def test_the_doubt_about_a_like_payment_says_how_to_go_on(net: Net, payer: Client) -> None:
+    """S316."""
+    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
+    said = payer.pay("june", reference=OWN_REFERENCE).said
+    assert (advice := re.search(r"write (\d+) into (\S+since)", said)), said
+    (payer.profile.parent / advice[2]).write_text(advice[1])
+    for month in "june", "july":
+        position_of(payer, month, reference=OWN_REFERENCE)
+    assert net.paid() == 300

@@ -114,6 +114,7 @@ def test_a_lost_outbox_that_cannot_read_the_log_does_not_call_its_key_failed(net
         assert payer.pay("rent", timeout=2).verdict == "unknown"
 
 
+@pytest.mark.protocol(2)
 def test_a_copy_that_lacks_one_request_finds_it_in_the_log(net: Net, payer: Client, command: Command) -> None:
     """A backup that is taken file by file can be so. Damage to the file `used` changes nothing."""
     first = position_of(command, "rent")
@@ -127,6 +128,7 @@ def test_a_copy_that_lacks_one_request_finds_it_in_the_log(net: Net, payer: Clie
     assert net.paid() == 200
 
 
+@pytest.mark.protocol(2)
 def test_a_key_that_another_host_has_paid_is_not_sent_from_the_first(
     net: Net, payer: Client, command: Command
 ) -> None:
@@ -139,7 +141,6 @@ def test_a_key_that_another_host_has_paid_is_not_sent_from_the_first(
     assert position_of(payer, "wages") == net.run("receipt get client:0 2")["position"]
 
 
-@pytest.mark.known_bug("K209")
 def test_a_key_that_is_in_flight_above_a_gap_is_not_paid_by_another_host(
     net: Net, payer: Client, command: Command
 ) -> None:
@@ -168,6 +169,7 @@ def test_a_key_is_found_below_a_fence(net: Net, payer: Client, command: Command)
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
 
 
+@pytest.mark.protocol(2)
 def test_the_log_is_not_searched_below_the_sequence_in_since(
     net: Net, payer: Client, command: Command
 ) -> None:

@@ -109,5 +109,4 @@ def test_a_payroll_whose_outbox_is_lost_is_unknown_in_an_outage(net: Net, comman
 def test_a_payroll_whose_outbox_is_lost_gives_its_results(command: Command) -> None:
     """S320."""
     shutil.rmtree(command.outbox)
-    command.run(PAY)
-    assert results(command) == ["paid"] * 2
+    assert (command.run(PAY).verdict, results(command)) == ("unknown", ["paid"] * 2)

@@ -25,10 +25,10 @@ def serving(net: Net, role: str = "node", home: str = "validator-0") -> Iterator
 
 
 @pytest.fixture
-def net(tmp_path: Path) -> Iterator[Net]:
+def net(tmp_path: Path, protocol: list[str]) -> Iterator[Net]:
     """A network whose one node each scenario starts and stops itself."""
     line = f"localnet --once --no-gateway --validators 1 --epoch-length 1h --listen 127.0.0.1:{free_ports()}"
-    subprocess.run([EPOCHAL, *line.split()], cwd=tmp_path, check=True)
+    subprocess.run([EPOCHAL, *line.split(), *protocol], cwd=tmp_path, check=True)
     net = Net(tmp_path / "localnet")
     with contextlib.closing(net.proxies[0]), serving(net, "cosigner", "cosigner-0"):
         yield net
@@ -89,6 +89,7 @@ def waived(net: Net) -> Iterator[None]:
         yield
 
 
+@pytest.mark.protocol(2)
 @pytest.mark.usefixtures("waived")
 def test_the_error_after_a_waiver_of_history_says_how_to_go_on(payer: Client) -> None:
     """S319."""
@@ -98,7 +99,13 @@ def test_the_error_after_a_waiver_of_history_says_how_to_go_on(payer: Client) ->
     position_of(payer, "rent")
 
 
-@pytest.mark.known_bug("S319")
 @pytest.mark.usefixtures("waived")
-def test_a_new_folder_takes_a_key_after_a_waiver_of_history(command: Command) -> None:
+def test_a_new_folder_takes_a_key_after_a_waiver_of_history(payer: Client) -> None:
+    assert payer.pay("rent", timeout=5).verdict == "done"
+
+
+@pytest.mark.known_bug("S319")
+@pytest.mark.protocol(2)
+@pytest.mark.usefixtures("waived")
+def test_a_new_folder_takes_a_key_after_a_waiver_under_version_2(command: Command) -> None:
     assert command.pay("rent", timeout=5).verdict == "done"

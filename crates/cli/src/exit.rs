@@ -60,6 +60,12 @@ pub enum Unsettled {
         "this payroll was begun and is not finished; run the command again with the same file, and no row is paid twice"
     )]
     Unfinished,
+    /// The log has a payroll with no key that the outbox has not, and that this one may or may not be.
+    #[error(
+        "nothing more was paid, but the outbox cannot tell whether this payroll is an earlier one; if it is, it needs no \
+         further run, and only if you mean to pay every row once more, give a new --idempotency-key"
+    )]
+    LikePayroll,
     /// A receipt shows that some transfers of a batch were made, and others refused.
     #[error(
         "the batch was PARTLY paid: {made} of its {total} transfers; do not run it again, but put the refused \
@@ -94,6 +100,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
             | Unsettled::KeyInDoubt
             | Unsettled::Incomplete
             | Unsettled::KeyIsLive
+            | Unsettled::LikePayroll
             | Unsettled::NoOutbox
             | Unsettled::Unfinished,
         ) => (4, "unknown"),

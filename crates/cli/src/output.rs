@@ -245,6 +245,9 @@ pub fn outcome(request: &Request, outcome: &Outcome) -> String {
     match outcome {
         Outcome::Done => "done".into(),
         Outcome::Fenced(found) => format!("done; the lowest unused sequence was {}", found.floor),
+        Outcome::Repeated { first } => {
+            format!("nothing more; sequence {first} had used its idempotency key, so read that receipt")
+        }
         Outcome::Pinned => "not yet; the log had outgrown the proof, and a new one will hold".into(),
         Outcome::Moved(amount) => format!("done; the amount was {amount}"),
         Outcome::Held { hold, expires } => format!("done; it is hold {hold}, until {}", date(*expires)),

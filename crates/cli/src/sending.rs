@@ -294,7 +294,10 @@ impl Draft {
         match self.floor_for_return(session, outbox, returnable).await {
             Ok(used) => Ok(outbox.request_given(key, operation, *deadline, lost, used, Pick::Floor)?),
             // What stands in its way may be this key's own return, which another run has made meanwhile.
-            Err(error) => find().await?.ok_or(error),
+            Err(error) => {
+                outbox.ask_ledger(&session.client, key, session.timeout).await?;
+                find().await?.ok_or(error)
+            }
         }
     }
 
@@ -497,18 +500,40 @@ impl SubmitArgs {
         // It may have been sent before, so a failure even to connect leaves it in doubt.
         sent::record(Some(Unsettled::Unknown(self.file.clone())));
         let resend = async |session: &Session| {
-            let saved = session.client.submit(&request, session.timeout).await?;
+            let saved = first_outcome(session, &request).await?;
             Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false, before: None })
         };
         self.network.settle(output, resend).await.map_err(|error| match error.downcast_ref() {
             // The SDK's own words say to sign again.
             Some(Error::SequenceTaken(_)) if is_keyed => Unsettled::KeyIsLive.into(),
-            Some(Error::SequenceTaken(_) | Error::CalledOff(_)) => {
-                sent::record(None);
+            cause => {
+                if matches!(cause, Some(Error::SequenceTaken(_) | Error::CalledOff(_)))
+                    || error.is::<OutboxError>()
+                {
+                    sent::record(None);
+                }
                 error
             }
-            _ => error,
         })
+    }
+}
+
+/// Submits a request from a file. If another has used its idempotency key, the outcome is that one's.
+async fn first_outcome(
+    Session { client, timeout, .. }: &Session,
+    request: &Request,
+) -> Result<VerifiedReceipt> {
+    let saved = match client.submit(request, *timeout).await {
+        Err(Error::CalledOff(void)) => *void,
+        answer => answer?,
+    };
+    let first = client.first_receipt(saved, *timeout).await?;
+    match first.request().operation() {
+        same if same == request.operation() && first.request().details() == request.details() => Ok(first),
+        // Only the outbox can compare sealed details.
+        same if same == request.operation() => bail!(Unsettled::KeyIsLive),
+        Operation::Void => bail!(Error::CalledOff(first.into())),
+        _ => bail!(OutboxError::KeyReused(first.request().clone())),
     }
 }
 
@@ -528,6 +553,13 @@ impl VoidArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let draft = Draft::new(self.sender, keygen::open(&self.key)?, Operation::Void);
         let void = async |session: &Session| {
+            if let Some(of_key) = draft.outbox(session)?.void_of(self.sequence)? {
+                match keep_and_submit(session, &of_key, None).await {
+                    // A plain void may have the sequence, and the one below then gets its receipt.
+                    Err(error) if matches!(error.downcast_ref(), Some(Error::SequenceTaken(_))) => {}
+                    result => return result,
+                }
+            }
             keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?, None).await
         };
         self.network.settle(output, void).await

@@ -10,8 +10,8 @@ use epochal_api::{
     StatusResponse,
 };
 use epochal_protocol::{
-    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Operation,
-    Position, Posting, ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
+    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Position, Posting,
+    ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
 };
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -301,9 +301,7 @@ impl Client {
                 let message = "the request is damaged, or was signed for another network".into();
                 Err(Error::Declined { code: Code::BadSignature, message, validators: 0 }.of_submission())
             }
-            Some((logged, _))
-                if logged.operation() == Operation::Void && request.operation() != Operation::Void =>
-            {
+            Some((logged, _)) if logged.calls_off(request, saved.entry.time) => {
                 Err(Error::CalledOff(Box::new(saved)))
             }
             _ => Err(Error::SequenceTaken(Box::new(saved))),

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::GetSequenceRequest;
-use epochal_protocol::{ClientId, LedgerHead, MemberId, Position, Sender, Sequences, SlotProof, codec};
+use epochal_protocol::{
+    ClientId, LedgerHead, MemberId, Position, Sender, Sequences, SlotProof, TagsKept, codec,
+};
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
@@ -19,6 +21,15 @@ impl Client {
     ///
     /// A proof can still be stale, which would waste requests. So it is the newest that up to three validators give promptly.
     pub async fn sequences(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
+        Ok(self.sequences_and_tags(sender, deadline).await?.0)
+    }
+
+    /// The same, with whether the ledger kept tags at that moment.
+    pub(crate) async fn sequences_and_tags(
+        &self,
+        sender: Sender,
+        deadline: Duration,
+    ) -> Result<(Sequences, TagsKept), Error> {
         let (admitted_at, seen) = (self.admit(deadline).await?, self.min_position()?);
         let attempt =
             |connection: Arc<Connection>| async move { self.window(sender, seen, &connection).await };
@@ -32,7 +43,7 @@ impl Client {
         });
         let newer = |a: Window, b: Window| if b.position > a.position { b } else { a };
         let newest = join_all(opinions).await.into_iter().flatten().fold(first, newer);
-        self.release(admitted_at, Ok(newest.used))
+        self.release(admitted_at, Ok((newest.used, newest.tags)))
     }
 
     /// The member that a client belongs to, with proof. That never changes.
@@ -71,14 +82,16 @@ impl Client {
         let used = proof.sequences(sender, &head.state_root)?;
         let used =
             used.ok_or_else(|| AttemptError::Invalid("it proves that there is no such sender".into()))?;
+        let tags = proof.tags_kept(&head.state_root)?;
         self.has_verified(head.position);
-        Ok(Window { used, position: head.position, source: connection.endpoint.clone() })
+        Ok(Window { used, tags, position: head.position, source: connection.endpoint.clone() })
     }
 }
 
 /// One node's verified answer.
 struct Window {
     used: Sequences,
+    tags: TagsKept,
     position: Position,
     source: Arc<Endpoint>,
 }

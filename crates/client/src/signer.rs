@@ -5,7 +5,7 @@ use std::ops::Range;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_dalek::{Digest, Sha512, VerifyingKey};
 use epochal_protocol::{
-    NetworkId, Operation, Request, RequestId, SecretKey, Sender, Sequence, Signature, Time, Transfer,
+    KeyTag, NetworkId, Operation, Request, RequestId, SecretKey, Sender, Sequence, Signature, Time, Transfer,
 };
 use parking_lot::Mutex;
 
@@ -13,6 +13,8 @@ use crate::{SignError, SigningKey};
 
 /// The deadlines that stand for none, in microseconds since 1970: the years 9000 to 9998.
 const FAR_DEADLINES: Range<u64> = 221_845_392_000_000_000..253_370_764_800_000_000;
+/// The one that a request under an idempotency key has.
+pub(crate) const NO_DEADLINE: Time = Time(FAR_DEADLINES.start);
 
 /// There must be only one for a sender. Whatever it signs must be submitted, or its sequence
 /// [voided](Self::void): a gap ends up blocking the sender.
@@ -76,20 +78,6 @@ impl Signer {
         })
     }
 
-    /// As [`Self::sign_under`], with this nonce. A nonce follows a deadline, so a request with none gets a far one.
-    pub(crate) fn sign_tagged(
-        &self,
-        sequence: Sequence,
-        operation: &Operation,
-        deadline: Option<Time>,
-        nonce: [u8; 8],
-    ) -> Result<Request, SignError> {
-        let id = RequestId { sender: self.sender, sequence };
-        let body =
-            Request::body_with_nonce(id, operation, deadline.unwrap_or(Time(FAR_DEADLINES.start)), nonce);
-        self.key.sign_body(self.network, &body)
-    }
-
     /// Signs a request with one transfer.
     pub fn transfer(&self, transfer: Transfer) -> Result<Request, SignError> {
         self.sign(&Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] })
@@ -105,6 +93,30 @@ impl Signer {
             None,
         )
     }
+}
+
+/// How a request shows its idempotency key.
+pub(crate) enum KeyMark {
+    Tag(KeyTag),
+    /// Half of the tag, for a ledger that takes none.
+    Nonce([u8; 8]),
+}
+
+/// The mark follows a deadline, so a request with none gets a far one.
+pub(crate) fn sign_marked(
+    key: &SigningKey,
+    network: NetworkId,
+    id: RequestId,
+    operation: &Operation,
+    deadline: Option<Time>,
+    mark: KeyMark,
+) -> Result<Request, SignError> {
+    let deadline = deadline.unwrap_or(NO_DEADLINE);
+    let body = match mark {
+        KeyMark::Tag(tag) => Request::body_with_tag(id, operation, deadline, tag),
+        KeyMark::Nonce(nonce) => Request::body_with_nonce(id, operation, deadline, nonce),
+    };
+    key.sign_body(network, &body)
 }
 
 /// A body that means the same as the plain one, and that no other request is likely to have.

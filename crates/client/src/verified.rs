@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochal_protocol::log_tree::{RangeProof, Subtree, cover};
 use epochal_protocol::{
     Account, CommitProof, Domain, Entry, Epoch, Freeze, Hash, Invalid, LedgerHead, Outcome, Position,
-    ProvedEntries, Receipt, Refusal, RequestId, Time,
+    ProvedEntries, Receipt, Refusal, Request, RequestId, Time,
 };
 
 /// An account as it stood after the entry at `position`.
@@ -114,6 +114,11 @@ impl VerifiedReceipt {
         self.outcome().is_done()
     }
 
+    /// The request, as it was signed.
+    pub fn request(&self) -> &Request {
+        self.entry.request().expect("only a request's entry is saved").0
+    }
+
     /// What came of the request. It is certified, and final.
     pub fn outcome(&self) -> &Outcome {
         self.entry.request().expect("only a request's entry is saved").1
@@ -127,6 +132,7 @@ impl VerifiedReceipt {
             Outcome::PartlyRefused(refused) => {
                 refused.iter().find(|(at, _)| *at == index).map(|&(_, why)| why)
             }
+            Outcome::Repeated { .. } => Some(Refusal::KeyInUse),
             _ => None,
         }
     }

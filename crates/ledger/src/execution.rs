@@ -10,8 +10,8 @@ use epochal_protocol::log_tree::{Frontier, NewNodes};
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{Record, address_of};
 use epochal_protocol::{
-    ClientId, Content, Domain, Entry, Epoch, Fenced, KeyRole, LedgerHead, Operation, Outcome, Position,
-    Refusal, Request, RequestId, Sender, Time, Transfer,
+    ClientId, Content, Domain, Entry, Epoch, Fenced, KeyRole, KeyTag, LedgerHead, Operation, Outcome,
+    Position, Refusal, Request, RequestId, Sender, Time, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict};
@@ -25,7 +25,7 @@ use crate::operations::{
 };
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
-use crate::{lists, parallel, simd_hash};
+use crate::{lists, parallel, simd_hash, tags};
 
 /// How many requests, or transfers, have their records prefetched together: enough to keep a disk busy, and few enough that
 /// the records are still in the processor's caches when they are used.
@@ -269,7 +269,8 @@ impl<'a> Run<'a> {
     fn enter(&mut self, request: &Request, transfers: &[Transfer], action: Action) -> Result<(), Damage> {
         let id = request.id();
         let is_late = request.deadline().is_some_and(|deadline| self.context.time >= deadline);
-        let verdict = match action {
+        let ruled = request.tag().and_then(|tag| self.use_tag(request, tag, is_late).transpose());
+        let verdict = ruled.unwrap_or_else(|| match action {
             Action::Accusation(charge) => evidence::press(self.context.edit(), *charge),
             Action::Fenced(found) => Ok(Outcome::Fenced(found)),
             _ if is_late => Err(Refusal::Late.into()),
@@ -277,7 +278,7 @@ impl<'a> Run<'a> {
                 accounts::transfer(&mut self.context, client, transfers, all_or_nothing)
             }
             Action::Other(operation) => self.perform(request, *operation),
-        };
+        });
         let outcome = match verdict {
             Ok(outcome) => outcome,
             Err(Failure::Refused(refusal)) => Outcome::Refused(refusal),
@@ -289,6 +290,17 @@ impl<'a> Run<'a> {
             self.move_roll_call()?;
         }
         Ok(())
+    }
+
+    /// Gives the outcome of a request whose tag is used. Otherwise it uses the tag, whatever then comes of the request, unless that
+    /// is a late void, which only asks.
+    #[cold]
+    fn use_tag(&mut self, request: &Request, tag: KeyTag, is_late: bool) -> Result<Option<Outcome>, Failure> {
+        let first = tags::first_use(&mut self.context, request.id().sender, tag)?;
+        if first.is_none() && !(is_late && request.operation() == Operation::Void) {
+            tags::claim(&mut self.context, request.id(), tag)?;
+        }
+        Ok(first.map(|first| Outcome::Repeated { first }))
     }
 
     #[inline]

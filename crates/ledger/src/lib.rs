@@ -43,6 +43,7 @@ mod snapshot;
 mod state;
 mod status;
 mod supply_check;
+mod tags;
 
 pub use directory::{Directory, DirectoryUpdate};
 pub use eligibility::Skip;

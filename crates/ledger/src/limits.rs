@@ -33,6 +33,8 @@ pub const MAX_WAIVED_RANGES: usize = 8;
 pub const RETURN_PERIOD: Duration = Duration::from_secs(400 * 24 * 60 * 60);
 /// For how long the ledger keeps the hash that the next proof of a payment must reach.
 pub const PIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+/// How many idempotency keys a sender may use. A member's clients share that many, and as many more as its quota of accounts.
+pub const FREE_TAGS: u64 = 1 << 22;
 
 /// The most members that can have a seat or ask for one, under a version of the protocol.
 pub fn max_seats(version: u32) -> usize {

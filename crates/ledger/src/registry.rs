@@ -96,6 +96,8 @@ pub struct Header {
     pub least_spare: Stake,
     /// The length of all the closed epochs that [overran](crate::epoch::overrun).
     pub uncounted_micros: u64,
+    /// The address of the root of the tree of [tags](crate::tags), or 0 while there is none.
+    pub tags: u64,
 }
 
 impl Header {
@@ -184,6 +186,7 @@ impl Registry {
             spare_revision: 0,
             least_spare: Stake(0),
             uncounted_micros: 0,
+            tags: 0,
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, Epoch, Fenced, Hash, Hold, HoldId, Position, Request, RequestId, Seat, Time};
+use crate::{Domain, Epoch, Fenced, Hash, Hold, HoldId, Position, Request, RequestId, Seat, Sequence, Time};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -131,12 +131,24 @@ pub enum Outcome {
     Pinned,
     /// The fence voided every sequence below its own that was unused.
     Fenced(Box<Fenced>),
+    /// Nothing was done, because an earlier request of the sender's has the same [tag](crate::KeyTag). That one may have paid.
+    Repeated {
+        /// Its sequence.
+        first: Sequence,
+    },
 }
 
 impl Outcome {
     /// Whether all that was asked was done. If not, the request or some of its transfers were refused.
     pub fn is_done(&self) -> bool {
-        !matches!(self, Self::Refused(_) | Self::BatchRefused(..) | Self::PartlyRefused(_) | Self::Pinned)
+        !matches!(
+            self,
+            Self::Refused(_)
+                | Self::BatchRefused(..)
+                | Self::PartlyRefused(_)
+                | Self::Pinned
+                | Self::Repeated { .. }
+        )
     }
 }
 

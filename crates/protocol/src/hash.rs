@@ -55,6 +55,8 @@ impl Domain {
     pub const CONTENT_KEY: Self = Self::named("epochal content key");
     /// The key of a member's note, which gives its bucket.
     pub const NOTE: Self = Self::named("epochal note");
+    /// The tag of an idempotency key, which gives its place in the ledger's tree.
+    pub const TAG: Self = Self::named("epochal tag");
     /// A payment that a second key has approved.
     pub const APPROVAL: Self = Self::named("epochal approval");
     /// The legs of a deal.

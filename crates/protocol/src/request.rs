@@ -1,4 +1,4 @@
-//! A signed request: the key, the sender, the sequence, the operation, an optional deadline and nonce, the signature.
+//! A signed request: the key, the sender, the sequence, the operation, an optional deadline and nonce or tag, the signature.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -33,6 +33,11 @@ pub struct RequestId {
     pub sequence: Sequence,
 }
 
+byte_string! {
+    /// The hash of an idempotency key. The ledger executes only a sender's first request with each.
+    KeyTag(16)
+}
+
 /// A well-formed request, kept as the bytes that were signed. Its signature has not necessarily been
 /// verified.
 #[derive(Clone, PartialEq, Eq)]
@@ -51,6 +56,10 @@ const KEY: usize = size_of::<PublicKey>();
 const SIGNATURE: usize = size_of::<Signature>();
 const DEADLINE: usize = size_of::<Time>();
 const NONCE: usize = 8;
+const TAG: usize = size_of::<KeyTag>();
+
+/// The first protocol version in which a request may have a [`KeyTag`].
+pub const TAGS_FROM_VERSION: u8 = 3;
 
 fn suits_a_fence(sequence: Sequence) -> bool {
     sequence.0.is_multiple_of(limits::FENCE_STEP) && sequence.0 < limits::FENCES_END
@@ -111,6 +120,11 @@ impl Request {
         [&Self::body_of(id, operation, Some(deadline))[..], &nonce].concat()
     }
 
+    /// The same, with a tag in place of the nonce.
+    pub fn body_with_tag(id: RequestId, operation: &Operation, deadline: Time, tag: KeyTag) -> Vec<u8> {
+        [&Self::body_of(id, operation, Some(deadline))[..], &tag.0].concat()
+    }
+
     /// Joins a [body](Self::body_of) to a signature that was made elsewhere, without verifying that.
     pub fn assemble(key: PublicKey, body: &[u8], signature: Signature) -> Result<Self, Malformed> {
         Self::parse([&key.0[..], body, &signature.0].concat().into())
@@ -124,8 +138,10 @@ impl Request {
         }
         let mut rest = &bytes[KEY..bytes.len() - SIGNATURE];
         let (id, operation): (RequestId, Operation) = BorshDeserialize::deserialize(&mut rest)?;
-        if ![0, DEADLINE, DEADLINE + NONCE].contains(&rest.len()) {
-            return Err(Malformed("only a deadline, and then a nonce, may follow the operation".into()));
+        if ![0, DEADLINE, DEADLINE + NONCE, DEADLINE + TAG].contains(&rest.len()) {
+            return Err(Malformed(
+                "only a deadline, and then a nonce or a tag, may follow the operation".into(),
+            ));
         }
         let (trailer_len, has_deadline) = (rest.len() as u8, !rest.is_empty());
         if let Some(flaw) = operation.flaw(id.sender) {
@@ -137,13 +153,18 @@ impl Request {
         if matches!(operation, Operation::Fence) && !suits_a_fence(id.sequence) {
             return Err(Malformed("a fence's sequence is a multiple of 2^17, below 2^52".into()));
         }
+        let has_tag = rest.len() == DEADLINE + TAG;
+        if has_tag && matches!(operation, Operation::Fence) {
+            return Err(Malformed("a fence takes no idempotency key".into()));
+        }
+        let version = operation.version().max(if has_tag { TAGS_FROM_VERSION } else { 0 });
         let costly = matches!(operation, Operation::Answer { .. } | Operation::Accuse(_));
         let transfer_count = match operation.bare() {
             Operation::Transfers { transfers, .. } => transfers.len() as u32,
             _ => 0,
         };
         let has_details = matches!(operation, Operation::Detailed { .. });
-        Ok(Self { id, costly, has_details, version: operation.version(), trailer_len, transfer_count, bytes })
+        Ok(Self { id, costly, has_details, version, trailer_len, transfer_count, bytes })
     }
 
     /// The request's sender and sequence.
@@ -233,10 +254,24 @@ impl Request {
             .map(|time| Time(u64::from_le_bytes(*time)))
     }
 
-    /// The [nonce](Self::body_with_nonce), if it has one.
+    /// The [nonce](Self::body_with_nonce), or the first half of the tag, if it has either.
     pub fn nonce(&self) -> Option<[u8; NONCE]> {
-        let has_nonce = usize::from(self.trailer_len) == DEADLINE + NONCE;
-        has_nonce.then(|| *self.body().last_chunk().expect("parsed"))
+        let body = self.body();
+        body[body.len() - usize::from(self.trailer_len)..].get(DEADLINE..)?.first_chunk().copied()
+    }
+
+    /// The tag of its idempotency key, if it has one.
+    #[inline]
+    pub fn tag(&self) -> Option<KeyTag> {
+        let has_tag = usize::from(self.trailer_len) == DEADLINE + TAG;
+        has_tag.then(|| KeyTag(*self.body().last_chunk().expect("parsed")))
+    }
+
+    /// Whether it is a void that calls the other request off by taking its sequence. A void with a tag is meant only for that
+    /// key, and one that is late only asks about it.
+    pub fn calls_off(&self, other: &Self, time: Time) -> bool {
+        let is_meant = self.tag().is_none() || (self.tag() == other.tag() && self.deadline() > Some(time));
+        is_meant && self.operation() == Operation::Void && other.operation() != Operation::Void
     }
 
     /// Whether it is a fence that would be carried out at this time, and not refused as late.
@@ -398,8 +433,13 @@ mod tests {
             let signed =
                 Operation::Transfers { all_or_nothing, transfers: (1..=count).map(transfer).collect() };
             let [bare, dated] = [None, Some(Time(1))].map(|deadline| Request::body_of(id, &signed, deadline));
-            for request in [bare, dated, Request::body_with_nonce(id, &signed, Time(1), [1; _])]
-                .map(|body| request(&body))
+            for request in [
+                bare,
+                dated,
+                Request::body_with_nonce(id, &signed, Time(1), [1; _]),
+                Request::body_with_tag(id, &signed, Time(1), KeyTag([1; _])),
+            ]
+            .map(|body| request(&body))
             {
                 let (all_or_nothing, transfers) = request.plain_transfers().unwrap();
                 assert_eq!(Operation::Transfers { all_or_nothing, transfers: transfers.collect() }, signed);

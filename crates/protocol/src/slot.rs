@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::state_tree::{LeafProof, Record};
 use crate::{
     ClientId, CommitProof, Freeze, Hash, Invalid, Item, LIST_RECORDS, List, MemberId, Previous, Sender,
-    Sequence, Sibling,
+    Sequence, Sibling, TAGS_FROM_VERSION,
 };
 
 /// The records in a client's slot.
@@ -37,6 +37,17 @@ impl Sequences {
         let reach = if ring == 0 { (u64::BITS - ahead.leading_zeros()).into() } else { ahead };
         Self { floor: Sequence(floor), next: Sequence(floor.saturating_add(reach)) }
     }
+}
+
+/// Since when the ledger has kept the tags of idempotency keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TagsKept {
+    /// Its protocol version has none.
+    NotYet,
+    /// The network may have run a version that had none.
+    SinceUpgrade,
+    /// It has never run one.
+    Always,
 }
 
 /// Something that the ledger keeps for one sender. It lies within one leaf.
@@ -147,6 +158,20 @@ impl SlotProof {
     /// Verifies, from the proof of a client's window, which member it belongs to. It is `None` if there is no such client.
     pub fn member_of(&self, client: ClientId, root: &Hash) -> Result<Option<MemberId>, Invalid> {
         Ok(self.records(Slot::Window(Sender::Client(client)), root)?.first().map(member_in))
+    }
+
+    /// Verifies, from the first leaf of the state, since when the ledger has kept tags.
+    pub fn tags_kept(&self, root: &Hash) -> Result<TagsKept, Invalid> {
+        self.header.record(0, root)?;
+        // The rules, the governors' threshold and the default ceiling lie between the tables and the version.
+        type Prefix = ([(u64, Vec<u64>); 3], [u8; 116], u32, u32, u64);
+        let (_, _, version, _allowed, motions) =
+            Prefix::deserialize(&mut &self.header.leaf[..]).or(Err(Invalid::Proof))?;
+        Ok(match motions {
+            _ if version < TAGS_FROM_VERSION.into() => TagsKept::NotYet,
+            0 => TagsKept::Always,
+            _ => TagsKept::SinceUpgrade,
+        })
     }
 
     /// Verifies a client's list against a state root. That of a client which does not exist is empty.

@@ -248,4 +248,4 @@ def test_a_nonce_may_follow_the_deadline() -> None:
     assert request.deadline is not None
     assert reads(request) == reads(Request(plain))
     with pytest.raises(epochal.Malformed):
-        Request(plain[:-64] + b"\x07" * 16 + plain[-64:])
+        Request(plain[:-64] + b"\x07" * 24 + plain[-64:])

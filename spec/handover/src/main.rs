@@ -15,6 +15,7 @@ mod history;
 mod keys;
 mod naming;
 mod node_keys;
+mod outboxes;
 mod renewal;
 mod restart;
 mod roll_call;
@@ -52,6 +53,7 @@ fn main() -> ExitCode {
     check_hearing(&mut cases);
     check_naming(&mut cases);
     check_gateway(&mut cases);
+    check_outboxes(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -417,6 +419,20 @@ fn check_hearing(cases: &mut Cases) {
         (WaitOutlastsAClose, PEER, LED_AWAY),
     ] {
         cases.check(&format!("hearing/{flaw:?}"), Hearing { flaw: Some(flaw), ..rules }, Some(failure));
+    }
+}
+
+fn check_outboxes(cases: &mut Cases) {
+    use outboxes::{FICKLE, Flaw::*, Outboxes, TWICE, UNASKED};
+    cases.check("outboxes", Outboxes(None), None);
+    for (flaw, failure) in [
+        (OnlyASearch, TWICE),
+        (TagsEndAtTheFloor, TWICE),
+        (UnrecordedCallOff, FICKLE),
+        (QuestionVoids, UNASKED),
+        (QuestionClaims, UNASKED),
+    ] {
+        cases.check(&format!("outboxes/{flaw:?}"), Outboxes(Some(flaw)), Some(failure));
     }
 }
 

@@ -82,6 +82,7 @@ impl Folder {
         validators: usize,
         governors: u8,
         epoch_length: Duration,
+        version: u32,
         first: SocketAddr,
     ) -> Result<()> {
         let is_empty = fs::read_dir(&self.0).map_or(true, |mut files| files.next().is_none());
@@ -142,7 +143,7 @@ impl Folder {
         let genesis = Genesis {
             name: "localnet".into(),
             time: epochal_client::now(),
-            version: epochal_protocol::VERSION,
+            version,
             directory: GenesisDirectory { overseer: None, members: listings },
             rules,
             governors: (0..governors).map(|nth| new_key(&self.governor_key(nth))).collect::<Result<_>>()?,

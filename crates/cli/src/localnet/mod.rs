@@ -41,6 +41,9 @@ pub struct Args {
     /// How long an epoch lasts, such as 10s or 1h [default: 1m]
     #[arg(long, value_name = "TIME", value_parser = parse_length)]
     epoch_length: Option<Duration>,
+    /// The protocol version that it begins with, for tests of an upgrade
+    #[arg(long, hide = true, default_value_t = epochal_protocol::VERSION)]
+    protocol_version: u32,
     /// The first client API's address. Other listeners take the next free ports
     #[arg(long, default_value = "127.0.0.1:7200", value_name = "IP:PORT")]
     listen: SocketAddr,
@@ -120,7 +123,13 @@ Or pay in plain JSON, through the gateway:
         let dir = self.dir.display();
         if !folder.profile().exists() {
             let count = self.validators.unwrap_or(DEFAULT_VALIDATORS).into();
-            folder.found(count, self.governors, self.epoch_length.unwrap_or(DEFAULT_EPOCH), self.listen)?;
+            folder.found(
+                count,
+                self.governors,
+                self.epoch_length.unwrap_or(DEFAULT_EPOCH),
+                self.protocol_version,
+                self.listen,
+            )?;
             output.remark(format_args!("Founded a network of {count} validators in {dir}.\n"));
             return Ok(count);
         }

@@ -82,11 +82,16 @@ impl Payroll {
         if !register.has(&name, (network, client))? {
             // The outbox may have been lost, or be another host's.
             let Session { client: calls, timeout, .. } = session;
-            outbox
-                .catch_up(calls, calls.sequences(Sender::Client(client), *timeout).await?, *timeout)
-                .await?;
-            for (key, operation) in &parts {
+            outbox.catch_up(calls, *timeout).await?;
+            // Any of the first parts may be the only one that was paid, which matters if it has left too little for all.
+            let doubted = if check_payers(&transfers, &payers, client).is_ok() { 1 } else { PARTS_AT_ONCE };
+            let mut is_begun = false;
+            for (nth, part @ (key, operation)) in parts.iter().enumerate() {
                 outbox.recall(calls, key, operation, *timeout).await?;
+                if (is_begun || nth < doubted) && !is_signed(part)? {
+                    is_begun |= outbox.ask_ledger(calls, key, *timeout).await?;
+                }
+                is_begun |= is_signed(part)?;
             }
             // It gets no record, or next month's like file could resume it. An overlapping run may have written one.
             if signing.idempotency_key.is_none()
@@ -95,19 +100,23 @@ impl Payroll {
             {
                 read_results(session, &outbox, &parts, &mut results).await.context(Unsettled::KeyInDoubt)?;
                 results.write(&mut new).context(Unsettled::KeyInDoubt)?;
-                bail!(Repeated::Payroll(format!(
-                    "nothing was signed; the log has these rows from a file of this name, as a finished payroll that paid \
-                     {} of them, and each row's result is in {}; only to pay them all once more, give a new --idempotency-key",
+                let repeated = Repeated::Payroll(format!(
+                    "the log has these rows from a file of this name, as a finished payroll that paid {} of them, and each \
+                     row's result is in {}",
                     results.paid(),
                     self.results.display()
-                )));
+                ));
+                return Err(repeated).context(Unsettled::LikePayroll);
             }
         }
         let check_new = || {
-            if is_signed(&parts[0])? {
-                return Ok(());
+            let mut unsigned = Vec::new();
+            for (part, transfers) in parts.iter().zip(transfers.chunks(MAX_TRANSFERS)) {
+                if !is_signed(part)? {
+                    unsigned.extend_from_slice(transfers);
+                }
             }
-            check_payers(&transfers, &payers, client).context(batch::unusable(&batch.path))
+            check_payers(&unsigned, &payers, client).context(batch::unusable(&batch.path))
         };
         let record = register.begin(new, check_new, output)?;
         // Other options make other parts, and a finished payroll stays finished when they are refused.
@@ -152,10 +161,9 @@ impl Payroll {
         results: &mut Results<'_>,
         output: Output,
     ) -> Result<()> {
-        let (sender, until) = (Sender::Client(self.signing.client()?), self.signing.deadline);
+        let until = self.signing.deadline;
         for (first, group) in (0..).step_by(at_once).zip(parts.chunks(at_once)) {
-            let used = client.sequences(sender, *timeout).await?;
-            outbox.catch_up(client, used, *timeout).await?;
+            let used = outbox.catch_up(client, *timeout).await?;
             for (key, operation) in group {
                 outbox.recall(client, key, operation, *timeout).await?;
                 outbox.request_given(key, operation, until, None, used, Pick::FirstFree)?;
@@ -234,7 +242,10 @@ fn check_payers(transfers: &[Transfer], payers: &Payers, client: ClientId) -> Re
             let credits = if is_credited { ", and earlier rows bring it too little" } else { "" };
             bail!("it pays {asked} from account {from}, which holds {held}{credits}");
         }
-        balances.entry(*to).and_modify(|balance| *balance += i128::from(*amount));
+        let currency = |id| payers.get(id).and_then(|(account, _)| Some(account.as_ref()?.currency));
+        if currency(to) == currency(from) {
+            balances.entry(*to).and_modify(|balance| *balance += i128::from(*amount));
+        }
     }
     Ok(())
 }

@@ -41,8 +41,9 @@ fn each_line_has_the_id_that_returns_it_and_a_batch_is_never_guessed_at() {
     let balance = |account| command::json(here, &format!("balance {account}"))["balance"].take();
     assert_eq!([balance(2), balance(3)], [1_000_100, 1_000_000]);
 
+    // The key `k` took an entry, to ask whether one of those returns was its own.
     let keyed = || command::json(here, "return P2-0 --idempotency-key refund")["position"].take();
-    assert_eq!([keyed(), keyed(), balance(2)], [7, 7, 1_000_000]);
+    assert_eq!([keyed(), keyed(), balance(2)], [8, 8, 1_000_000]);
 }
 
 /// A folder with a profile and a key, and nothing that an earlier command has left.

@@ -4,9 +4,10 @@
 //! sending it, and sends those same bytes whenever the key is used again. `docs/formats.md` gives the files, which
 //! the command and the other SDKs share.
 //!
-//! Each request also carries a tag of its key into the log. Before it gives out a request that has no entry, an outbox
-//! reads all that the sender has had executed, so a folder that has forgotten a key does not pay it again.
+//! Each request also carries a tag of its key, and the ledger executes only the first with each. So a folder that has forgotten a
+//! key, or never had it, gets that key's first outcome. Keys from before the ledger kept tags are looked for in the log.
 
+mod first;
 mod likeness;
 mod lines;
 mod recall;
@@ -20,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use epochal_protocol::codec::Malformed;
-use epochal_protocol::{NetworkId, Operation, Request, Sender, Sequence, Time};
+use epochal_protocol::{KeyTag, NetworkId, Operation, Request, RequestId, Sender, Sequence, Time};
 use parking_lot::Mutex;
 
 use self::likeness::Likeness;
@@ -29,6 +30,7 @@ pub use self::tag::reference_of;
 use self::used::Used;
 use crate::durable::{read_if_any, replace_privately};
 use crate::record_lock::{lock_exclusively, lock_timeout, still_locked};
+use crate::signer::{KeyMark, sign_marked};
 use crate::{Client, Code, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
 
 /// The longest idempotency key, which must fit a file's name in hexadecimal.
@@ -42,9 +44,9 @@ pub enum OutboxError {
     /// A call failed. If the request had been sent, it may yet settle.
     #[error(transparent)]
     Call(#[from] Error),
-    /// The key was used before, for this other request. Nothing was sent.
+    /// The key was used before, for this other request. This one was not carried out.
     #[error(
-        "the idempotency key was already used for another operation, as {0:?}; nothing was sent, but that request \
+        "the idempotency key was already used for another operation, as {0:?}; this one was not carried out, but that request \
          stands, so use a new key only for another payment"
     )]
     KeyReused(Request),
@@ -72,10 +74,12 @@ impl OutboxError {
         ))
     }
 
-    fn untagged(logged: &Request) -> Self {
+    fn untagged(logged: &Request, folder: &Path) -> Self {
         Self::InDoubt(format!(
-            "{logged:?} is the same payment with this key's reference, and is older than the folder; a new key is safe \
-             only if your books show that it was another payment"
+            "{logged:?} is the same payment, is older than the folder, and does not show its key; only if your books show \
+             that it was another payment, and the folder has lost no key up to there, write {} into {}",
+            logged.id().sequence.next(),
+            folder.join("since").display()
         ))
     }
 
@@ -159,11 +163,7 @@ impl Outbox {
                 Err(Error::SequenceTaken(_)) if races < MAX_RACES => {
                     (lost, races) = (Some(request), races + 1)
                 }
-                // That is final for these bytes, but another caller may sign again under the same key.
-                Err(Error::SequenceTaken(_)) => {
-                    let reason = "it lost every race for a sequence; call again with the same key".into();
-                    return Err(Error::Unknown { code: None, stage: Stage::Pending, reason }.into());
-                }
+                Err(Error::SequenceTaken(_)) => return Err(lost_every_race().into()),
                 result => return Ok(result?),
             }
         }
@@ -171,9 +171,11 @@ impl Outbox {
 
     /// Submits the key's request, as [`Client::submit`] does.
     ///
+    /// After [`Error::SequenceTaken`], ask for the key's [request](Self::request) again. That is also the error if another request has
+    /// used the key first, and the folder then holds that one.
+    ///
     /// If the sender's key has been replaced since it was signed, a twin under the present key is given its sequence. Only one
-    /// of the two can settle, and after [`Error::SequenceTaken`] the twin is found by its tag. A void counts as
-    /// that error too if the key has an entry under another sequence, since the key was then not called off.
+    /// of the two can settle.
     pub async fn send(
         &self,
         client: &Client,
@@ -185,11 +187,8 @@ impl Outbox {
         if matches!(result, Err(Error::Declined { code: Code::WrongKey, .. }))
             && request.key() != self.key.public()
         {
-            let operation =
-                request.details().into_iter().fold(request.operation(), |bare, it| bare.with(*it));
-            let twin =
-                self.sign(Some(idempotency_key), request.id().sequence, &operation, request.deadline());
-            let twin = twin.map_err(|error| Error::Usage(error.to_string()))?;
+            let mark = request.tag().map_or(KeyMark::Nonce(Tag::of_key(idempotency_key).0), KeyMark::Tag);
+            let twin = self.twin(request, mark).map_err(|error| Error::Usage(error.to_string()))?;
             result = match client.submit(&twin, timeout).await {
                 Ok(_) | Err(Error::SequenceTaken(_)) => client.submit(request, timeout).await,
                 failed => failed,
@@ -200,12 +199,9 @@ impl Outbox {
             Err(Error::SequenceTaken(saved) | Error::CalledOff(saved)) => self.note(saved),
             Err(_) => {}
         }
-        let Err(Error::CalledOff(void)) = result else { return result };
-        Err(match self.is_logged(client, idempotency_key, timeout).await {
-            Ok(true) => Error::SequenceTaken(void),
-            Ok(false) => Error::CalledOff(void),
-            Err(OutboxError::Call(error)) => error,
-            Err(error) => Error::Unknown { code: None, stage: Stage::Pending, reason: error.to_string() },
+        self.conclude(client, idempotency_key, request, result, timeout).await.map_err(|error| match error {
+            OutboxError::Call(error) => error,
+            error => unknown(error),
         })
     }
 
@@ -230,7 +226,7 @@ impl Outbox {
         }
     }
 
-    /// As [`Self::request`], except that it signs nothing.
+    /// As [`Self::request`], except that it signs no order.
     pub async fn find(
         &self,
         client: &Client,
@@ -257,22 +253,45 @@ impl Outbox {
         let live = || {
             self.locked(timeout, || Ok(self.read_request(&path, operation)?.filter(|it| Some(it) != lost)))
         };
-        // Under a sequence that is used, a request can only fetch a receipt.
-        let mut stored = live()?;
-        if let Some(request) = stored.take_if(|it| self.used.lock().load().knows(it.id().sequence)) {
+        let mut stored = match live() {
+            // Another folder may have used the key first, for this very operation.
+            Err(OutboxError::KeyReused(other)) if !self.is_first(client, &other, timeout).await? => {
+                self.ask_ledger(client, idempotency_key, timeout).await?;
+                live()?
+            }
+            stored => stored?,
+        };
+        // The ledger guards a request that has a tag. Under a sequence that is used, any request can only fetch a receipt.
+        let is_used =
+            |id: RequestId| lost.map(Request::id) == Some(id) || self.used.lock().load().knows(id.sequence);
+        if let Some(request) = stored.take_if(|it| it.tag().is_some() || is_used(it.id())) {
             return Ok(Lookup::Found(request));
         }
-        let used = client.sequences(self.sender, timeout).await?;
+        let (used, kept) = client.sequences_and_tags(self.sender, timeout).await?;
         if let Some(request) = stored.take_if(|it| it.id().sequence < used.floor) {
             return Ok(Lookup::Found(request));
         }
-        self.catch_up(client, used, timeout).await?;
+        self.search(client, used, kept, timeout).await?;
         self.recall_after(client, idempotency_key, operation, lost, timeout).await?;
-        Ok(live()?.map_or(Lookup::Unused(used), Lookup::Found))
+        let Some(stored) = live()? else { return Ok(Lookup::Unused(used)) };
+        if stored.tag().is_some()
+            || !self.ledger_keeps_keys()?
+            || self.used.lock().knows(stored.id().sequence)
+        {
+            return Ok(Lookup::Found(stored));
+        }
+        // It was stored with no tag, so it is sent as a twin that has one.
+        Ok(Lookup::Found(self.twin(&stored, KeyMark::Tag(KeyTag(reference_of(idempotency_key).0)))?))
+    }
+
+    /// The same with this mark, under the present signing key. Only one of the two can settle.
+    fn twin(&self, request: &Request, mark: KeyMark) -> Result<Request, SignError> {
+        let operation = request.details().into_iter().fold(request.operation(), |bare, it| bare.with(*it));
+        sign_marked(&self.key, self.network, request.id(), &operation, request.deadline(), mark)
     }
 
     /// As [`Self::request`], for a caller that has read the sender's sequences itself. It looks only in the folder, so call
-    /// [`Self::catch_up`] with them and then [`Self::recall`] first.
+    /// [`Self::catch_up`] and then [`Self::recall`] first.
     pub fn request_given(
         &self,
         idempotency_key: &str,
@@ -384,12 +403,28 @@ impl Outbox {
         sequence: Sequence,
         operation: &Operation,
         until: Option<Time>,
-    ) -> Result<Request, SignError> {
-        let signer = Signer::new(self.network, self.key.clone(), self.sender, sequence);
-        match idempotency_key {
-            Some(key) => signer.sign_tagged(sequence, operation, until, Tag::of_key(key).0),
-            None => signer.sign_until(operation, until),
-        }
+    ) -> Result<Request, OutboxError> {
+        let mark = match idempotency_key {
+            None => {
+                return Ok(Signer::new(self.network, self.key.clone(), self.sender, sequence)
+                    .sign_until(operation, until)?);
+            }
+            Some(key) if self.ledger_keeps_keys()? => KeyMark::Tag(KeyTag(reference_of(key).0)),
+            Some(key) => KeyMark::Nonce(Tag::of_key(key).0),
+        };
+        Ok(sign_marked(
+            &self.key,
+            self.network,
+            RequestId { sender: self.sender, sequence },
+            operation,
+            until,
+            mark,
+        )?)
+    }
+
+    /// Leaves the sequence of a request that is given up to the next one, since it would otherwise stay a gap.
+    fn release(&self, sequence: Sequence) -> io::Result<()> {
+        self.write_reserved(self.reserved()?.iter().filter(|reserved| **reserved != sequence))
     }
 
     fn write_reserved<'a>(&self, reserved: impl Iterator<Item = &'a Sequence>) -> io::Result<()> {
@@ -432,6 +467,15 @@ impl Outbox {
         lock_exclusively(&lock, timeout.saturating_sub(began.elapsed()))?;
         work()
     }
+}
+
+fn unknown(reason: impl ToString) -> Error {
+    Error::Unknown { code: None, stage: Stage::Pending, reason: reason.to_string() }
+}
+
+/// That is final for the bytes that were signed, but another caller may sign again under the same key.
+fn lost_every_race() -> Error {
+    unknown("it lost every race for a sequence; call again with the same key")
 }
 
 fn file_name(idempotency_key: &str) -> Result<String, Malformed> {

@@ -1,44 +1,78 @@
-//! Finding in the log the keys that the folder lacks, because it is new, behind, or another host's.
+//! Finding in the log the keys that the ledger does not keep: those of earlier releases, and those from before protocol version 3.
+//!
+//! A folder may lack them because it is new, behind, or another host's. Once the ledger keeps keys, the search has a fixed end.
 
+use std::ops::Range;
 use std::time::Duration;
 use std::{fs, io};
 
-use epochal_protocol::{Operation, Request, RequestId, Sequence};
+use epochal_protocol::{Operation, Request, RequestId, Sequence, TagsKept};
 use futures_util::future::join_all;
 
 use super::tag::{Place, Tag};
-use super::{Likeness, Outbox, OutboxError};
+use super::{Likeness, Outbox, OutboxError, unknown};
 use crate::durable::{read_if_any, replace_privately};
 use crate::{Client, Code, Error, Sequences, VerifiedReceipt};
 
 const RECEIPTS_AT_ONCE: usize = 64;
 
 impl Outbox {
-    /// Reads the receipt of each used sequence that the outbox has not seen. If time runs out, the next call goes on from
-    /// there.
-    pub async fn catch_up(
+    /// Returns the sender's sequences, after it has read each receipt that may show a key which neither the folder nor the ledger
+    /// has. If time runs out, the next call goes on from there.
+    pub async fn catch_up(&self, client: &Client, timeout: Duration) -> Result<Sequences, OutboxError> {
+        let (used, kept) = client.sequences_and_tags(self.sender, timeout).await?;
+        self.search(client, used, kept, timeout).await.map(|()| used)
+    }
+
+    pub(super) async fn search(
         &self,
         client: &Client,
         used: Sequences,
+        kept: TagsKept,
         timeout: Duration,
     ) -> Result<(), OutboxError> {
+        let next = used.next.max(used.floor);
         if self.sequence_in("began")?.is_none() {
             self.locked(timeout, || Ok(self.begin(used)?))?;
         }
-        let since = self.sequence_in("since")?.map_or(0, |since| since.0);
-        let reading = tokio::time::timeout(timeout, self.read_receipts(client, since, used, timeout));
-        let mut result = reading.await.unwrap_or_else(|_| Err(self.behind("time ran out")));
-        if let Err(OutboxError::InDoubt(why)) = &mut result
-            && let Some(unread) = self.used.lock().unknown(since..used.floor.0).next()
-        {
-            *why += &format!(
+        if kept != TagsKept::NotYet && !self.ledger_keeps_keys()? {
+            self.locked(timeout, || Ok(self.write_sequence("ended", next)?))?;
+        }
+        let end = self.sequence_in("ended")?.unwrap_or(next).min(next);
+        let since = self.sequence_in("since")?.unwrap_or_default().0;
+        let reading =
+            tokio::time::timeout(timeout, self.read_receipts(client, since..end.0, used.floor, timeout));
+        let (why, is_gone) = match reading.await {
+            Ok(Err(error @ Error::Unknown { code, .. })) => {
+                (error.to_string(), code == Some(Code::HistoryMissing))
+            }
+            Ok(Err(error @ Error::Declined { .. })) => (error.to_string(), false),
+            Ok(result) => return Ok(result?),
+            Err(_) => ("time ran out".into(), false),
+        };
+        let unread = self.used.lock().unknown(since..end.min(used.floor).0).next();
+        let advice = match unread {
+            // Only a release that is older than the network itself could have left a key there.
+            Some(unread) if is_gone && kept == TagsKept::Always => {
+                return self.locked(timeout, || Ok(self.write_sequence("since", unread.next())?));
+            }
+            Some(unread) => format!(
                 "; if the receipt of sequence {unread} is gone for good, and the folder has lost no key up to there, \
                  write {} into {}",
                 unread.next(),
                 self.folder.join("since").display()
-            );
-        }
-        result
+            ),
+            None => String::new(),
+        };
+        Err(OutboxError::InDoubt(format!(
+            "the outbox has yet to read all that {} has sent; try again with the same key, and it reads on ({why}){advice}",
+            self.sender
+        )))
+    }
+
+    /// Whether the folder has seen that it does.
+    pub(super) fn ledger_keeps_keys(&self) -> io::Result<bool> {
+        Ok(self.sequence_in("ended")?.is_some())
     }
 
     /// Records the sequence from which this folder's requests have tags.
@@ -79,21 +113,21 @@ impl Outbox {
     async fn read_receipts(
         &self,
         client: &Client,
-        since: u64,
-        used: Sequences,
+        Range { start, mut end }: Range<u64>,
+        floor: Sequence,
         timeout: Duration,
-    ) -> Result<(), OutboxError> {
+    ) -> Result<(), Error> {
         let _alone = self.catching_up.lock().await;
-        let mut end = used.next.max(used.floor);
         loop {
-            let batch = Vec::from_iter(self.used.lock().load().unknown(since..end.0).take(RECEIPTS_AT_ONCE));
+            let batch = Vec::from_iter(self.used.lock().load().unknown(start..end).take(RECEIPTS_AT_ONCE));
             let Some(&lowest) = batch.last() else { return Ok(()) };
+            // Each read ends before the search does, so that it can say why it failed.
             let reads =
-                batch.iter().map(|sequence| self.receipt(client, *sequence, *sequence < used.floor, timeout));
+                batch.iter().map(|sequence| self.receipt(client, *sequence, *sequence < floor, timeout / 2));
             join_all(reads).await.into_iter().try_for_each(|read| read.map(drop))?;
             let has_found = batch.iter().any(|sequence| self.used.lock().knows(*sequence));
             // A gap may be half a million sequences wide, and no proof says where it ends.
-            end = if has_found { lowest } else { used.floor };
+            end = if has_found { lowest } else { floor.min(lowest) }.0;
         }
     }
 
@@ -118,10 +152,10 @@ impl Outbox {
         timeout: Duration,
     ) -> Result<(), OutboxError> {
         let path = self.path_of(idempotency_key)?;
-        let by_nonce = self.logged(client, idempotency_key, Place::Nonce, timeout).await?;
+        let by_nonce = self.with_nonce(client, idempotency_key, timeout).await?;
         let is_certain = by_nonce.is_some();
         let logged = match by_nonce {
-            None => self.logged(client, idempotency_key, Place::Reference, timeout).await?,
+            None => self.like_payment(client, operation, timeout).await?,
             found => found,
         };
         let Some(logged) = &logged else { return Ok(()) };
@@ -133,17 +167,14 @@ impl Outbox {
             }
             match Likeness::of(logged, operation, &path)? {
                 Likeness::Other if !is_certain => return Ok(()),
-                _ if !is_certain => return Err(OutboxError::untagged(logged)),
+                _ if !is_certain => return Err(OutboxError::untagged(logged, &self.folder)),
                 Likeness::Other => return Err(OutboxError::used_for(logged, live)),
                 Likeness::Unsure if own.is_none_or(|own| own.details() != logged.details()) => {
                     return Err(OutboxError::unsure_of(logged));
                 }
                 Likeness::Same | Likeness::Unsure => {}
             }
-            // The next request takes the sequence of the one that is given up, which would otherwise stay a gap.
-            if let Some(live) = live {
-                self.write_reserved(self.reserved()?.iter().filter(|reserved| **reserved != live))?;
-            }
+            live.map(|live| self.release(live)).transpose()?;
             Ok(replace_privately(&path, logged.bytes())?)
         })
     }
@@ -155,38 +186,56 @@ impl Outbox {
         idempotency_key: &str,
         timeout: Duration,
     ) -> Result<bool, OutboxError> {
-        self.catch_up(client, client.sequences(self.sender, timeout).await?, timeout).await?;
-        Ok(self.logged(client, idempotency_key, Place::Nonce, timeout).await?.is_some())
+        self.catch_up(client, timeout).await?;
+        Ok(self.with_nonce(client, idempotency_key, timeout).await?.is_some())
     }
 
-    /// The first request that has the key's tag in that place. A reference counts only from before the folder began.
-    async fn logged(
+    /// The first request that has the key's nonce.
+    async fn with_nonce(
         &self,
         client: &Client,
         idempotency_key: &str,
-        place: Place,
         timeout: Duration,
-    ) -> Result<Option<Request>, OutboxError> {
+    ) -> Result<Option<Request>, Error> {
         let tag = Tag::of_key(idempotency_key);
-        let Some(sequence) = self.used.lock().find(place, tag) else { return Ok(None) };
-        if place == Place::Reference && self.sequence_in("began")?.is_some_and(|began| began <= sequence) {
-            return Ok(None);
-        }
-        let saved = self
-            .receipt(client, sequence, true, timeout)
-            .await?
-            .ok_or_else(|| self.lacks_receipt(sequence))?;
-        let (logged, _) = saved.entry.request().expect("a receipt is a request's");
+        let sequence = self.used.lock().find(Place::Nonce, tag).next();
         // The tag may have come from a history that a renewal of trust has given up.
-        Ok((place.tag_of(logged) == Some(tag)).then(|| logged.clone()))
+        Ok(self.logged(client, sequence, timeout).await?.filter(|logged| logged.nonce() == Some(tag.0)))
     }
 
-    /// Tells the outbox of a receipt that it would otherwise have to fetch.
+    /// The last request for this payment from before the folder began, unless the folder has it under some key.
+    async fn like_payment(
+        &self,
+        client: &Client,
+        operation: &Operation,
+        timeout: Duration,
+    ) -> Result<Option<Request>, OutboxError> {
+        let Some(tag) = Tag::of_payment(operation) else { return Ok(None) };
+        let past =
+            self.sequence_in("since")?.unwrap_or_default()..self.sequence_in("began")?.unwrap_or_default();
+        let sequence = self.used.lock().find(Place::Payment, tag).rfind(|sequence| past.contains(sequence));
+        let Some(logged) = self.logged(client, sequence, timeout).await? else { return Ok(None) };
+        Ok(self.find_stored(|stored| *stored == logged)?.is_none().then_some(logged))
+    }
+
+    async fn logged(
+        &self,
+        client: &Client,
+        sequence: Option<Sequence>,
+        timeout: Duration,
+    ) -> Result<Option<Request>, Error> {
+        let Some(sequence) = sequence else { return Ok(None) };
+        let saved = self.receipt(client, sequence, true, timeout).await.map_err(|error| match error {
+            Error::Declined { .. } => unknown(error),
+            error => error,
+        });
+        Ok(Some(saved?.ok_or_else(|| lacks_receipt(sequence))?.request().clone()))
+    }
+
+    /// Tells the outbox of a receipt that it would otherwise have to fetch. The ledger remembers those with a tag.
     pub fn note(&self, saved: &VerifiedReceipt) {
-        if let Some((request, outcome)) = saved.entry.request()
-            && request.id().sender == self.sender
-        {
-            self.used.lock().note(request, outcome);
+        if saved.request().id().sender == self.sender && saved.request().tag().is_none() {
+            self.used.lock().note(saved.request(), saved.outcome());
         }
     }
 
@@ -196,10 +245,10 @@ impl Outbox {
         sequence: Sequence,
         is_used: bool,
         timeout: Duration,
-    ) -> Result<Option<VerifiedReceipt>, OutboxError> {
+    ) -> Result<Option<VerifiedReceipt>, Error> {
         match client.receipt(RequestId { sender: self.sender, sequence }, timeout).await {
-            Ok(None) if is_used => Err(self.lacks_receipt(sequence)),
-            Ok(saved) => Ok(saved.inspect(|saved| self.note(saved))),
+            Ok(None) if is_used => Err(lacks_receipt(sequence)),
+            Ok(saved) => Ok(saved.inspect(|saved| self.used.lock().note(saved.request(), saved.outcome()))),
             // Whoever may read a sender's sequences is refused only its proofs and netted sets, which pay nothing anew.
             Err(Error::Declined { code: Code::Forbidden, .. }) => {
                 if is_used {
@@ -207,19 +256,11 @@ impl Outbox {
                 }
                 Ok(None)
             }
-            Err(error @ (Error::Unknown { .. } | Error::Declined { .. })) => Err(self.behind(error)),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(error),
         }
     }
+}
 
-    fn lacks_receipt(&self, sequence: Sequence) -> OutboxError {
-        self.behind(format_args!("no node gave the receipt of sequence {sequence}"))
-    }
-
-    fn behind(&self, why: impl std::fmt::Display) -> OutboxError {
-        OutboxError::InDoubt(format!(
-            "the outbox has yet to read all that {} has sent; try again with the same key, and it reads on ({why})",
-            self.sender
-        ))
-    }
+fn lacks_receipt(sequence: Sequence) -> Error {
+    unknown(format_args!("no node gave the receipt of sequence {sequence}"))
 }

@@ -1,53 +1,56 @@
 //! What the log shows of an idempotency key.
 
 use ed25519_dalek::{Digest, Sha512};
-use epochal_protocol::{Operation, Reference, Request};
+use epochal_protocol::{Operation, Reference, Request, codec};
+
+use crate::signer::NO_DEADLINE;
 
 /// A reference that follows from an idempotency key, so that a rerun builds the same operation.
 pub fn reference_of(idempotency_key: &str) -> Reference {
     Reference(*Sha512::digest(idempotency_key).first_chunk().expect("a digest has 64 bytes"))
 }
 
-/// A short hash of a key. A request carries it as its nonce.
+/// A short hash of a key or of a payment, by which the log is searched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tag(pub [u8; 8]);
 
 impl Tag {
     pub fn of_key(idempotency_key: &str) -> Self {
-        Self::of_reference(reference_of(idempotency_key))
+        Self::of(idempotency_key.as_bytes())
     }
 
-    /// Only a payment's own reference counts. That of a return or a message may be another payment's.
-    fn of_operation(operation: &Operation) -> Option<Self> {
-        Some(Self::of_reference(match operation.bare() {
-            Operation::Transfers { transfers, .. } => transfers.first()?.reference,
-            Operation::Hold { transfer, .. } | Operation::Queue { transfer, .. } => transfer.reference,
-            Operation::Issue { reference, .. } | Operation::Redeem { reference, .. } => *reference,
-            _ => return None,
-        }))
+    /// Only an operation that pays anew has one.
+    pub fn of_payment(operation: &Operation) -> Option<Self> {
+        use Operation::{Hold, Issue, Queue, Redeem, Transfers};
+        let bare = operation.bare();
+        matches!(bare, Transfers { .. } | Hold { .. } | Queue { .. } | Issue { .. } | Redeem { .. })
+            .then(|| Self::of(&codec::encode(bare)))
     }
 
-    fn of_reference(reference: Reference) -> Self {
-        Self(*reference.0.first_chunk().expect("a reference has 16 bytes"))
+    fn of(bytes: &[u8]) -> Self {
+        Self(*Sha512::digest(bytes).first_chunk().expect("a digest has 64 bytes"))
     }
 }
 
-/// Where a request may show a tag.
+/// What of a request may point to its key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
     Nonce,
-    /// Earlier releases left no other trace of a key. It proves nothing, since any payment may have any reference.
-    Reference,
+    /// Earlier releases left no other trace of a key. It proves nothing, since two payments may be alike.
+    Payment,
 }
 
 impl Place {
-    pub const ALL: [Self; 2] = [Self::Nonce, Self::Reference];
+    pub const ALL: [Self; 2] = [Self::Nonce, Self::Payment];
 
     pub fn tag_of(self, request: &Request) -> Option<Tag> {
-        let nonce = request.nonce().map(Tag);
+        let shows_its_key = request.tag().is_some() || request.deadline() == Some(NO_DEADLINE);
         match self {
-            Self::Nonce => nonce,
-            Self::Reference => Tag::of_operation(&request.operation()).filter(|tag| Some(*tag) != nonce),
+            // Only the ledger knows whether such a void has used its key.
+            Self::Nonce if request.tag().is_some() && request.operation() == Operation::Void => None,
+            Self::Nonce => request.nonce().map(Tag),
+            Self::Payment if shows_its_key => None,
+            Self::Payment => Tag::of_payment(&request.operation()),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Each line of the file repeats a verified receipt. So any part of the file is true, and what it lacks is read from the
 //! log again. It therefore needs neither a lock nor a sync.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -25,8 +25,8 @@ pub struct Used {
     loaded: u64,
     /// The start and the end of each run of sequences whose fate is known. No two runs touch.
     known: BTreeMap<u64, u64>,
-    /// The lowest sequence with each tag.
-    tags: BTreeMap<(Place, Tag), u64>,
+    /// The sequences with each tag.
+    tags: BTreeSet<(Place, Tag, u64)>,
 }
 
 impl Used {
@@ -65,7 +65,11 @@ impl Used {
                 start = end + 1;
             }
         }
-        self.append(own.0..own.0 + 1, Place::ALL.map(|place| place.tag_of(request)));
+        let tags = match outcome {
+            Outcome::Repeated { .. } => Tags::default(),
+            _ => Place::ALL.map(|place| place.tag_of(request)),
+        };
+        self.append(own.0..own.0 + 1, tags);
     }
 
     /// Stops asking for a sequence. No receipt backs that, so it stays out of the file.
@@ -86,9 +90,8 @@ impl Used {
     }
 
     fn learn(&mut self, Range { mut start, mut end }: Range<u64>, tags: Tags) {
-        for found in Place::ALL.into_iter().zip(tags).filter_map(|(place, tag)| Some((place, tag?))) {
-            self.tags.entry(found).and_modify(|lowest| *lowest = start.min(*lowest)).or_insert(start);
-        }
+        self.tags
+            .extend(Place::ALL.into_iter().zip(tags).filter_map(|(place, tag)| Some((place, tag?, start))));
         while let Some((&from, &until)) = self.known.range(..=end).next_back()
             && until >= start
         {
@@ -107,8 +110,9 @@ impl Used {
         (sequence < *end).then_some(*start)
     }
 
-    pub fn find(&self, place: Place, tag: Tag) -> Option<Sequence> {
-        self.tags.get(&(place, tag)).copied().map(Sequence)
+    /// The sequences with that tag, in order.
+    pub fn find(&self, place: Place, tag: Tag) -> impl DoubleEndedIterator<Item = Sequence> {
+        self.tags.range((place, tag, 0)..=(place, tag, u64::MAX)).map(|found| Sequence(found.2))
     }
 
     /// The sequences of the range whose fate is not known, from the highest down.

@@ -287,7 +287,11 @@ pub fn entries() -> Vec<Value> {
     };
     let contents = requests.into_iter().chain([Content::RollCall, close]).chain(others).chain(own);
     let found = Fenced { floor: Sequence(7), used: vec![(0, 6), (3, 1 << 40)] };
-    let last = [(with_nonce(), Outcome::Done), (fence(), Outcome::Fenced(found.into()))];
+    let last = [
+        (with_nonce(), Outcome::Done),
+        (fence(), Outcome::Fenced(found.into())),
+        (with_tag(), Outcome::Repeated { first: Sequence(3) }),
+    ];
     contents.chain(last.map(|(request, outcome)| Content::Request { request, outcome })).map(vector).collect()
 }
 
@@ -300,6 +304,12 @@ fn fence() -> Request {
 fn with_nonce() -> Request {
     let (id, key) = (RequestId { sender: client(1), sequence: Sequence(SEQUENCE) }, key(client(1)));
     let body = Request::body_with_nonce(id, &pay(1, 2, 3), DEADLINE, [0xa5; 8]);
+    Request::assemble(key.public(), &body, key.sign(NETWORK, SigningDomain::Request, &body)).unwrap()
+}
+
+fn with_tag() -> Request {
+    let (id, key) = (RequestId { sender: client(1), sequence: Sequence(SEQUENCE) }, key(client(1)));
+    let body = Request::body_with_tag(id, &pay(1, 2, 3), DEADLINE, KeyTag(*b"sixteen byte tag"));
     Request::assemble(key.public(), &body, key.sign(NETWORK, SigningDomain::Request, &body)).unwrap()
 }
 

@@ -31,6 +31,7 @@ pub fn outcome_name(outcome: &Outcome) -> String {
         Outcome::Scheduled { .. } => "scheduled".into(),
         Outcome::Pinned => "pinned".into(),
         Outcome::Fenced(_) => "fenced".into(),
+        Outcome::Repeated { .. } => "repeated".into(),
         Outcome::Created(_) => "created".into(),
         Outcome::Approvals(_) => "approvals".into(),
         Outcome::Refused(refusal) => serde_json::json!(refusal).as_str().unwrap_or("refused").into(),

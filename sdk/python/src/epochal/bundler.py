@@ -13,7 +13,7 @@ from typing import Generic, TypeVar
 
 from .client import AsyncClient
 from .codec import encode
-from .entry import BatchRefused, PartlyRefused, Refusal, Refused
+from .entry import PartlyRefused, Refusal
 from .errors import CalledOff, EpochalError, Malformed, OutcomeUnknown, SequenceTaken
 from .limits import DEADLINE
 from .operations import Transfer, Transfers
@@ -38,11 +38,17 @@ class BundlerStopped(EpochalError):
 
 
 def refusal_of(receipt: Receipt, index: int) -> Refusal | None:
-    """Why the request's transfer at this index was not made, or None if it was."""
-    outcome = receipt.entry.outcome
+    """Why the request's transfer at this index was not made, or None if it was.
+
+    Raises `Malformed` if the receipt has no such transfer, as when a void took the bundle's sequence.
+    """
+    request, outcome = receipt.entry.request, receipt.entry.outcome
+    operation = request and request.operation
+    if not (isinstance(operation, Transfers) and 0 <= index < len(operation.transfers)):
+        raise Malformed(f"the receipt is of a request that has no transfer {index}")
     if isinstance(outcome, PartlyRefused):
         return next((each.refusal for each in outcome.refusals if each.index == index), None)
-    return outcome.refusal if isinstance(outcome, Refused | BatchRefused) else None
+    return None if outcome else receipt.entry.transfers()[index][1]
 
 
 @dataclass(frozen=True)

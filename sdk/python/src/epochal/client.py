@@ -26,6 +26,7 @@ from .entry import Entry
 from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .fence import Fence
 from .flow import Flow
+from .key_search import KeySearch
 from .keyed import KeyedCall
 from .limits import (
     DEADLINE,
@@ -40,7 +41,7 @@ from .limits import (
     UNIT_BYTES,
 )
 from .notes import AccountLimits, BankNotes, read_each
-from .operations import LogPath, Operation, PaymentId, ProvePayment, SettleNet, Void
+from .operations import LogPath, Operation, PaymentId, ProvePayment, SettleNet
 from .outbox import Outbox
 from .paging import Attempt, Page, Readers
 from .profile import Profile
@@ -50,7 +51,7 @@ from .request import Request, Sender, unsigned_void
 from .resolver import Resolver, Waiting
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
 from .seen import Seen, SeenFile
-from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof
+from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof, TagsKept
 from .statement import (
     AccountStatement,
     FeedPage,
@@ -192,7 +193,7 @@ class AsyncClient:
         # Nodes answer for a used sequence before any check. The request that was meant may have settled.
         if not request.is_signed(self.light_client.network):
             raise Declined("BAD_SIGNATURE", "the request is damaged, or was signed for another network")
-        if logged is not None and logged.operation == Void() != request.operation:
+        if logged is not None and logged.calls_off(request, receipt.entry.time):
             raise CalledOff(receipt)
         raise SequenceTaken(receipt)
 
@@ -212,8 +213,8 @@ class AsyncClient:
 
         `until` is the request's own deadline, of which the first call's counts.
         """
-        call = KeyedCall(self, self._catching_up[outbox.sender], outbox, idempotency_key, operation, deadline)
-        return await call.submit(until)
+        search = KeySearch(self, self._catching_up[outbox.sender], outbox, deadline)
+        return await KeyedCall(self, search, outbox, idempotency_key, operation, deadline).submit(until)
 
     @_fenced
     async def _receipt_of_used(self, sender: Sender, sequence: int, deadline: float) -> Receipt:
@@ -625,7 +626,12 @@ class AsyncClient:
         A proof can still be stale, which would waste requests. So it is the newest that up to three
         validators give promptly.
         """
-        seen, windows = self.seen, dict[Endpoint, tuple[int, Sequences]]()
+        return (await self._sequences_and_tags(sender, deadline))[0]
+
+    @_fenced
+    async def _sequences_and_tags(self, sender: Sender, deadline: float) -> tuple[Sequences, TagsKept]:
+        """The same, with whether the ledger kept tags at that moment."""
+        seen, windows = self.seen, dict[Endpoint, tuple[int, Sequences, TagsKept]]()
 
         async def attempt(endpoint: Endpoint) -> None:
             proof, head = await self._slot(sender, seen, endpoint)
@@ -633,7 +639,7 @@ class AsyncClient:
             if used is None:
                 raise Invalid("it proves that there is no such sender")
             self._has_verified(head.position)
-            windows[endpoint] = head.position, used
+            windows[endpoint] = head.position, used, proof.tags_kept(head)
 
         async def second_opinion(endpoint: Endpoint) -> None:
             with contextlib.suppress(*ATTEMPT_ERRORS):
@@ -642,7 +648,7 @@ class AsyncClient:
         await self._ask(attempt, deadline)
         others = sorted((each for each in self._endpoints if each not in windows), key=lambda e: e.is_ejected)
         await asyncio.gather(*map(second_opinion, others[:SECOND_OPINIONS]))
-        return max(windows.values(), key=lambda window: window[0])[1]
+        return max(windows.values(), key=lambda window: window[0])[1:]
 
     async def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         """What one validator says of itself, with no proof."""

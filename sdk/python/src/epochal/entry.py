@@ -187,6 +187,13 @@ class Fenced:
     used: tuple[UsedWord, ...]
 
 
+@dataclass(frozen=True)
+class Repeated(_NotDone):
+    """Nothing was done, since an earlier request had the same idempotency key. That one may have paid."""
+
+    first: U64
+
+
 Outcome = (
     Done
     | Created
@@ -200,6 +207,7 @@ Outcome = (
     | Scheduled
     | Pinned
     | Fenced
+    | Repeated
 )
 """What came of a request. It is certified and final, and false if anything was refused."""
 
@@ -295,6 +303,8 @@ class Entry(KeepsEncoding):
         match self.outcome:
             case Refused(refusal) | BatchRefused(_, refusal):
                 return [(transfer, refusal) for transfer in transfers]
+            case Repeated():
+                return [(transfer, Refusal.KEY_IN_USE) for transfer in transfers]
             case PartlyRefused(refusals):
                 by_index = {refused.index: refused.refusal for refused in refusals}
                 return [(transfer, by_index.get(index)) for index, transfer in enumerate(transfers)]

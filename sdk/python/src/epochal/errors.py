@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from .proofs import Receipt
+    from .request import Request
 
 
 class EpochalError(Exception):
@@ -38,7 +39,17 @@ class Renewed(TrustError):
 
 
 class KeyReused(EpochalError):
-    """An idempotency key was used before, for another operation. Nothing was sent, but that one stands."""
+    """An idempotency key was used before, for another operation. That one stands, and this is not done."""
+
+    def __init__(self, request: Request) -> None:
+        super().__init__(request)
+        self.request = request
+
+    def __str__(self) -> str:
+        return (
+            f"the idempotency key was already used, for {self.request}; this one was not carried out, "
+            "but that request stands, so use a new key only for another payment"
+        )
 
 
 class KeyUnusable(EpochalError):
@@ -51,6 +62,9 @@ class SealError(EpochalError):
 
 class OutcomeUnknown(EpochalError):
     """The deadline passed. A request may yet get its entry: resend the same bytes, never a new sequence."""
+
+    last_code: str | None = None
+    """What the last validator to answer a read said, if it named a problem."""
 
 
 class Declined(EpochalError):

@@ -1,35 +1,37 @@
 """One call under an idempotency key.
 
-Each request carries a tag of its key into the log. Before a request that has no entry is sent, all that the
-sender has had executed is read, so a folder that has forgotten a key does not pay it again.
+Each request carries a tag of its key. The ledger executes only the first with each tag, and answers any other
+as `Repeated`. So a void with the tag calls a key off for good. A late one uses no key up, and is how an
+outbox asks what a key has.
 """
 
 import asyncio
 import contextlib
+import secrets
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from .errors import CalledOff, Declined, OutcomeUnknown, SequenceTaken
+from .entry import Repeated
+from .errors import CalledOff, Declined, KeyReused, OutcomeUnknown, SequenceTaken
+from .key_search import KeySearch
 from .limits import MAX_RACES
-from .operations import Operation
-from .outbox import Outbox
+from .operations import Operation, Void
+from .outbox import Outbox, in_doubt
 from .proofs import Receipt
 from .request import Request
-from .slots import Sequences
-from .used import Place, tag_of_key
+from .used import Place, reference_of, tag_of_key
 
 if TYPE_CHECKING:
     from .client import AsyncClient
 
-_RECEIPTS_AT_ONCE = 64
-_BATCHED_AT_ONCE = 1024
+_LOST_EVERY_RACE = "it lost every race for a sequence; call again with the same key"
+"""That is final for the bytes that were signed, but another caller may sign again under the same key."""
 
 
 @dataclass(frozen=True)
 class KeyedCall:
     client: "AsyncClient"
-    catching_up: asyncio.Lock
-    """Held while receipts are read, so that concurrent calls fetch each only once."""
+    search: KeySearch
     outbox: Outbox
     key: str
     operation: Operation
@@ -38,116 +40,119 @@ class KeyedCall:
     async def submit(self, until: int | None) -> Receipt:
         lost = None
         for _ in range(MAX_RACES + 1):
-            request = await self._request(until, lost)
-            try:
-                receipt = await self._send(request)
-            except (CalledOff, SequenceTaken) as error:
-                self.outbox.used.note(error.receipt.entry)
-                if isinstance(error, CalledOff) and not await self._is_logged():
-                    raise
-                lost = request
-            else:
-                self.outbox.used.note(receipt.entry)
-                return receipt
-        # That is final for these bytes, but another caller may sign again under the same key.
-        raise OutcomeUnknown("it lost every race for a sequence; call again with the same key")
+            request = lost = await self._request(until, lost)
+            if (first := await self._first_after(request)) is None:
+                continue
+            if (logged := _request_of(first)) == request:
+                return first
+            if logged.operation == Void() != request.operation:
+                raise CalledOff(first)
+            await asyncio.to_thread(self.outbox.adopt, self.key, logged, self.deadline)
+        raise OutcomeUnknown(_LOST_EVERY_RACE)
+
+    async def _first_after(self, request: Request) -> Receipt | None:
+        """Sends the request. Returns the receipt of the key's first request, or None if it lost a race."""
+        try:
+            return await self._first_of(self._note(await self._send(request)))
+        except SequenceTaken as taken:
+            taker = _request_of(self._note(taken.receipt))
+            is_of_key = Place.NONCE.tag_of(taker) == tag_of_key(self.key) and taker.operation != Void()
+            return await self._first_of(taken.receipt) if is_of_key else None
+        except CalledOff as voided:
+            if _request_of(self._note(voided.receipt)).tag:
+                return await self._first_of(voided.receipt)
+            # A plain void ends one request. The key ends only if no other has used it, and once none can.
+            window = await self.client._sequences_and_tags(self.outbox.sender, self.deadline)
+            await self.search.catch_up(*window)
+            if await self.search.with_nonce(self.key):
+                return None
+            return voided.receipt if self.outbox.ended() is None else await self._void_key(None)
 
     async def _send(self, request: Request) -> Receipt:
         try:
             return await self.client.submit(request, self.deadline)
         except Declined as declined:
-            if declined.code != "WRONG_KEY":
+            if declined.code != "WRONG_KEY" or request.key == self.outbox.public_key:
                 raise
-            if (twin := await asyncio.to_thread(self.outbox.twin, self.key, request)) is None:
-                raise
-        # If the twin takes the sequence, it is then found by its tag.
+        twin = await asyncio.to_thread(self.outbox.twin, request, request.tag or tag_of_key(self.key))
+        # If the twin takes the sequence, it is then known by its tag.
         with contextlib.suppress(SequenceTaken):
             await self.client.submit(twin, self.deadline)
         return await self.client.submit(request, self.deadline)
 
     async def _request(self, until: int | None, lost: Request | None) -> Request:
         """The request that the folder or the log has under the key, or else a new one."""
-        outbox = self.outbox
-        stored = await asyncio.to_thread(outbox.stored, self.key, self.operation, self.deadline)
+        outbox, stored = self.outbox, await self._stored()
         live = None if stored == lost else stored
         await asyncio.to_thread(outbox.used.load)
-        # Under a sequence that is used, a request can only fetch a receipt.
-        if live and outbox.used.knows(live.sequence):
+        # The ledger guards a request that has a tag. Under a used sequence, any can only fetch a receipt.
+        if live and (
+            live.tag or outbox.used.knows(live.sequence) or (lost and lost.sequence == live.sequence)
+        ):
             return live
-        used = await self.client.sequences(outbox.sender, self.deadline)
+        used, kept = await self.client._sequences_and_tags(outbox.sender, self.deadline)
         if live and live.sequence < used.floor:
             return live
-        if logged := await self._find_in_log(used, *Place):
-            await asyncio.to_thread(outbox.adopt, self.key, self.operation, logged, lost, self.deadline)
+        past = await self.search.catch_up(used, kept)
+        logged = await self.search.with_nonce(self.key)
+        if logged := logged or await self.search.like_payment(self.operation, past):
+            await asyncio.to_thread(outbox.recall, self.key, self.operation, logged, lost, self.deadline)
         window = used.floor, used.next
-        return await asyncio.to_thread(
+        request = await asyncio.to_thread(
             outbox.sign, self.key, self.operation, until, window, lost, self.deadline
         )
+        if request.tag or outbox.ended() is None or outbox.used.knows(request.sequence):
+            return request
+        # It was stored with no tag, so it is sent as a twin that has one.
+        return await asyncio.to_thread(outbox.twin, request, reference_of(self.key))
 
-    async def _is_logged(self) -> bool:
-        """Whether some request under the key has an entry. A void of another then calls nothing off."""
-        used = await self.client.sequences(self.outbox.sender, self.deadline)
-        return await self._find_in_log(used, Place.NONCE) is not None
-
-    async def _find_in_log(self, used: Sequences, *places: Place) -> Request | None:
-        """The first request with the key's tag. A reference counts only from before the folder began."""
-        began = await asyncio.to_thread(self.outbox.began, max(used.floor, used.next), self.deadline)
-        tag = tag_of_key(self.key)
+    async def _stored(self) -> Request | None:
         try:
-            async with asyncio.timeout(self.deadline):
-                await self._catch_up(used)
-                for place in places:
-                    sequence = self.outbox.used.find(place, tag)
-                    if sequence is None or (place is Place.REFERENCE and sequence >= began):
-                        continue
-                    logged = await self._logged(sequence, is_used=True)
-                    # The tag may have come from a history that a renewal of trust has given up.
-                    if logged and place.tag_of(logged) == tag:
-                        return logged
-        except (TimeoutError, OutcomeUnknown, Declined) as error:
-            raise self.outbox.behind(str(error) or "time ran out", used.floor) from error
-        return None
-
-    async def _catch_up(self, used: Sequences) -> None:
-        since, end = self.outbox.since(), max(used.floor, used.next)
-        async with self.catching_up:
-            await self._read_backlog(since, used.floor)
-            while batch := self.outbox.used.unknown(range(since, end), _RECEIPTS_AT_ONCE):
-                reads = [asyncio.create_task(self._has_entry(each, used.floor)) for each in batch]
-                try:
-                    # A gap may be half a million sequences wide, and no proof says where it ends.
-                    end = batch[-1] if any(await asyncio.gather(*reads)) else used.floor
-                finally:
-                    for read in reads:
-                        read.cancel()
-
-    async def _read_backlog(self, since: int, end: int) -> None:
-        """Reads most of the used sequences in batches, since single calls are slower than a busy signer."""
-
-        async def note(sequence: int) -> None:
-            receipt = await self.client._receipt_of_used(self.outbox.sender, sequence, self.deadline)
-            self.outbox.used.note(receipt.entry)
-
-        while len(batch := self.outbox.used.unknown(range(since, end), _BATCHED_AT_ONCE)) > _RECEIPTS_AT_ONCE:
-            # Whatever fails here is asked for again by itself.
-            await asyncio.gather(*map(note, reversed(batch)), return_exceptions=True)
-            end = batch[-1]
-
-    async def _has_entry(self, sequence: int, floor: int) -> bool:
-        try:
-            return await self._logged(sequence, is_used=sequence < floor) is not None
-        except Declined as declined:
-            if declined.code != "FORBIDDEN":
+            return await asyncio.to_thread(self.outbox.stored, self.key, self.operation, self.deadline)
+        except KeyReused as reused:
+            if await self._is_first(reused.request):
                 raise
-        # Whoever may read a sender's sequences is refused only its proofs and sets, which pay nothing anew.
-        if sequence < floor:
-            self.outbox.used.pass_over(sequence)
-        return sequence < floor
+        # Another folder may have used the key first, for this very operation. No two questions are alike.
+        first = _request_of(await self._void_key(secrets.randbits(48)))
+        if first.operation != Void():
+            await asyncio.to_thread(self.outbox.adopt, self.key, first, self.deadline)
+        return await asyncio.to_thread(self.outbox.stored, self.key, self.operation, self.deadline)
 
-    async def _logged(self, sequence: int, *, is_used: bool) -> Request | None:
-        if receipt := await self.client.receipt(self.outbox.sender, sequence, self.deadline):
+    async def _is_first(self, stored: Request) -> bool:
+        """Whether a stored request is the key's first, as far as the ledger can tell."""
+        if stored.tag is None or self.outbox.ended() is None:
+            return True
+        own = await self.client.receipt(stored.sender, stored.sequence, self.deadline)
+        return own is not None and own.entry.request == stored and not isinstance(own.entry.outcome, Repeated)
+
+    async def _void_key(self, until: int | None) -> Receipt:
+        """Sends a void with the key's tag. Returns the receipt of the key's first request, or its own."""
+        for _ in range(MAX_RACES + 1):
+            used = await self.client.sequences(self.outbox.sender, self.deadline)
+            void = await asyncio.to_thread(self.outbox.sign_void, self.key, until, (used.floor, used.next))
+            with contextlib.suppress(SequenceTaken):
+                return await self._first_of(await self.client.submit(void, self.deadline))
+        raise OutcomeUnknown(_LOST_EVERY_RACE)
+
+    async def _first_of(self, receipt: Receipt) -> Receipt:
+        if not isinstance(outcome := receipt.entry.outcome, Repeated):
+            return receipt
+        why = "no node gave it"
+        try:
+            if (
+                first := await self.client.receipt(self.outbox.sender, outcome.first, self.deadline)
+            ) is not None:
+                return first
+        except OutcomeUnknown as error:
+            why = str(error)
+        raise in_doubt(f"sequence {outcome.first} has used it, and its receipt cannot be read: {why}")
+
+    def _note(self, receipt: Receipt) -> Receipt:
+        if _request_of(receipt).tag is None:
             self.outbox.used.note(receipt.entry)
-            return receipt.entry.request
-        if is_used:
-            raise OutcomeUnknown(f"no node gave the receipt of sequence {sequence}")
-        return None
+        return receipt
+
+
+def _request_of(receipt: Receipt) -> Request:
+    assert receipt.entry.request is not None
+    return receipt.entry.request

@@ -11,15 +11,16 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from os import PathLike
 from pathlib import Path
+from typing import Literal
 
 from .codec import encode, require
 from .errors import KeyReused, Malformed, OutcomeUnknown
 from .limits import DEADLINE
-from .operations import Detailed, Details, Operation, bare
+from .operations import Detailed, Details, Operation, Void, bare
 from .record_lock import Turn
 from .request import Request, Sender, SigningKey, sign_tagged
 from .sealing import text_digest
-from .used import Place, Used, checked_line, sound_lines, tag_of_key
+from .used import Place, Used, checked_line, reference_of, sound_lines, tag_of_key
 
 MAX_KEY_BYTES = 100
 
@@ -42,7 +43,7 @@ class Outbox:
         # This comes first, so that it fails on a link to a volume that is not mounted.
         own.mkdir(parents=True, exist_ok=True)
         self._folder, self._network, self._key, self.sender = own.resolve(), network, key, sender
-        self.used = Used(self._folder / "used")
+        self.used, self.public_key = Used(self._folder / "used"), key.public
         for above in self._folder.parents[:2]:
             sync_folder(above)
 
@@ -70,8 +71,7 @@ class Outbox:
             if request is not None and request != lost:
                 return request
             reserved = {each for each in self._numbers_in("reserved") if each >= used[0]}
-            candidates = itertools.chain(used[:1], itertools.count(max(used)))
-            sequence = next(each for each in candidates if each not in reserved)
+            sequence = _first_free(reserved, used)
             request = self._sign(idempotency_key, sequence, operation, until)
             self._keep_digest(path, operation)
             # In the other order, a crash between the two would leave a gap that nothing fills.
@@ -79,7 +79,28 @@ class Outbox:
             self._reserve({*reserved, sequence})
             return request
 
-    def adopt(
+    def sign_void(self, idempotency_key: str, until: int | None, used: tuple[int, int]) -> Request:
+        """A void with the key's tag, under a sequence that no stored request waits for."""
+        return self._sign(idempotency_key, _first_free(self._numbers_in("reserved"), used), Void(), until)
+
+    def adopt(self, idempotency_key: str, first: Request, timeout: float) -> None:
+        """Stores the key's first request in place of the folder's own."""
+        path = self._path_of(idempotency_key)
+        with self._locked(timeout):
+            own_details, digests = None, path.with_suffix(".details")
+            with contextlib.suppress(Malformed):
+                self._release(own := Request(_bytes_of(path) or b""))
+                own_details = own.details
+            # With no file of digests, another's sealed details would pass for an earlier release's.
+            if first.details not in (None, own_details) and not os.path.lexists(digests):
+                self._write(digests, b"")
+            self._write(path, bytes(first))
+
+    def holds(self, request: Request) -> bool:
+        """Whether it is stored under some key. This reads the whole folder."""
+        return any(_bytes_of(path) == bytes(request) for path in self._folder.glob("*.request"))
+
+    def recall(
         self,
         idempotency_key: str,
         operation: Operation,
@@ -98,8 +119,9 @@ class Outbox:
                 if is_same is False:
                     return
                 raise in_doubt(
-                    f"{logged} is the same payment with this key's reference, and is older than the folder; "
-                    "a new key is safe only if your books show that it was another payment"
+                    f"{logged} is the same payment, is older than the folder, and does not show its key; "
+                    "only if your books show that it was another payment, "
+                    f"{self._advice_to_skip(logged.sequence)}"
                 )
             if live and is_same is False:
                 raise in_doubt(
@@ -107,20 +129,18 @@ class Outbox:
                     f"void sequence {live.sequence}, so that they cannot both settle"
                 )
             if is_same is False:
-                raise _reused(logged)
+                raise KeyReused(logged)
             if is_same is None and (own is None or own.details != logged.details):
                 raise _unsure_of(logged)
             if live:
-                # The next request takes its sequence, which would otherwise stay a gap.
-                self._reserve(self._numbers_in("reserved") - {live.sequence})
+                self._release(live)
             self._write(path, bytes(logged))
 
-    def twin(self, idempotency_key: str, request: Request) -> Request | None:
-        """The same under the present signing key, if that is another. Only one of the two can settle."""
-        if request.key == self._key.public:
-            return None
+    def twin(self, request: Request, tag: bytes) -> Request:
+        """The same with this tag, under the present signing key. Only one of the two can settle."""
         operation = Detailed(request.details, request.operation) if request.details else request.operation
-        return self._sign(idempotency_key, request.sequence, operation, request.deadline)
+        sequence = request.sequence
+        return sign_tagged(self._key, self._network, self.sender, sequence, operation, request.deadline, tag)
 
     def since(self) -> int:
         """The first sequence at which the log is searched for keys."""
@@ -141,21 +161,36 @@ class Outbox:
             self._write(self._folder / "began", b"%d\n" % end)
             return end
 
-    def behind(self, why: str, floor: int) -> OutcomeUnknown:
+    def ended(self) -> int | None:
+        """The window's `next` when the folder first saw that the ledger keeps keys, if it has."""
+        return min(self._numbers_in("ended"), default=None)
+
+    def bound_search(self, bound: Literal["since", "ended"], sequence: int, timeout: float) -> None:
+        with self._locked(timeout):
+            self._write(self._folder / bound, b"%d\n" % sequence)
+
+    def behind(self, why: str, unread: list[int]) -> OutcomeUnknown:
         """The error of a call that could not read every receipt."""
         advice = "".join(
-            f"; if the receipt of sequence {unread} is gone for good, and the folder has lost no key "
-            f"up to there, write {unread + 1} into {self._folder / 'since'}"
-            for unread in self.used.unknown(range(self.since(), floor), 1)
+            f"; if the receipt of sequence {each} is gone for good, {self._advice_to_skip(each)}"
+            for each in unread
         )
         return in_doubt(
             f"the outbox has yet to read all that {self.sender} has sent; "
             f"try again with the same key, and it reads on ({why}){advice}"
         )
 
+    def _advice_to_skip(self, sequence: int) -> str:
+        since = self._folder / "since"
+        return f"and the folder has lost no key up to there, write {sequence + 1} into {since}"
+
     def _sign(self, idempotency_key: str, sequence: int, operation: Operation, until: int | None) -> Request:
-        tag = tag_of_key(idempotency_key)
+        tag = tag_of_key(idempotency_key) if self.ended() is None else reference_of(idempotency_key)
         return sign_tagged(self._key, self._network, self.sender, sequence, operation, until, tag)
+
+    def _release(self, request: Request) -> None:
+        """Leaves its sequence to the next request, since it would otherwise stay a gap."""
+        self._reserve(self._numbers_in("reserved") - {request.sequence})
 
     def _read(self, path: Path, operation: Operation) -> Request | None:
         if (data := _bytes_of(path)) is None:
@@ -167,7 +202,7 @@ class Outbox:
             raise in_doubt(f"{path} is damaged; put it back from a backup") from error
         is_same = _is_same(request, operation, path)
         if is_same is False:
-            raise _reused(request)
+            raise KeyReused(request)
         # Earlier releases kept no digests, and their keys must still give their receipts.
         if is_same is None and os.path.lexists(path.with_suffix(".details")):
             raise _unsure_of(request)
@@ -213,6 +248,11 @@ class Outbox:
         sync_folder(self._folder)
 
 
+def _first_free(reserved: set[int], used: tuple[int, int]) -> int:
+    candidates = itertools.chain(used[:1], itertools.count(max(used)))
+    return next(each for each in candidates if each not in reserved)
+
+
 def _is_same(request: Request, operation: Operation, path: Path) -> bool | None:
     """Whether the request asks for that operation. It is None if their sealed texts cannot be compared.
 
@@ -238,13 +278,6 @@ def _is_same(request: Request, operation: Operation, path: Path) -> bool | None:
         if digest and commitment == had.sealed.commitment.hex():
             return kept == digest.hex()
     return None
-
-
-def _reused(request: Request) -> KeyReused:
-    return KeyReused(
-        f"the idempotency key was already used, for {request}; nothing was sent, but that request stands, "
-        "so use a new key only for another payment"
-    )
 
 
 def _unsure_of(request: Request) -> OutcomeUnknown:

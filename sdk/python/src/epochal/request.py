@@ -34,6 +34,8 @@ from .text import read_text
 _KEY_BYTES, _SIGNATURE_BYTES, _MAX_BYTES = 32, 64, 48 << 10
 _FAR_DEADLINES = range(221_845_392_000_000_000, 253_370_764_800_000_000)
 """Those that stand for none: the years 9000 to 9998."""
+NO_DEADLINE = _FAR_DEADLINES.start
+"""The one that a request under an idempotency key has."""
 
 
 class Role(enum.StrEnum):
@@ -80,6 +82,8 @@ class _Body:
     operation: Operation
     deadline: Annotated[int | None, _TRAILING]
     nonce: Annotated[int | None, _TRAILING] = None
+    tag_end: Annotated[int | None, _TRAILING] = None
+    """With the nonce before it, the tag of an idempotency key."""
 
 
 class Request:
@@ -111,9 +115,12 @@ class Request:
         if isinstance(body.operation, Fence):
             is_in_step = body.sequence % 2**17 == 0 and body.sequence < 2**52
             require(is_in_step, "a fence's sequence is a multiple of 2^17, below 2^52")
+            require(body.tag_end is None, "a fence takes no idempotency key")
         self.deadline = body.deadline
         """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
         self.nonce = body.nonce
+        self.tag = None if body.tag_end is None else self._data[-_SIGNATURE_BYTES - 16 : -_SIGNATURE_BYTES]
+        """The hash of its idempotency key. The ledger executes only a sender's first request with each."""
         self.key = self._data[:_KEY_BYTES]
         self.sender, self.sequence, self.operation = body.sender, body.sequence, bare(body.operation)
         self.details = body.operation.details if isinstance(body.operation, Detailed) else None
@@ -127,6 +134,14 @@ class Request:
         except CryptoError:
             return False
         return True
+
+    def calls_off(self, other: "Request", time: int) -> bool:
+        """Whether it is a void that calls the other request off by taking its sequence.
+
+        A void with a tag is meant only for that key, and one that is late only asks about it.
+        """
+        is_meant = self.tag is None or (self.tag == other.tag and time < (self.deadline or 0))
+        return is_meant and self.operation == Void() != other.operation
 
     def __bytes__(self) -> bytes:
         return self._data
@@ -226,9 +241,10 @@ def sign_tagged(
     deadline: int | None,
     tag: bytes,
 ) -> Request:
-    """Signs with the tag as the nonce. A nonce follows a deadline, so a request with none gets a far one."""
-    deadline = _FAR_DEADLINES.start if deadline is None else deadline
-    return _sign(key, network, _Body(sender, sequence, operation, deadline, int.from_bytes(tag, "little")))
+    """Signs with a tag, or with half of one as the nonce. A request with no deadline gets a far one."""
+    halves = [int.from_bytes(tag[at : at + 8], "little") for at in range(0, len(tag), 8)]
+    deadline = NO_DEADLINE if deadline is None else deadline
+    return _sign(key, network, _Body(sender, sequence, operation, deadline, *halves))
 
 
 class Signer:

@@ -1,5 +1,7 @@
 """Proofs of what the ledger keeps for one sender: its window of sequences, and a client's two lists."""
 
+import enum
+import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -15,6 +17,7 @@ FEED, ACCOUNTS = 0, 8
 """Where each of a client's lists begins, among its 16 records."""
 _CHAINS = 7
 _ZERO = bytes(32)
+_TAGS_FROM_VERSION = 3
 
 
 @dataclass(frozen=True)
@@ -23,6 +26,14 @@ class Sequences:
     """The lowest unused."""
     next: int
     """One above the highest used."""
+
+
+class TagsKept(enum.Enum):
+    """Since when the ledger has kept the tags of idempotency keys."""
+
+    NOT_YET = enum.auto()
+    SINCE_UPGRADE = enum.auto()
+    ALWAYS = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -94,6 +105,14 @@ class SlotProof:
             return None
         floor, ahead, ring = (decode(U64, records[0][at : at + 8]) for at in (0, 8, 16))
         return Sequences(floor, floor + (ahead if ring else ahead.bit_length()))
+
+    def tags_kept(self, head: LedgerHead) -> TagsKept:
+        # The rules, the governors' threshold and the default ceiling lie between the tables and the version.
+        start = len(encode(_tables(self.header, head)))
+        version, _, motions = struct.unpack_from("<116xIIQ", self.header.leaf, start)
+        if version < _TAGS_FROM_VERSION:
+            return TagsKept.NOT_YET
+        return TagsKept.SINCE_UPGRADE if motions else TagsKept.ALWAYS
 
     def member(self, client: int, head: LedgerHead) -> int:
         """Which member a client is of, from the proof of its window."""

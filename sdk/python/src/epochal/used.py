@@ -11,10 +11,11 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-from .entry import Entry, Fenced
-from .operations import Hold, Issue, Operation, Queue, Redeem, Transfers, bare
+from .codec import encode
+from .entry import Entry, Fenced, Repeated
+from .operations import Hold, Issue, Operation, Queue, Redeem, Transfers, Void, bare
 from .record_lock import Turn
-from .request import Request
+from .request import NO_DEADLINE, Request
 
 _TAG_BYTES = 8
 _TURN = Turn()
@@ -26,33 +27,32 @@ def reference_of(idempotency_key: str) -> bytes:
 
 
 def tag_of_key(idempotency_key: str) -> bytes:
-    """What the log shows of a key. A request carries it as its nonce."""
+    """The short hash by which the log is searched for a key. A request carries it as its nonce."""
     return reference_of(idempotency_key)[:_TAG_BYTES]
 
 
 class Place(enum.Enum):
-    """Where a request may show a tag."""
+    """What of a request may point to its key."""
 
     NONCE = enum.auto()
-    REFERENCE = enum.auto()
-    """Earlier releases left no other trace of a key. It proves nothing: a payment may have any reference."""
+    PAYMENT = enum.auto()
+    """Earlier releases left no other trace of a key. It proves nothing, since two payments may be alike."""
 
     def tag_of(self, request: Request) -> bytes | None:
-        nonce = None if request.nonce is None else request.nonce.to_bytes(_TAG_BYTES, "little")
-        if self is Place.NONCE:
-            return nonce
-        tag = _tag_of_operation(request.operation)
-        return None if tag == nonce else tag
+        if self is Place.PAYMENT:
+            shows_its_key = request.tag or request.deadline == NO_DEADLINE
+            return None if shows_its_key else tag_of_payment(request.operation)
+        # Only the ledger knows whether a void with a tag has used its key.
+        if request.nonce is None or (request.tag and request.operation == Void()):
+            return None
+        return request.nonce.to_bytes(_TAG_BYTES, "little")
 
 
-def _tag_of_operation(operation: Operation) -> bytes | None:
-    """Only a payment's own reference counts. That of a return or a message may be another payment's."""
-    match bare(operation):
-        case Transfers(transfers=[transfer, *_]) | Hold(transfer=transfer) | Queue(transfer=transfer):
-            return transfer.reference[:_TAG_BYTES]
-        case Issue(reference=reference) | Redeem(reference=reference):
-            return reference[:_TAG_BYTES]
-    return None
+def tag_of_payment(operation: Operation) -> bytes | None:
+    """Only an operation that pays anew has one."""
+    if not isinstance(operation := bare(operation), Transfers | Hold | Queue | Issue | Redeem):
+        return None
+    return hashlib.sha512(encode(operation, Operation)).digest()[:_TAG_BYTES]
 
 
 def checked_line(text: str) -> bytes:
@@ -73,8 +73,8 @@ class Used:
         self._path, self._loaded = path, 0
         self._known: list[range] = []
         """The runs of sequences whose fate is known, in order. No two touch."""
-        self._tags: dict[tuple[Place, str], int] = {}
-        """The lowest sequence with each tag."""
+        self._tags: dict[tuple[Place, str], list[int]] = {}
+        """The sequences with each tag."""
 
     def load(self) -> None:
         """Takes in what has been appended to the file, if that can be read."""
@@ -88,6 +88,8 @@ class Used:
         """Takes in a verified entry of the sender's."""
         assert entry.request is not None
         own, tags, runs = entry.request.sequence, [place.tag_of(entry.request) for place in Place], []
+        if isinstance(entry.outcome, Repeated):
+            tags = [None] * len(Place)
         if isinstance(found := entry.outcome, Fenced):
             bits = (64 * word.index + bit for word in found.used for bit in range(64) if word.bits >> bit & 1)
             used = [found.floor + bit for bit in bits if found.floor + bit < own]
@@ -113,7 +115,8 @@ class Used:
         for start, stop, *tags in sound_lines(data):
             runs.append(run := range(int(start), int(stop)))
             for found in zip(Place, tags, strict=False):
-                self._tags[found] = min(run.start, self._tags.get(found, run.start))
+                if found[1] != "-":
+                    self._tags.setdefault(found, []).append(run.start)
         for run in sorted(runs, key=lambda run: run.start):
             if merged and run.start <= merged[-1].stop:
                 merged[-1] = range(merged[-1].start, max(run.stop, merged[-1].stop))
@@ -124,8 +127,9 @@ class Used:
     def knows(self, sequence: int) -> bool:
         return any(sequence in run for run in self._known)
 
-    def find(self, place: Place, tag: bytes) -> int | None:
-        return self._tags.get((place, tag.hex()))
+    def find(self, place: Place, tag: bytes) -> list[int]:
+        """The sequences with that tag, in order."""
+        return sorted(self._tags.get((place, tag.hex()), ()))
 
     def unknown(self, among: range, most: int) -> list[int]:
         """The highest of those sequences whose fate is not known, from the highest down."""

@@ -14,6 +14,7 @@ mod queue;
 mod readers;
 mod returns;
 mod state;
+mod tags;
 mod timetable;
 
 use std::collections::{BTreeMap, HashMap};
@@ -36,6 +37,7 @@ use queue::Queue;
 use readers::Readers;
 use returns::Returns;
 use state::State;
+use tags::Tags;
 use timetable::Timetable;
 
 /// The accounts, holds and currencies as the log so far should have left them.
@@ -43,6 +45,7 @@ pub struct Books {
     state: State,
     holds: Holds,
     fences: Fences,
+    tags: Tags,
     timetable: Timetable,
     members: Members,
     keys: Keys,
@@ -84,6 +87,7 @@ impl Books {
             },
             holds: Holds::default(),
             fences: Fences::default(),
+            tags: Tags::default(),
             readers: Readers::default(),
             queue: Queue::default(),
             returns: Returns::new(genesis.next_version),
@@ -131,9 +135,10 @@ impl Books {
             Content::Request { request, outcome: logged } => {
                 let is_late = request.deadline().is_some_and(|deadline| entry.time >= deadline);
                 let is_signed = self.keys.check_signer(request);
-                let due = match is_late {
-                    true => Err(Refusal::Late),
-                    false => self.keys.execute(request, entry.time, logged).unwrap_or_else(|| {
+                let due = match self.tags.follow(request, is_late) {
+                    Some(repeated) => Ok(repeated),
+                    None if is_late => Err(Refusal::Late),
+                    None => self.keys.execute(request, entry.time, logged).unwrap_or_else(|| {
                         self.check_recipients(request, logged)?;
                         self.execute(entry, request.id().sender, request.operation(), logged)
                     }),

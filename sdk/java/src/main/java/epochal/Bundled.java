@@ -1,5 +1,6 @@
 package epochal;
 
+import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
 import epochal.ledger.Refusal;
 import epochal.ledger.Request;
@@ -15,6 +16,15 @@ public final class Bundled {
      * one by {@link #refusal}.
      */
     public record Result(Receipt bundle, int index) {
+        /** Checks that the receipt has such a transfer. That of a void which took the bundle's sequence has none. */
+        public Result {
+            MalformedException.require(
+                    bundle.request().operation() instanceof Operation.Transfers all
+                            && index >= 0
+                            && index < all.transfers().size(),
+                    "the receipt is of a request that has no such transfer");
+        }
+
         /** Returns why the ledger refused this transfer, finally. It is empty if the transfer was made. */
         public Optional<Refusal> refusal() {
             if (bundle.outcome() instanceof Outcome.PartlyRefused some) {
@@ -22,6 +32,9 @@ public final class Bundled {
                         .filter(each -> each.index() == index)
                         .map(Outcome.RefusedAt::refusal)
                         .findFirst();
+            }
+            if (bundle.outcome() instanceof Outcome.Repeated) {
+                return Optional.of(Refusal.KEY_IN_USE);
             }
             if (bundle.outcome() instanceof Outcome.BatchRefused all) {
                 return Optional.of(all.refusal());

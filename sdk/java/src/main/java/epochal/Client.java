@@ -28,6 +28,7 @@ import epochal.trust.LightClient;
 import epochal.trust.ListProof;
 import epochal.trust.Responses;
 import epochal.trust.SlotProof;
+import epochal.trust.TagsKept;
 import epochal.v1.Epochal.AccountsResponse;
 import epochal.v1.Epochal.BalanceResponse;
 import epochal.v1.Epochal.FeedResponse;
@@ -570,6 +571,13 @@ public final class Client implements AutoCloseable {
      * proof can still be stale, which would waste requests. So it is the newest that up to three validators give promptly.
      */
     public Sequences sequences(Sender sender) {
+        return standing(sender).window();
+    }
+
+    /** A sender's window, and whether the ledger kept tags at that moment. */
+    record Standing(Sequences window, TagsKept tags) {}
+
+    Standing standing(Sender sender) {
         return verifier.fenced(() -> readSequences(sender));
     }
 
@@ -584,7 +592,7 @@ public final class Client implements AutoCloseable {
         });
     }
 
-    private Sequences readSequences(Sender sender) {
+    private Standing readSequences(Sender sender) {
         long seen = verifier.begin();
         var windows = reads.survey(seen, endpoint -> window(sender, seen, endpoint));
         return Collections.max(windows, Map.Entry.comparingByKey()).getValue();
@@ -601,12 +609,12 @@ public final class Client implements AutoCloseable {
     }
 
     /** Returns a sender's window, and the position of its proof. */
-    private Map.Entry<Long, Sequences> window(Sender sender, long seen, Endpoint endpoint) {
+    private Map.Entry<Long, Standing> window(Sender sender, long seen, Endpoint endpoint) {
         SlotProof proof = slot(sender, seen, endpoint);
         LedgerHead head = verifier.verifyFresh(proof.commitProof(), seen, endpoint);
         Optional<Sequences> found = proof.sequences(sender, head);
         verifyThat(found.isPresent(), "it proves that there is no such sender");
-        return Map.entry(head.position(), found.orElseThrow());
+        return Map.entry(head.position(), new Standing(found.orElseThrow(), proof.tagsKept(head)));
     }
 
     /** Closes the connections. Submissions that have no receipt yet fail with {@link OutcomeUnknownException}. */

@@ -2,10 +2,13 @@ package epochal;
 
 import epochal.ledger.Request;
 
-/** An idempotency key was used before, for another operation. Nothing was sent. */
+/** An idempotency key was used before, for another operation. That one stands, and this one is not carried out. */
 public final class KeyReusedException extends EpochalException {
+    final transient Request stored;
+
     KeyReusedException(Request stored) {
         super("the idempotency key was already used, for " + stored
-                + "; nothing was sent, but that request stands, so use a new key only for another payment");
+                + "; this one was not carried out, but that request stands, so use a new key only for another payment");
+        this.stored = stored;
     }
 }

@@ -1,10 +1,15 @@
 package epochal;
 
 import epochal.UsedSequences.Place;
+import epochal.ledger.Operation;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.transport.Scheduling;
+import epochal.trust.TagsKept;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,83 +18,163 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** Finds in the log the keys that an outbox's folder lacks, because it is new, behind, or another host's. */
+/**
+ * Finds in the log the keys that the ledger does not keep: those of earlier releases, and those from before protocol
+ * version 3. A folder may lack them because it is new, behind, or another host's. Once the ledger keeps keys, the search
+ * has a fixed end.
+ */
 final class KeySearch {
     private static final int RECEIPTS_AT_ONCE = 64;
 
     private final Client client;
     private final Sender sender;
+    private final OutboxFolder folder;
     private final UsedSequences used;
     /** Held while receipts are read, so that concurrent calls fetch each only once. */
     private final Lock turn = new ReentrantLock();
 
-    KeySearch(Client client, Sender sender, UsedSequences used) {
+    KeySearch(Client client, Sender sender, OutboxFolder folder, UsedSequences used) {
+        this.folder = folder;
         this.client = client;
         this.sender = sender;
         this.used = used;
     }
 
-    /** Reads each receipt that the folder has not seen. If time runs out, the next call goes on from there. */
-    void catchUp(long since, Sequences window) {
+    /**
+     * Reads each receipt that may show a key which neither the folder nor the ledger has. If time runs out, the next call
+     * goes on from there.
+     */
+    void catchUp(Client.Standing standing) throws IOException {
+        Sequences window = standing.window();
+        long next = Math.max(window.floor(), window.next());
+        long end = folder.locked(() -> {
+            begin(window);
+            if (standing.tags() != TagsKept.NOT_YET && !folder.ledgerKeepsKeys()) {
+                folder.writeNumbers("ended", List.of(next));
+            }
+            return Math.min(next, folder.numberIn("ended").orElse(next));
+        });
+        long since = folder.numberIn("since").orElse(0L);
+        String why;
+        boolean isGone = false;
         try {
-            readReceipts(since, window);
+            readReceipts(since, end, window.floor());
+            return;
         } catch (ExecutionException e) {
-            throw (RuntimeException) e.getCause();
+            if (!(e.getCause() instanceof OutcomeUnknownException || e.getCause() instanceof DeclinedException)) {
+                throw (RuntimeException) e.getCause();
+            }
+            why = e.getCause().getMessage();
+            isGone = e.getCause() instanceof OutcomeUnknownException unknown && unknown.code.equals("HISTORY_MISSING");
         } catch (TimeoutException e) {
-            throw behind("time ran out");
+            why = "time ran out";
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw behind("the thread was interrupted");
+            why = "the thread was interrupted";
+        }
+        List<Long> unread = used.unknown(since, Math.min(end, window.floor()), 1);
+        if (unread.isEmpty() || !isGone || standing.tags() != TagsKept.ALWAYS) {
+            throw behind(why, unread);
+        }
+        // Only a release that is older than the network itself could have left a key there.
+        folder.locked(() -> {
+            folder.writeNumbers("since", List.of(unread.get(0) + 1));
+            return null;
+        });
+    }
+
+    /** Returns the first request that has the key's nonce. */
+    Optional<Request> withNonce(String tag) {
+        // The tag may have come from a history that a renewal of trust has given up.
+        return used.find(Place.NONCE, tag).stream()
+                .findFirst()
+                .map(this::logged)
+                .filter(request -> Place.NONCE.tagIn(request).equals(tag));
+    }
+
+    /** Returns the last request for this payment from before the folder began, unless the folder has it under some key. */
+    Optional<Request> likePayment(Operation operation) throws IOException {
+        Long sequence = used.find(Place.PAYMENT, UsedSequences.tagOf(operation))
+                .lower(folder.numberIn("began").orElse(0L));
+        if (sequence == null || sequence < folder.numberIn("since").orElse(0L)) {
+            return Optional.empty();
+        }
+        Request logged = logged(sequence);
+        return folder.holds(logged) ? Optional.empty() : Optional.of(logged);
+    }
+
+    String adviceToSkip(long sequence) {
+        return "and the folder has lost no key up to there, write " + (sequence + 1) + " into "
+                + folder.resolve("since");
+    }
+
+    /**
+     * A folder that has requests before it has begun is an earlier release's, and knows its keys as far as its last
+     * signing. Its lowest reservation is the floor of that moment, so even an old backup reads all that came after it.
+     */
+    private void begin(Sequences window) throws IOException {
+        NavigableSet<Long> began = folder.numbersIn("began");
+        if (began.isEmpty()) {
+            NavigableSet<Long> reserved = folder.numbersIn("reserved");
+            try (var requests = Files.newDirectoryStream(folder.path(), "*.request")) {
+                if (!reserved.isEmpty()
+                        && folder.numbersIn("since").isEmpty()
+                        && requests.iterator().hasNext()) {
+                    folder.writeNumbers("since", reserved.headSet(reserved.first(), true));
+                }
+            }
+            began.add(Math.max(window.floor(), window.next()));
+            folder.writeNumbers("began", began);
         }
     }
 
-    /** Returns the first request that has the tag in that place, if its sequence is below {@code end}. */
-    Optional<Request> find(Place place, String tag, long end) {
-        // The tag may have come from a history that a renewal of trust has given up.
-        return used.find(place, tag)
-                .filter(sequence -> sequence < end)
-                .map(sequence -> logged(sequence, true).orElseThrow(() -> lacksReceipt(sequence)))
-                .filter(request -> place.tagIn(request).equals(tag));
-    }
-
-    private void readReceipts(long since, Sequences window)
+    private void readReceipts(long since, long end, long floor)
             throws ExecutionException, InterruptedException, TimeoutException {
         long due = System.nanoTime() + client.timeout.toNanos();
         if (!turn.tryLock(client.timeout.toNanos(), TimeUnit.NANOSECONDS)) {
             throw new TimeoutException();
         }
         try {
-            List<Long> batch = used.unknown(since, Math.max(window.floor(), window.next()), RECEIPTS_AT_ONCE);
+            List<Long> batch = used.unknown(since, end, RECEIPTS_AT_ONCE);
             while (!batch.isEmpty()) {
                 var reads = batch.stream()
-                        .map(each -> CompletableFuture.supplyAsync(
-                                () -> logged(each, each < window.floor()), Scheduling.WORKERS))
+                        .map(each ->
+                                CompletableFuture.supplyAsync(() -> logged(each, each < floor), Scheduling.WORKERS))
                         .toList();
+                // Each read ends by itself, and can then say why it failed.
                 for (var read : reads) {
-                    read.get(due - System.nanoTime(), TimeUnit.NANOSECONDS);
+                    read.get();
                 }
                 boolean hasFound = batch.stream().anyMatch(used::knows);
                 // A gap may be half a million sequences wide, and no proof says where it ends.
-                batch = used.unknown(since, hasFound ? batch.get(batch.size() - 1) : window.floor(), RECEIPTS_AT_ONCE);
+                long lowest = batch.get(batch.size() - 1);
+                batch = used.unknown(since, hasFound ? lowest : Math.min(floor, lowest), RECEIPTS_AT_ONCE);
+                if (!batch.isEmpty() && System.nanoTime() - due > 0) {
+                    throw new TimeoutException();
+                }
             }
         } finally {
             turn.unlock();
         }
     }
 
+    private Request logged(long sequence) {
+        return logged(sequence, true).orElseThrow(() -> lacksReceipt(sequence));
+    }
+
     private Optional<Request> logged(long sequence, boolean isUsed) {
         Optional<Receipt> receipt;
         try {
             receipt = client.receipt(sender, sequence);
-        } catch (OutcomeUnknownException | DeclinedException e) {
+        } catch (DeclinedException e) {
             // Whoever may read a sender's sequences is refused only its proofs and sets, which pay nothing anew.
-            if (isForbidden(e)) {
+            if (e.code().equals("FORBIDDEN")) {
                 if (isUsed) {
                     used.passOver(sequence);
                 }
                 return Optional.empty();
             }
-            throw behind(e.getMessage());
+            throw e;
         }
         if (isUsed && receipt.isEmpty()) {
             throw lacksReceipt(sequence);
@@ -98,16 +183,15 @@ final class KeySearch {
         return receipt.map(Receipt::request);
     }
 
-    private static boolean isForbidden(EpochalException failure) {
-        return failure instanceof DeclinedException declined && declined.code().equals("FORBIDDEN");
+    private static OutcomeUnknownException lacksReceipt(long sequence) {
+        return new OutcomeUnknownException("no node gave the receipt of sequence " + sequence);
     }
 
-    private OutcomeUnknownException lacksReceipt(long sequence) {
-        return behind("no node gave the receipt of sequence " + sequence);
-    }
-
-    private OutcomeUnknownException behind(String why) {
+    private OutcomeUnknownException behind(String why, List<Long> unread) {
+        String advice = unread.isEmpty()
+                ? ""
+                : "; if the receipt of sequence " + unread.get(0) + " is gone for good, " + adviceToSkip(unread.get(0));
         return Outbox.inDoubt("the outbox has yet to read all that " + sender
-                + " has sent; try again with the same key, and it reads on (" + why + ")");
+                + " has sent; try again with the same key, and it reads on (" + why + ")" + advice);
     }
 }

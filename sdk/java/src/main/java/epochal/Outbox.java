@@ -5,56 +5,49 @@ import static epochal.MalformedException.require;
 import epochal.UsedSequences.Place;
 import epochal.codec.Bytes;
 import epochal.ledger.Operation;
+import epochal.ledger.Outcome;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import epochal.transport.DurableFiles;
-import epochal.transport.RecordLocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.Map;
+import java.time.temporal.ChronoUnit;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Collectors;
 
 /**
  * Pays under your own idempotency keys, so that a rerun after a crash pays once.
  *
  * <p>It stores each signed request under its key before it is sent, and sends the same bytes whenever the key is used
- * again. It finds in the log any key that its folder has forgotten, but only the folder knows the requests that have no
- * entry yet, so it should be as durable as your own records. Threads, processes, the command and the other SDKs may
+ * again. Each request carries a tag of its key, and the ledger executes only the first with each. So a folder that has
+ * forgotten a key, or never had it, gets that key's first outcome. Threads, processes, the command and the other SDKs may
  * share the folder. It syncs two files for each payment: to send thousands a second, use a {@link Signer}.
  */
 public final class Outbox {
     private static final int MAX_KEY_BYTES = 100;
     /** How often a request may lose its sequence to others of the same sender before the call gives up. */
     private static final int MAX_RACES = 16;
-    /** A file lock belongs to the whole process, so its threads take turns at each folder. */
-    private static final Map<Path, Lock> TURNS = new ConcurrentHashMap<>();
 
-    private interface Work<T> {
-        T run() throws IOException;
-    }
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     /** What is asked for under one key, and the files and the tag of that key. */
-    private record Call(Path file, Path digests, String tag, Operation operation) {}
+    private record Call(Path file, Path digests, UUID tag, Operation operation) {
+        String nonce() {
+            return UsedSequences.tagOf(tag);
+        }
+    }
 
     private final Client client;
     private final SigningKey key;
     private final Sender sender;
-    private final Path folder;
+    private final OutboxFolder folder;
     private final UsedSequences used;
     private final KeySearch search;
 
@@ -64,11 +57,11 @@ public final class Outbox {
         this.sender = sender;
         String name = client.network().toString().substring(0, 16) + "-"
                 + sender.toString().replace(':', '-');
-        folder = Files.createDirectories(root.resolve(name)).toRealPath();
-        DurableFiles.syncFolder(folder.getParent());
+        folder = new OutboxFolder(Files.createDirectories(root.resolve(name)).toRealPath(), client.timeout);
+        DurableFiles.syncFolder(folder.resolve(".."));
         DurableFiles.syncFolder(folder.resolve("../.."));
         used = new UsedSequences(folder.resolve("used"));
-        search = new KeySearch(client, sender, used);
+        search = new KeySearch(client, sender, folder, used);
     }
 
     /** Returns a reference that follows from an idempotency key, so that a rerun builds the same operation. */
@@ -104,34 +97,88 @@ public final class Outbox {
         var call = new Call(
                 folder.resolve(Bytes.of(name) + ".request"),
                 folder.resolve(Bytes.of(name) + ".details"),
-                UsedSequences.tagOf(referenceOf(idempotencyKey)),
+                referenceOf(idempotencyKey),
                 operation);
         Optional<Request> lost = Optional.empty();
         for (int races = 0; races <= MAX_RACES; races++) {
             Request request = request(call, lost.isPresent() ? lost.get().deadline() : deadline, lost);
+            lost = Optional.of(request);
+            Optional<Receipt> first = firstAfter(call, request);
+            if (first.isEmpty()) {
+                continue;
+            }
+            Request logged = first.get().request();
+            if (logged.equals(request)) {
+                return first.get();
+            }
+            if (logged.isVoid() && !request.isVoid()) {
+                throw new CalledOffException(first.get());
+            }
+            folder.locked(() -> adopt(call, logged, Optional.of(request)));
+        }
+        throw lostEveryRace();
+    }
+
+    /** Sends the request. Returns the receipt of the key's first request, or nothing if this one lost a race. */
+    private Optional<Receipt> firstAfter(Call call, Request request) throws IOException {
+        try {
+            return Optional.of(firstOf(note(send(call, request))));
+        } catch (SequenceTakenException e) {
+            Request taker = note(e.receipt()).request();
+            boolean isOfKey = Place.NONCE.tagIn(taker).equals(call.nonce()) && !taker.isVoid();
+            return isOfKey ? Optional.of(firstOf(e.receipt())) : Optional.empty();
+        } catch (CalledOffException e) {
+            if (note(e.receipt()).request().tag().isPresent()) {
+                return Optional.of(firstOf(e.receipt()));
+            }
+            // A plain void ends one request. The key ends only if no other has used it, and once none can.
+            search.catchUp(client.standing(sender));
+            if (search.withNonce(call.nonce()).isPresent()) {
+                return Optional.empty();
+            }
+            return Optional.of(folder.ledgerKeepsKeys() ? voidKey(call, Optional.empty()) : e.receipt());
+        }
+    }
+
+    /**
+     * Sends a void with the key's tag, which calls the key off for good. A late one uses no key up, and only asks. Returns
+     * the receipt of the key's first request, or else the void's.
+     */
+    private Receipt voidKey(Call call, Optional<Instant> deadline) throws IOException {
+        for (int races = 0; races <= MAX_RACES; races++) {
+            long sequence = folder.freeSequence(client.sequences(sender));
             try {
-                Receipt receipt = send(call, request);
-                used.note(receipt);
-                return receipt;
+                return firstOf(client.submit(sign(call, true, sequence, new Operation.Void(), deadline)));
             } catch (SequenceTakenException e) {
-                used.note(e.receipt());
-                lost = Optional.of(request);
-            } catch (CalledOffException e) {
-                // A void calls nothing off if the key has an entry under another sequence.
-                catchUp(client.sequences(sender));
-                if (search.find(Place.NONCE, call.tag, Long.MAX_VALUE).isEmpty()) {
-                    throw e;
-                }
-                lost = Optional.of(request);
+                // The next sequence may be free.
             }
         }
-        // That is final for these bytes, but another caller may sign again under the same key.
-        throw new OutcomeUnknownException("it lost every race for a sequence; call again with the same key");
+        throw lostEveryRace();
+    }
+
+    private Receipt firstOf(Receipt receipt) {
+        if (!(receipt.outcome() instanceof Outcome.Repeated repeated)) {
+            return receipt;
+        }
+        try {
+            return client.receipt(sender, repeated.first())
+                    .orElseThrow(() -> new OutcomeUnknownException("no node gave it"));
+        } catch (OutcomeUnknownException e) {
+            throw inDoubt(
+                    "sequence " + repeated.first() + " has used it, and its receipt cannot be read: " + e.getMessage());
+        }
+    }
+
+    private Receipt note(Receipt receipt) {
+        if (receipt.request().tag().isEmpty()) {
+            used.note(receipt);
+        }
+        return receipt;
     }
 
     /**
      * If the sender's key has been replaced since the request was signed, a twin under the present key is given its
-     * sequence. Only one of the two can settle, and the twin is then found by its tag.
+     * sequence. Only one of the two can settle, and the twin is then known by its tag.
      */
     private Receipt send(Call call, Request request) {
         try {
@@ -141,11 +188,8 @@ public final class Outbox {
                 throw e;
             }
         }
-        Operation operation = request.details()
-                .<Operation>map(details -> new Operation.Detailed(details, request.operation()))
-                .orElse(request.operation());
         try {
-            client.submit(sign(call.tag, request.sequence(), operation, request.deadline()));
+            client.submit(twin(call, request.tag().isPresent(), request));
         } catch (SequenceTakenException e) {
             // It may have gone to the first of the two.
         }
@@ -154,79 +198,90 @@ public final class Outbox {
 
     /** Returns the request that the folder or the log has under the key, or else a new one. */
     private Request request(Call call, Optional<Instant> deadline, Optional<Request> lost) throws IOException {
-        // Whoever stored it may still be syncing it, so even this read takes the lock.
-        Optional<Request> stored = locked(() -> read(call));
+        Optional<Request> stored = stored(call);
         boolean isLive = stored.isPresent() && !stored.equals(lost);
         used.load();
-        // Under a sequence that is used, a request can only fetch a receipt.
-        if (isLive && used.knows(stored.get().sequence())) {
+        // The ledger guards a request that has a tag. Under a sequence that is used, any can only fetch a receipt.
+        if (isLive
+                && (stored.get().tag().isPresent()
+                        || used.knows(stored.get().sequence())
+                        || stored.map(Request::sequence).equals(lost.map(Request::sequence)))) {
             return stored.get();
         }
-        Sequences window = client.sequences(sender);
-        if (isLive && Long.compareUnsigned(stored.get().sequence(), window.floor()) < 0) {
+        Client.Standing standing = client.standing(sender);
+        if (isLive
+                && Long.compareUnsigned(
+                                stored.get().sequence(), standing.window().floor())
+                        < 0) {
             return stored.get();
         }
-        long began = catchUp(window);
-        Optional<Request> logged = search.find(Place.NONCE, call.tag, Long.MAX_VALUE);
-        Optional<Request> untagged =
-                logged.isPresent() ? Optional.empty() : search.find(Place.REFERENCE, call.tag, began);
-        return locked(() -> {
+        search.catchUp(standing);
+        Optional<Request> logged = search.withNonce(call.nonce());
+        Optional<Request> untagged = logged.isPresent() ? Optional.empty() : search.likePayment(call.operation);
+        return folder.locked(() -> {
             Optional<Request> own = read(call);
             Optional<Request> live = own.equals(lost) ? Optional.empty() : own;
             if (live.isPresent() && used.knows(live.get().sequence())) {
                 return live.get();
             }
             if (untagged.isPresent() && Likeness.of(untagged.get(), call.operation, call.digests) != Likeness.OTHER) {
-                throw inDoubt(untagged.get() + " is the same payment with this key's reference, and is older than the"
-                        + " folder; a new key is safe only if your books show that it was another payment");
+                throw inDoubt(
+                        untagged.get() + " is the same payment, is older than the folder, and does not show its key;"
+                                + " only if your books show that it was another payment, "
+                                + search.adviceToSkip(untagged.get().sequence()));
             }
             if (logged.isPresent()) {
-                return adopt(call, logged.get(), own, live);
+                return recall(call, logged.get(), own, live);
             }
-            return live.isPresent() ? live.get() : signAndReserve(call, deadline, window);
+            return live.isPresent() ? guarded(call, live.get()) : signAndReserve(call, deadline, standing.window());
         });
     }
 
-    /** Reads the receipts that the folder has not seen, and returns the sequence from which its requests have tags. */
-    private long catchUp(Sequences window) throws IOException {
-        long began = locked(() -> begin(window));
-        long since = numbersIn("since").stream().findFirst().orElse(0L);
-        try {
-            search.catchUp(since, window);
-        } catch (OutcomeUnknownException e) {
-            throw used.unknown(since, window.floor(), 1).stream()
-                    .findFirst()
-                    .map(unread -> new OutcomeUnknownException(e.getMessage() + "; if the receipt of sequence " + unread
-                            + " is gone for good, and the folder has lost no key up to there, write " + (unread + 1)
-                            + " into " + folder.resolve("since")))
-                    .orElse(e);
-        }
-        return began;
+    /** A request that was stored with no tag is sent as a twin that has one, if the ledger takes that. */
+    private Request guarded(Call call, Request stored) throws IOException {
+        return stored.tag().isEmpty() && folder.ledgerKeepsKeys() ? twin(call, true, stored) : stored;
     }
 
-    /**
-     * A folder that has requests before it has begun is an earlier release's, and knows its keys as far as its last
-     * signing. Its lowest reservation is the floor of that moment, so even an old backup reads all that came after it.
-     */
-    private long begin(Sequences window) throws IOException {
-        NavigableSet<Long> began = numbersIn("began");
-        if (began.isEmpty()) {
-            NavigableSet<Long> reserved = numbersIn("reserved");
-            try (var requests = Files.newDirectoryStream(folder, "*.request")) {
-                if (!reserved.isEmpty()
-                        && numbersIn("since").isEmpty()
-                        && requests.iterator().hasNext()) {
-                    writeNumbers("since", reserved.headSet(reserved.first(), true));
-                }
+    private Request twin(Call call, boolean hasTag, Request request) {
+        Operation operation = request.details()
+                .<Operation>map(details -> new Operation.Detailed(details, request.operation()))
+                .orElse(request.operation());
+        return sign(call, hasTag, request.sequence(), operation, request.deadline());
+    }
+
+    private Optional<Request> stored(Call call) throws IOException {
+        try {
+            // Whoever stored it may still be syncing it, so even this read takes the lock.
+            return folder.locked(() -> read(call));
+        } catch (KeyReusedException e) {
+            if (isFirst(e.stored)) {
+                throw e;
             }
-            began.add(Math.max(window.floor(), window.next()));
-            writeNumbers("began", began);
+            // Another folder may have used the key first, for this very operation. No two questions are alike.
+            Instant longAgo = Instant.EPOCH.plus(RANDOM.nextLong(1L << 48), ChronoUnit.MICROS);
+            Request first = voidKey(call, Optional.of(longAgo)).request();
+            if (first.isVoid()) {
+                throw e;
+            }
+            return folder.locked(() -> {
+                adopt(call, first, Optional.of(e.stored));
+                return read(call);
+            });
         }
-        return began.first();
+    }
+
+    /** Returns whether a stored request is the key's first, as far as the ledger can tell. */
+    private boolean isFirst(Request stored) throws IOException {
+        return stored.tag().isEmpty()
+                || !folder.ledgerKeepsKeys()
+                || client.receipt(sender, stored.sequence())
+                        .filter(own -> own.request().equals(stored) && !(own.outcome() instanceof Outcome.Repeated))
+                        .isPresent();
     }
 
     /** Stores a request that the log has under the key, in place of any that has no entry. */
-    private Request adopt(Call call, Request logged, Optional<Request> own, Optional<Request> live) throws IOException {
+    private Request recall(Call call, Request logged, Optional<Request> own, Optional<Request> live)
+            throws IOException {
         Likeness likeness = Likeness.of(logged, call.operation, call.digests);
         if (live.isPresent() && likeness == Likeness.OTHER) {
             throw inDoubt(
@@ -240,53 +295,49 @@ public final class Outbox {
             throw unsureOf(logged);
         }
         if (live.isPresent()) {
-            // The next request takes its sequence, which would otherwise stay a gap.
-            NavigableSet<Long> reserved = numbersIn("reserved");
-            reserved.remove(live.get().sequence());
-            writeNumbers("reserved", reserved);
+            folder.release(live.get());
         }
         DurableFiles.replace(call.file, logged.toBytes());
         return logged;
     }
 
-    private Request signAndReserve(Call call, Optional<Instant> deadline, Sequences window) throws IOException {
-        NavigableSet<Long> reserved = numbersIn("reserved");
-        reserved.headSet(window.floor()).clear();
-        long sequence = window.floor();
-        while (!reserved.add(sequence)) {
-            sequence = Long.compareUnsigned(sequence, window.next()) < 0 ? window.next() : sequence + 1;
+    /** Stores the key's first request in place of the folder's own. */
+    private Request adopt(Call call, Request first, Optional<Request> own) throws IOException {
+        if (own.isPresent()) {
+            folder.release(own.get());
         }
-        Request request = sign(call.tag, sequence, call.operation, deadline);
+        // With no file of digests, another's sealed details would pass for those of an earlier release's request.
+        if (first.details().isPresent()
+                && !first.details().equals(own.flatMap(Request::details))
+                && Files.notExists(call.digests)) {
+            DurableFiles.replace(call.digests, new byte[0]);
+        }
+        DurableFiles.replace(call.file, first.toBytes());
+        return first;
+    }
+
+    private Request signAndReserve(Call call, Optional<Instant> deadline, Sequences window) throws IOException {
+        long sequence = folder.freeSequence(window);
+        NavigableSet<Long> reserved = folder.numbersIn("reserved").tailSet(window.floor(), true);
+        reserved.add(sequence);
+        Request request = sign(call, folder.ledgerKeepsKeys(), sequence, call.operation, deadline);
         Likeness.keepDigest(call.operation, call.digests);
         // In the other order, a crash between the two would leave a gap that nothing fills.
         DurableFiles.replace(call.file, request.toBytes());
-        writeNumbers("reserved", reserved);
+        folder.writeNumbers("reserved", reserved);
         return request;
     }
 
-    private Request sign(String tag, long sequence, Operation operation, Optional<Instant> deadline) {
-        var signer = new Signer(client.network(), key, sender, sequence);
-        return signer.signTagged(operation, deadline, UsedSequences.nonceOf(tag));
-    }
-
-    private NavigableSet<Long> numbersIn(String name) throws IOException {
-        Path file = folder.resolve(name);
-        var numbers = new TreeSet<Long>(Long::compareUnsigned);
-        try {
-            if (!Files.notExists(file)) {
-                Files.readAllLines(file).forEach(line -> numbers.add(Long.parseUnsignedLong(line.strip())));
-            }
-        } catch (NumberFormatException e) {
-            throw inDoubt(file + " is damaged");
-        }
-        return numbers;
-    }
-
-    private void writeNumbers(String name, NavigableSet<Long> sequences) throws IOException {
-        String lines = sequences.stream()
-                .map(each -> Long.toUnsignedString(each) + "\n")
-                .collect(Collectors.joining());
-        DurableFiles.replace(folder.resolve(name), lines.getBytes(StandardCharsets.US_ASCII));
+    /** A ledger that takes no tag gets half of it as the nonce. Either follows a deadline, so none becomes a far one. */
+    private Request sign(Call call, boolean hasTag, long sequence, Operation operation, Optional<Instant> deadline) {
+        var body = new Request.Body(
+                sender,
+                sequence,
+                operation,
+                Optional.of(deadline.orElse(Signer.noDeadline())),
+                Optional.of(Long.reverseBytes(call.tag.getMostSignificantBits())),
+                hasTag ? Optional.of(Long.reverseBytes(call.tag.getLeastSignificantBits())) : Optional.empty());
+        return Signer.sign(key, client.network(), body);
     }
 
     private Optional<Request> read(Call call) throws IOException {
@@ -309,27 +360,13 @@ public final class Outbox {
             throw unsureOf(request);
         }
         // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
-        DurableFiles.syncFolder(folder);
+        DurableFiles.syncFolder(folder.path());
         return Optional.of(request);
     }
 
-    private <T> T locked(Work<T> work) throws IOException {
-        Lock turn = TURNS.computeIfAbsent(folder, unused -> new ReentrantLock());
-        long began = System.nanoTime();
-        try {
-            if (!turn.tryLock(client.timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-                throw inDoubt(folder + " stayed locked");
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw inDoubt("the thread was interrupted");
-        }
-        try (var lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            RecordLocks.lock(lock, client.timeout.minusNanos(System.nanoTime() - began));
-            return work.run();
-        } finally {
-            turn.unlock();
-        }
+    /** That is final for the bytes that were signed, but another caller may sign again under the same key. */
+    private static OutcomeUnknownException lostEveryRace() {
+        return new OutcomeUnknownException("it lost every race for a sequence; call again with the same key");
     }
 
     static OutcomeUnknownException inDoubt(String why) {

@@ -73,13 +73,9 @@ public final class Signer {
         return request;
     }
 
-    /** Signs with this nonce. A nonce follows a deadline, so a request with none gets a far one. */
-    synchronized Request signTagged(Operation operation, Optional<Instant> deadline, long nonce) {
-        Instant until = deadline.orElse(Instant.EPOCH.plus(FAR_FROM, ChronoUnit.MICROS));
-        var body = new Request.Body(sender, nextSequence, operation, Optional.of(until), Optional.of(nonce));
-        Request request = sign(key, network, body);
-        nextSequence++;
-        return request;
+    /** Returns the deadline of a request that has none, and has an idempotency key. */
+    static Instant noDeadline() {
+        return Instant.EPOCH.plus(FAR_FROM, ChronoUnit.MICROS);
     }
 
     static Request sign(SigningKey key, Bytes network, Request.Body body) {

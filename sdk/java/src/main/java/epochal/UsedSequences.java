@@ -1,5 +1,6 @@
 package epochal;
 
+import epochal.codec.Borsh;
 import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
 import epochal.ledger.Request;
@@ -17,9 +18,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**
@@ -32,21 +35,25 @@ import java.util.UUID;
 final class UsedSequences {
     private static final String NO_TAG = "-";
 
-    /** Where a request may show a tag. */
+    /** What of a request may point to its key. */
     enum Place {
         NONCE,
-        /** Earlier releases left no other trace of a key. It proves nothing, since a payment may have any reference. */
-        REFERENCE;
+        /** Earlier releases left no other trace of a key. It proves nothing, since two payments may be alike. */
+        PAYMENT;
 
         String tagIn(Request request) {
-            String nonce = request.nonce()
+            boolean hasTag = request.tag().isPresent();
+            if (this == PAYMENT) {
+                boolean showsItsKey = hasTag || request.deadline().equals(Optional.of(Signer.noDeadline()));
+                return showsItsKey ? NO_TAG : tagOf(request.operation());
+            }
+            // Only the ledger knows whether a void with a tag has used its key.
+            if (hasTag && request.isVoid()) {
+                return NO_TAG;
+            }
+            return request.nonce()
                     .map(it -> HexFormat.of().toHexDigits(Long.reverseBytes(it)))
                     .orElse(NO_TAG);
-            if (this == NONCE) {
-                return nonce;
-            }
-            String tag = tagOf(request.operation());
-            return tag.equals(nonce) ? NO_TAG : tag;
         }
     }
 
@@ -55,8 +62,8 @@ final class UsedSequences {
     private final Path file;
     /** The start and the end of each run of sequences whose fate is known. No two runs touch. */
     private final NavigableMap<Long, Long> known = new TreeMap<>();
-    /** The lowest sequence with each tag. */
-    private final Map<Shown, Long> tags = new HashMap<>();
+    /** The sequences with each tag. */
+    private final Map<Shown, List<Long>> tags = new HashMap<>();
     /** How many of the file's bytes have been taken in. */
     private long loaded;
 
@@ -68,23 +75,16 @@ final class UsedSequences {
         return HexFormat.of().toHexDigits(reference.getMostSignificantBits());
     }
 
-    /** Only a payment's own reference counts. That of a return or a message may be another payment's. */
-    private static String tagOf(Operation operation) {
+    /** Only an operation that pays anew has one. */
+    static String tagOf(Operation operation) {
+        record Whole(Operation operation) {}
         Operation bare = operation.bare();
-        if (bare instanceof Operation.Transfers batch) {
-            return tagOf(batch.transfers().get(0).reference());
-        } else if (bare instanceof Operation.Hold hold) {
-            return tagOf(hold.transfer().reference());
-        } else if (bare instanceof Operation.Queue queue) {
-            return tagOf(queue.transfer().reference());
-        } else if (bare instanceof Operation.Issue issue) {
-            return tagOf(issue.reference());
-        }
-        return bare instanceof Operation.Redeem redeem ? tagOf(redeem.reference()) : NO_TAG;
-    }
-
-    static long nonceOf(String tag) {
-        return Long.reverseBytes(HexFormat.fromHexDigitsToLong(tag));
+        boolean pays = bare instanceof Operation.Transfers
+                || bare instanceof Operation.Hold
+                || bare instanceof Operation.Queue
+                || bare instanceof Operation.Issue
+                || bare instanceof Operation.Redeem;
+        return pays ? HexFormat.of().formatHex(SecretKey.sha512(Borsh.encode(new Whole(bare))), 0, Long.BYTES) : NO_TAG;
     }
 
     /** Takes in what has been appended to the file. */
@@ -114,7 +114,8 @@ final class UsedSequences {
             }
             append(start, own, NO_TAG, NO_TAG);
         }
-        append(own, own + 1, Place.NONCE.tagIn(receipt.request()), Place.REFERENCE.tagIn(receipt.request()));
+        String nonce = receipt.outcome() instanceof Outcome.Repeated ? NO_TAG : Place.NONCE.tagIn(receipt.request());
+        append(own, own + 1, nonce, Place.PAYMENT.tagIn(receipt.request()));
     }
 
     /** Stops asking for a sequence. No receipt backs that, so it stays out of the file. */
@@ -122,24 +123,27 @@ final class UsedSequences {
         learn(sequence, sequence + 1, NO_TAG, NO_TAG);
     }
 
-    private void append(long start, long end, String nonce, String reference) {
+    private void append(long start, long end, String nonce, String payment) {
         if (unknown(start, end, 1).isEmpty()) {
             return;
         }
-        learn(start, end, nonce, reference);
+        learn(start, end, nonce, payment);
         var options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
         try (var channel = FileChannel.open(file, options, mode)) {
-            String line = CheckedLines.of(start + " " + end + " " + nonce + " " + reference);
+            String line = CheckedLines.of(start + " " + end + " " + nonce + " " + payment);
             channel.write(ByteBuffer.wrap(line.getBytes(StandardCharsets.US_ASCII)));
         } catch (IOException e) {
             // The next program reads that receipt again.
         }
     }
 
-    private void learn(long start, long end, String nonce, String reference) {
-        tags.merge(new Shown(Place.NONCE, nonce), start, Math::min);
-        tags.merge(new Shown(Place.REFERENCE, reference), start, Math::min);
+    private void learn(long start, long end, String nonce, String payment) {
+        for (var shown : List.of(new Shown(Place.NONCE, nonce), new Shown(Place.PAYMENT, payment))) {
+            if (!shown.tag.equals(NO_TAG)) {
+                tags.computeIfAbsent(shown, unused -> new ArrayList<>(1)).add(start);
+            }
+        }
         for (var run = known.floorEntry(end); run != null && run.getValue() >= start; run = known.floorEntry(end)) {
             known.remove(run.getKey());
             start = Math.min(start, run.getKey());
@@ -153,8 +157,8 @@ final class UsedSequences {
         return run != null && sequence < run.getValue();
     }
 
-    synchronized Optional<Long> find(Place place, String tag) {
-        return Optional.ofNullable(tags.get(new Shown(place, tag)));
+    synchronized NavigableSet<Long> find(Place place, String tag) {
+        return new TreeSet<>(tags.getOrDefault(new Shown(place, tag), List.of()));
     }
 
     /** Returns the highest sequences of a range whose fate is not known, from the highest down. */

@@ -12,7 +12,8 @@ public sealed interface Outcome {
         return !(this instanceof Refused
                 || this instanceof BatchRefused
                 || this instanceof PartlyRefused
-                || this instanceof Pinned);
+                || this instanceof Pinned
+                || this instanceof Repeated);
     }
 
     /** All that was asked was done. */
@@ -70,6 +71,10 @@ public sealed interface Outcome {
                             .noneMatch(word -> word.index() == above / 64 && (word.bits() >>> above % 64 & 1) == 1);
         }
     }
+
+    /** Nothing was done, since the request under this sequence had the same idempotency key. That one may have paid. */
+    @Variant(12)
+    record Repeated(long first) implements Outcome {}
 
     /** Bit {@code b} is set if the sequence {@code 64 * index + b} above the floor had an entry. */
     record UsedWord(int index, long bits) {}

@@ -16,15 +16,17 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 public final class Request implements Embedded {
     private static final int KEY_BYTES = 32;
     private static final int SIGNATURE_BYTES = 64;
+    private static final int TAG_BYTES = 16;
     private static final int MAX_BYTES = 48 << 10;
 
-    /** The part of a request that is signed. A nonce means nothing to the ledger. */
+    /** The part of a request that is signed. A nonce means nothing to the ledger, unless it begins a tag. */
     public record Body(
             Sender sender,
             long sequence,
             Operation operation,
             @Trailing Optional<Instant> deadline,
-            @Trailing Optional<Long> nonce) {
+            @Trailing Optional<Long> nonce,
+            @Trailing Optional<Long> tagEnd) {
         /** Checks that the sender may ask for it. */
         public Body {
             require(operation.mayBeSentBy(sender.role()), "a sender of that kind may not ask for this operation");
@@ -35,6 +37,14 @@ public final class Request implements Embedded {
                     !(operation instanceof Operation.Fence) || (sequence % (1 << 17) == 0 && sequence >>> 52 == 0),
                     "a fence's sequence is a multiple of 2^17, below 2^52");
             require(nonce.isEmpty() || deadline.isPresent(), "a nonce follows a deadline");
+            require(tagEnd.isEmpty() || nonce.isPresent(), "a tag begins with the nonce");
+            require(tagEnd.isEmpty() || !(operation instanceof Operation.Fence), "a fence takes no idempotency key");
+        }
+
+        /** Creates one without a tag. */
+        public Body(
+                Sender sender, long sequence, Operation operation, Optional<Instant> deadline, Optional<Long> nonce) {
+            this(sender, sequence, operation, deadline, nonce, Optional.empty());
         }
 
         /** Creates one without a nonce. */
@@ -86,9 +96,30 @@ public final class Request implements Embedded {
         return body.deadline();
     }
 
-    /** Returns its nonce, in which an outbox puts the tag of an idempotency key. */
+    /** Returns its nonce, or the first half of its tag. */
     public Optional<Long> nonce() {
         return body.nonce();
+    }
+
+    /** Returns the hash of its idempotency key. The ledger executes only a sender's first request with each. */
+    public Optional<Bytes> tag() {
+        int end = bytes.length - SIGNATURE_BYTES;
+        return body.tagEnd().map(unused -> Bytes.of(Arrays.copyOfRange(bytes, end - TAG_BYTES, end)));
+    }
+
+    /**
+     * Returns whether it is a void that calls the other request off by taking its sequence at that time. A void with a
+     * tag is meant only for that key, and one that is late only asks about it.
+     */
+    public boolean callsOff(Request other, Instant time) {
+        boolean isMeant = tag().isEmpty()
+                || (tag().equals(other.tag()) && time.isBefore(deadline().orElseThrow()));
+        return isMeant && isVoid() && !other.isVoid();
+    }
+
+    /** Returns whether it asks for nothing but to use its sequence. */
+    public boolean isVoid() {
+        return operation() instanceof Operation.Void;
     }
 
     /** Returns whether its signature holds for that network, under its own {@link #key}. */

@@ -12,7 +12,6 @@ import epochal.SequenceTakenException;
 import epochal.VerificationException;
 import epochal.codec.Borsh;
 import epochal.ledger.Entry;
-import epochal.ledger.Operation;
 import epochal.ledger.Request;
 import epochal.trust.CommitProof;
 import epochal.trust.LedgerHead;
@@ -162,8 +161,7 @@ public final class Submissions implements AutoCloseable {
                         // Nodes answer for a used sequence before any check. What was meant may have settled.
                         future.completeExceptionally(new DeclinedException(
                                 "BAD_SIGNATURE", "the request is damaged, or was signed for another network"));
-                    } else if (receipt.request().operation() instanceof Operation.Void
-                            && !(sent.operation() instanceof Operation.Void)) {
+                    } else if (receipt.request().callsOff(sent, receipt.entry().time())) {
                         future.completeExceptionally(new CalledOffException(receipt));
                     } else {
                         future.completeExceptionally(new SequenceTakenException(receipt));

@@ -18,6 +18,7 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
     private static final int MEMBERS = 1;
     private static final int GOVERNORS = 2;
     private static final int CHAINS = 7;
+    private static final int TAGS_FROM_VERSION = 3;
 
     private record Tables(Table clients, Table members, Table governors) {}
 
@@ -40,6 +41,19 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
             boolean hasRing = window.getLong() != 0;
             return new Sequences(floor, floor + (hasRing ? ahead : Long.SIZE - Long.numberOfLeadingZeros(ahead)));
         });
+    }
+
+    /** Verifies, from the first leaf of the state, since when the ledger has kept tags. */
+    public TagsKept tagsKept(LedgerHead head) {
+        header.records(0, head);
+        // The rules, the governors' threshold and the default ceiling lie between the tables and the version.
+        int at = Borsh.encode(Borsh.decodePrefix(Tables.class, header.leaf().toArray())).length + 116;
+        ByteBuffer fields = littleEndian(header.leaf());
+        if (fields.getInt(at) < TAGS_FROM_VERSION) {
+            return TagsKept.NOT_YET;
+        }
+        long motions = fields.getLong(at + 2 * Integer.BYTES);
+        return motions == 0 ? TagsKept.ALWAYS : TagsKept.SINCE_UPGRADE;
     }
 
     /** Verifies which member a client is of, from the proof of its window. */

@@ -1,0 +1,195 @@
+//! The tags of idempotency keys, each with the sequence of the first request that had it. They are kept for ever.
+//!
+//! All senders share one digital search tree. A node is a leaf of the state: a record with the addresses of four children, and
+//! fifteen slots. A tag's hash gives its path, and it takes the first free slot on that path. Nothing is ever moved or rehashed,
+//! and a tag adds at most one node, so colliding tags cannot fill the tree or have another sender's refused.
+
+use borsh::BorshSerialize;
+use epochal_protocol::state_tree::{RECORDS_PER_LEAF, Record};
+use epochal_protocol::{Domain, KeyTag, MemberId, Refusal, RequestId, Sender, Sequence};
+
+use crate::context::{ExecutionContext, Failure, require};
+use crate::layout::spread;
+use crate::limits::FREE_TAGS;
+use crate::operations::clients;
+use crate::state::Damage;
+
+/// A slot has the hash of its subject, and then a number.
+type Name = [u8; 24];
+
+#[derive(BorshSerialize)]
+enum Subject {
+    /// The sequence that used this tag.
+    Tag(Sender, KeyTag),
+    /// How many tags a member's clients have used.
+    CountOfClients(MemberId),
+    /// The same for another sender, which a member's clients thus cannot hinder.
+    CountOf(Sender),
+}
+
+/// Where a search ends.
+enum Place {
+    Found {
+        slot: u64,
+        number: u64,
+    },
+    Free {
+        slot: u64,
+    },
+    /// This node is full, and lacks this child.
+    Below {
+        node: u64,
+        child: usize,
+    },
+}
+
+/// The sequence of the sender's first request with this tag.
+pub fn first_use(
+    context: &mut ExecutionContext,
+    sender: Sender,
+    tag: KeyTag,
+) -> Result<Option<Sequence>, Damage> {
+    Ok(get(context, &Subject::Tag(sender, tag))?.map(Sequence))
+}
+
+/// Records the first use of a tag. If that is refused, nothing has changed.
+pub fn claim(context: &mut ExecutionContext, id: RequestId, tag: KeyTag) -> Result<(), Failure> {
+    let (counter, quota) = match id.sender {
+        Sender::Client(client) => {
+            let member = clients::member(context, client)?;
+            (Subject::CountOfClients(member), context.registry[member].quota.accounts)
+        }
+        sender => (Subject::CountOf(sender), 0),
+    };
+    let count = get(context, &counter)?.unwrap_or(0);
+    require(count < quota.saturating_add(FREE_TAGS), Refusal::QuotaExceeded)?;
+    require(context.registry.header.heap.is_open_to_members(), Refusal::TooMany)?;
+    set(context, &counter, count + 1)?;
+    Ok(set(context, &Subject::Tag(id.sender, tag), id.sequence.0)?)
+}
+
+fn get(context: &mut ExecutionContext, subject: &Subject) -> Result<Option<u64>, Damage> {
+    if context.registry.header.tags == 0 {
+        return Ok(None);
+    }
+    Ok(match search(context, subject)? {
+        (_, Place::Found { number, .. }) => Some(number),
+        _ => None,
+    })
+}
+
+fn set(context: &mut ExecutionContext, subject: &Subject, number: u64) -> Result<(), Damage> {
+    if context.registry.header.tags == 0 {
+        // The leaf before the root holds a salt, so that the hash of a node confirms no guess of a key.
+        let salt = new_leaf(context);
+        context.state.put(salt, spread(&context.salt_for(salt), 1)[0])?;
+        context.edit().header.tags = new_leaf(context);
+    }
+    let (name, place) = search(context, subject)?;
+    let slot = match place {
+        Place::Found { slot, .. } | Place::Free { slot } => slot,
+        Place::Below { node, child } => {
+            let (new, mut children) = (new_leaf(context), context.state.get(node)?);
+            children.as_chunks_mut().0[child] = new.to_le_bytes();
+            context.state.put(node, children)?;
+            new + 1
+        }
+    };
+    context.state.put(slot, spread(&(name, number), 1)[0])
+}
+
+fn search(context: &mut ExecutionContext, subject: &Subject) -> Result<(Name, Place), Damage> {
+    let mut node = context.registry.header.tags;
+    let salt = context.state.get(node - RECORDS_PER_LEAF)?;
+    let name: Name = Domain::TAG.digest(&(salt, subject)).0.as_chunks().0[0];
+    for child in name.into_iter().flat_map(|byte| [0, 2, 4, 6].map(|shift| usize::from(byte >> shift & 3))) {
+        for slot in node + 1..node + RECORDS_PER_LEAF {
+            let record = context.state.get(slot)?;
+            if record == Record::default() {
+                return Ok((name, Place::Free { slot }));
+            }
+            if record.starts_with(&name) {
+                return Ok((
+                    name,
+                    Place::Found { slot, number: u64::from_le_bytes(record.as_chunks().0[3]) },
+                ));
+            }
+        }
+        match u64::from_le_bytes(context.state.get(node)?.as_chunks().0[child]) {
+            0 => return Ok((name, Place::Below { node, child })),
+            below => node = below,
+        }
+    }
+    Err(Damage::new("the tree of tags is deeper than its hashes allow"))
+}
+
+fn new_leaf(context: &mut ExecutionContext) -> u64 {
+    let heap = &mut context.edit().header.heap;
+    heap.align(RECORDS_PER_LEAF);
+    heap.take(RECORDS_PER_LEAF)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use epochal_protocol::{ClientId, Position, PublicKey, Stake, Time};
+
+    use super::*;
+    use crate::member::Member;
+    use crate::registry::Registry;
+    use crate::state::State;
+    use crate::{MemoryPages, Rules};
+
+    const CLIENT: Sender = Sender::Client(ClientId(0));
+
+    fn with_a_client(test: impl FnOnce(&mut ExecutionContext)) {
+        let mut state = State::open(Arc::new(MemoryPages::new()), [], 256 << 20, Position(0));
+        let (mut registry, key) = (Registry::new(Rules::default(), 1, Stake(1), Time(0)), PublicKey::ZERO);
+        let member = registry.add_member(Member::new("bank".into(), key, key, "bank:1".into(), Stake(1)));
+        for (address, record) in clients::enrol(&mut registry.header, member, key) {
+            state.put(address, record).unwrap();
+        }
+        test(&mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1)));
+    }
+
+    fn tag(nth: u64) -> KeyTag {
+        KeyTag(u128::from(nth).to_le_bytes())
+    }
+
+    fn claims(context: &mut ExecutionContext, sender: Sender, nth: u64) -> Result<(), Failure> {
+        claim(context, RequestId { sender, sequence: Sequence(nth) }, tag(nth))
+    }
+
+    #[test]
+    fn every_tag_is_found_again_and_takes_under_100_bytes() {
+        const TAGS: u64 = 100_000;
+        with_a_client(|context| {
+            let before = new_leaf(context);
+            for nth in 0..TAGS {
+                assert_eq!(first_use(context, CLIENT, tag(nth)).unwrap(), None);
+                assert!(claims(context, CLIENT, nth).is_ok());
+            }
+            assert!(
+                (0..TAGS).all(|nth| first_use(context, CLIENT, tag(nth)).unwrap() == Some(Sequence(nth)))
+            );
+            let bytes = (new_leaf(context) - before) * size_of::<Record>() as u64 / TAGS;
+            assert!(bytes < 100, "a tag takes {bytes} bytes");
+        });
+    }
+
+    #[test]
+    fn clients_that_use_up_their_quota_keep_their_tags_and_do_not_hinder_the_operator() {
+        with_a_client(|context| {
+            context.edit()[MemberId(0)].quota.accounts = 1;
+            set(context, &Subject::CountOfClients(MemberId(0)), FREE_TAGS).unwrap();
+            assert!(claims(context, CLIENT, 0).is_ok());
+            assert!(matches!(claims(context, CLIENT, 1), Err(Failure::Refused(Refusal::QuotaExceeded))));
+            assert_eq!(
+                [0, 1].map(|nth| first_use(context, CLIENT, tag(nth)).unwrap()),
+                [Some(Sequence(0)), None]
+            );
+            assert!(claims(context, Sender::Operator(MemberId(0)), 1).is_ok());
+        });
+    }
+}

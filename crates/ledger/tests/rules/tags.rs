@@ -1,0 +1,62 @@
+//! The ledger executes only a sender's first request with each tag.
+
+use epochal_ledger::{Genesis, Skip};
+use epochal_protocol::Outcome::{Done, Refused, Repeated};
+use epochal_protocol::*;
+
+use crate::fixture::*;
+
+const NEVER: Time = Time(u64::MAX);
+const LONG_AGO: Time = Time(0);
+
+fn tagged(sender: Sender, sequence: u64, operation: &Operation, deadline: Time, tag: u8) -> Request {
+    let (id, key) = (RequestId { sender, sequence: Sequence(sequence) }, key(sender));
+    let body = Request::body_with_tag(id, operation, deadline, KeyTag([tag; 16]));
+    Request::assemble(key.public(), &body, key.sign(NetworkId::ZERO, SigningDomain::Request, &body)).unwrap()
+}
+
+#[test]
+fn a_tag_pays_once_within_a_block_and_after_it_whatever_the_order_of_sequences() {
+    let mut net = Net::newest();
+    let (before, rent) = (net.balance(1), |sequence| tagged(client(0), sequence, &pay(0, 1, 7), NEVER, 1));
+    let entries = net.block(&[rent(500), rent(1)]).entries;
+    let repeated = Repeated { first: Sequence(500) };
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.request().unwrap().1)), [&Done, &repeated]);
+    assert_eq!(net.submit(tagged(client(0), 0, &pay(0, 1, 9), LONG_AGO, 1)), Ok(repeated));
+    assert_eq!((net.submit(rent(1)), net.balance(1) - before), (Err(Skip::Used), 7));
+}
+
+#[test]
+fn a_refusal_and_a_void_use_a_tag_up_and_a_late_void_does_not() {
+    let repeated = || Repeated { first: Sequence(0) };
+    for (first, deadline, outcomes) in [
+        (pay(0, 1, u64::MAX), NEVER, [Refused(Refusal::InsufficientFunds), repeated()]),
+        (pay(0, 1, 7), LONG_AGO, [Refused(Refusal::Late), repeated()]),
+        (Operation::Void, NEVER, [Done, repeated()]),
+        (Operation::Void, LONG_AGO, [Refused(Refusal::Late), Done]),
+    ] {
+        let mut net = Net::newest();
+        let requests =
+            [tagged(client(0), 0, &first, deadline, 1), tagged(client(0), 1, &pay(0, 1, 7), NEVER, 1)];
+        assert_eq!(requests.map(|request| net.submit(request).unwrap()), outcomes);
+    }
+}
+
+#[test]
+fn no_sender_uses_up_the_tag_of_another() {
+    let mut net = Net::newest();
+    for sender in [client(0), client(1), operator(0), governor(0)] {
+        let outcomes =
+            [7, 8].map(|sequence| net.submit(tagged(sender, sequence, &Operation::Void, NEVER, 1)));
+        assert_eq!(outcomes, [Ok(Done), Ok(Repeated { first: Sequence(7) })]);
+    }
+}
+
+#[test]
+fn a_tag_gets_no_entry_until_the_network_has_moved_to_version_3() {
+    let mut net = Net::founded(&Genesis { version: 2, ..genesis(&[10; 4]) });
+    let rent = tagged(client(0), 0, &pay(0, 1, 7), NEVER, 1);
+    assert_eq!(net.submit(rent.clone()), Err(Skip::LaterVersion));
+    net.upgrade();
+    assert_eq!(net.submit(rent), Ok(Done));
+}

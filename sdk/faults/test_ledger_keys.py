@@ -1,0 +1,130 @@
+"""From protocol version 3 on, the ledger gives a key its first outcome, whichever folder asks."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import pytest
+
+from clients import Client, Command
+from network import OPENING_BALANCE, PAYEE, PAYER, Net
+from test_other_folders import sign_for_later
+from test_outbox import TRANSFER, file_of, position_of
+from test_payroll import PAY, WAGE, results, write
+
+
+def is_called_off(payer: Client, key: str) -> bool:
+    return payer.pay(key).reason in ("called_off", "CalledOff")
+
+
+def test_a_key_that_its_folder_has_voided_stays_called_off(net: Net, payer: Client, command: Command) -> None:
+    """K209."""
+    sign_for_later(command, "rent")
+    assert command.run("void client:0 1 --key client.key").verdict == "done"
+    shutil.rmtree(payer.outbox)
+    assert (is_called_off(payer, "rent"), is_called_off(payer, "rent"), net.paid()) == (True, True, 0)
+
+
+def test_a_call_off_that_was_reported_outlives_the_folder(net: Net, payer: Client, command: Command) -> None:
+    """K209."""
+    sign_for_later(command, "rent")
+    net.run("void client:0 1 --key client.key")
+    assert is_called_off(payer, "rent")
+    shutil.rmtree(payer.outbox)
+    assert (is_called_off(payer, "rent"), net.paid()) == (True, 0)
+
+
+def test_the_void_of_one_key_calls_no_other_off(net: Net, payer: Client, command: Command) -> None:
+    sign_for_later(command, "rent")
+    sign_for_later(second := Command(net.profile("second")), "wages")
+    assert second.run("void client:0 1 --key client.key").verdict == "done"
+    assert (payer.pay("rent").verdict, net.paid()) == ("done", 100)
+
+
+def test_the_void_of_a_key_that_has_paid_is_no_success(net: Net, payer: Client, command: Command) -> None:
+    sign_for_later(command, "wages", "rent")
+    first = position_of(Command(net.profile("second")), "rent")
+    assert command.run("void client:0 2 --key client.key").reason == "repeated"
+    assert position_of(payer, "rent") == command.run("submit rent.json").position == first
+
+
+@pytest.mark.parametrize("amounts", [(90, 100), (100, 90)], ids=["first order first", "own order first"])
+def test_the_order_that_used_a_key_first_counts_in_every_folder(
+    net: Net, payer: Client, command: Command, amounts: tuple[int, int]
+) -> None:
+    """S322."""
+    sign_for_later(command, "wages", "rent")
+    first = Command(net.profile("second")).pay("rent", 90).position
+    answers = {amount: payer.pay("rent", amount) for amount in amounts}
+    assert (answers[90].verdict, answers[90].position, answers[100].verdict) == ("done", first, "reused")
+    assert (command.run("submit rent.json").verdict, net.paid()) == ("reused", 90)
+
+
+def test_a_refused_order_leaves_the_stored_one_free_to_pay(net: Net, payer: Client, command: Command) -> None:
+    sign_for_later(command, "rent")
+    assert (payer.pay("rent", 90).verdict, payer.pay("rent").verdict, net.paid()) == ("reused", "done", 100)
+
+
+def test_a_file_gets_the_receipt_of_the_host_that_paid_its_key(net: Net, command: Command) -> None:
+    sign_for_later(command, "wages", "rent")
+    first = Command(net.profile("second")).pay("rent")
+    assert command.run("submit rent.json") == first
+
+
+def test_a_folder_reads_nothing_that_follows_its_first_call(net: Net, payer: Client) -> None:
+    """S318."""
+    position_of(payer, "rent")
+    net.run(TRANSFER)
+    position_of(payer, "wages")
+    assert len(file_of(payer, "rent").with_name("used").read_text().splitlines()) == 1
+
+
+@pytest.mark.protocol(2)
+def test_keys_pay_once_across_the_move_to_version_3(net: Net, payer: Client, command: Command) -> None:
+    rent = position_of(payer, "rent")
+    sign_for_later(command, "wages", "tax")
+    net.move_to_version_3()
+    second = replace(payer, profile=net.profile("second"))
+    assert (position_of(second, "rent"), position_of(second, "tax")) == (rent, position_of(payer, "tax"))
+    sign_for_later(command, "fee", "fine")
+    assert position_of(second, "fine") == command.run("submit fine.json").position
+    assert position_of(payer, "wages") == position_of(second, "wages")
+    assert net.paid() == 400
+
+
+@pytest.mark.protocol(2)
+def test_a_request_that_was_stored_before_the_move_uses_its_key_up(
+    net: Net, payer: Client, command: Command
+) -> None:
+    sign_for_later(command, "wages", "rent")
+    net.move_to_version_3()
+    position_of(second := Command(net.profile("second")), "tax")
+    assert position_of(payer, "rent") == position_of(second, "rent")
+    assert net.paid() == 200
+
+
+@pytest.mark.validators(4)
+def test_three_hosts_that_run_payrolls_at_once_pay_each_row_once(net: Net) -> None:
+    """S315."""
+    hosts = [Command(net.profile(name)) for name in "abc"]
+
+    def pay(host: Command) -> list[str]:
+        write(host, "march.csv", *[(PAYER, PAYEE, 1)] * 5000)
+        return [host.run(f"{PAY} --idempotency-key {month}").verdict for month in range(10)]
+
+    with ThreadPoolExecutor() as pool:
+        assert (list(pool.map(pay, hosts)), net.paid()) == ([["done"] * 10] * 3, 50_000)
+
+
+def test_a_payroll_that_another_host_has_paid_needs_no_funds_and_cannot_grow(
+    net: Net, command: Command
+) -> None:
+    position_of(second := Command(net.profile("second")), "rent")
+    rows = [(PAYER, PAYEE, OPENING_BALANCE // 2), *[WAGE] * 1500]
+    write(command, "march.csv", *rows)
+    assert command.run(f"{PAY} --idempotency-key march").verdict == "done"
+    write(second, "march.csv", *rows, *[WAGE] * 1000)
+    assert second.run(f"{PAY} --idempotency-key march").verdict == "reused"
+    write(second, "march.csv", *rows)
+    assert second.run(f"{PAY} --idempotency-key march").verdict == "done"
+    assert (results(second), net.paid()) == (["paid"] * 1501, 650_100)

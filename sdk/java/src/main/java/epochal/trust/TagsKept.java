@@ -1,0 +1,8 @@
+package epochal.trust;
+
+/** Since when the ledger has kept the tags of idempotency keys. */
+public enum TagsKept {
+    NOT_YET,
+    SINCE_UPGRADE,
+    ALWAYS
+}

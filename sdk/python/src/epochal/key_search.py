@@ -1,0 +1,117 @@
+"""Finding in the log the keys that the ledger does not keep.
+
+Those are earlier releases' keys, and those from before protocol version 3. A folder may lack them because it
+is new, behind, or another host's. Once the ledger keeps keys, the search has a fixed end.
+"""
+
+import asyncio
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from .errors import Declined, OutcomeUnknown
+from .operations import Operation
+from .outbox import Outbox
+from .request import Request
+from .slots import Sequences, TagsKept
+from .used import Place, tag_of_key, tag_of_payment
+
+if TYPE_CHECKING:
+    from .client import AsyncClient
+
+_RECEIPTS_AT_ONCE = 64
+_BATCHED_AT_ONCE = 1024
+
+
+@dataclass(frozen=True)
+class KeySearch:
+    client: "AsyncClient"
+    catching_up: asyncio.Lock
+    """Held while receipts are read, so that concurrent calls fetch each only once."""
+    outbox: Outbox
+    deadline: float
+
+    async def catch_up(self, used: Sequences, kept: TagsKept) -> range:
+        """Reads each receipt that may show a key which neither the folder nor the ledger has.
+
+        Returns the sequences from before the folder began.
+        """
+        outbox, end = self.outbox, max(used.floor, used.next)
+        began = await asyncio.to_thread(outbox.began, end, self.deadline)
+        since, ended = outbox.since(), outbox.ended()
+        if ended is None and kept is not TagsKept.NOT_YET:
+            await asyncio.to_thread(outbox.bound_search, "ended", end, self.deadline)
+        if ended is not None:
+            end = min(end, ended)
+        try:
+            async with asyncio.timeout(self.deadline):
+                await self._read_receipts(since, end, used.floor)
+        except (TimeoutError, OutcomeUnknown, Declined) as error:
+            unread = outbox.used.unknown(range(since, min(end, used.floor)), 1)
+            is_gone = isinstance(error, OutcomeUnknown) and error.last_code == "HISTORY_MISSING"
+            if not (unread and is_gone and kept is TagsKept.ALWAYS):
+                raise outbox.behind(str(error) or "time ran out", unread) from error
+            # Only a release that is older than the network itself could have left a key there.
+            await asyncio.to_thread(outbox.bound_search, "since", unread[0] + 1, self.deadline)
+        return range(outbox.since(), began)
+
+    async def with_nonce(self, key: str) -> Request | None:
+        """The first request that has the key's nonce."""
+        tag = tag_of_key(key)
+        found = self.outbox.used.find(Place.NONCE, tag)
+        logged = await self._logged(found[0], is_used=True) if found else None
+        # The tag may have come from a history that a renewal of trust has given up.
+        return logged if logged and Place.NONCE.tag_of(logged) == tag else None
+
+    async def like_payment(self, operation: Operation, past: range) -> Request | None:
+        """The last request for this payment in that range, unless the folder has it under some key."""
+        tag = tag_of_payment(operation)
+        found = [each for each in self.outbox.used.find(Place.PAYMENT, tag) if each in past] if tag else []
+        logged = await self._logged(found[-1], is_used=True) if found else None
+        if logged is None or await asyncio.to_thread(self.outbox.holds, logged):
+            return None
+        return logged
+
+    async def _read_receipts(self, since: int, end: int, floor: int) -> None:
+        async with self.catching_up:
+            await self._read_backlog(since, min(end, floor))
+            while batch := self.outbox.used.unknown(range(since, end), _RECEIPTS_AT_ONCE):
+                reads = [self._has_entry(each, floor) for each in batch]
+                found = await asyncio.gather(*reads, return_exceptions=True)
+                for failure in (each for each in found if isinstance(each, BaseException)):
+                    raise failure
+                # A gap may be half a million sequences wide, and no proof says where it ends.
+                end = batch[-1] if any(found) else min(floor, batch[-1])
+
+    async def _read_backlog(self, since: int, end: int) -> None:
+        """Reads most of the used sequences in batches, since single calls are slower than a busy signer."""
+
+        async def note(sequence: int) -> None:
+            receipt = await self.client._receipt_of_used(self.outbox.sender, sequence, self.deadline / 4)
+            self.outbox.used.note(receipt.entry)
+
+        while len(batch := self.outbox.used.unknown(range(since, end), _BATCHED_AT_ONCE)) > _RECEIPTS_AT_ONCE:
+            # Whatever fails here is asked for again by itself.
+            ends = await asyncio.gather(*map(note, reversed(batch)), return_exceptions=True)
+            if any(isinstance(each, OutcomeUnknown) for each in ends):
+                return
+            end = batch[-1]
+
+    async def _has_entry(self, sequence: int, floor: int) -> bool:
+        try:
+            return await self._logged(sequence, is_used=sequence < floor) is not None
+        except Declined as declined:
+            if declined.code != "FORBIDDEN":
+                raise
+        # Whoever may read a sender's sequences is refused only its proofs and sets, which pay nothing anew.
+        if sequence < floor:
+            self.outbox.used.pass_over(sequence)
+        return sequence < floor
+
+    async def _logged(self, sequence: int, *, is_used: bool) -> Request | None:
+        # Each read ends before the search does, so that it can say why it failed.
+        if receipt := await self.client.receipt(self.outbox.sender, sequence, self.deadline / 2):
+            self.outbox.used.note(receipt.entry)
+            return receipt.entry.request
+        if is_used:
+            raise OutcomeUnknown(f"no node gave the receipt of sequence {sequence}")
+        return None
