@@ -11,4 +11,4 @@
 | At the payee | 563 | 507 |
 
 **Finding.** There is no added wait. Both commits lie on one curve: at this rate the four cores are over four fifths busy, and each µs of work adds about 1.5 ms. The fixes cost about 6 µs, or 4%, which is within what the machine varies by from run to run.
-The payee of a pacs.008 costs 11% more. That was not traced; its inbox now checks each message against the BICs of its time.
+The payee of a pacs.008 costs 11% more. That was not traced.
