@@ -23,6 +23,7 @@ export interface Account {
   held: string;
   frozen: { debits: boolean; credits: boolean };
   allowances: { client: number; per_payment: string | null; per_day: string | null; spent: string }[];
+  treasury: number | null;
   approval: { client: number; above: string } | null;
 }
 

@@ -47,6 +47,7 @@ run("queue add --from 4 --to 10 --amount 100000.00");
 run("limit allow 5 --client 2 --per-payment 100.00 --per-day 150.00");
 run("transfer --from 5 --to 10 --amount 90.00 --as 2 --key service.key");
 run("limit require-approval 6 --approver 2 --above 1000.00 --as 0 --key localnet/operator-0.key");
+run("limit set-treasury 2 --as 0 --key localnet/operator-0.key");
 
 const browser = await chromium.launch({ executablePath: BROWSER });
 after(() => browser.close());
@@ -106,6 +107,7 @@ test("positions, flows, holds, the queue and limits are shown to the cent", asyn
     await text(page, "#limits"),
     /up to 100\.00 EUR at a time 90\.00 of 150\.00 .* above 1,000\.00 EUR/,
   );
+  assert.match(await text(page, "#limits"), /Client 2 may sweep any amount/);
   await picture(page, "desktop");
   await page.getByRole("button", { name: "USD" }).click();
   assert.match(await text(page, "#totals"), /^Received 90,071,992,547,409\.93 Sent 0\.00/);

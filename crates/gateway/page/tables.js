@@ -105,7 +105,7 @@ export const ACCOUNTS = [
 /** @typedef {{ account: string, rule: string, use: Content[] }} Limit */
 
 /** @type {(account: Account) => Limit[]} */
-export const limitsOf = ({ account, currency, allowances, approval }) => {
+export const limitsOf = ({ account, currency, allowances, approval, treasury }) => {
   const limits = allowances.map(({ client, per_payment, per_day, spent }) => {
     const most = per_payment === null ? "any amount" : `up to ${money(per_payment)} ${currency} at a time`;
     const bar = Object.assign(document.createElement("progress"), {
@@ -122,6 +122,7 @@ export const limitsOf = ({ account, currency, allowances, approval }) => {
       use: [],
     });
   }
+  if (treasury !== null) limits.push({ account, rule: `Client ${treasury} may sweep any amount`, use: [] });
   return limits;
 };
 

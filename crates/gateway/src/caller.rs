@@ -27,10 +27,9 @@ struct Grant {
 }
 
 impl Caller {
-    /// The gateway itself, which reads the events of every account that it follows.
-    pub(crate) fn whole_bank(callers: &[Self]) -> Self {
+    pub(crate) fn whole_bank(callers: &[Self], signer: ClientId) -> Self {
         let accounts = callers.iter().flat_map(Self::accounts).copied().collect();
-        let clients = callers.iter().flat_map(Self::clients).copied().collect();
+        let clients = callers.iter().flat_map(Self::clients).copied().chain([signer]).collect();
         Self(Arc::new(Grant { accounts, clients, is_read_only: true, reaches_all: true, ..Grant::default() }))
     }
 

@@ -73,6 +73,7 @@ struct Parts {
     decryption_keys: Vec<DecryptionKey>,
     lost_keys: Vec<EncryptionKey>,
     callers: Callers,
+    whole_bank: Caller,
     ledger: Arc<Ledger>,
     outbox: Arc<Outbox>,
     stream: Arc<Stream>,
@@ -96,12 +97,13 @@ impl Gateway {
         let outbox =
             Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.client().clone()));
+        let whole_bank = Caller::whole_bank(&callers.all, id);
         let copier = Copier {
             stream: stream.clone(),
             ledger: ledger.clone(),
             metrics: metrics.clone(),
-            owners: callers.all.iter().flat_map(Caller::clients).copied().chain([id]).collect(),
-            accounts: callers.all.iter().flat_map(Caller::accounts).copied().collect(),
+            owners: whole_bank.clients().clone(),
+            accounts: whole_bank.accounts().clone(),
         };
         tasks.spawn(copier.run());
         let (records, writer) = Records::new(store);
@@ -113,6 +115,7 @@ impl Gateway {
             lost_keys: config.lost_keys.clone(),
             decryption_keys,
             callers,
+            whole_bank,
             ledger,
             outbox,
             stream,
@@ -129,6 +132,11 @@ impl Gateway {
         &self.0.callers.all
     }
 
+    /// The gateway itself, which reads the events of every account that it follows.
+    pub(crate) fn whole_bank(&self) -> &Caller {
+        &self.0.whole_bank
+    }
+
     /// The caller with this token.
     pub fn authenticate(&self, token: &str) -> Result<Caller, Error> {
         self.0.callers.with_token(token).ok_or(Error::Unauthorized)
@@ -143,6 +151,11 @@ impl Gateway {
     pub async fn bank(&self) -> Result<MemberId, Error> {
         let Sender::Client(client) = self.0.sender else { unreachable!("a gateway signs as a client") };
         self.ledger().bank_of_client(client).await
+    }
+
+    /// Whether an account is at that bank. A caller may also watch one at another.
+    pub(crate) async fn keeps(&self, account: AccountId) -> Result<bool, Error> {
+        Ok(self.ledger().bank_of(account).await? == self.bank().await?)
     }
 
     /// The BIC that an account's bank had at the position of an event.

@@ -187,7 +187,8 @@ impl History<'_> {
     }
 }
 
-fn describe(suspect: &Signed) -> String {
+/// A request's entry and outcome, in words.
+pub fn describe(suspect: &Signed) -> String {
     let Some(logged) = suspect.state.logged() else {
         return format!("the pending order with sequence {}", suspect.sequence());
     };

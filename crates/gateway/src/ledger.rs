@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use epochal_client::Client;
 use epochal_protocol::{
-    AccountId, ClientId, Currency, CurrencyStatus, MemberDirectory, MemberId, PaymentId, Position, Transfer,
-    is_bic, state_tree,
+    AccountId, ClientId, Currency, CurrencyStatus, MemberDirectory, MemberId, MemberListing, PaymentId,
+    Position, Transfer, is_bic, state_tree,
 };
 use parking_lot::RwLock;
-use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::caller::Caller;
 use crate::error::Error;
@@ -21,6 +21,8 @@ use crate::order::Money;
 /// How long each read of the ledger may take.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 const DIRECTORY_LIFE: Duration = Duration::from_secs(1);
+/// Under load each payment to a BIC wants a new copy, and those of so long a time share one.
+const DIRECTORY_GAP: Duration = Duration::from_millis(20);
 const MAX_FACTS: usize = 1 << 20;
 
 /// The ledger, as the gateway has verified it. Its public calls do not ask who the caller is.
@@ -29,8 +31,7 @@ pub struct Ledger {
     accounts: Facts<AccountId, (ClientId, Currency)>,
     members: Facts<ClientId, MemberId>,
     currencies: Facts<Currency, CurrencyStatus>,
-    directory: RwLock<Option<Reading>>,
-    /// Only those who find it too old take this. It is fair, so its queue would never drain if every payment joined it.
+    directory: watch::Sender<Option<Reading>>,
     reading_directory: Mutex<()>,
 }
 
@@ -69,6 +70,15 @@ pub fn long_bic(text: &str) -> Option<String> {
     Some(text.to_ascii_uppercase() + if text.len() == 8 { "XXX" } else { "" }).filter(|bic| is_bic(bic))
 }
 
+/// Whether a bank has a BIC, which is in its long form, or has had it.
+pub(crate) fn ever_had(bank: &MemberListing, bic: &str) -> bool {
+    bank.former_bics
+        .iter()
+        .map(|former| &former.bic)
+        .chain([&bank.bic])
+        .any(|own| own.as_deref() == Some(bic))
+}
+
 impl Ledger {
     pub(crate) fn new(client: Client) -> Self {
         Self {
@@ -76,7 +86,7 @@ impl Ledger {
             accounts: Facts(RwLock::default()),
             members: Facts(RwLock::default()),
             currencies: Facts(RwLock::default()),
-            directory: RwLock::default(),
+            directory: watch::Sender::default(),
             reading_directory: Mutex::default(),
         }
     }
@@ -158,18 +168,29 @@ impl Ledger {
 
     /// The last copy if that will do, or else a new one.
     async fn reading(&self, will_do: impl Fn(&Reading) -> bool) -> Result<Reading, Error> {
-        let kept = || self.directory.read().clone().filter(&will_do);
+        let kept = || self.directory.borrow().clone().filter(&will_do);
         if let Some(reading) = kept() {
             return Ok(reading);
         }
         let late = |_| Error::Unavailable("no validator has given the directory".into());
-        let _turn = timeout(TIMEOUT, self.reading_directory.lock()).await.map_err(late)?;
-        if let Some(reading) = kept() {
-            return Ok(reading);
+        let mut copies = self.directory.subscribe();
+        // The lock is fair, so its queue would never drain if each had to pass through it.
+        let _turn = tokio::select! {
+            biased;
+            Ok(copy) = copies.wait_for(|copy| copy.as_ref().is_some_and(&will_do)) => {
+                return Ok(copy.clone().expect("it will do"));
+            }
+            turn = timeout(TIMEOUT, self.reading_directory.lock()) => turn.map_err(late)?,
+        };
+        let last = self.directory.borrow().as_ref().map(|last| last.began);
+        if let Some(last) = last {
+            sleep_until(last + DIRECTORY_GAP).await;
         }
         let (began, through) = (Instant::now(), self.client.seen());
-        let directory = Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?);
-        Ok(self.directory.write().insert(Reading { began, through, directory }).clone())
+        let reading =
+            Reading { began, through, directory: Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?) };
+        self.directory.send_replace(Some(reading.clone()));
+        Ok(reading)
     }
 
     /// Looks something up in the directory. Only a fresh copy can make that fail.
@@ -192,6 +213,8 @@ impl Ledger {
     /// The account at which the bank with this BIC is paid in a currency.
     pub async fn account_at(&self, bic: &str, currency: Currency) -> Result<AccountId, Error> {
         let long = long_bic(bic).ok_or_else(|| Error::Invalid(format!("`{bic}` is not a BIC")))?;
+        // The ledger does not check this, so it must be no older than anything that the gateway has said.
+        self.directory_through(self.client.seen()).await?;
         self.consult(|directory| {
             let bank = directory.members.iter().find(|listing| listing.bic.as_ref() == Some(&long));
             let accounts = &bank.ok_or_else(|| format!("no bank has the BIC {long}"))?.accounts;

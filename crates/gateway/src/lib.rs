@@ -31,6 +31,7 @@ mod json;
 mod ledger;
 mod logged_order;
 mod metrics;
+mod old_outcomes;
 mod order;
 mod outbox;
 mod owners;

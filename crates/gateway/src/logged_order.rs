@@ -4,7 +4,8 @@ use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Trans
 
 use crate::error::Error;
 use crate::gateway::Gateway;
-use crate::ledger::long_bic;
+use crate::history::describe;
+use crate::ledger::{ever_had, long_bic};
 use crate::order::{Action, Kind, Money, Order, Payee};
 use crate::signed::Signed;
 use crate::trace::{answer_of, transfer_of};
@@ -16,21 +17,26 @@ impl Gateway {
             self.ledger().client().has_seen(logged.position);
         }
         let operation = signed.request.operation();
-        let unknown = |what: String| {
-            Error::Unavailable(format!("the key's order names {what}, which is not known here"))
-        };
         let (kind, transfer) = match answer_of(&operation) {
             Some((kind, id)) => {
                 if self.stream().hold(id).await?.is_none() {
                     self.catch_up().await?;
                 }
-                (kind, self.stream().hold(id).await?.ok_or_else(|| unknown(format!("hold {id}")))?.transfer)
+                let unfollowed = || {
+                    Error::InDoubt(format!(
+                        "the key's order is {}, and no caller has an account of its hold {id} any longer",
+                        describe(signed)
+                    ))
+                };
+                (kind, self.stream().hold(id).await?.ok_or_else(unfollowed)?.transfer)
             }
             // Only a false match of a tag can be a request that carries no order.
             None => transfer_of(&operation).ok_or(Error::KeyReused)?,
         };
         let account = self.ledger().account(transfer.from).await?;
-        Ok((kind, transfer, account.ok_or_else(|| unknown(transfer.from.printed()))?.1))
+        let unknown =
+            || Error::Unavailable(format!("the ledger does not show {} yet", transfer.from.printed()));
+        Ok((kind, transfer, account.ok_or_else(unknown)?.1))
     }
 
     /// Whether the request does what the order asks, whatever its deadline. An order that names no reference has `default`.
@@ -97,8 +103,6 @@ impl Gateway {
         }
         let (bank, seen) = (ledger.bank_of(account).await?, ledger.client().seen());
         let directory = ledger.directory_through(seen).await?;
-        Ok(directory
-            .member(bank)
-            .is_some_and(|it| it.bic == bic || it.former_bics.iter().any(|it| it.bic == bic)))
+        Ok(directory.member(bank).zip(bic).is_some_and(|(bank, bic)| ever_had(bank, &bic)))
     }
 }

@@ -197,11 +197,7 @@ impl Outbox {
             Purpose::Order(_) if is_voided => Purpose::CallOff,
             purpose => purpose,
         };
-        let operation = match lost.request.details() {
-            Some(details) => lost.request.operation().with(*details),
-            None => lost.request.operation(),
-        };
-        let draft = Draft { terms: lost.terms, operation, purpose, is_new };
+        let draft = Draft { is_new, ..lost.draft(purpose) };
         self.place_over(key, draft, Some(Box::new(lost))).await
     }
 

@@ -68,6 +68,15 @@ fn read_terms(reader: &mut impl Read) -> io::Result<Option<Terms>> {
 }
 
 impl Signed {
+    /// What signs its order once more.
+    pub fn draft(&self, purpose: Purpose) -> Draft {
+        let operation = match self.request.details() {
+            Some(details) => self.request.operation().with(*details),
+            None => self.request.operation(),
+        };
+        Draft { terms: self.terms, operation, purpose, is_new: false }
+    }
+
     /// The request of an entry, and what came of it.
     pub fn read_from(receipt: &VerifiedReceipt) -> Self {
         Self { terms: None, request: request_of(receipt).clone(), state: state_of(receipt) }

@@ -81,7 +81,8 @@ impl Tag {
 
     /// The tag of what is stored in a place. A proof has none, since it does no harm twice.
     pub fn at(sender: Sender, place: &[u8]) -> Option<Self> {
-        parts_of(place).map(|(owner, key)| Self::new(sender, owner, key))
+        parts_of(place.strip_prefix(&[Table::CallOffs as u8]).unwrap_or(place))
+            .map(|(owner, key)| Self::new(sender, owner, key))
     }
 
     /// The part of the nonce that is the same for every owner of the key.

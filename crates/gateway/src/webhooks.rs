@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::caller::Caller;
 use crate::config::{WebhookConfig, is_loopback, read_text};
 use crate::error::Error;
-use crate::events::{Cursor, Event, numbers};
+use crate::events::{Cursor, Event, Events, numbers};
 use crate::gateway::Gateway;
 use crate::store::records::Records;
 use crate::timer::within;
@@ -135,7 +135,11 @@ impl Webhook {
         if numbers::is_lost(self.gateway.store(), progress.delivered).await? {
             progress.delivered = Cursor::default();
         }
-        let delivered = watch::Sender::new(progress.delivered.max(self.skipped));
+        // A number and a place cannot be compared, so each numbered event is held against that place.
+        if !progress.delivered.is_number() || self.skipped.is_number() {
+            progress.delivered = progress.delivered.max(self.skipped);
+        }
+        let delivered = watch::Sender::new(progress.delivered);
         let mut delivering = std::pin::pin!(self.deliver_all(&delivered, pause));
         let mut end = None;
         loop {
@@ -160,7 +164,17 @@ impl Webhook {
     ) -> Result<(), Error> {
         loop {
             let after = *delivered.borrow();
-            let page = self.gateway.events(&self.caller, after, PAGE, LAST_RETRY).await?;
+            // A longer page would fail with the last numbered events still in it.
+            let limit = if after.is_number() { 1 } else { PAGE };
+            let page = match self.gateway.events(&self.caller, after, limit, LAST_RETRY).await {
+                Err(Error::Invalid(_))
+                    if after.is_number() && !numbers::is_lost(self.gateway.store(), after).await? =>
+                {
+                    let Some(next) = self.deliver_unnumbered(pause).await? else { return Ok(()) };
+                    Events { events: Vec::new(), next }
+                }
+                page => page?,
+            };
             for event in &page.events {
                 if !self.deliver(event, pause).await? {
                     return Ok(());
@@ -171,8 +185,29 @@ impl Webhook {
         }
     }
 
+    /// Delivers the events that lie among the numbered ones and have no number, and gives the place from which to go on.
+    async fn deliver_unnumbered(&self, pause: &mut Duration) -> Result<Option<Cursor>, Error> {
+        let (ends, mut after) = (numbers::ends(self.gateway.store()).await?, Cursor::default());
+        let end = Cursor::before(ends.values().copied().max().unwrap_or_default());
+        self.gateway.catch_up().await?;
+        while after < end {
+            let Events { events, next } =
+                self.gateway.events(&self.caller, after, PAGE, Duration::ZERO).await?;
+            after = if events.is_empty() { end } else { next };
+            for event in events.iter().filter(|event| event.cursor < end) {
+                if Some(&event.position) >= ends.get(&event.owner) && !self.deliver(event, pause).await? {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(end))
+    }
+
     /// Says whether the event was taken before it was time to let another gateway try.
     async fn deliver(&self, event: &Event, pause: &mut Duration) -> Result<bool, Error> {
+        if Cursor::of(event.position, &event.movement, event.account) <= self.skipped {
+            return Ok(true);
+        }
         let data = json!(crate::json::events::Event::new(&self.gateway, event).await?);
         let direction = if event.is_incoming() { "incoming" } else { "outgoing" };
         let kind = format!("{}.{direction}", event.movement.kind.name());

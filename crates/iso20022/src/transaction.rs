@@ -45,11 +45,13 @@ fn original_ids(original: &Ids) -> [(&'static str, Option<&str>); 2] {
     [("OrgnlEndToEndId", original.end_to_end.as_deref()), ("OrgnlTxId", original.transaction.as_deref())]
 }
 
-fn means_the_same(one: &Element, other: &Element) -> bool {
-    let is_bic = matches!(&*one.name, "BICFI" | "AnyBIC");
-    (&one.name, &one.currency, one.children.len()) == (&other.name, &other.currency, other.children.len())
-        && (value_of(one) == value_of(other) || is_bic && Bic::new(&one.text) == Bic::new(&other.text))
-        && one.children.iter().zip(&other.children).all(|(one, other)| means_the_same(one, other))
+/// Gives each number and each BIC its one spelling.
+fn respell(element: &mut Element) {
+    element.text = match &*element.name {
+        "BICFI" | "AnyBIC" => Bic::new(&element.text).as_str().into(),
+        _ => value_of(element).into(),
+    };
+    element.children.iter_mut().for_each(respell);
 }
 
 impl Transaction {
@@ -201,7 +203,10 @@ impl Transaction {
     /// Whether the payment has each id that this gives of it. [`Self::check_original`] lets pass one that the payment lacks.
     pub fn names_only(&self, original: &Ids) -> bool {
         let has = |(path, known)| self.given_id(path).is_none_or(|id| Some(id) == known);
-        original_ids(original).into_iter().all(has)
+        // Each leg of a payment has an instruction of its own, and only an enquiry may mean either leg.
+        let instruction =
+            (self.kind == Kind::Enquiry).then_some(("OrgnlInstrId", original.instruction.as_deref()));
+        original_ids(original).into_iter().chain(instruction).all(has)
     }
 
     /// Whether it is one that was sent, once more. It may have come in a new message, and spell numbers and BICs otherwise.
@@ -215,11 +220,17 @@ impl Transaction {
     }
 
     fn has_body_of(&self, sent: &Self) -> bool {
-        let mut body = self.body.clone();
+        let mut own = self.clone();
         for agent in ["InstgAgt", "InstdAgt"] {
-            self.kind.layout().shape.fill(&mut body, sent.body.get(agent).cloned());
+            self.kind.layout().shape.fill(&mut own.body, sent.body.get(agent).cloned());
         }
-        self.kind == sent.kind && means_the_same(&body, &sent.body)
+        self.kind == sent.kind && own.respelled().body == sent.clone().respelled().body
+    }
+
+    /// The same with long BICs and bare numbers, for comparing only.
+    pub fn respelled(mut self) -> Self {
+        [&mut self.head, &mut self.body].into_iter().for_each(respell);
+        self
     }
 
     /// Gives its message another id and time.

@@ -4,7 +4,7 @@
 //! and leaves that place under its number. Whoever reads after a number gets the rest of the numbered events as that store would have
 //! given them, and then goes on by places.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::Client;
@@ -14,7 +14,7 @@ use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
 use crate::ledger::TIMEOUT;
-use crate::store::keys::{Lock, Table, Value, Writes, count, under};
+use crate::store::keys::{Lock, Table, Value, Writes, under};
 use crate::store::transactions::Store;
 
 /// How many events one commit moves.
@@ -93,11 +93,17 @@ pub async fn is_lost(store: &Store, cursor: Cursor) -> Result<bool, Error> {
     Ok(cursor.is_number() && cursor.0 > Numbers::read(store.get(Table::LastNumber.key(&[])).await?)?.last)
 }
 
+/// For each client, the position after its last numbered event.
+pub async fn ends(store: &Store) -> Result<BTreeMap<ClientId, Position>, Error> {
+    let rows = store.scan(under(Table::NumberedFeeds.key(&[]), None), usize::MAX).await?;
+    let client = |key: &[u8]| ClientId(u32::from_be_bytes(key.last_chunk().copied().unwrap_or_default()));
+    rows.iter().map(|(key, end)| Ok((client(key), codec::decode(end)?))).collect()
+}
+
 /// The place after the last numbered event of these clients' accounts. It fails if one of their events before that has no number.
 pub async fn end(store: &Store, client: &Client, owners: &BTreeSet<ClientId>) -> Result<Cursor, Error> {
-    let keys = owners.iter().map(|owner| Table::NumberedFeeds.at(owner.0.into()));
-    let ends = store.get_many(keys.collect()).await?.into_iter().map(|row| count(row).map(Position));
-    let ends = ends.collect::<Result<Vec<_>, _>>()?;
+    let all = ends(store).await?;
+    let ends = Vec::from_iter(owners.iter().map(|owner| all.get(owner).copied().unwrap_or_default()));
     let last = ends.iter().copied().max().unwrap_or_default();
     for (&owner, end) in owners.iter().zip(ends) {
         if end < last

@@ -4,6 +4,7 @@
 //! *horizon* is where the first of its feeds ends. No page goes beyond that, so no cursor passes an event that has yet to be stored.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use epochal_client::Client;
 use epochal_protocol::{AccountId, ClientId, Hold, HoldId, Position, Reference, codec};
@@ -17,7 +18,7 @@ use crate::events::cursor::Cursor;
 use crate::events::event::{Event, Events};
 use crate::events::numbers;
 use crate::ledger::TIMEOUT;
-use crate::store::keys::{Table, count, under};
+use crate::store::keys::{Direction, Key, Table, Value, count, under};
 use crate::store::transactions::Store;
 
 /// The fewest rows that are read at once, since most may be other callers'.
@@ -152,7 +153,7 @@ impl Stream {
             let is_numbered = page.next.is_number();
             let events = match is_numbered {
                 true => numbers::events_after(&self.store, page.next, wanted).await?,
-                false => self.between(reference, page.next, horizon, wanted).await?,
+                false => self.between(caller, reference, page.next, horizon, wanted).await?,
             };
             let is_last = events.len() < wanted;
             for event in events {
@@ -173,15 +174,37 @@ impl Stream {
                 break;
             }
         }
-        // A store that went back meanwhile has not shown all that it had.
-        if self.store.is_shared() && after < horizon {
-            self.horizon(caller).await?;
-        }
         Ok(page)
+    }
+
+    /// The values in a range. It fails unless the store had all the caller's events up to the horizon at the very moment of reading.
+    async fn scan(
+        &self,
+        caller: &Caller,
+        horizon: Cursor,
+        end: Direction,
+        range: Range<Key>,
+        limit: usize,
+    ) -> Result<Vec<Value>, Error> {
+        let owners = if self.store.is_shared() { self.feeds_of(caller).0 } else { BTreeSet::new() };
+        let feeds = owners.iter().map(|owner| Table::Feeds.at(owner.0.into())).collect();
+        let (mut values, mut abreast) = (Vec::new(), 0);
+        for (key, value) in self.store.scan_beside(end, range, limit, feeds).await? {
+            match key[0] == Table::Feeds as u8 {
+                true => abreast += usize::from(Cursor::before(codec::decode(&value)?) >= horizon),
+                false => values.push(value),
+            }
+        }
+        if abreast < owners.len() && horizon > Cursor::before(Position(0)) {
+            Err(gone_back())
+        } else {
+            Ok(values)
+        }
     }
 
     async fn between(
         &self,
+        caller: &Caller,
         reference: Option<Reference>,
         after: Cursor,
         before: Cursor,
@@ -189,8 +212,7 @@ impl Stream {
     ) -> Result<Vec<Event>, Error> {
         let prefix = reference.map_or_else(|| Table::Events.key(&[]), |it| Table::References.key(&[&it.0]));
         let [start, end] = [after.0 + 1, before.0].map(|place| [&prefix[..], &place.to_be_bytes()].concat());
-        let rows =
-            Vec::from_iter(self.store.scan(start..end, limit).await?.into_iter().map(|(_, value)| value));
+        let rows = self.scan(caller, before, Direction::Up, start..end, limit).await?;
         match reference {
             None => rows.iter().map(|event| Ok(codec::decode(event)?)).collect(),
             Some(_) => Event::at(&self.store, rows).await,
@@ -199,10 +221,11 @@ impl Stream {
 
     /// The caller's events among the last `limit` of all callers, oldest first, and whether those were all that the store has.
     pub async fn latest(&self, caller: &Caller, limit: usize) -> Result<(Vec<Event>, bool), Error> {
-        let range = Table::Events.at(0)..Table::Events.at(self.horizon(caller).await?.0);
-        let rows = self.store.scan_back(range, limit).await?;
+        let horizon = self.horizon(caller).await?;
+        let range = Table::Events.at(0)..Table::Events.at(horizon.0);
+        let rows = self.scan(caller, horizon, Direction::Down, range, limit).await?;
         let mut events: Vec<Event> =
-            rows.iter().rev().map(|(_, event)| codec::decode(event)).collect::<Result<_, _>>()?;
+            rows.iter().rev().map(|event| codec::decode(event)).collect::<Result<_, _>>()?;
         events.retain(|event| caller.reaches(event.account, event.owner));
         Ok((events, rows.len() < limit))
     }
@@ -213,12 +236,11 @@ impl Stream {
     }
 
     pub async fn open_holds(&self, caller: &Caller) -> Result<Vec<Event>, Error> {
+        let (horizon, range) = (self.horizon(caller).await?, under(Table::OpenHolds.key(&[]), None));
+        let rows = self.scan(caller, horizon, Direction::Up, range, usize::MAX).await?;
+        // The store may have gone on meanwhile.
         self.horizon(caller).await?;
-        let rows = self.store.scan(under(Table::OpenHolds.key(&[]), None), usize::MAX).await?;
-        // The store may have gone on meanwhile, or back.
-        self.horizon(caller).await?;
-        let mut open: Vec<Event> =
-            rows.iter().map(|(_, event)| codec::decode(event)).collect::<Result<_, _>>()?;
+        let mut open: Vec<Event> = rows.iter().map(|event| codec::decode(event)).collect::<Result<_, _>>()?;
         open.retain(|event| caller.reaches(event.account, event.owner));
         open.sort_by_key(|event| event.cursor);
         Ok(open)

@@ -115,7 +115,6 @@ impl Checked {
 pub struct Desk {
     pub gateway: Gateway,
     pub caller: Caller,
-    pub whole_bank: Caller,
     pub checked: Checked,
     pub histories: Histories,
     pub rejections: StoredRejections,
@@ -139,19 +138,19 @@ impl Desk {
         tasks.buffered(TASKS_AT_ONCE).flat_map(move |done| stream::iter(done.unwrap_or_else(lost)))
     }
 
-    /// The payments with a UETR, oldest first, as far as the stream has come.
+    /// The bank's payments with a UETR, oldest first, as far as the stream has come. The caller may not [reach](Self::reaches) all.
     pub async fn payments(&self, reference: Reference, side: Side) -> Result<Vec<Payment>, Error> {
         self.history(reference, |history| history.payments(side)).await
     }
 
     async fn history<T>(&self, reference: Reference, look: impl FnOnce(&History) -> T) -> Result<T, Error> {
-        self.histories.read(&self.gateway, &self.caller, reference, look).await
+        self.histories.read(&self.gateway, reference, look).await
     }
 
     /// What the bank has sent to a payment's other account under its UETR, apart from holds.
     pub async fn sent_about(&self, payment: &Payment) -> Result<Vec<Event>, Error> {
         let mut events =
-            self.gateway.search_so_far(&self.whole_bank, payment.hold.transfer.reference).await?;
+            self.gateway.search_so_far(self.gateway.whole_bank(), payment.hold.transfer.reference).await?;
         events.retain(|event| {
             let is_own = event.account == payment.placed.account && !event.is_incoming();
             is_own && event.movement.hold.is_none() && payment.concerns(event)
@@ -159,27 +158,9 @@ impl Desk {
         Ok(events)
     }
 
-    /// The payments with a UETR at any account of the bank's, since a UETR is used up for all its callers.
-    pub async fn banks_payments(&self, uetr: Uetr, side: Side) -> Result<Vec<Payment>, Error> {
-        let (gateway, mut own) = (&self.gateway, Vec::new());
-        for payment in
-            self.histories.read(gateway, &self.whole_bank, uetr.reference(), |it| it.payments(side)).await?
-        {
-            if self.reaches(&payment) || self.is_at_own_bank(&payment.placed).await? {
-                own.push(payment);
-            }
-        }
-        Ok(own)
-    }
-
-    /// A caller may also watch an account at another bank, whose details are not sealed to this one.
-    async fn is_at_own_bank(&self, event: &Event) -> Result<bool, Error> {
-        Ok(self.gateway.ledger().bank_of(event.account).await? == self.gateway.bank().await?)
-    }
-
     /// The payment that the bank sent under a UETR, as far as the stream has come.
     pub async fn sent_so_far(&self, uetr: Uetr) -> Result<Option<Payment>, Error> {
-        Ok(self.banks_payments(uetr, Side::Payer).await?.into_iter().next())
+        Ok(self.payments(uetr.reference(), Side::Payer).await?.into_iter().next())
     }
 
     /// Whether a payment is of one of the caller's accounts.
@@ -245,15 +226,13 @@ impl Desk {
     }
 
     /// Whether an event is sealed to a key of the bank's that the gateway was not given. The ledger lets no sender leave a bank out.
-    pub async fn lacks_key(&self, event: &Event) -> Result<bool, Error> {
-        let is_closed = matches!(self.gateway.details(event), Some(Err(SealError::NotARecipient)));
-        Ok(is_closed && Box::pin(self.is_at_own_bank(event)).await?)
+    pub fn lacks_key(&self, event: &Event) -> bool {
+        matches!(self.gateway.details(event), Some(Err(SealError::NotARecipient)))
     }
 
     /// An event's details, if it has any, or what their sender did wrong. Without the key, nothing can be said of them.
-    pub async fn details(&self, event: &Event) -> Result<Option<Result<Vec<u8>, SealError>>, Error> {
+    pub fn details(&self, event: &Event) -> Result<Option<Result<Vec<u8>, SealError>>, Error> {
         match self.gateway.details(event) {
-            Some(Err(SealError::NotARecipient)) if !Box::pin(self.is_at_own_bank(event)).await? => Ok(None),
             Some(Err(SealError::NotARecipient)) => Err(Error::Unavailable(format!(
                 "{} is sealed to none of the gateway's `decryption_keys`; add the one of {} that its bank had listed then, \
                  or name that in `lost_keys` if it is gone for good",
@@ -265,14 +244,14 @@ impl Desk {
     }
 
     /// The message that is sealed in an event, if that claims to have one. It is well formed, and may be false.
-    pub async fn sealed_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
-        let Some(Ok(details)) = self.details(event).await? else { return Ok(None) };
+    pub fn sealed_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
+        let Some(Ok(details)) = self.details(event)? else { return Ok(None) };
         Ok(Message::unpack(&details))
     }
 
     /// The same, but none if its key is lost for good. So `None` does not show that no such message was sent.
-    pub async fn left_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
-        if self.gateway.is_lost(event) { Ok(None) } else { self.sealed_in(event).await }
+    pub fn left_in(&self, event: &Event) -> Result<Option<Result<Transaction, Flaw>>, Error> {
+        if self.gateway.is_lost(event) { Ok(None) } else { self.sealed_in(event) }
     }
 
     /// Checks that a message describes this hold and no other.
@@ -302,7 +281,7 @@ impl Desk {
         let (mut ids, flaw) = match remembered {
             Some(ids) => (ids, None),
             None => {
-                let Some(Ok(mut message)) = self.sealed_in(&payment.placed).await? else { return Ok(None) };
+                let Some(Ok(mut message)) = self.sealed_in(&payment.placed)? else { return Ok(None) };
                 (
                     message.ids(),
                     Stop::verdict(Box::pin(self.check_payment(&mut message, payment)).await)?.err(),
@@ -324,7 +303,7 @@ impl Desk {
     /// The ids under which a payment's later events are told. Those are true without its message, so they need no key for it.
     pub async fn told_ids(&self, payment: &Payment) -> Result<Option<(Ids, Option<Flaw>)>, Error> {
         match self.ids(payment).await {
-            Err(_) if self.lacks_key(&payment.placed).await? => Ok(Some((payment.bare_ids(), None))),
+            Err(_) if self.lacks_key(&payment.placed) => Ok(Some((payment.bare_ids(), None))),
             ids => ids,
         }
     }
@@ -457,7 +436,7 @@ impl Desk {
         kind: Kind,
         payment: &Payment,
     ) -> Result<Option<Transaction>, Error> {
-        let Some(Ok(mut message)) = self.left_in(event).await? else { return Ok(None) };
+        let Some(Ok(mut message)) = self.left_in(event)? else { return Ok(None) };
         let when = When::At(event.position);
         let is_true = message.kind() == kind
             && Stop::verdict(self.check_sequel(&mut message, payment, when).await)?.is_ok();
@@ -482,7 +461,7 @@ impl Desk {
     pub async fn status(&self, payment: &Payment) -> Result<Status, Error> {
         let last = payment.end.as_ref().unwrap_or(&payment.placed);
         match self.full_status(payment).await {
-            Err(_) if self.lacks_key(last).await? => Ok(proved_status(payment)),
+            Err(_) if self.lacks_key(last) => Ok(proved_status(payment)),
             status => status,
         }
     }

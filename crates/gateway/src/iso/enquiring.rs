@@ -3,13 +3,14 @@
 //! A bank that passes a payment on has two legs under one UETR, and the status of one must never be given for the other.
 
 use epochal_iso20022::{Flaw, Ids, State, Status, Transaction};
-use epochal_protocol::AccountId;
+use epochal_protocol::{AccountId, MovementKind};
 
 use crate::error::Error;
 use crate::iso::desk::Stop;
 use crate::iso::history::{Payment, Side};
 use crate::iso::rejections::{payment_key, rejected_before};
 use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, named_delivery, pending, status_of};
+use crate::ledger::ever_had;
 use crate::order;
 
 /// How far the leg has come that the caller sent.
@@ -37,13 +38,26 @@ fn may_mean_either(message: &Transaction, onward: Option<&Onward>) -> bool {
         && (!message.names_only(&Ids::default()) || message.text("OrgnlTxRef/IntrBkSttlmAmt").is_some())
 }
 
+fn either_leg(message: &Transaction) -> Flaw {
+    message.flaw(
+        "RC01",
+        "OrgnlUETR",
+        "it fits a leg received and a leg sent, so name one by InstdAgt or OrgnlMsgId",
+    )
+}
+
 impl Sender {
     pub async fn enquire(&self, mut message: Transaction) -> Result<Status, Stop> {
         message.take_doubt()?;
         let (desk, ids) = (&self.desk, Ids { uetr: Some(message.uetr()), ..Ids::default() });
         let onward = self.onward(&message).await?;
         if let Some(payment) = self.received(&message, onward.as_ref()).await? {
-            return Ok(desk.status(&payment).await?);
+            let status = desk.status(&payment).await?;
+            let names_none = named_delivery(&message).is_none() && message.next_agent().is_err();
+            if status.state == State::Rejected && names_none && onward.is_none() {
+                self.bar_onward(&message).await?;
+            }
+            return Ok(status);
         }
         match onward {
             Some(Onward::Placed(payment)) => Ok(desk.status(&payment).await?),
@@ -54,8 +68,34 @@ impl Sender {
         }
     }
 
-    /// The leg that the caller sent, unless the enquiry gives another's ids.
+    /// Makes a rejection true also of a payment of the caller's own with this UETR, which it may have meant, and which may yet come.
+    async fn bar_onward(&self, message: &Transaction) -> Result<(), Stop> {
+        if self.desk.sent_so_far(message.uetr()).await?.is_none() {
+            let ended = self
+                .reject(&payment_key(message.uetr()), either_leg(message), self.could_pay(None).await?)
+                .await;
+            if !matches!(Stop::verdict(ended)?, Ok(Fate::Rejected(_))) {
+                return Err(Stop::Ambiguous(either_leg(message)));
+            }
+        }
+        Ok(())
+    }
+
+    /// The leg that the caller sent, unless the enquiry gives another's ids, or names another member than that leg's two.
     async fn onward(&self, message: &Transaction) -> Result<Option<Onward>, Error> {
+        let (onward, ledger) = (self.sent(message).await?, self.desk.gateway.ledger());
+        let (Some(payee), Ok((bic, _))) = (onward.as_ref().and_then(Onward::payee), message.next_agent())
+        else {
+            return Ok(onward);
+        };
+        let (directory, bic) = (ledger.directory_through(ledger.client().seen()).await?, bic.as_str());
+        let is_its_own = [ledger.bank_of(payee).await?, self.desk.gateway.bank().await?]
+            .iter()
+            .any(|&bank| directory.member(bank).is_some_and(|listing| ever_had(listing, bic)));
+        Ok(if is_its_own || !ledger.lists(bic).await? { onward } else { None })
+    }
+
+    async fn sent(&self, message: &Transaction) -> Result<Option<Onward>, Error> {
         let (desk, key) = (&self.desk, payment_key(message.uetr()));
         let under_key = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
             Ok(Some(order)) => {
@@ -83,20 +123,22 @@ impl Sender {
         for payment in self.candidates(message, Side::Payee).await? {
             // Anyone can place a hold with a UETR. One that was never delivered is no payment of the caller's.
             if named_delivery(message).is_none()
-                && !desk.lacks_key(&payment.placed).await?
+                && !desk.lacks_key(&payment.placed)
                 && !matches!(desk.ids(&payment).await?, Some((_, None)))
             {
                 continue;
             }
+            // If both legs were rejected, the one that was placed has more to say.
+            let has_failed =
+                payment.end.as_ref().is_some_and(|end| end.movement.kind != MovementKind::Accept);
+            let onward = onward.filter(|onward| !(has_failed && matches!(onward, Onward::Rejected(_))));
             let means_onward = self.means_onward(message, onward, &payment).await?;
             if (!means_onward || may_mean_either(message, onward))
                 && desk.fits_agents(message, &payment).await?
                 && desk.has_all_of(message, &payment).await?
             {
                 if means_onward {
-                    let problem =
-                        "it fits a leg received and a leg sent, so name one by InstdAgt or OrgnlMsgId";
-                    return Err(Stop::Ambiguous(message.flaw("RC01", "OrgnlUETR", problem)));
+                    return Err(Stop::Ambiguous(either_leg(message)));
                 }
                 fitting.push(payment);
             }
@@ -104,7 +146,7 @@ impl Sender {
         desk.meant_by(message, fitting).await
     }
 
-    /// An enquiry means the onward leg, unless it names a delivery or another bank.
+    /// An enquiry means the onward leg, unless it names a delivery, another bank, or an id which that leg lacks.
     async fn means_onward(
         &self,
         message: &Transaction,
@@ -116,6 +158,12 @@ impl Sender {
         }
         // Any message that is no delivery is one of the caller's own, which may have yet to come.
         let names_own_message = message.given_id(ORIGINAL_MESSAGE).is_some();
+        if let Some(Onward::Placed(sent)) = onward
+            && !names_own_message
+            && !self.desk.has_all_of(message, sent).await?
+        {
+            return Ok(false);
+        }
         if message.next_agent().is_err() {
             return Ok(onward.is_some() || names_own_message);
         }

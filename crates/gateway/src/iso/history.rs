@@ -1,4 +1,4 @@
-//! Finds the payments among the events that have one reference.
+//! Finds the bank's payments among the events that have one reference. A UETR is used up for all its callers, so they share these.
 //!
 //! Any client can give one reference to as many holds as it likes, and the inbox asks about each. So what a long run of events
 //! came to is kept, and only the events after it are read. It follows from the stream alone, and may be dropped at any time.
@@ -10,11 +10,9 @@ use epochal_iso20022::{Flaw, Ids, Uetr};
 use epochal_protocol::{Hold, MemberId, PaymentId, Position, Reference};
 use parking_lot::Mutex;
 
-use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::{Cursor, Event};
 use crate::gateway::Gateway;
-use crate::ledger::Ledger;
 
 /// Fewer events than this are read again each time. A payment has two, and a few more if it is recalled.
 const MIN_KEPT_EVENTS: usize = 32;
@@ -68,7 +66,7 @@ impl Payment {
     }
 }
 
-/// What one caller's events with one reference have come to.
+/// What the bank's events with one reference have come to.
 #[derive(Default)]
 pub struct History {
     /// The last event that it has counted.
@@ -91,12 +89,13 @@ impl History {
     }
 
     /// Each event is counted whole or not at all, so a call that fails or is dropped leaves it true.
-    async fn extend(&mut self, ledger: &Ledger, events: Vec<Event>) -> Result<(), Error> {
+    async fn extend(&mut self, gateway: &Gateway, events: Vec<Event>) -> Result<(), Error> {
+        let ledger = gateway.ledger();
         for event in events {
             // Another gateway may have stored it. What is read about it must be no older.
             ledger.client().has_seen(event.position);
             let offer = match event.placed {
-                Some(hold) if event.sealed.is_some() => {
+                Some(hold) if event.sealed.is_some() && gateway.keeps(event.account).await? => {
                     Some((hold, ledger.bank_of(hold.transfer.from).await?))
                 }
                 _ => None,
@@ -132,40 +131,39 @@ impl History {
 /// One task at a time reads on, and the others wait for it.
 type Shared = Arc<tokio::sync::Mutex<History>>;
 
-/// The long histories, by the caller's name and the reference.
+/// The long histories, by their references.
 #[derive(Clone, Default)]
-pub struct Histories(Arc<Mutex<HashMap<(String, Reference), Shared>>>);
+pub struct Histories(Arc<Mutex<HashMap<Reference, Shared>>>);
 
 impl Histories {
     /// Looks at a history, as far as the stream has come.
     pub async fn read<T>(
         &self,
         gateway: &Gateway,
-        caller: &Caller,
         reference: Reference,
         look: impl FnOnce(&History) -> T,
     ) -> Result<T, Error> {
-        let key = (caller.name().to_owned(), reference);
-        if !self.0.lock().contains_key(&key) {
-            let first = gateway.search_page(caller, reference, Cursor::default(), MIN_KEPT_EVENTS).await?;
+        let bank = gateway.whole_bank();
+        if !self.0.lock().contains_key(&reference) {
+            let first = gateway.search_page(bank, reference, Cursor::default(), MIN_KEPT_EVENTS).await?;
             if first.events.len() < MIN_KEPT_EVENTS {
                 let mut history = History::default();
-                history.extend(gateway.ledger(), first.events).await?;
+                history.extend(gateway, first.events).await?;
                 return Ok(look(&history));
             }
         }
-        let mut history = self.keep(key).lock_owned().await;
+        let mut history = self.keep(reference).lock_owned().await;
         loop {
-            let events = gateway.search_page(caller, reference, history.through, PAGE).await?.events;
+            let events = gateway.search_page(bank, reference, history.through, PAGE).await?.events;
             let is_last = events.len() < PAGE;
-            history.extend(gateway.ledger(), events).await?;
+            history.extend(gateway, events).await?;
             if is_last {
                 return Ok(look(&history));
             }
         }
     }
 
-    fn keep(&self, key: (String, Reference)) -> Shared {
+    fn keep(&self, key: Reference) -> Shared {
         let mut kept = self.0.lock();
         if kept.len() >= MAX_KEPT && !kept.contains_key(&key) {
             kept.clear();

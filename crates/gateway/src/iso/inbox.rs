@@ -74,6 +74,12 @@ pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) 
     'pages: loop {
         let page =
             gateway.events(caller, after, size, until.saturating_duration_since(Instant::now())).await?;
+        // An event is judged by all the bank's before it, which other feeds may have.
+        if let Some(last) = page.events.iter().map(|event| event.position).max()
+            && gateway.horizon(gateway.whole_bank()).await?.position() < last
+        {
+            gateway.catch_up().await?;
+        }
         let is_drained = page.events.is_empty();
         let deliver = |desk, event: Event| async move {
             match deliver(&desk, &event).await {
@@ -112,6 +118,7 @@ async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> 
     use MovementKind::{Accept, Expire, Hold, Reject};
     let Some(reference) = event.movement.reference else { return Ok(None) };
     match (event.movement.kind, event.movement.original) {
+        _ if !desk.gateway.keeps(event.account).await? => Ok(None),
         (Accept | Reject | Expire, _) => ending(desk, event).await,
         _ if !event.is_incoming() => Ok(None),
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
@@ -119,7 +126,7 @@ async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> 
             Ok(Delivery::withheld(event, "it is sealed to one of the gateway's `lost_keys`"))
         }
         (kind @ (Hold | MovementKind::Message), _) => {
-            match desk.details(event).await?.map(|opened| opened.map(|details| Message::unpack(&details))) {
+            match desk.details(event)?.map(|opened| opened.map(|details| Message::unpack(&details))) {
                 None | Some(Ok(None)) => Ok(None),
                 Some(Err(why)) => Ok(Delivery::withheld(event, why)),
                 Some(Ok(Some(message))) => {

@@ -7,7 +7,7 @@ mod desk;
 mod enquiring;
 mod history;
 mod inbox;
-mod rejections;
+pub(crate) mod rejections;
 mod returning;
 mod routes;
 mod saying;

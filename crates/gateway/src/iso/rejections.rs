@@ -52,7 +52,8 @@ impl StoredRejections {
     }
 }
 
-async fn read_all(gateway: &Gateway) -> Result<HashMap<String, u8>, Error> {
+/// The number with which each stored rejection ends its key.
+pub async fn read_all(gateway: &Gateway) -> Result<HashMap<String, u8>, Error> {
     let (records, mut all, mut after) = (gateway.records("rejections"), HashMap::new(), None);
     loop {
         let mut rows = records.list(&[], after.as_deref(), PAGE).await?;

@@ -1,6 +1,6 @@
 //! pacs.004, which is known by its UETR and its `RtrId`.
 
-use epochal_iso20022::{Ids, State, Status, Transaction};
+use epochal_iso20022::{Ids, State, Status, Transaction, Uetr};
 use epochal_protocol::MovementKind;
 
 use crate::error::Error;
@@ -26,13 +26,20 @@ impl Sender {
         }
         let fate = match Stop::verdict(self.order_return(&key, &message).await)? {
             Ok(outcome) => return Ok(status_of(ids, outcome, State::Settled)),
-            Err(flaw) => self.reject(&key, flaw).await?,
+            Err(flaw) => self.reject(&key, flaw, self.could_return(message.uetr()).await?).await?,
         };
         // Another attempt can have settled since the search above.
         match self.settled_return(&message, &ids).await? {
             Some(status) => Ok(status),
             None => fate.status_unless_done(ids),
         }
+    }
+
+    /// Whether a return under this UETR is the caller's to give, as it is unless only other callers have been paid under it.
+    pub async fn could_return(&self, uetr: Uetr) -> Result<bool, Error> {
+        self.desk.gateway.catch_up().await?;
+        let payments = self.desk.payments(uetr.reference(), Side::Payee).await?;
+        Ok(payments.is_empty() || payments.iter().any(|payment| self.desk.reaches(payment)))
     }
 
     async fn order_return(&self, key: &str, message: &Transaction) -> Result<order::State, Stop> {
@@ -63,11 +70,11 @@ impl Sender {
     async fn settled_return(&self, message: &Transaction, ids: &Ids) -> Result<Option<Status>, Stop> {
         let desk = &self.desk;
         desk.gateway.catch_up().await?;
-        for payment in desk.banks_payments(message.uetr(), Side::Payee).await? {
+        for payment in desk.payments(message.uetr().reference(), Side::Payee).await? {
             let Some(end) = &payment.end else { continue };
             for event in &desk.sent_about(&payment).await? {
                 if event.movement.original == Some(end.id())
-                    && let Some(Ok(sent)) = desk.sealed_in(event).await?
+                    && let Some(Ok(sent)) = desk.sealed_in(event)?
                     && sent.text("RtrId") == message.text("RtrId")
                 {
                     let mut referring = message.clone();

@@ -54,7 +54,6 @@ impl FromRequestParts<Gateway> for Desk {
         Ok(Self {
             gateway: gateway.clone(),
             caller: Caller::from_request_parts(parts, gateway).await?,
-            whole_bank: Caller::whole_bank(gateway.callers()),
             checked,
             histories,
             rejections,

@@ -1,6 +1,6 @@
 //! The transactions that take no money from their sender: answers to holds, recalls, and answers to recalls.
 
-use epochal_iso20022::{Flaw, Ids, Kind, Stamp, State, Status, Transaction};
+use epochal_iso20022::{Flaw, Ids, Kind, Message, Stamp, State, Status, Transaction};
 use epochal_protocol::{MovementKind, Refusal};
 
 use crate::error::Error;
@@ -14,11 +14,33 @@ use crate::order::{self, Action, Order, Payee};
 const MAX_SEALS: usize = 3;
 
 impl Sender {
+    /// Gives an answer or a recall. One about a payment that the caller no longer has is only looked up, in case it is a repeat.
+    pub async fn speak(&self, message: Transaction, ids: Ids) -> Result<Status, Stop> {
+        let side = if message.kind() == Kind::Recall { Side::Payer } else { Side::Payee };
+        let about = async |payment| match message.kind() {
+            Kind::Status => self.answer(message.clone(), payment).await,
+            _ => Box::pin(self.pass_on(message.clone(), payment, ids.clone())).await,
+        };
+        let unknown = match self.subject(&message, side).await {
+            Err(Stop::Flaw(unknown)) => unknown,
+            payment => return about(payment?).await,
+        };
+        for payment in self.desk.payments(message.uetr().reference(), side).await? {
+            let ids = if message.kind() == Kind::Status { payment.bare_ids() } else { ids.clone() };
+            if !self.desk.reaches(&payment)
+                && let Ok(status) = Stop::verdict(Box::pin(about(payment)).await)?
+            {
+                return Ok(Status { ids, ..status });
+            }
+        }
+        Err(unknown.into())
+    }
+
     /// pacs.002. The ledger lets a hold end only once, so of two answers that differ, the first stands.
-    pub async fn answer(&self, mut message: Transaction) -> Result<Status, Stop> {
-        let (desk, payment) = (&self.desk, self.subject(&message, Side::Payee).await?);
+    async fn answer(&self, mut message: Transaction, payment: Payment) -> Result<Status, Stop> {
+        let (desk, is_own) = (&self.desk, self.desk.reaches(&payment));
         desk.check_sequel(&mut message, &payment, When::Now).await?;
-        if payment.end.is_some() {
+        if is_own && payment.end.is_some() {
             return Ok(desk.status(&payment).await?);
         }
         message.take_doubt()?;
@@ -32,16 +54,16 @@ impl Sender {
             }
             "RJCT" => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;
-                (self.key_by_content(&order, &payment).await?, order, State::Rejected)
+                (self.key_by_content(&order, &payment)?, order, State::Rejected)
             }
-            "RCVD" | "ACTC" | "PDNG" => return Ok(desk.status(&payment).await?),
+            "RCVD" | "ACTC" | "PDNG" if is_own => return Ok(Box::pin(self.present_status(payment)).await?),
             other => {
                 return Err(message
                     .flaw("FF01", "TxSts", format_args!("`{other}` is not ACCP, RJCT or PDNG"))
                     .into());
             }
         };
-        match self.say(&key, &order).await? {
+        match self.say(&key, &order, &payment).await? {
             order::State::Done(logged) => {
                 let reasons = if state == State::Rejected { message.reasons() } else { Vec::new() };
                 Ok(Status { ids: desk.any_ids(&payment).await?, state, reasons, line: Some(line(logged)) })
@@ -50,9 +72,7 @@ impl Sender {
                 Ok(status_of(desk.any_ids(&payment).await?, order::State::Pending, state))
             }
             failed => {
-                desk.gateway.catch_up().await?;
-                let now = desk.payment_of(&payment.placed.movement, Side::Payee).await?;
-                let mut status = desk.status(&now.unwrap_or(payment)).await?;
+                let mut status = Box::pin(self.present_status(payment)).await?;
                 if status.state == State::Held {
                     status.reasons = status_of(Ids::default(), failed, state).reasons;
                 }
@@ -61,10 +81,15 @@ impl Sender {
         }
     }
 
+    async fn present_status(&self, payment: Payment) -> Result<Status, Error> {
+        self.desk.gateway.catch_up().await?;
+        let now = self.desk.payment_of(&payment.placed.movement, payment.side).await?;
+        self.desk.status(&now.unwrap_or(payment)).await
+    }
+
     /// camt.056 and camt.029. One with an id of its own is the same in any message. Any other is known by its assignment's id.
-    pub async fn pass_on(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
-        let side = if message.kind() == Kind::Recall { Side::Payer } else { Side::Payee };
-        let payment = self.subject(&message, side).await?;
+    async fn pass_on(&self, mut message: Transaction, payment: Payment, ids: Ids) -> Result<Status, Stop> {
+        let side = payment.side;
         self.desk.check_sequel(&mut message, &payment, When::Now).await?;
         let transfer = payment.hold.transfer;
         let (from, to) =
@@ -89,7 +114,7 @@ impl Sender {
             return Err(Stop::Ambiguous(message.flaw("AM05", name, problem)));
         }
         doubt?;
-        let outcome = self.say(&self.key_by_content(&order, &payment).await?, &order).await?;
+        let outcome = self.say(&self.key_by_content(&order, &payment)?, &order, &payment).await?;
         Ok(status_of(ids, outcome, State::Passed))
     }
 
@@ -112,7 +137,7 @@ impl Sender {
         desk.gateway.catch_up().await?;
         for event in desk.sent_about(payment).await? {
             if event.movement.kind == MovementKind::Message
-                && matches!(desk.details(&event).await?, Some(Ok(sent)) if sent == details)
+                && matches!(desk.details(&event)?, Some(Ok(sent)) if gist(&sent) == gist(details))
             {
                 return Ok(Some(stamp(&event)));
             }
@@ -123,15 +148,22 @@ impl Sender {
     /// Gives an order, and gives it again under the next key if it was sealed to keys that had changed.
     ///
     /// A key is passed only once the ledger has refused its order, so one at most succeeds.
-    async fn say(&self, key: &str, order: &Order) -> Result<order::State, Stop> {
+    async fn say(&self, key: &str, order: &Order, payment: &Payment) -> Result<order::State, Stop> {
         let ledger = self.desk.gateway.ledger();
         let began = ledger.client().seen();
         let (mut attempt, mut seals) = (0, 0);
         while seals < MAX_SEALS {
             let key = if attempt == 0 { key } else { &format!("{key}/{attempt}") };
-            let outcome = match self.submit(key, order).await {
+            let outcome = if self.desk.reaches(payment) {
+                self.submit(key, order).await
+            } else {
+                Box::pin(self.said(key)).await
+            };
+            let outcome = match outcome {
                 // An earlier release sent its like. But the log has been searched for a message, and a hold ends only once.
                 Err(Error::InDoubt(_)) => self.submit(key, &Order { is_new: true, ..order.clone() }).await,
+                // The key follows from what it means, so only its spelling differs.
+                Err(Error::KeyReused) => Box::pin(self.said(key)).await,
                 outcome => outcome,
             };
             match outcome.map_err(Stop::of_order)? {
@@ -146,12 +178,28 @@ impl Sender {
         Err(Stop::NoAnswer("the keys in the directory keep changing".into()))
     }
 
+    /// How the order under a key stands. Only its sender knows the words from which a shared key follows.
+    async fn said(&self, key: &str) -> Result<order::State, Error> {
+        let gateway = &self.desk.gateway;
+        let asker = if key.starts_with(SHARED) { gateway.whole_bank() } else { &self.desk.caller };
+        let status = gateway.status(asker, key, self.wait()).await?;
+        Ok(status.ok_or_else(|| Error::NotFound("it was not sent before".into()))?.state)
+    }
+
     /// The payment's own details are hashed too, so that nobody but its two banks can confirm a guess of the words.
-    async fn key_by_content(&self, order: &Order, payment: &Payment) -> Result<String, Error> {
-        let secret = self.desk.details(&payment.placed).await?.and_then(Result::ok).unwrap_or_default();
-        let words = order.details.as_deref().unwrap_or_default();
+    fn key_by_content(&self, order: &Order, payment: &Payment) -> Result<String, Error> {
+        let secret = self.desk.details(&payment.placed)?.and_then(Result::ok).unwrap_or_default();
+        let words = &gist(order.details.as_deref().unwrap_or_default());
         let hash = blake3::keyed_hash(blake3::hash(&secret).as_bytes(), words);
         Ok(format!("{SHARED}iso20022/say/{}/{hash}", payment.hold.id))
+    }
+}
+
+/// Sealed details, in a form that is the same however they spell numbers and BICs.
+fn gist(details: &[u8]) -> Vec<u8> {
+    match Message::unpack(details) {
+        Some(Ok(message)) => message.respelled().to_xml().into(),
+        _ => details.into(),
     }
 }
 

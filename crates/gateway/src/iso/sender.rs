@@ -86,11 +86,12 @@ impl Fate {
 }
 
 impl Sender {
-    /// Rejects whatever has this key for good, unless it has an order. A caller without the right to pay decides nothing.
-    pub async fn reject(&self, key: &str, flaw: Flaw) -> Result<Fate, Stop> {
+    /// Rejects whatever has this key for good, unless it has an order. A caller that lacks the paying account decides nothing.
+    pub async fn reject(&self, key: &str, flaw: Flaw, has_account: bool) -> Result<Fate, Stop> {
         let (Desk { gateway, caller, .. }, number) = (&self.desk, number_of(flaw.code));
-        if flaw.code == "AG01" && flaw != rejected_before(number) && !caller.is_read_only() {
-            return match Box::pin(gateway.status(&self.desk.whole_bank, key, self.wait())).await {
+        if (flaw.code == "AG01" || !has_account) && flaw != rejected_before(number) && !caller.is_read_only()
+        {
+            return match Box::pin(gateway.status(gateway.whole_bank(), key, self.wait())).await {
                 Ok(None) => Err(flaw.into()),
                 Ok(Some(status)) => Ok(Fate::Ordered(status.state)),
                 Err(Error::Ended(first)) => Ok(Fate::Rejected(rejected_before(first))),
@@ -119,9 +120,10 @@ impl Sender {
         Ok(self.desk.gateway.submit(&self.desk.caller, key, order, self.wait()).await?.state)
     }
 
-    /// The payments so far that have a message's UETR, and its `OrgnlMsgId` if that is the id of a delivery.
+    /// The caller's payments so far that have a message's UETR, and its `OrgnlMsgId` if that is the id of a delivery.
     pub async fn candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
         let mut payments = self.desk.payments(message.uetr().reference(), side).await?;
+        payments.retain(|payment| self.desk.reaches(payment));
         if side == Side::Payee
             && let Some(id) = named_delivery(message)
         {

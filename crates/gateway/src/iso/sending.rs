@@ -48,10 +48,11 @@ impl Sender {
             match (transaction, kind) {
                 (Err(refused), _) => Box::pin(self.refuse(*refused, kind)).await,
                 (Ok(it), Kind::CustomerTransfer | Kind::BankTransfer) => Box::pin(self.pay(it)).await,
-                (Ok(it), Kind::Status) => Box::pin(self.answer(it)).await,
                 (Ok(it), Kind::Enquiry) => Box::pin(self.enquire(it)).await,
                 (Ok(it), Kind::Return) => Box::pin(self.pay_back(it, ids.clone())).await,
-                (Ok(it), Kind::Recall | Kind::Resolution) => Box::pin(self.pass_on(it, ids.clone())).await,
+                (Ok(it), Kind::Status | Kind::Recall | Kind::Resolution) => {
+                    Box::pin(self.speak(it, ids.clone())).await
+                }
             }
         };
         let late = || Err(Stop::NoAnswer("time ran out".into()));
@@ -93,7 +94,7 @@ impl Sender {
                 return Ok(status_of(ids, outcome, State::Held));
             }
             Ok(failed) => Fate::Ordered(failed),
-            Err(flaw) => self.reject(&key, flaw).await?,
+            Err(flaw) => self.reject(&key, flaw, Box::pin(self.could_pay(message.currency())).await?).await?,
         };
         // It may have been sent before, in another message or under another directory.
         desk.gateway.catch_up().await?;
@@ -113,6 +114,12 @@ impl Sender {
             None => self.settlement_account(currency).await.map_err(no_currency)?,
         };
         let ledger = desk.gateway.ledger();
+        ledger.own_account(&desk.caller, from).await.map_err(Stop::of_order)?;
+        if !desk.gateway.keeps(from).await? {
+            return Err(Flaw::new("", format_args!("{} is at another bank", from.printed()))
+                .coded("AG01")
+                .into());
+        }
         if element != "InstdAgt" && payee != payee.head_office() && !ledger.lists(payee.as_str()).await? {
             payee = payee.head_office();
         }
@@ -133,6 +140,28 @@ impl Sender {
         Ok(Order { details: Some(message.pack()?), ..action.into() })
     }
 
+    /// Whether the caller has the account that would pay. Where the currency leaves that open, any settlement account counts.
+    pub async fn could_pay(&self, currency: Option<Currency>) -> Result<bool, Error> {
+        let (ledger, bank) = (self.desk.gateway.ledger(), self.desk.gateway.bank().await?);
+        let directory = ledger.directory_through(ledger.client().seen()).await?;
+        let listed = directory.member(bank).map_or(&[][..], |listing| &listing.accounts);
+        let usual = listed.iter().find(|it| Some(it.currency) == currency).map(|it| it.account);
+        let accounts = match self.terms.account.or(usual) {
+            Some(account) => vec![account],
+            None => listed.iter().map(|it| it.account).collect(),
+        };
+        for &account in &accounts {
+            if ledger
+                .account(account)
+                .await?
+                .is_some_and(|(owner, _)| self.desk.caller.reaches(account, owner))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(accounts.is_empty())
+    }
+
     async fn settlement_account(&self, currency: Currency) -> Result<AccountId, Error> {
         let bank = self.desk.gateway.bank().await?;
         let listed = self.desk.gateway.ledger().consult(|directory| {
@@ -144,7 +173,7 @@ impl Sender {
     }
 
     async fn repeat(&self, message: &Transaction, payment: &Payment) -> Result<Status, Stop> {
-        let is_same = match self.desk.sealed_in(&payment.placed).await {
+        let is_same = match self.desk.sealed_in(&payment.placed) {
             Ok(sent) => matches!(sent, Some(Ok(sent)) if message.repeats(&sent)),
             Err(_) if Box::pin(self.is_stored(message.clone())).await? => true,
             Err(no_key) => return Err(no_key.into()),
@@ -167,14 +196,14 @@ impl Sender {
     async fn refuse(&self, Refused { ids, flaw }: Refused, kind: Kind) -> Result<Status, Stop> {
         match (ids.uetr, ids.transaction.as_deref()) {
             (Some(uetr), _) if kind.is_payment() => {
-                let fate = self.reject(&payment_key(uetr), flaw.clone()).await?;
+                let fate = self.reject(&payment_key(uetr), flaw.clone(), self.could_pay(None).await?).await?;
                 self.desk.gateway.catch_up().await?;
                 if matches!(fate, Fate::Rejected(_)) && self.desk.sent_so_far(uetr).await?.is_none() {
                     return fate.status_unless_done(ids);
                 }
             }
             (Some(uetr), id @ Some(_)) if kind == Kind::Return => {
-                self.reject(&return_key(uetr, id), flaw.clone()).await?;
+                self.reject(&return_key(uetr, id), flaw.clone(), self.could_return(uetr).await?).await?;
             }
             _ => {}
         }

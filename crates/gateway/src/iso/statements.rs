@@ -97,7 +97,7 @@ async fn booking(
     };
     let mut payment: Option<Transaction> = None;
     if let Some(found) = found
-        && let Some(Ok(mut message)) = desk.left_in(&found.placed).await?
+        && let Some(Ok(mut message)) = desk.left_in(&found.placed)?
         && Stop::verdict(desk.check_payment(&mut message, &found).await)?.is_ok()
     {
         payment = Some(message);

@@ -144,6 +144,7 @@ async fn account(
         "available": major(account.balance),
         "held": major(account.held),
         "frozen": account.frozen,
+        "treasury": limits.treasury.map(|client| client.0),
         "allowances": Vec::from_iter(allowances),
         "approval": limits.approval.map(|rule| json!({ "client": rule.approver.0, "above": major(rule.above) })),
     }))

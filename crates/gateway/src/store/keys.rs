@@ -22,7 +22,9 @@ pub enum Table {
     Orders = b'k',
     /// A random number, to a signed proof of a payment that is to be returned.
     Proofs = b'x',
-    /// A sequence that has no outcome yet, to its key in `Orders` or `Proofs`.
+    /// A key in `Orders`, to the request that gives the log a call-off which format 1 had kept to itself.
+    CallOffs = b'v',
+    /// A sequence that has no outcome yet, to its key in `Orders`, `Proofs` or `CallOffs`.
     Pending = b'p',
     /// A trace, to the count of the [strays](crate::strays) with it. A trace and a number, to one of those.
     Strays = b'b',
@@ -54,6 +56,8 @@ pub enum Table {
     Records = b'u',
     /// The first and the last commit of a database in a folder.
     Links = b'L',
+    /// In PostgreSQL, the number of the last transaction that wrote under [`Lock::Signing`].
+    LastSigner = b'z',
 }
 
 /// From which end of a range its rows are read.

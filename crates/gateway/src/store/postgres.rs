@@ -40,10 +40,14 @@ const DATABASE: &str = "(SELECT oid FROM pg_database WHERE datname = current_dat
 const IS_PRIMARY: &str = "SELECT current_setting('transaction_read_only') = 'off'";
 const GET: &str = "SELECT (SELECT value FROM epochal_gateway WHERE key = wanted) \
                    FROM unnest($1::bytea[]) WITH ORDINALITY AS keys (wanted, nth) ORDER BY nth";
-const SCAN: &str =
-    "SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3";
-const SCAN_BACK: &str =
-    "SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key DESC LIMIT $3";
+const SCAN: &str = "(SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) \
+                    UNION ALL SELECT key, value FROM epochal_gateway WHERE key = ANY($4) ORDER BY key";
+const SCAN_BACK: &str = "(SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key DESC LIMIT $3) \
+                         UNION ALL SELECT key, value FROM epochal_gateway WHERE key = ANY($4) ORDER BY key DESC";
+/// The number of the running transaction, as `xmin` gives it for the rows that it writes.
+const OWN_NUMBER: &str = "(txid_current() % 4294967296)::text::bytea";
+const IDENTITY: char = Table::Identity as u8 as char;
+const LAST_SIGNER: char = Table::LastSigner as u8 as char;
 const WRITE: &str = "WITH deleted AS (DELETE FROM epochal_gateway WHERE key = ANY($1)) \
                      INSERT INTO epochal_gateway SELECT * FROM unnest($2::bytea[], $3::bytea[]) \
                      ON CONFLICT (key) DO UPDATE SET value = excluded.value";
@@ -57,7 +61,10 @@ pub struct Postgres {
 }
 
 /// A connection that is closed unless it is released, since after a failure it may be stuck, or within a transaction.
-pub struct Connection(Option<Object>);
+pub struct Connection {
+    object: Option<Object>,
+    is_signing: bool,
+}
 
 impl Postgres {
     /// Waits until one of the URL's hosts takes a login. It fails if one refuses it.
@@ -119,7 +126,7 @@ impl Postgres {
     }
 
     async fn connect(&self) -> Result<Connection> {
-        Ok(Connection(Some(self.pool.get().await?)))
+        Ok(Connection { object: Some(self.pool.get().await?), is_signing: false })
     }
 
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
@@ -131,8 +138,10 @@ impl Postgres {
         range: Range<Key>,
         direction: Direction,
         limit: usize,
+        others: Vec<Key>,
     ) -> Result<Vec<(Key, Value)>> {
-        self.read(move |connection| async move { connection.scan(range, direction, limit).await }).await
+        self.read(move |connection| async move { connection.scan(range, direction, limit, others).await })
+            .await
     }
 
     /// Reads in a task of its own. A caller that stops polling would otherwise keep a connection, or its turn for one, from all others.
@@ -170,17 +179,23 @@ impl Postgres {
         };
         let begin =
             format!("{BEGIN}; {durability}; SELECT pg_advisory_xact_lock({LOCK_CLASS}, {})", lock as i32);
-        let connection = self.connect().await?;
-        if lock != Lock::Signing {
+        let mut connection = self.connect().await?;
+        connection.is_signing = lock == Lock::Signing;
+        if !connection.is_signing {
             connection.batch_execute(&begin).await?;
             return Ok(connection);
         }
-        // No gateway writes the identity twice, so a new version of its row comes from a dump.
-        let identity = format!(
-            "SELECT ({DATABASE}, tableoid, xmin) FROM epochal_gateway WHERE key = '{}'",
-            Table::Identity as u8 as char
+        // A row that was put back was not written by the transaction that it names. Whoever finds that writes the identity anew,
+        // as the loading of a dump does.
+        let check = format!(
+            "UPDATE epochal_gateway SET value = CASE key WHEN '{IDENTITY}' THEN value ELSE {OWN_NUMBER} END \
+             WHERE key IN ('{IDENTITY}', '{LAST_SIGNER}') \
+             AND (SELECT value <> xmin::text::bytea FROM epochal_gateway WHERE key = '{LAST_SIGNER}')"
         );
-        let begin = format!("{begin}; SELECT extract(epoch FROM pg_postmaster_start_time()), ({identity})");
+        let identity =
+            format!("SELECT ({DATABASE}, tableoid, xmin) FROM epochal_gateway WHERE key = '{IDENTITY}'");
+        let begin =
+            format!("{begin}; {check}; SELECT extract(epoch FROM pg_postmaster_start_time()), ({identity})");
         let mut hasher = DefaultHasher::new();
         for message in connection.simple_query(&begin).await? {
             if let SimpleQueryMessage::Row(row) = message
@@ -201,13 +216,19 @@ impl Connection {
         rows.iter().map(|row| Ok(row.try_get(0)?)).collect()
     }
 
-    async fn scan(&self, range: Range<Key>, direction: Direction, limit: usize) -> Result<Vec<(Key, Value)>> {
+    async fn scan(
+        &self,
+        range: Range<Key>,
+        direction: Direction,
+        limit: usize,
+        others: Vec<Key>,
+    ) -> Result<Vec<(Key, Value)>> {
         let scan = match direction {
             Direction::Up => SCAN,
             Direction::Down => SCAN_BACK,
         };
         let (scan, limit) = (self.prepare_cached(scan).await?, i64::try_from(limit).unwrap_or(i64::MAX));
-        let rows = self.query(&scan, &[&range.start, &range.end, &limit]).await?;
+        let rows = self.query(&scan, &[&range.start, &range.end, &limit, &others]).await?;
         rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
     }
 
@@ -220,6 +241,13 @@ impl Connection {
     }
 
     pub async fn commit(self, writes: Writes) -> Result<()> {
+        let end = match self.is_signing && !writes.is_empty() {
+            true => &format!(
+                "INSERT INTO epochal_gateway VALUES ('{LAST_SIGNER}', {OWN_NUMBER}) \
+                 ON CONFLICT (key) DO UPDATE SET value = excluded.value; COMMIT"
+            ),
+            false => "COMMIT",
+        };
         let (mut deleted, mut keys, mut values) = (Vec::new(), Vec::new(), Vec::new());
         for (key, value) in writes {
             if value.is_some() { &mut keys } else { &mut deleted }.push(key);
@@ -227,13 +255,13 @@ impl Connection {
         }
         let write = self.prepare_cached(WRITE).await?;
         // The two are sent in this order, in one round trip.
-        try_join(self.execute(&write, &[&deleted, &keys, &values]), self.batch_execute("COMMIT")).await?;
+        try_join(self.execute(&write, &[&deleted, &keys, &values]), self.batch_execute(end)).await?;
         self.release();
         Ok(())
     }
 
     fn release(mut self) {
-        self.0 = None;
+        self.object = None;
     }
 }
 
@@ -241,12 +269,12 @@ impl Deref for Connection {
     type Target = Object;
 
     fn deref(&self) -> &Object {
-        self.0.as_ref().expect("only its end takes it")
+        self.object.as_ref().expect("only its end takes it")
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        drop(self.0.take().map(Object::take));
+        drop(self.object.take().map(Object::take));
     }
 }

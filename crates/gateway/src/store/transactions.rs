@@ -101,24 +101,24 @@ impl Store {
 
     /// The first rows of the range, in order.
     pub async fn scan(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
-        self.scan_from(Direction::Up, range, limit).await
+        self.scan_beside(Direction::Up, range, limit, Vec::new()).await
     }
 
-    /// The last rows of the range, the last first.
-    pub async fn scan_back(&self, range: Range<Key>, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
-        self.scan_from(Direction::Down, range, limit).await
-    }
-
-    async fn scan_from(
+    /// The rows at one end of the range, in the order from there. A [shared](Self::is_shared) store adds those of the `others` that
+    /// it has at the same moment.
+    pub async fn scan_beside(
         &self,
         end: Direction,
         range: Range<Key>,
         limit: usize,
+        others: Vec<Key>,
     ) -> Result<Vec<(Key, Value)>, Error> {
         match self {
-            _ if range.is_empty() => Ok(Vec::new()),
-            Self::Embedded(store) => attempt(store.scan(range, end, limit)).await,
-            Self::Postgres(store) => attempt(store.scan(range, end, limit)).await,
+            Self::Postgres(store) if !(range.is_empty() && others.is_empty()) => {
+                attempt(store.scan(range, end, limit, others)).await
+            }
+            Self::Embedded(store) if !range.is_empty() => attempt(store.scan(range, end, limit)).await,
+            _ => Ok(Vec::new()),
         }
     }
 

@@ -81,3 +81,16 @@ fn a_gateway_serves_tls_health_and_metrics_and_keeps_its_store_to_itself() {
     gateway.stop();
     fails(banks.path(), &gateway.line.replace("bank-0", "bank-1"), 1, "belongs to client 0");
 }
+
+#[test]
+fn a_forgotten_answer_to_a_hold_that_no_caller_has_any_longer_is_told_with_its_outcome() {
+    let banks = Banks::start();
+    crate::command::succeeds(banks.path(), "account open EUR --as 1 --key client-1.key");
+    crate::command::succeeds(banks.path(), "hold --from 10 --to 11 --amount 1.00 --as 1 --key client-1.key");
+    let accept = |status, store: &str, rights| {
+        let gateway = banks.gateway_with(0, &format!("store = '{store}'\n{}", banks.caller("core", rights)));
+        gateway.as_caller("core").post(status, "/v1/holds/0/accept", "key", &serde_json::json!({}))
+    };
+    accept(402, "first", "accounts = [11]");
+    assert!(accept(409, "second", "accounts = [2]").to_string().contains("refused"));
+}

@@ -5,6 +5,7 @@ use std::{fs, thread};
 
 use serde_json::Value;
 
+use super::events::{receive, receiver};
 use super::harness::{Api, Banks, column, payment, text};
 use super::postgres::Postgres;
 use crate::command::{fails, succeeds, until};
@@ -130,6 +131,25 @@ fn a_gateway_does_not_start_with_a_webhook_after_a_number_that_its_store_lacks()
 }
 
 #[test]
+fn a_webhook_goes_on_from_its_number_though_the_upgrade_gives_it_an_account_or_a_new_after() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    transfer(&banks, 5, &["1.00", "2.00", "3.00"]);
+    transfer(&banks, 10, &["9.00"]);
+    let events = banks.gateway_with(0, &postgres.setting()).api().events();
+    postgres.sql(TO_FORMAT_1);
+    let (first, second) = (text(&events[events.len() - 6]["cursor"]), events.len() - 3);
+    postgres.sql(&format!(
+        r"INSERT INTO epochal_gateway VALUES ('uwebhooks\000cards', borsh({second}) || borsh(1))"
+    ));
+    transfer(&banks, 5, &["4.00"]);
+    let (listener, settings) = receiver(&banks, &postgres);
+    let settings =
+        settings.replace("[5]", "[5, 10]").replace("'secret'", &format!("'secret', after = {first}"));
+    let _gateway = banks.gateway_with(0, &settings);
+    assert_eq!([(); 3].map(|()| receive(&banks, &listener, 200).1), ["3.00", "9.00", "4.00"]);
+}
+
+#[test]
 fn a_search_under_which_the_store_goes_back_does_not_say_that_there_is_nothing() {
     let (banks, postgres) = (Banks::start(), Postgres::new());
     let gateway = banks.gateway_with(0, &postgres.setting());
@@ -138,10 +158,11 @@ fn a_search_under_which_the_store_goes_back_does_not_say_that_there_is_nothing()
     let search = format!("/v1/search?reference={}", text(&paid["reference"]));
     let has_ended = AtomicBool::new(false);
     thread::scope(|scope| {
-        for _ in 0..8 {
-            scope.spawn(|| {
+        for search in [search.as_str(), "/treasury/search?text=1.00"].repeat(8) {
+            let (api, paid, has_ended) = (&api, &paid, &has_ended);
+            scope.spawn(move || {
                 while !has_ended.load(Relaxed) {
-                    let (status, page) = api.send(&search, &[], None).unwrap();
+                    let (status, page) = api.send(search, &[], None).unwrap();
                     assert!(status == 503 || page.contains(text(&paid["id"])), "{page}");
                 }
             });

@@ -48,7 +48,7 @@ fn a_stream_resumes_from_its_cursor_with_what_came_while_the_gateway_was_down() 
 const SECRET: &str = "twenty-four bytes of key";
 
 /// Takes one delivery, checks its signature with OpenSSL, and returns its id and its event's amount.
-fn receive(banks: &Banks, listener: &TcpListener, status: u16) -> (String, String) {
+pub fn receive(banks: &Banks, listener: &TcpListener, status: u16) -> (String, String) {
     let (mut socket, _) = eventually("a delivery", || listener.accept().ok());
     let mut reader = BufReader::new(socket.try_clone().unwrap());
     let lines = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
@@ -75,7 +75,7 @@ fn receive(banks: &Banks, listener: &TcpListener, status: u16) -> (String, Strin
 }
 
 /// A receiver of account 5's events, and the settings of a gateway that posts to it.
-fn receiver(banks: &Banks, postgres: &Postgres) -> (TcpListener, String) {
+pub fn receiver(banks: &Banks, postgres: &Postgres) -> (TcpListener, String) {
     let listener = TcpListener::bind((own_address(), 0)).unwrap();
     listener.set_nonblocking(true).unwrap();
     shell::succeeds(shell::shell(

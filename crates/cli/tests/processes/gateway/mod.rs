@@ -12,6 +12,7 @@ mod iso20022;
 mod iso_delivery;
 mod iso_doubts;
 mod iso_status;
+mod iso_whose;
 mod kills;
 mod netted;
 mod orders;

@@ -128,3 +128,24 @@ fn many_webhooks_leave_connections_for_orders() {
         });
     });
 }
+
+#[test]
+fn an_idle_site_notices_that_single_rows_were_put_back() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let [busy, idle] = [(); 2].map(|()| banks.gateway_with(0, &postgres.setting()));
+    assert_eq!([pay(&busy.api(), "a"), pay(&idle.api(), "b")], [200; 2]);
+    postgres.sql("CREATE TABLE backup AS TABLE epochal_gateway");
+    assert_eq!(pay(&busy.api(), "invoice"), 200);
+    drop(busy);
+    postgres.sql(
+        "LOCK epochal_gateway; DELETE FROM epochal_gateway WHERE (key, value) NOT IN (TABLE backup); \
+         INSERT INTO epochal_gateway TABLE backup ON CONFLICT DO NOTHING",
+    );
+    // As under load, the second is signed before the ledger has answered the first.
+    let hasty = Api { timeout: Duration::from_secs(1), ..idle.api() };
+    let banks = banks.while_down(|| _ = ["another", "invoice"].map(|key| pay(&hasty, key)));
+    for key in ["another", "invoice"] {
+        until("it has its outcome", || pay(&idle.api(), key) == 200);
+    }
+    assert_eq!(banks.balance(2), 999_600);
+}

@@ -2,11 +2,14 @@
 
 use epochal_client::{VerifiedReceipt, reference_of};
 use epochal_gateway::{Action, Kind, Logged, Money, Order, Payee, State};
+use epochal_iso20022::samples::uetr;
+use epochal_known_bug::known_bug;
 use epochal_protocol::limits::FENCE_STEP;
 use epochal_protocol::{AccountId, ClientId, Operation, Reference, Request, Transfer, codec};
 use serde_json::{Value, json};
 
 use super::harness::{Api, Banks, payment, text, with};
+use super::iso20022::{one, send};
 use super::outside::Outsider;
 use super::postgres::Postgres;
 use crate::command::until;
@@ -153,4 +156,39 @@ fn the_void_of_an_old_pending_order_casts_no_doubt_on_those_before_it() {
     gateway.api().post(402, PAY, "voided", &body("4"));
     gateway.api().post(200, PAY, "kept", &body("3"));
     assert_eq!([3, 4].map(|account| banks.balance(account)), [1_000_100, 1_000_000]);
+}
+
+#[test]
+fn a_call_off_and_a_rejection_of_format_1_outlast_the_store_once_it_has_been_migrated() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    let void = old.send(FIRST, &Operation::Void);
+    let state = State::CalledOff(Logged { position: void.entry.position, time: void.entry.time, hold: None });
+    let mut rows = old_order("off", 3, old.sign(FIRST, &pay(3, RUN)), state);
+    // The caller, the UETR, and seven fields that are absent.
+    let attempt = codec::encode(&("bank", epochal_input::parse_reference(&uetr(1)).unwrap(), [0_u8; 7]));
+    rows.push(([&b"urejections\0"[..], &attempt].concat(), b"CNOR no bank".into()));
+    let postgres = old_store(&old, FIRST + 1, rows);
+    let migrated = banks.gateway_with(0, &postgres.setting());
+    until("both are in the log", || {
+        postgres.sql("SELECT bool_or(key LIKE 'uold%') AND NOT bool_or(key LIKE 'p%') FROM epochal_gateway")
+            == "t"
+    });
+    drop(migrated);
+
+    let empty = banks.gateway(0);
+    assert_eq!(empty.api().post(402, PAY, "off", &body("3"))["status"], "called_off");
+    assert_eq!(send(&empty.api(), &one(1, "5.00")), "RJCT CNOR");
+}
+
+#[test]
+#[known_bug("Q407", fails_with = "a paid order was not found")]
+fn an_order_with_no_tag_and_a_reference_of_its_own_is_not_called_unknown_after_the_store_is_lost() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    old.send(FIRST, &pay(3, RUN));
+    let (status, _) = banks.gateway(0).api().send("/v1/orders/alice", &[], None).unwrap();
+    assert_ne!(status, 404, "a paid order was not found");
 }

@@ -1,0 +1,54 @@
+//! Gives the log the call-offs and rejections that release 02233261 kept in the store alone, so that they outlast the store.
+
+use std::time::Duration;
+
+use epochal_protocol::codec;
+use futures_util::future::try_join_all;
+
+use crate::counter::Counter;
+use crate::error::Error;
+use crate::gateway::Gateway;
+use crate::iso::rejections;
+use crate::order::State;
+use crate::signed::{Draft, Signed};
+use crate::store::keys::{Table, under};
+use crate::tag::{Purpose, place_of};
+
+const PAGE: usize = 1024;
+const RETRY_GAP: Duration = Duration::from_secs(1);
+const DONE: &[u8] = b"done";
+
+/// Returns once the outbox has them all. Any gateway on the store may do so, and none signs anything twice.
+pub async fn log_all(gateway: Gateway) {
+    while let Err(error) = attempt(&gateway).await {
+        tracing::warn!(%error, "cannot yet put an earlier release's outcomes in the log");
+        tokio::time::sleep(RETRY_GAP).await;
+    }
+}
+
+async fn attempt(gateway: &Gateway) -> Result<(), Error> {
+    let (store, outbox, records) = (gateway.store(), gateway.outbox(), gateway.records("old outcomes"));
+    if records.get(DONE).await?.is_some() {
+        return Ok(());
+    }
+    for some in Vec::from_iter(rejections::read_all(gateway).await?).chunks(PAGE) {
+        let endings =
+            some.iter().map(|(key, code)| outbox.place(place_of("", key.as_bytes()), Draft::ending(*code)));
+        try_join_all(endings).await?;
+    }
+    let (mut has_more, mut after) = (Counter::read(store).await?.migrated_at > 0, None);
+    while has_more {
+        let (rows, mut call_offs) =
+            (store.scan(under(Table::Orders.key(&[]), after.take()), PAGE).await?, Vec::new());
+        has_more = rows.len() == PAGE;
+        for (key, stored) in rows {
+            let signed: Signed = codec::decode(&stored)?;
+            if matches!(signed.state, State::CalledOff(_)) {
+                call_offs.push(outbox.place(Table::CallOffs.key(&[&key]), signed.draft(Purpose::CallOff)));
+            }
+            after = Some(key);
+        }
+        try_join_all(call_offs).await?;
+    }
+    records.swap(DONE, None, Some(Vec::new())).await.map(drop)
+}
