@@ -128,3 +128,38 @@ def test_a_payroll_that_another_host_has_paid_needs_no_funds_and_cannot_grow(
     write(second, "march.csv", *rows)
     assert second.run(f"{PAY} --idempotency-key march").verdict == "done"
     assert (results(second), net.paid()) == (["paid"] * 1501, 650_100)
+
+
+def test_a_new_folder_that_cannot_talk_to_a_node_does_not_call_its_key_failed(
+    net: Net, payer: Client
+) -> None:
+    """S403."""
+    position_of(payer, "rent")
+    shutil.rmtree(payer.outbox)
+    payer.profile.write_text(payer.profile.read_text().replace("http:", "https:"))
+    assert payer.pay("rent", timeout=3).verdict == "unknown"
+
+
+def test_a_file_is_not_called_off_by_a_void_that_knows_no_key(net: Net, command: Command) -> None:
+    """S405."""
+    sign_for_later(command, "wages", "rent")
+    position_of(Command(net.profile("second")), "rent")
+    net.run("void client:0 2 --key client.key")
+    assert command.run("submit rent.json").verdict == "unknown"
+
+
+def test_each_kind_of_order_gets_its_first_receipt_in_a_new_folder(net: Net, command: Command) -> None:
+    """The audit replays the repeats too."""
+    paid = net.run(TRANSFER)["position"]
+    place = TRANSFER.replace("transfer", "hold")
+    lines = [
+        f"return {paid}",
+        place,
+        f"accept {net.run(place)['outcome']['held']['hold']}",
+        "account open USD",
+    ]
+    for nth, line in enumerate(lines):
+        first = command.run(f"{line} --idempotency-key {nth}")
+        shutil.rmtree(command.outbox)
+        assert (first.verdict, command.run(f"{line} --idempotency-key {nth}")) == ("done", first), line
+    net.run("audit genesis.json")

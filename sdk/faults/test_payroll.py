@@ -1,6 +1,7 @@
 """A payroll, which only the command has, is checked whole, pays each row once, and keeps what it knows."""
 
 import csv
+import json
 import shutil
 import signal
 import subprocess
@@ -110,3 +111,37 @@ def test_a_payroll_whose_outbox_is_lost_gives_its_results(command: Command) -> N
     """S320."""
     shutil.rmtree(command.outbox)
     assert (command.run(PAY).verdict, results(command)) == ("unknown", ["paid"] * 2)
+
+
+def test_a_payroll_that_an_earlier_release_left_unfinished_does_not_pass_for_the_next(
+    net: Net, command: Command
+) -> None:
+    """S401."""
+    write(command, "march.csv", WAGE)
+    assert command.run(PAY).verdict == "done"
+    [file] = command.outbox.glob("payrolls/*.json")
+    record = json.loads(file.read_text())
+    old = {name: record[name] for name in ("name", "payer", "digest", "begun")}
+    file.write_text(json.dumps(old | {"is_finished": False}))
+    answers = [command.run(PAY) for _ in range(2)]
+    assert [(it.verdict, it.reason) for it in answers] == [
+        ("unknown", "already_begun"),
+        ("failed", "already_begun"),
+    ]
+    assert (command.run(f"{PAY} --idempotency-key april").verdict, net.paid()) == ("done", 200)
+
+
+def test_a_credit_in_another_currency_funds_no_row(net: Net, command: Command) -> None:
+    """S402."""
+    dollars, more = (net.run("account open USD")["outcome"]["created"] for _ in range(2))
+    write(command, "march.csv", WAGE, (PAYER, dollars, 5), (dollars, more, 5))
+    assert (command.run(PAY).verdict, net.paid()) == ("failed", 0)
+
+
+def test_the_rest_is_checked_when_a_short_batch_has_paid_the_first_part(net: Net, command: Command) -> None:
+    """S402."""
+    write(command, "march.csv", *[WAGE] * 1024)
+    assert command.run("transfer --batch march.csv --idempotency-key march").verdict == "done"
+    write(command, "march.csv", *[WAGE] * 1025, (PAYER, PAYEE, OPENING_BALANCE))
+    assert "which holds" in command.run(f"{PAY} --idempotency-key march").said
+    assert net.paid() == 102_400

@@ -150,9 +150,21 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
     })
 }
 
-/// Whether the command failed because the network gave no answer.
+/// Whether the command failed because it got no answer that it could verify.
 pub fn is_unanswered(error: &anyhow::Error) -> bool {
-    matches!(reason(error).as_deref(), Some("timed_out" | "unknown_digest"))
+    matches!(
+        reason(error).as_deref(),
+        Some(
+            "timed_out"
+                | "unknown_digest"
+                | "token_rejected"
+                | "certificate_rejected"
+                | "wrong_scheme"
+                | "trust_expired"
+                | "trust_conflict"
+                | "trust_renewed"
+        )
+    )
 }
 
 fn reason_of_call(error: &Error) -> String {

@@ -466,7 +466,9 @@ fn read_request(path: &Path) -> Result<(Request, bool)> {
         _ => field == "says" && *value == json!(request),
     };
     let request = signed_file::read(path, "request", |bytes| Ok(Request::parse(bytes.into())?), is_true);
-    Ok((request.context("nothing was sent")?, is_keyed.get()))
+    let request = request.context("nothing was sent")?;
+    let is_keyed = is_keyed.get() || request.tag().is_some();
+    Ok((request, is_keyed))
 }
 
 fn verdict(saved: &VerifiedReceipt, output: Output) -> Result<()> {
@@ -506,6 +508,10 @@ impl SubmitArgs {
         self.network.settle(output, resend).await.map_err(|error| match error.downcast_ref() {
             // The SDK's own words say to sign again.
             Some(Error::SequenceTaken(_)) if is_keyed => Unsettled::KeyIsLive.into(),
+            // A plain void says nothing of the key.
+            Some(Error::CalledOff(void)) if is_keyed && void.request().tag().is_none() => {
+                Unsettled::KeyIsLive.into()
+            }
             cause => {
                 if matches!(cause, Some(Error::SequenceTaken(_) | Error::CalledOff(_)))
                     || error.is::<OutboxError>()
@@ -553,7 +559,12 @@ impl VoidArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let draft = Draft::new(self.sender, keygen::open(&self.key)?, Operation::Void);
         let void = async |session: &Session| {
-            if let Some(of_key) = draft.outbox(session)?.void_of(self.sequence)? {
+            let of_key = draft.outbox(session)?.void_of(self.sequence).unwrap_or_else(|error| {
+                output
+                    .remark(format_args!("This voids only the sequence, and no idempotency key ({error})."));
+                None
+            });
+            if let Some(of_key) = of_key {
                 match keep_and_submit(session, &of_key, None).await {
                     // A plain void may have the sequence, and the one below then gets its receipt.
                     Err(error) if matches!(error.downcast_ref(), Some(Error::SequenceTaken(_))) => {}

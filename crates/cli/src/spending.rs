@@ -147,7 +147,9 @@ impl Command {
             Self::Approve { spender, from, to, amount, reference, expires_in, signing, .. } => {
                 let amount = signing.network.minor_units(from, amount).await?;
                 let transfer = Transfer { from, to: to.unwrap_or(AccountId::REDEEMED), amount, reference };
-                let seconds = expires_in.as_secs().try_into().unwrap_or(u32::MAX);
+                // Rounding down could turn an approval into its withdrawal.
+                let seconds =
+                    expires_in.as_secs().max((!expires_in.is_zero()).into()).try_into().unwrap_or(u32::MAX);
                 signing.send_as_client(Operation::ApprovePayment { spender, transfer, seconds }, output).await
             }
         }

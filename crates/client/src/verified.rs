@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use epochal_protocol::log_tree::{RangeProof, Subtree, cover};
 use epochal_protocol::{
-    Account, CommitProof, Domain, Entry, Epoch, Freeze, Hash, Invalid, LedgerHead, Outcome, Position,
-    ProvedEntries, Receipt, Refusal, Request, RequestId, Time,
+    Account, CommitProof, Domain, Entry, Epoch, Freeze, Hash, Invalid, LedgerHead, Operation, Outcome,
+    Position, ProvedEntries, Receipt, Refusal, Request, RequestId, Time,
 };
 
 /// An account as it stood after the entry at `position`.
@@ -125,7 +125,7 @@ impl VerifiedReceipt {
     }
 
     /// Why the request's transfer at this index was not made, or `None` if it was. In an all-or-nothing request, the reason
-    /// may be another transfer's.
+    /// may be another transfer's. A void or a fence that took the request's sequence made no such payment.
     pub fn refusal_of(&self, index: u32) -> Option<Refusal> {
         match self.outcome() {
             Outcome::Refused(why) | Outcome::BatchRefused(_, why) => Some(*why),
@@ -133,7 +133,9 @@ impl VerifiedReceipt {
                 refused.iter().find(|(at, _)| *at == index).map(|&(_, why)| why)
             }
             Outcome::Repeated { .. } => Some(Refusal::KeyInUse),
-            _ => None,
+            _ if self.request().transfer_count() > 0 => None,
+            _ => matches!(self.request().operation(), Operation::Void | Operation::Fence)
+                .then_some(Refusal::UnknownPayment),
         }
     }
 

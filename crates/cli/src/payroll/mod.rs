@@ -98,15 +98,10 @@ impl Payroll {
                 && parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))?
                 && !register.has(&name, (network, client))?
             {
-                read_results(session, &outbox, &parts, &mut results).await.context(Unsettled::KeyInDoubt)?;
+                let read = read_results(session, &outbox, &parts, &mut results).await;
+                ensure!(read.context(Unsettled::KeyInDoubt)?, Unsettled::KeyInDoubt);
                 results.write(&mut new).context(Unsettled::KeyInDoubt)?;
-                let repeated = Repeated::Payroll(format!(
-                    "the log has these rows from a file of this name, as a finished payroll that paid {} of them, and each \
-                     row's result is in {}",
-                    results.paid(),
-                    self.results.display()
-                ));
-                return Err(repeated).context(Unsettled::LikePayroll);
+                return Err(self.like_one_in_log(&results));
             }
         }
         let check_new = || {
@@ -122,6 +117,16 @@ impl Payroll {
         // Other options make other parts, and a finished payroll stays finished when they are refused.
         is_signed(&parts[0])?;
         sent::record(Some(Unsettled::Unfinished));
+        if signing.idempotency_key.is_none()
+            && !record.is_sure_of_end
+            && read_results(session, &outbox, &parts, &mut results).await?
+        {
+            register.update(&record, |record| {
+                record.is_finished = true;
+                results.write(record)
+            })?;
+            return Err(self.like_one_in_log(&results));
+        }
 
         // Requests that are in flight together commit in any order, which matters if one brings what another pays out.
         let at_once = if transfers.iter().any(|it| payers.contains_key(&it.to)) { 1 } else { PARTS_AT_ONCE };
@@ -149,6 +154,16 @@ impl Payroll {
             made if made < count => Err(Unsettled::PartlyPaid { made, total: count }.into()),
             _ => Ok(()),
         })
+    }
+
+    fn like_one_in_log(&self, results: &Results) -> anyhow::Error {
+        let found = format!(
+            "the log has these rows from a file of this name, as a finished payroll that paid {} of them, and each row's \
+             result is in {}",
+            results.paid(),
+            self.results.display()
+        );
+        anyhow::Error::new(Repeated::Payroll(found)).context(Unsettled::LikePayroll)
     }
 
     /// Gets each part its receipt, and stops at the first that has none. A part that an earlier run sent is sent again.
@@ -192,21 +207,21 @@ impl Payroll {
     }
 }
 
-/// Reads the receipt of each part, and sends none.
+/// Reads the receipt of each part, and sends none. Returns whether all have one.
 async fn read_results(
     session: &Session,
     outbox: &Outbox,
     parts: &[(String, Operation)],
     results: &mut Results<'_>,
-) -> Result<()> {
+) -> Result<bool> {
     for (nth, (key, operation)) in parts.iter().enumerate() {
-        let request = outbox.stored(key, operation)?.context("a part has left the outbox")?;
+        let Some(request) = outbox.stored(key, operation)? else { return Ok(false) };
         let saved = session.client.receipt(request.id(), session.timeout).await?;
-        let own = saved.filter(|saved| saved.entry.request().is_some_and(|(logged, _)| *logged == request));
-        results.settle(nth, &own.with_context(|| format!("{request:?} was signed, and has no receipt"))?);
+        let Some(own) = saved.filter(|saved| *saved.request() == request) else { return Ok(false) };
+        results.settle(nth, &own);
     }
     session.save_progress()?;
-    session.stop_on_conflict()
+    session.stop_on_conflict().map(|()| true)
 }
 
 /// Makes the checks that come before a first run, and shows the totals.

@@ -63,6 +63,9 @@ pub struct Record {
     begun: Time,
     /// Whether a run has reported every row's result.
     pub is_finished: bool,
+    /// Releases up to 02233261 could exit with 0 and leave it unfinished.
+    #[serde(default)]
+    pub is_sure_of_end: bool,
     /// The digest of each file of results that a run has written, since last month's may have the same name and rows.
     #[serde(default)]
     pub results: BTreeSet<String>,
@@ -170,7 +173,15 @@ impl Record {
             hasher.update(&codec::encode(&(from, to, amount, row.reference)));
         }
         let (digest, begun) = (hasher.finalize().to_string(), epochal_client::now());
-        Self { name, payer, digest, begun, is_finished: false, results: BTreeSet::new() }
+        Self {
+            name,
+            payer,
+            digest,
+            begun,
+            is_finished: false,
+            is_sure_of_end: true,
+            results: BTreeSet::new(),
+        }
     }
 
     /// Fails if this payroll must not run, given an earlier one.

@@ -34,6 +34,14 @@ async fn a_request_that_was_called_off_is_never_signed_again() {
     assert_eq!(scene.history().entries.len(), 1);
 }
 
+/// S404.
+#[tokio::test]
+async fn the_receipt_of_a_void_does_not_say_that_a_transfer_was_made() {
+    let scene = Scene::new(1);
+    let void = scene.client(0).submit(&scene.signer.sign(&Operation::Void).unwrap(), DEADLINE).await.unwrap();
+    assert!(void.refusal_of(0).is_some());
+}
+
 #[tokio::test]
 async fn a_request_that_is_signed_again_keeps_its_deadline() {
     let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());

@@ -60,3 +60,24 @@ fn a_tag_gets_no_entry_until_the_network_has_moved_to_version_3() {
     net.upgrade();
     assert_eq!(net.submit(rent), Ok(Done));
 }
+
+/// Tags, holds and rings all take from the heap, so their order decides their addresses.
+#[test]
+fn a_replay_reaches_the_same_state_however_it_divides_a_block() {
+    let requests = Vec::from_iter((0..600).map(|nth: u64| {
+        let transfer = transfer(nth % 4, 1, 1);
+        let operation = match nth % 3 {
+            0 => Operation::Hold { transfer, counter: None, seconds: 9 },
+            _ => Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] },
+        };
+        tagged(client(nth as u32 % 4), nth, &operation, NEVER, nth as u8)
+    }));
+    let roots = [1, 7, 600].map(|part| {
+        let mut net = Net::newest();
+        let time = Time(net.now.0 + 1);
+        let heads =
+            requests.chunks(part).map(|part| net.ledger.execute(net.epoch, time, part).unwrap().ledger_head);
+        Vec::from_iter(heads).last().map(|head| (head.position, head.state_root)).unwrap()
+    });
+    assert_eq!(roots, [(Position(600), roots[0].1); 3]);
+}

@@ -266,7 +266,8 @@ class LocalnetTest {
     void aPaymentThatWasCalledOffIsNeverMade() throws Exception {
         BigInteger before = client.balance(9).balance();
         client.submit(client.signer(net.key, PAYER).cancel(storeUnsent("v").sequence()));
-        assertThrows(CalledOffException.class, () -> pay("v", 7));
+        var off = assertThrows(CalledOffException.class, () -> pay("v", 7));
+        assertThrows(MalformedException.class, () -> new Bundled.Result(off.receipt(), 0));
         assertThrows(CalledOffException.class, () -> pay("v", 7));
         assertEquals(before, client.balance(9).balance());
     }
