@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Test.** In `sdk/faults`, `test_a_key_that_another_folder_has_paid_is_not_called_off`.
 
 **Cost.** A key that was called off is unknown while the log cannot be read.
+
+**The script.** Under [protocol version 3](../2000-the-ledger-keeps-keys.md), `void` exits 3 with `repeated` for a key that has paid. So the script no longer requires it to exit 0.
