@@ -1,9 +1,12 @@
-# N303. A restart forgets evidence (open)
+# N303. A restart forgot evidence
 
 **Found by** a tester who checked a record against the promises. Three validators had verified an equivocation. After they restarted, the culprit kept its seat and its bond.
 
-**Cause.** An accusation lives only in `OwnRequests` until it commits. A state sync drops it too.
+**Cause.** An accusation lived only in `OwnRequests` until it committed. A state sync dropped it too, and so did a change of the node key that had signed it.
 
-**Test.** `evidence_reaches_the_log_although_all_its_witnesses_restart`, which is expected to fail. Without the restart the evidence reaches the log.
+**Fix.** The node keeps the evidence itself, in one file of `data/` for each accused key. Whenever members change on the committed ledger, and at each start, it signs an accusation if none is on its way.
+It deletes the file once the ledger finds the evidence moot. That replaces the two rules that carried accusations over a close and forgot them at a state sync.
 
-**Design, not built.** Store verified evidence in a file of its own, at most one piece for each key. Sign it again at each start and after each state sync, and delete it once the committed ledger would skip it.
+**Test.** `kept_evidence.rs`, in which every witness is killed or loses power during a halt.
+
+**Cost.** Two syncs in the background for each equivocator. A node that dies between verifying the evidence and writing it is as one that never saw it.

@@ -116,7 +116,7 @@ impl Replica {
         let Setup { node_key, trust, seeds, site, tuning, mut rng, entropy, pairing } = setup;
         let trust = trust::starting_trust(trust, &recovered)?;
         let latest = trust.latest().clone();
-        let Recovered { mut signing, state, last_commit, checkpoints, gaps } = recovered;
+        let Recovered { mut signing, state, last_commit, checkpoints, gaps, evidence } = recovered;
         if let Some((keyring, _)) = &mut signing {
             trust.vouched_for().for_each(|checkpoint| keyring.retire_by(checkpoint));
         }
@@ -147,7 +147,7 @@ impl Replica {
             lanes: Lanes::default(),
             ordering: Orderer::new(&cx, &safety, executed.as_ref()),
             pacemaker: Pacemaker::new(safety.view(), now),
-            epoch: Reconfiguration::new(entropy),
+            epoch: Reconfiguration::new(entropy, evidence),
             trust: TrustKeeper::new(trust, now),
             catch_up,
             serving: Serving::new(&cx),
@@ -432,7 +432,7 @@ impl Replica {
                 Outcome::HighQc { qc, is_own } => self.participation.on_qc(&self.cx, &qc, is_own),
                 Outcome::MayLackView(leader) => self.ping(vec![leader]),
                 Outcome::ShortOfShards => self.ping(self.peers.connected_seats(&self.cx)),
-                Outcome::Accused(evidence) => self.epoch.accuse(&self.cx, evidence, &mut self.out),
+                Outcome::Accused(evidence) => self.epoch.accuse(evidence, &mut self.out),
             }
         }
         result
@@ -895,7 +895,6 @@ impl Replica {
         self.order(Orderer::end_term);
         self.catch_up.begin_state_sync(&mut self.out);
         self.epoch.on_ledger_dropped();
-        self.ordering.forget_accusations();
         // When this pledge comes back, the log lane has drained.
         self.out.pledge_as_barrier(self.safety.save());
         self.out.reached(Milestone::StateSyncBegan);

@@ -25,6 +25,7 @@ mod completeness;
 mod data_dir;
 mod disk;
 mod error;
+mod evidence;
 mod file_names;
 mod log;
 mod parallel;

@@ -56,7 +56,7 @@ use crate::task::{
     ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
     TaskResult,
 };
-use crate::{Archive, Disk, Options, StoreError, backup, parallel, recovery};
+use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, recovery};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
@@ -227,6 +227,7 @@ impl Store {
         let keepers = (0..dir.options().public_archives.len()).map(|nth| Keeper::new(&dir, nth, &names));
         let (standings, keepers) = keepers.map(|keeper| (keeper.standing(), Mutex::new(keeper))).unzip();
         let reread = Mutex::new(Reread::open(&dir)?);
+        let evidence = evidence::recover(dir.disk(), &names)?;
         let store = Self {
             dir,
             log: Mutex::new((log, signing_folder)),
@@ -244,7 +245,7 @@ impl Store {
         store.run_background::<u64>(Vec::new(), |_| ())?;
         // Nobody heard those reports.
         store.public.lock().reported = ArchiveReport::default();
-        let recovered = Recovered { signing, state, last_commit, checkpoints, gaps: store.gaps() };
+        let recovered = Recovered { signing, state, last_commit, checkpoints, gaps: store.gaps(), evidence };
         Ok((store, recovered))
     }
 
@@ -586,6 +587,8 @@ impl Store {
                         self.step_reread(&mut reread, None)?;
                     }
                 }
+                Task::KeepEvidence(found) => evidence::keep(self.dir.disk(), &found)?,
+                Task::DiscardEvidence(key) => evidence::discard(self.dir.disk(), &key)?,
                 Task::StateSync(task) => self.run_state_sync(task, state_file, sync, &mut report)?,
                 _ => return Err(WRONG_LANE),
             }

@@ -14,8 +14,8 @@ use epochal_ledger::{
     Page, PageIndex, ProvedChunk, Tip,
 };
 use epochal_protocol::{
-    Block, BlockId, CertifiedCheckpoint, CommitProof, Epoch, Hash, Position, ProvedEntries, Receipt,
-    RequestId,
+    Block, BlockId, CertifiedCheckpoint, CommitProof, Epoch, Evidence, Hash, Position, ProvedEntries,
+    Receipt, RequestId, VotingKey,
 };
 
 use crate::{SalvageNeed, SalvageOffer, SalvageStep, SalvageWant};
@@ -118,6 +118,10 @@ pub enum Task<T: Tags> {
     /// Has the checkpoints read again, and the entries up to this position, from the disk or else from its own archive.
     /// Their parity is checked too, or made. [`TaskResult::Reread`] follows.
     Reread(Position),
+    /// Durably keeps verified evidence, which [`Recovered`] then has.
+    KeepEvidence(Box<Evidence>),
+    /// Deletes the evidence against this key.
+    DiscardEvidence(VotingKey),
     /// Does one step of a state sync, for this node or for a peer.
     StateSync(StateSyncTask<T>),
 }
@@ -137,6 +141,8 @@ impl<T: Tags> Task<T> {
             | Self::Backfill(_)
             | Self::Policy(_)
             | Self::Reread(_)
+            | Self::KeepEvidence(_)
+            | Self::DiscardEvidence(_)
             | Self::StateSync(_) => Lane::Background,
         }
     }
@@ -390,6 +396,8 @@ pub struct Recovered {
     pub checkpoints: Option<(Arc<CertifiedCheckpoint>, Arc<CertifiedCheckpoint>)>,
     /// The gaps in the history, ascending.
     pub gaps: Vec<Range<Position>>,
+    /// The evidence that was kept and not discarded.
+    pub evidence: Vec<Evidence>,
 }
 
 /// A ledger that was opened at the end of the log, after a start or a state sync.

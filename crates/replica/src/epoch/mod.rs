@@ -11,6 +11,7 @@
 //! The first two steps are entries of the log, and the ledger decides who sits next. A node that misses any of them
 //! fetches the certified checkpoint from a peer, hears the committee out, and goes straight to the next epoch.
 
+mod accusations;
 mod early;
 mod handover;
 mod lagging;

@@ -76,12 +76,6 @@ impl OwnRequests {
         self.uncommitted.iter().filter(|request| is_answer(request)).count()
     }
 
-    /// What goes on into the next epoch.
-    pub fn into_accusations(mut self) -> Self {
-        self.uncommitted.retain(|request| matches!(request.operation(), Operation::Accuse(_)));
-        Self { uncommitted: self.uncommitted, ..Self::default() }
-    }
-
     /// Members, or what they have said, have changed on the committed ledger.
     pub fn on_governance(&mut self, cx: &Context, ledger: &Snapshot) {
         let ours =
@@ -163,10 +157,15 @@ impl OwnRequests {
 
     /// Adds a request in this node's name.
     pub fn sign(&mut self, cx: &Context, operation: &Operation, out: &mut Outbox) {
-        let Some(member) = self.member.or(self.answers_for) else { return };
-        let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
-        let request = Request::sign(cx.committee.network(), &cx.node_key, id, operation);
-        self.add(request.expect("a node may say this"), cx.now, out);
+        if let Some(request) = self.signed(cx, operation) {
+            self.add(request, cx.now, out);
+        }
+    }
+
+    /// A request in this node's name, if it has a member to speak for.
+    pub fn signed(&self, cx: &Context, operation: &Operation) -> Option<Request> {
+        let id = RequestId { sender: Sender::Node(self.member.or(self.answers_for)?), sequence: Sequence(0) };
+        Some(Request::sign(cx.committee.network(), &cx.node_key, id, operation).expect("a node may say this"))
     }
 
     pub fn add(&mut self, request: Request, now: Time, out: &mut Outbox) {
@@ -222,7 +221,7 @@ impl OwnRequests {
 mod tests {
     use std::collections::BTreeSet;
 
-    use epochal_protocol::{Epoch, Equivocation, Evidence, View};
+    use epochal_protocol::{Epoch, View};
 
     use super::*;
     use crate::testing::{Fixture, millis, node, operator_key};
@@ -297,22 +296,6 @@ mod tests {
         let mut own = own_requests(&fixture);
         own.sign(&fixture.cx, &CLOSE, &mut fixture.out);
         assert!(own.is_empty());
-    }
-
-    #[test]
-    fn only_accusations_outlive_their_epoch() {
-        let mut fixture = Fixture::new();
-        let (root, justify) = (fixture.tree.root(), fixture.root_qc());
-        let blocks = [(); 2].map(|()| fixture.block(1, root, &justify).proposal);
-        let key = fixture.cx.committee[fixture.cx.committee.leader(View(1))].voting_key;
-        let evidence = Evidence { key, equivocation: Equivocation::TwoBlocks(Box::new(blocks)) };
-        let accusation = Operation::Accuse(Box::new(evidence));
-
-        let mut own = own_requests(&fixture);
-        own.sign(&fixture.cx, &CLOSE, &mut fixture.out);
-        own.sign(&fixture.cx, &accusation, &mut fixture.out);
-        let carried = forwarded(&mut own.into_accusations(), &mut fixture, 1);
-        assert_eq!(carried, [fixture.node_request(0, &accusation)]);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use epochal_protocol::{
     Checkpoint, Entropy, Evidence, Invalid, MemberId, Operation, Position, PublicKey, Request, Sender, Time,
 };
 
+use super::accusations::Accusations;
 use super::early::EarlyMessages;
 use super::handover::Handover;
 use super::lagging::Laggards;
@@ -27,12 +28,13 @@ pub(crate) struct Reconfiguration {
     own_requests: OwnRequests,
     handover: Handover,
     early: EarlyMessages,
+    accusations: Accusations,
 }
 
 impl Reconfiguration {
-    pub fn new(entropy: Entropy) -> Self {
+    pub fn new(entropy: Entropy, evidence: Vec<Evidence>) -> Self {
         let (roll_call, own_requests, handover, early) = Default::default();
-        Self { entropy, roll_call, own_requests, handover, early }
+        Self { entropy, roll_call, own_requests, handover, early, accusations: Accusations::new(evidence) }
     }
 
     /// Keeps a message of the next epoch until that begins.
@@ -43,8 +45,8 @@ impl Reconfiguration {
     /// Starts afresh, and returns the messages that came early. Accusations are carried over, since one of signing two
     /// checkpoints is always made after the close.
     pub fn begin_next(&mut self) -> impl Iterator<Item = (PublicKey, Message)> + use<> {
-        let old = std::mem::replace(self, Self::new(self.entropy));
-        self.own_requests = old.own_requests.into_accusations();
+        let old = std::mem::replace(self, Self::new(self.entropy, Vec::new()));
+        self.accusations = old.accusations;
         old.early.into_messages()
     }
 
@@ -59,8 +61,8 @@ impl Reconfiguration {
         (self.roll_call, self.own_requests) = Default::default();
     }
 
-    pub fn accuse(&mut self, cx: &Context, evidence: Box<Evidence>, out: &mut Outbox) {
-        self.own_requests.sign(cx, &Operation::Accuse(evidence), out);
+    pub fn accuse(&mut self, evidence: Box<Evidence>, out: &mut Outbox) {
+        self.accusations.add(evidence, out);
     }
 
     pub fn has_own_requests(&self) -> bool {
@@ -152,7 +154,9 @@ impl Reconfiguration {
         out: &mut Outbox,
     ) -> bool {
         self.roll_call.summon(cx, executor.position(), out);
-        self.own_requests.refresh(cx, executor.directory(), vouchable, out)
+        let has_changed = self.own_requests.refresh(cx, executor.directory(), vouchable, out);
+        self.accusations.press(cx, executor.directory(), has_changed, &mut self.own_requests, out);
+        has_changed
     }
 
     /// Asks for a new key if the node needs one, and says `close` when the roll call has had its time.
@@ -230,11 +234,13 @@ impl Reconfiguration {
 
 #[cfg(test)]
 mod tests {
+    use epochal_protocol::{Equivocation, View};
+
     use super::*;
     use crate::testing::{Fixture, node};
 
     fn in_a_roll_call() -> (Fixture, Reconfiguration) {
-        let (mut fixture, mut epoch) = (Fixture::new(), Reconfiguration::new(|_| ()));
+        let (mut fixture, mut epoch) = (Fixture::new(), Reconfiguration::new(|_| (), Vec::new()));
         fixture.open_roll_call();
         epoch.on_governance(&fixture.cx, fixture.ledger.committed(), &mut fixture.out);
         (fixture, epoch)
@@ -247,6 +253,36 @@ mod tests {
         let is_news = [2, 1, 1].map(|from| epoch.on_answer(&fixture.cx, &fixture.peers, node(from), &answer));
         assert_eq!(is_news, [Ok(false), Ok(true), Ok(false)]);
         assert_eq!(epoch.answers().count(), 1);
+    }
+
+    #[test]
+    fn only_accusations_outlive_their_epoch_and_the_ledger() {
+        let (mut fixture, mut epoch) = in_a_roll_call();
+        let (root, justify) = (fixture.tree.root(), fixture.root_qc());
+        let blocks = [(); 2].map(|()| fixture.block(1, root, &justify).proposal);
+        let key = fixture.cx.committee[fixture.cx.committee.leader(View(1))].voting_key;
+        let evidence = Box::new(Evidence { key, equivocation: Equivocation::TwoBlocks(Box::new(blocks)) });
+        let (answer, accusation) =
+            (fixture.answer(0), fixture.node_request(0, &Operation::Accuse(evidence.clone())));
+        let Fixture { cx, ledger, out, .. } = &mut fixture;
+        epoch.accuse(evidence, out);
+        for lose in
+            [|epoch: &mut Reconfiguration| drop(epoch.begin_next()), Reconfiguration::on_ledger_dropped]
+        {
+            epoch.on_answer_signed(answer.clone(), cx.now, out);
+            lose(&mut epoch);
+            epoch.on_governance(cx, ledger.committed(), out);
+            let has_changed =
+                epoch.own_requests.refresh(cx, &mut ledger.directory().unwrap(), Vouchable::default(), out);
+            epoch.accusations.press(
+                cx,
+                &mut ledger.directory().unwrap(),
+                has_changed,
+                &mut epoch.own_requests,
+                out,
+            );
+            assert!(epoch.own_requests.contains(&accusation) && !epoch.own_requests.contains(&answer));
+        }
     }
 
     #[test]

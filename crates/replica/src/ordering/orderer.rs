@@ -783,11 +783,6 @@ impl Orderer {
         Ok(())
     }
 
-    /// Our accusations have been dropped with the ledger, so they may be made again.
-    pub fn forget_accusations(&mut self) {
-        self.epoch.accuser = Accuser::default();
-    }
-
     /// Seats whose signature shares are not to be counted, on a checkpoint any more than on a block.
     pub fn forgers(&mut self) -> &mut BTreeSet<SeatIndex> {
         &mut self.epoch.forgers

@@ -269,7 +269,14 @@ mod tests {
 
     fn disks_up_to(chain: &[Arc<CertifiedCheckpoint>]) -> Recovered {
         let checkpoints = Some((chain[chain.len() - 1].clone(), chain[0].clone()));
-        Recovered { signing: None, state: None, last_commit: None, checkpoints, gaps: Vec::new() }
+        Recovered {
+            signing: None,
+            state: None,
+            last_commit: None,
+            checkpoints,
+            gaps: Vec::new(),
+            evidence: Vec::new(),
+        }
     }
 
     #[test]

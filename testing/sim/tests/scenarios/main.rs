@@ -27,6 +27,7 @@ mod halts;
 mod handover;
 mod hidden_qc;
 mod kept_behind;
+mod kept_evidence;
 mod laggards;
 mod lanes;
 mod leaders;

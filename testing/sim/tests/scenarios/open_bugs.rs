@@ -1,7 +1,6 @@
 //! Faults of clocks, restores and restarts that the protocol does not yet survive. Each scenario states what must hold.
 
 use epochal_protocol::{Entry, Epoch, Outcome, Refusal};
-use epochal_replica::Message;
 use epochal_sim::{Crash, Plan, Verdict, World, seconds};
 
 use crate::fast_clocks::MONTH_US;
@@ -92,31 +91,4 @@ fn the_next_committee_commits_after_a_short_outage_with_joins_pending() -> Verdi
 #[epochal_known_bug::known_bug("N302", fails_with = "the next committee commits")]
 fn the_next_committee_commits_after_an_outage_that_expires_the_joiners_trust() -> Verdict {
     next_epoch_commits_after(fifteen_days_pass)
-}
-
-/// m0 signs twice, and nothing commits until the honest validators have had time to share the evidence.
-fn equivocator_is_accused_after(fault: fn(&mut World)) -> Verdict {
-    let mut world = four_equals()?;
-    let twin = world.twin(0);
-    world.start(twin)?;
-    wait(&mut world, "a validator has evidence", |world| world.coverage.count("FoundEvidence") > 0)?;
-    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Vote(_))));
-    [0, twin].into_iter().for_each(|id| world.crash(id, Crash::Kill));
-    world.run_for(seconds(3))?;
-    fault(&mut world);
-    world.heal_network();
-    (1..4).try_for_each(|id| world.start(id))?;
-    settle(&mut world, Some(1))?;
-    wait(&mut world, "the evidence reaches the log", |world| world.history.was_accused(world.member(0)))
-}
-
-#[test]
-fn evidence_that_is_found_before_a_halt_reaches_the_log_after_it() -> Verdict {
-    equivocator_is_accused_after(|_| ())
-}
-
-#[test]
-#[epochal_known_bug::known_bug("N303", fails_with = "the evidence reaches the log")]
-fn evidence_reaches_the_log_although_all_its_witnesses_restart() -> Verdict {
-    equivocator_is_accused_after(|world| world.crash_everyone(Crash::Kill))
 }

@@ -98,6 +98,8 @@ impl Encoder {
             Task::Pledge(pledge) => self.put((2u8, pledge.record(), pledge.vouches_for_log())),
             Task::ProveEach { .. } => unreachable!("only a node's shell asks for it"),
             Task::Sync => self.put(3u8),
+            Task::KeepEvidence(evidence) => self.put((30u8, evidence)),
+            Task::DiscardEvidence(key) => self.put((31u8, key)),
             Task::Keep(checkpoint) => self.put((4u8, checkpoint)),
             Task::FindReceipt { requester: call_id, id, commit_proof } => {
                 self.put((5u8, call_id.0, id, commit_proof))

@@ -137,7 +137,14 @@ impl Signer {
         Stayer::start(
             &self.world,
             trust,
-            Recovered { signing, state: None, last_commit: None, checkpoints: None, gaps: Vec::new() },
+            Recovered {
+                signing,
+                state: None,
+                last_commit: None,
+                checkpoints: None,
+                gaps: Vec::new(),
+                evidence: Vec::new(),
+            },
         )
     }
 }
