@@ -526,16 +526,12 @@ fn headers_held() -> Verdict<(Puppet, Vec<usize>)> {
 
 #[test]
 fn a_failed_view_leaves_only_the_two_blocks_that_a_commit_would_take() -> Verdict {
-    let (Puppet { mut world, .. }, held) = headers_held()?;
+    let (puppet, held) = headers_held()?;
     assert!(
         held[1] <= held[0] + 2 * TURNS,
         "blocks held after {TURNS} turns, and after as many again: {held:?}"
     );
-    world.crash(ATTACKER, epochal_sim::Crash::Kill);
-    world.heal_network();
-    world.start(3)?;
-    let payment = world.pay(Some(2));
-    world.run_until("a transfer is saved", seconds(30), |world| world.saved(payment).is_some())
+    settles_without_the_attacker(puppet.world)
 }
 
 /// Each may have a QC that the attacker has hidden, so none is ever dropped.
@@ -545,4 +541,41 @@ fn the_headers_of_failed_views_do_not_pile_up() -> Verdict {
     let (_, held) = headers_held()?;
     assert!(held[1] <= held[0], "blocks held after {TURNS} turns, and after as many again: {held:?}");
     Ok(())
+}
+
+/// This is why they cannot be dropped: the QC is the highest, so every later leader must build on its block.
+#[test]
+fn the_log_goes_on_from_a_block_whose_qc_was_hidden_for_many_views() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let block = puppet.first_block(&[]);
+    let hidden = puppet.send(Message::Block(block))?.expect("all have voted");
+    (0..TURNS).try_for_each(|_| puppet.await_turn())?;
+    puppet.send(certificate(hidden))?;
+    settles_without_the_attacker(puppet.world)
+}
+
+/// Nor can their number be capped: each view certifies one more block, and a commit takes another.
+#[test]
+fn the_log_goes_on_from_a_long_chain_that_is_certified_and_not_committed() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    let mut qc = puppet.root.clone();
+    for _ in 0..2 * TURNS {
+        puppet.await_turn()?;
+        let block = puppet.block(qc.vote_data.block, &qc, &[]);
+        let block = puppet.altered(block, |header| header.confirm = false);
+        qc = puppet.send(Message::Block(block))?.unwrap_or(qc);
+    }
+    puppet.send(certificate(qc.clone()))?;
+    settles_without_the_attacker(puppet.world)?;
+    assert_eq!((qc.rank().height.0, qc.vote_data.commits), (2 * TURNS as u64, None));
+    Ok(())
+}
+
+fn settles_without_the_attacker(mut world: World) -> Verdict {
+    world.crash(ATTACKER, epochal_sim::Crash::Kill);
+    world.heal_network();
+    world.start(3)?;
+    let payment = world.pay(Some(2));
+    world.run_until("a transfer is saved", seconds(30), |world| world.saved(payment).is_some())
 }
