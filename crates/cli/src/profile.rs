@@ -76,6 +76,15 @@ pub struct Profile {
 }
 
 impl NetworkArgs {
+    /// The folder of the profile, as a node's home, unless other endpoints were given.
+    pub fn home(&self, profile: &Profile) -> Option<epochal_node::Home> {
+        profile
+            .path
+            .as_deref()
+            .filter(|_| self.endpoints.is_empty())
+            .map(|path| epochal_node::Home::at(folder_of(path)))
+    }
+
     /// Prefers the profile in this home to the usual ones.
     pub fn or_home(mut self, home: &Path) -> Self {
         self.profile = self.profile.or_else(|| Some(home.join(FILE_NAME)).filter(|path| is_there(path)));

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use epochal_ledger::{Governance, KeyChange, MemberStatus};
 use epochal_replica::{Activity, CosignerState, Role, SeatStatus, Status};
 use serde_json::Value;
@@ -78,6 +78,10 @@ impl Args {
         let profile = self.network.profile()?;
         // Failing over would show another node's health as if it were this one's.
         let endpoint = profile.endpoints()?.swap_remove(0);
+        let own_key = self
+            .wait_until
+            .and_then(|_| self.network.home(&profile)?.node_key().ok())
+            .map(|key| key.public());
         let (began, mut said) = (Instant::now(), String::new());
         let mut explain = |why: String| {
             if why != said && began.elapsed() > QUIET_WAIT {
@@ -95,6 +99,10 @@ impl Args {
                         .and_then(|detail| Ok((serde_json::from_str::<Status>(&answer.detail)?, detail)));
                     let (status, detail) = understood
                         .context("cannot understand the node's status; is it of another version?")?;
+                    ensure!(
+                        own_key.is_none_or(|own| own == status.node_key),
+                        "{endpoint} is not the node of this profile's home; name the one to wait for with --endpoint"
+                    );
                     if self.wait_until.is_none_or(|condition| condition.holds(&status, waited)) {
                         let text = describe(&status, &detail, &endpoint);
                         return output.show(detail, text);

@@ -38,9 +38,9 @@ pub fn create_private_folder(path: &Path) -> Result<()> {
 
 fn create_with_mode(path: &Path, mode: u32, content: &[u8]) -> Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-    file.write_all(content)?;
-    file.sync_all()?;
-    sync_folder_of(path)
+    let written = file.write_all(content).and_then(|()| file.sync_all()).and_then(|()| sync_folder_of(path));
+    // What is left of it would stop the next attempt.
+    written.inspect_err(|_| _ = std::fs::remove_file(path))
 }
 
 #[cfg(test)]

@@ -9,16 +9,17 @@ use crate::counter::Counter;
 use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::iso::rejections;
+use crate::ledger::TIMEOUT;
 use crate::order::State;
 use crate::signed::{Draft, Signed};
-use crate::store::keys::{Table, under};
+use crate::store::keys::{Key, Table, under};
 use crate::tag::{Purpose, place_of};
 
 const PAGE: usize = 1024;
 const RETRY_GAP: Duration = Duration::from_secs(1);
 const DONE: &[u8] = b"done";
 
-/// Returns once the outbox has them all. Any gateway on the store may do so, and none signs anything twice.
+/// Returns once the log has them all. Any gateway on the store may do so, and none signs anything twice.
 pub async fn log_all(gateway: Gateway) {
     while let Err(error) = attempt(&gateway).await {
         tracing::warn!(%error, "cannot yet put an earlier release's outcomes in the log");
@@ -31,9 +32,12 @@ async fn attempt(gateway: &Gateway) -> Result<(), Error> {
     if records.get(DONE).await?.is_some() {
         return Ok(());
     }
+    let log = async |place: Key, draft| {
+        let signed = outbox.place(place.clone(), draft).await?;
+        outbox.settle(place, signed, false, TIMEOUT).await
+    };
     for some in Vec::from_iter(rejections::read_all(gateway).await?).chunks(PAGE) {
-        let endings =
-            some.iter().map(|(key, code)| outbox.place(place_of("", key.as_bytes()), Draft::ending(*code)));
+        let endings = some.iter().map(|(key, code)| log(place_of("", key.as_bytes()), Draft::ending(*code)));
         try_join_all(endings).await?;
     }
     let (mut has_more, mut after) = (Counter::read(store).await?.migrated_at > 0, None);
@@ -44,7 +48,7 @@ async fn attempt(gateway: &Gateway) -> Result<(), Error> {
         for (key, stored) in rows {
             let signed: Signed = codec::decode(&stored)?;
             if matches!(signed.state, State::CalledOff(_)) {
-                call_offs.push(outbox.place(Table::CallOffs.key(&[&key]), signed.draft(Purpose::CallOff)));
+                call_offs.push(log(Table::CallOffs.key(&[&key]), signed.draft(Purpose::CallOff)));
             }
             after = Some(key);
         }

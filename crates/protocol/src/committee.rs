@@ -151,7 +151,12 @@ impl Committee {
 
     /// The least stake that forms a quorum: ⌊2W/3⌋ + 1. It is the 2f + 1 of equal weights.
     pub fn quorum(&self) -> u128 {
-        2 * self.total_stake() / 3 + 1
+        Self::quorum_of(self.total_stake())
+    }
+
+    /// The same for a committee with this much stake.
+    pub fn quorum_of(total_stake: u128) -> u128 {
+        2 * total_stake / 3 + 1
     }
 
     /// The least stake that intersects every quorum, and so must include an honest validator: W − quorum + 1.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use epochal_ledger::{Governance, MemberStatus, RollCall};
+use epochal_ledger::{Change, Governance, MemberStatus, RollCall};
 use epochal_protocol::{
-    Epoch, Hash, Height, MemberId, NetworkId, Position, PublicKey, Seat, Stake, Time, View,
+    Committee, Epoch, Hash, Height, MemberId, NetworkId, Position, PublicKey, Seat, Stake, Time, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -164,6 +164,16 @@ pub(crate) fn may_others_be_whole(committee: &[SeatStatus], me: MemberId) -> boo
     3 * holders > others().map(stake).sum()
 }
 
+/// The stake that the next close may give a member, if that would be a change.
+fn next_stake_of(member: &MemberStatus) -> Option<Stake> {
+    match member.asked {
+        _ if member.being_removed => Some(Stake(0)),
+        Some(Change::Leave) => Some(Stake(0)),
+        Some(Change::Join(stake) | Change::Restake(stake)) => Some(stake.min(member.ceiling)),
+        None => member.stake.filter(|&stake| stake > member.ceiling).map(|_| member.ceiling),
+    }
+}
+
 impl Status {
     /// The stake of the whole committee.
     pub fn total_stake(&self) -> u128 {
@@ -189,14 +199,25 @@ impl Status {
 
     /// The same, of those alone that have voted within this time.
     pub fn spare_stake_within(&self, span: Duration) -> Option<u128> {
-        let others = self.committee.iter().filter(|seat| {
+        // A close may come while this node is away. At the worst it lowers only seats that count, and raises only the others.
+        let (mut stake, mut next_stake, mut next_total) = (0, 0, 0);
+        for seat in &self.committee {
+            let member = self.members.iter().find(|member| member.id == seat.member);
             let is_fresh = seat.voted_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < span);
-            // An eviction takes the seat at the next close, whoever is then away.
-            let stays = !self.members.iter().any(|member| member.id == seat.member && member.evicted);
-            seat.is_margin() && is_fresh && stays && !seat.unreliable && Some(seat.member) != self.member
-        });
-        let stake: u128 = others.map(|seat| u128::from(seat.stake.0)).sum();
-        stake.checked_sub(self.quorum).filter(|_| self.serving)
+            let is_sound =
+                seat.is_margin() && !seat.unreliable && !member.is_some_and(|member| member.evicted);
+            let [now, next] =
+                [seat.stake, member.and_then(next_stake_of).unwrap_or(seat.stake)].map(|it| u128::from(it.0));
+            if is_sound && is_fresh && Some(seat.member) != self.member {
+                stake += now;
+                next_stake += now.min(next);
+                next_total += now.min(next);
+            } else {
+                next_total += now.max(next);
+            }
+        }
+        let next_spare = next_stake.checked_sub(Committee::quorum_of(next_total));
+        stake.checked_sub(self.quorum).min(next_spare).filter(|_| self.serving)
     }
 
     /// A member's name, or its number while this node has no ledger to find the name in.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use epochal_ledger::Change;
+use epochal_protocol::Stake;
 use epochal_replica::Role;
 use rustix::process::Signal;
 use tokio::net::TcpListener;
@@ -65,6 +67,38 @@ fn a_seat_that_was_evicted_makes_no_other_spare() {
         eventually("node 0 is spare", || Some(cluster.status(0)).filter(|it| it.spare_stake().is_some()));
     status.members[3].evicted = true;
     assert_eq!(status.spare_stake(), None);
+}
+
+#[test]
+fn a_seat_that_may_shrink_or_go_at_the_next_close_makes_another_spare_only_if_it_is_not_needed_then() {
+    let cluster = Cluster::running(&[1000; 5], "");
+    let mut status =
+        eventually("all five count", || Some(cluster.status(0)).filter(|it| it.spare_stake().is_some()));
+    status.members[4].asked = Some(Change::Leave);
+    assert_eq!(status.spare_stake(), Some(333));
+    for (asked, being_removed) in [(Some(Change::Leave), false), (None, true)] {
+        (status.members[3].asked, status.members[3].being_removed) = (asked, being_removed);
+        assert_eq!(status.spare_stake(), None);
+    }
+    (status.members[3].asked, status.members[3].being_removed) = (Some(Change::Restake(Stake(3))), false);
+    assert_eq!(status.spare_stake(), Some(0));
+}
+
+#[test]
+fn a_wait_with_a_homes_profile_does_not_end_on_another_nodes_word() {
+    let cluster = Cluster::running(&[1000; 2], "");
+    let profile = cluster.home(1).path().join("epochal.toml");
+    fs::write(&profile, format!("endpoints = ['{}']", cluster.endpoint(0))).unwrap();
+    let wait = format!("status --wait-until whole --profile {}", profile.display());
+    cluster.fails(&wait, 1, "is not the node of this profile's home");
+    cluster.succeeds(&format!("{wait} --endpoint {}", cluster.endpoint(0)));
+}
+
+#[test]
+fn a_key_that_could_not_be_written_does_not_stop_the_next_attempt() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = "! (trap '' XFSZ; ulimit -f 0; epochal keygen new.key) && epochal keygen new.key";
+    crate::shell::succeeds(crate::shell::shell(folder.path(), script));
 }
 
 #[test]
