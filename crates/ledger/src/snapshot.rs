@@ -49,6 +49,13 @@ impl Snapshot {
         self.registry.header.allowed_version
     }
 
+    /// The last epoch that ran protocol version 1, if the network began with that version and has left it.
+    pub fn end_of_version_1(&self) -> Option<Epoch> {
+        let header = &self.registry.header;
+        let last = Epoch(header.first_counted_epoch().0 - 1);
+        (header.version > 1 && last > Epoch(0)).then_some(last)
+    }
+
     /// How much new stake the governors let a close do without.
     pub fn spare_stake(&self) -> epochal_protocol::Stake {
         self.registry.header.spare_stake

@@ -49,7 +49,10 @@ fn grant(cluster: &Cluster, name: &str, nodes: std::ops::Range<usize>, options: 
 
 /// Validators behind TLS, and a profile with the token `first` and the certificate `first.pem`.
 pub fn secured() -> Cluster {
-    let mut cluster = Cluster::found(&[1000; NODES], "");
+    secure(Cluster::found(&[1000; NODES], ""))
+}
+
+pub fn secure(mut cluster: Cluster) -> Cluster {
     issue_certificate(&cluster, "first.pem");
     for node in 0..NODES {
         let home = Home::at(cluster.path().join(format!("node-{node}")));

@@ -5,7 +5,7 @@ use std::fs;
 use epochal_node::{Credential, Grant, bank_credential_name};
 use epochal_protocol::MemberId;
 
-use crate::access::{secured, urls};
+use crate::access::{secure, secured, urls};
 use crate::cluster::Cluster;
 use crate::command::{self, until};
 
@@ -136,4 +136,36 @@ fn a_revocation_ends_a_credential_at_a_node_that_was_down_for_as_long_as_it_was_
     cluster.start(0);
     until("it has read the ledger", || status(&cluster, "marker").is_ok());
     assert!(status(&cluster, "by-hand").is_err(), "it never saw the credential listed");
+}
+
+#[test]
+fn a_line_for_a_member_of_protocol_version_1_outlasts_other_listings_although_it_names_that_member() {
+    let mut cluster = secure(Cluster::found_with(&[1000; 4], "", |text| {
+        let mut genesis: serde_json::Value = serde_json::from_str(&text).unwrap();
+        genesis.as_object_mut().unwrap().remove("directory");
+        genesis["version"] = 1.into();
+        genesis.to_string()
+    }));
+    let name = bank_credential_name("Founder", cluster.home(3).node_key().unwrap().public());
+    list(&cluster, "founder", &name, Some(3));
+    for motion in ["allow-version 2", "close 1"] {
+        cluster.resolve(motion);
+    }
+    until("it has moved", || cluster.json("status")["version"] == 2);
+    let operator = cluster.keygen("operator-4");
+    let node = cluster.keygen_for("node-4", &format!("applicant:{operator}"));
+    cluster.resolve(&format!(
+        "admit --name E --address e.example:1 --operator-key {operator} --node-key {node}"
+    ));
+    list(&cluster, "invited", &format!("Bank E ({})", &node[..16]), Some(4));
+
+    cluster.succeeds("credential service --out service.token");
+    for member in [3, 4] {
+        cluster.as_operator(member, "member add-credential service.token --read-all");
+    }
+    until("the invitation has ended", || {
+        status(&cluster, "invited").is_err_and(|said| said.contains("has revoked"))
+    });
+    assert_eq!(status(&cluster, "founder"), Ok(()));
+    stay_out_after_a_restart(&mut cluster, &["invited"], "has revoked");
 }

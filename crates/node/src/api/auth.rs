@@ -333,8 +333,10 @@ impl Auth {
     fn configured(&self, members: &Members) -> Vec<Configured> {
         let configured = |(&digest, listing): (&Hash, &Listing)| {
             let member = members.named_by(listing.ties.first().unwrap_or(&Tie::Own))?;
-            // The first release named no member, and its banks had nowhere else to list their credentials.
-            let is_invitation = key_digits(&listing.name).is_some() && listing.grants[0].member.is_some();
+            // The first release's banks had nowhere else to list their credentials, and its lines name no member until someone adds one.
+            let could_list = members.first_lister.is_some_and(|first| member >= first);
+            let is_invitation =
+                could_list && key_digits(&listing.name).is_some() && listing.grants[0].member.is_some();
             Some(Configured { digest, member, is_invitation })
         };
         self.current.read().credentials.iter().filter_map(configured).collect()

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_ledger::MemberStatus;
-use epochal_protocol::{Audience, Epoch, Hash, ListedCredential, MemberId, PublicKey};
-use epochal_replica::{Call, Response, Role, Status};
+use epochal_ledger::{MemberStatus, Snapshot};
+use epochal_protocol::{Audience, Epoch, Hash, ListedCredential, MemberId, Position, PublicKey};
+use epochal_replica::{Call, CallError, Response, Role, Status};
 
 use super::roster::{KeptRoster, Roster};
 use crate::runtime::dispatcher::Caller;
@@ -79,6 +79,8 @@ pub(super) struct Members {
     pub revoked_on_ledger: BTreeMap<MemberId, Arc<Vec<PublicKey>>>,
     /// Whether the node is caught up. Otherwise the ledger may list credentials that it has not seen.
     pub is_caught_up: bool,
+    /// The first member that could list credentials from its admission on, once that is known.
+    pub first_lister: Option<MemberId>,
     admitted: BTreeSet<MemberId>,
     /// By the first digits of each node key that has been seen. A key keeps the member that it was first seen with.
     by_node_key: BTreeMap<String, MemberId>,
@@ -145,6 +147,9 @@ impl Members {
                 }
             }
         }
+        if self.first_lister.is_none() && !ledger.credentials().is_empty() {
+            self.first_lister = first_lister(&ledger, caller).await;
+        }
         let is_open = |members: &Self, tie: &Tie| matches!(tie, Tie::NodeKey(digits) if !members.by_node_key.contains_key(digits));
         while self.unread < status.epoch && ties.iter().any(|tie| is_open(self, tie)) {
             let reply = caller.ask(Call::Checkpoints { from: self.unread }).await;
@@ -160,5 +165,19 @@ impl Members {
 
     fn note(&mut self, node_key: PublicKey, member: MemberId) {
         self.by_node_key.entry(format!("{node_key:.KEY_DIGITS$}")).or_insert(member);
+    }
+}
+
+/// Protocol version 1 lists no credentials, and members are numbered in the order of their admission.
+async fn first_lister(ledger: &Snapshot, caller: &Caller) -> Option<MemberId> {
+    let Some(from) = ledger.end_of_version_1() else { return Some(MemberId(0)) };
+    match caller.ask(Call::Checkpoints { from }).await.answer {
+        Ok(Response::Checkpoints { page, .. }) => {
+            page.first()?.checkpoint.next.iter().map(|seat| MemberId(seat.member.0 + 1)).max()
+        }
+        Err(CallError::HistoryMissing) if ledger.history_policy().waives_checkpoints_before(Position(0)) => {
+            Some(MemberId(0))
+        }
+        _ => None,
     }
 }
