@@ -1,10 +1,13 @@
-# N302. A joiner whose trust has expired is seated, and cannot vote (open)
+# N302. A joiner whose trust had expired was seated, and could not vote
 
 **Found by** a tester who checked a record against the promises. After an outage beyond the trusting period, two joiners took their seats, and nothing committed until `trust renew` was run at both.
 
-**Cause.** Expired trust lowers readiness only to `Writable`, which is enough to answer a roll call. The node then refuses the checkpoint that seats it.
+**Cause.** Expired trust lowered readiness only to `Writable`, which is enough to answer a roll call. The node then refused the checkpoint that seated it.
 
-**Test.** `the_next_committee_commits_after_an_outage_that_expires_the_joiners_trust`, which is expected to fail. Its first form waited for an entry, which an idle log never makes. The control with a short outage showed that.
+**Fix.** A node with no seat answers neither a call nor a summons while its trust has expired. Its join waits as an absent newcomer's does.
+That misses a joiner that answered just before the outage. So from protocol version 3, a close that comes over a trusting period after the last counts every newcomer as absent. Older versions must replay as they did, and keep that gap.
+Letting such a joiner take the close despite its expiry would have needed no version, but retired keys could then lead it away for ever.
 
-**Design, not built.** A node with no seat answers neither a call nor a summons while its trust is expired or in conflict. Its join then waits as an absent newcomer's does.
-That misses a joiner that answered just before the outage. For that case, an answer should lapse on the ledger if the close comes a trusting period later, which needs a new protocol version. The handover's model must first let trust expire between an answer and the close.
+**Tests.** `the_next_committee_commits_after_an_outage_that_expires_the_joiners_trust` and `from_version_3_a_newcomer_whose_trust_may_have_expired_waits_for_the_next_close`. The model is `roll_call/AnswerOutlastsTrust`.
+
+**Cost.** After such an outage, even a joiner that has renewed its trust waits for the second close.

@@ -71,6 +71,8 @@ impl Domain {
     pub const VOTING_KEY: Self = Self::named("epochal voting key");
     /// A node's request to its cosigner.
     pub const COSIGNER_REQUEST: Self = Self::named("epochal cosigner request");
+    /// The nonce with which a node checks its record at its cosigner.
+    pub const COSIGNER_NONCE: Self = Self::named("epochal cosigner nonce");
     /// A node's secret and its signing record, which give the MAC on the cosigner's copy.
     pub const RECORD_MAC: Self = Self::named("epochal record mac");
 

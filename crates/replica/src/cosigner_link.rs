@@ -125,8 +125,9 @@ mod tests {
         fn new() -> Self {
             let mut scene = Self(Fixture::new(), CosignerLink::default());
             scene.1.on_link(true, &mut scene.0.safety);
-            assert_eq!(scene.sent(), [Request::Read], "the cosigner may have been restored");
-            scene.answer(&Request::Read);
+            let sent = scene.sent();
+            assert!(matches!(sent[..], [Request::Check(_)]), "the cosigner may have been restored");
+            scene.answer(&sent[0]);
             scene.0.advance(PING_PERIOD);
             scene
         }

@@ -651,6 +651,10 @@ impl Replica {
     }
 
     fn answer_roll_call(&mut self) {
+        // A newcomer whose trust has expired would refuse the checkpoint that seats it.
+        if self.cx.committee.seat_of(&self.cx.me).is_none() && self.on_conflict().is_some() {
+            return;
+        }
         let is_ready = self.is_ready();
         let Self { cx, safety, startup, out, .. } = self;
         if let Some(executor) = self.catch_up.executor() {

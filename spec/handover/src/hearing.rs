@@ -4,8 +4,8 @@
 //! The forger has the retired voting keys, and perhaps one node key. It may come at any time, but it is not alone with the
 //! validator for a whole hearing. Times are kept as the ticks that are left.
 //!
-//! Wariness lapses when the validator takes a close that it has signed, or when a quorum names its checkpoint afresh. It may
-//! miss the next close too, so the forger and the honest strangers then begin again.
+//! Wariness lapses when the validator takes a close that it has signed, when a quorum names its checkpoint afresh, or when it
+//! is past the disputed close. It may miss the next close too, so the forger and the honest strangers then begin again.
 
 use crate::explore::{Move, Rules};
 
@@ -38,6 +38,10 @@ pub enum Flaw {
     WarinessOutlastsAClose,
     /// Nor on a quorum's word.
     WarinessOutlastsAQuorum,
+    /// Nor when the validator is past the disputed close.
+    WarinessOutlastsTheDispute,
+    /// A rival to a close that it is past ends the strangers' hearing, although it begins no wariness.
+    OldRivalSilencesStrangers,
     /// It lapses on the word of any peer.
     OnePeerEndsWariness,
     /// Time in which it heard no strangers counts towards the waits that go on after a lapse.
@@ -76,7 +80,7 @@ pub struct State {
     is_in_conflict: bool,
     /// It has signed a close since it last took note of a conflict.
     has_signed: bool,
-    /// A quorum has named its checkpoint since then.
+    /// A quorum has named its checkpoint since then, or it has got past the disputed close.
     is_vouched_for: bool,
     /// It has entered its epoch on a quorum's word.
     was_told: bool,
@@ -144,6 +148,13 @@ impl Rules for Hearing {
         add(state.is_in_conflict, "a quorum", "names its checkpoint", &|next| {
             (next.is_in_conflict, next.is_vouched_for) = (is(Flaw::WarinessOutlastsAQuorum), true);
             begin_again(next);
+        });
+        add(state.is_in_conflict, "the validator", "is past the disputed close", &|next| {
+            (next.is_in_conflict, next.is_vouched_for) = (is(Flaw::WarinessOutlastsTheDispute), true);
+            begin_again(next);
+        });
+        add(is_peer, "the forger", "shows a rival to a close that the validator is past", &|next| {
+            next.strangers.take_if(|_| is(Flaw::OldRivalSilencesStrangers));
         });
         let is_first = state.alone.is_none() && !state.has_truth;
         add(is_first, "the validator", "follows an earlier checkpoint that a quorum named", &|next| {

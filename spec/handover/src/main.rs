@@ -67,6 +67,7 @@ fn check_roll_call(cases: &mut Cases) {
         (AnswerNotForwarded, STALL),
         (WaitForAll, STALL),
         (SeatUnanswered, UNSOUND),
+        (AnswerOutlastsTrust, UNSOUND),
         (LeaveRegardless, UNSOUND),
     ] {
         cases.check(&format!("roll_call/{flaw:?}"), RollCall(Some(flaw)), Some(failure));
@@ -411,6 +412,8 @@ fn check_hearing(cases: &mut Cases) {
         (SequelOutwaitsWariness, PEER, LED_AWAY),
         (WarinessOutlastsAClose, STRANGER, SHUT_OUT),
         (WarinessOutlastsAQuorum, STRANGER, SHUT_OUT),
+        (WarinessOutlastsTheDispute, STRANGER, SHUT_OUT),
+        (OldRivalSilencesStrangers, PEER, LED_AWAY),
         (OnePeerEndsWariness, PEER, LED_AWAY),
         (LapseKeepsTheWaits, PEER, LED_AWAY),
         (SecondConflictIsIgnored, PEER, LED_AWAY),

@@ -2,6 +2,7 @@
 //!
 //! Three honest members sit with a liar, who leads and so chooses what is logged. One honest member
 //! asks to leave. A newcomer asks to join; its answer may reach anyone or no one, and is not resent.
+//! Its trust may expire at any time before the close.
 
 use crate::explore::{Move, QUORUM, Rules};
 
@@ -22,6 +23,8 @@ pub enum Flaw {
     /// The roll call ends only when all have answered.
     WaitForAll,
     SeatUnanswered,
+    /// An answer counts although the trusting period has run out before the close.
+    AnswerOutlastsTrust,
     /// A leave applies whoever is absent.
     LeaveRegardless,
 }
@@ -38,6 +41,7 @@ struct Member {
 pub struct State {
     members: [Member; HONEST],
     newcomer_answered: bool,
+    has_expired: bool,
     liar_answered: bool,
     liar_said_close: bool,
 }
@@ -47,8 +51,9 @@ pub struct RollCall(pub Option<Flaw>);
 impl RollCall {
     /// The number of seats in the next committee, and how many of them cannot be relied on.
     fn seating(&self, state: &State) -> (usize, usize) {
-        let joins = state.newcomer_answered || self.0 == Some(Flaw::SeatUnanswered);
-        let unready = usize::from(joins && !state.newcomer_answered);
+        let has_lapsed = state.has_expired && self.0 != Some(Flaw::AnswerOutlastsTrust);
+        let joins = (state.newcomer_answered && !has_lapsed) || self.0 == Some(Flaw::SeatUnanswered);
+        let unready = usize::from(joins && (!state.newcomer_answered || state.has_expired));
         let unanswered = usize::from(!state.liar_answered) + unready;
         let without_leaver = HONEST + usize::from(joins);
         let waits = 10 * unanswered > without_leaver || !joins;
@@ -91,6 +96,7 @@ impl Rules for RollCall {
         let forwarded =
             state.members.iter().any(|m| m.has_answer) && self.0 != Some(Flaw::AnswerNotForwarded);
         step("the newcomer", "has its answer logged", forwarded, State { newcomer_answered: true, ..*state });
+        step("the trusting period", "runs out", false, State { has_expired: true, ..*state });
         step("the liar", "answers", false, State { liar_answered: true, ..*state });
         step("the liar", "says close", false, State { liar_said_close: true, ..*state });
         moves

@@ -3,7 +3,7 @@
 //! It owns the stamps. It knows nothing of the safety rules, and is given the record whenever it needs one.
 
 use epochal_protocol::{
-    BlsKey, BlsMessage, Epoch, Hash, KeyOffer, Proposal, SignatureShare, Vote, VotingKey,
+    BlsKey, BlsMessage, Domain, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare, Vote, VotingKey,
 };
 
 use super::messages::{Answer, Batch, Fence, Half, Pairing, Reply, Request, Save};
@@ -103,6 +103,8 @@ pub(crate) struct Client {
     others: Vec<(Asked, Option<Proposal>)>,
     /// The latest pledge that is known to be on the node's own disk.
     recorded: u64,
+    /// A running hash of all checks and of the peers' challenges. A snapshot repeats any nonce that the node makes alone.
+    nonce: Hash,
 }
 
 impl Asked {
@@ -128,6 +130,7 @@ impl Client {
             saving: None,
             others: Vec::new(),
             recorded: 0,
+            nonce: Hash::ZERO,
         };
         this.reopen();
         this
@@ -190,21 +193,26 @@ impl Client {
 
     /// Whether the session is open, and no check is under way.
     pub fn can_check(&self) -> bool {
-        matches!(self.phase, Phase::Open)
-            && self.others.iter().all(|(asked, _)| asked.request != Request::Read)
+        matches!(self.phase, Phase::Open) && self.others.iter().all(|(asked, _)| !asked.request.is_read())
     }
 
     /// Reads the cosigner's record again. If that is not this node's latest, one of the two has gone back, and the session ends.
     pub fn check(&mut self) {
         if self.can_check() {
-            self.others.push((Asked::new(Request::Read), None));
+            self.nonce = Domain::COSIGNER_NONCE.digest(&self.nonce);
+            self.others.push((Asked::new(Request::Check(self.nonce)), None));
         }
+    }
+
+    /// No answer from before this challenge will pass a check that begins after it.
+    pub fn note_challenge(&mut self, peer: PublicKey, nonce: u64) {
+        self.nonce = Domain::COSIGNER_NONCE.digest(&(self.nonce, peer, nonce));
     }
 
     /// Forgets what is of no use in a new epoch. A save that is in flight must still be seen through.
     pub fn end_epoch(&mut self) {
         self.queued.clear();
-        self.others.retain(|(asked, _)| asked.request == Request::Read);
+        self.others.retain(|(asked, _)| asked.request.is_read());
     }
 
     /// Whether [`Self::begin_save`] has anything to do.
@@ -301,7 +309,10 @@ impl Client {
         match (self.others.remove(nth), reply) {
             ((_, Some(proposal)), Reply::Done) => Some(Outcome::Released(vec![Signed::Proposal(proposal)])),
             ((_, Some(proposal)), _) => Some(Outcome::TermEnded(Fence::of(&proposal.header))),
-            ((Asked { request: Request::Read, .. }, _), Reply::Held { record, halves }) => {
+            (
+                (Asked { request: Request::Read | Request::Check(_), .. }, _),
+                Reply::Held { record, halves },
+            ) => {
                 let theirs = record.map(|sealed| self.pairing.as_ref()?.unseal(&sealed));
                 if matches!(self.phase, Phase::Open) {
                     return self.finish_check(theirs.flatten(), halves);

@@ -45,6 +45,8 @@ pub enum Request {
         /// Their record, under [`Stamp::ENROLLED`].
         record: SealedRecord,
     },
+    /// A read whose answer is known to be later than this nonce.
+    Check(Hash),
 }
 
 /// A compare-and-set of the record.
@@ -165,6 +167,10 @@ impl Request {
     /// The name by which an answer knows it.
     pub fn hash(&self) -> Hash {
         Domain::COSIGNER_REQUEST.digest(self)
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Self::Read | Self::Check(_))
     }
 }
 

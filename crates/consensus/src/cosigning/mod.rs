@@ -9,6 +9,7 @@
 //! 2. **Compare and set.** The cosigner takes a batch only if its own stamp is no higher than the one that the batch
 //!    follows. Only the very same bytes are a retry. No answer shows a record that is not yet durable.
 //! 3. **The answer signs the request's hash.** TLS is not enough, since a resumed memory has the old session's keys.
+//!    A check of the record hashes the peers' challenges that wait for it, so no earlier answer fits it.
 //! 4. **After a start or a refusal,** the node reads the cosigner's record, and chooses the one with the higher stamp, or the
 //!    cosigner's on a tie. It syncs a new life number, and saves the chosen record under it, following the stamp that it read.
 //! 5. **A key signs in an epoch** only if it has not signed there or later, or if the chosen record is of that key and epoch.

@@ -110,7 +110,7 @@ impl Cosigner {
         let reply = match request {
             Request::Ping => Ok(Reply::Done),
             Request::Fence(fence) => self.fence(*fence),
-            Request::Read => {
+            Request::Read | Request::Check(_) => {
                 Ok(Reply::Held { record: self.register.record().cloned(), halves: self.halves() })
             }
             Request::Save(save) => self.save(save, hash),

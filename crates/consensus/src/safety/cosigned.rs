@@ -2,8 +2,8 @@
 //! record that they agree on allows to sign.
 
 use epochal_protocol::{
-    BlsMessage, BlsSignature, Epoch, Height, KeyOffer, Qc, Rank, SeededRng, Tc, Timeout, VotingKey,
-    VotingSecret,
+    BlsMessage, BlsSignature, Epoch, Height, KeyOffer, PublicKey, Qc, Rank, SeededRng, Tc, Timeout,
+    VotingKey, VotingSecret,
 };
 
 use super::clearance::{Clearance, Settled};
@@ -52,6 +52,11 @@ impl Safety {
     /// Whether [`Self::check_record`] would begin a new check.
     pub fn can_check_record(&self) -> bool {
         self.client.can_check()
+    }
+
+    /// Ties every later check to a peer's challenge, so that the cosigner can have answered it only after that was made.
+    pub fn note_challenge(&mut self, peer: PublicKey, nonce: u64) {
+        self.client.note_challenge(peer, nonce);
     }
 
     /// Asks the cosigner whether this node's record is still the latest. A memory that was resumed has no other way to know.

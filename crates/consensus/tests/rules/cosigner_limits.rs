@@ -24,7 +24,6 @@ fn a_joiner_that_waits_through_hundreds_of_roll_calls_can_still_answer() {
 
 /// Whoever has the link's keys from a snapshot of the node's memory can send that snapshot an answer that it has seen.
 #[test]
-#[epochal_known_bug::known_bug("K222", fails_with = "an old answer passed the check")]
 fn an_old_answer_does_not_tell_a_resumed_node_that_its_record_is_the_latest() {
     let mut stage = Stage::new();
     stage.time_out();
@@ -40,4 +39,16 @@ fn an_old_answer_does_not_tell_a_resumed_node_that_its_record_is_the_latest() {
     assert_ne!(fresh.reply, old.reply);
     let is_checked = snapshot.on_cosigned(old).is_some_and(|progress| progress.is_checked);
     assert!(!is_checked, "an old answer passed the check");
+}
+
+/// The thief knows the latest checkpoint, and reaches the bank's cosigner.
+#[test]
+fn a_home_whose_keys_have_retired_signs_nothing_even_with_its_cosigner() {
+    let mut stage = Stage::new();
+    let stolen = stage.disk.clone();
+    let seated = stage.answer(1, |_| ());
+    stage.close(1, seated);
+    stage.disk = stolen;
+    stage.restart_under(&checkpoint(1, seated));
+    assert_eq!(stage.safety.time_out(), Err(epochal_consensus::SafetyError::NoKey));
 }

@@ -149,8 +149,9 @@ pub fn is_over(registry: &Registry) -> bool {
 
 /// Seats the next committee and opens its epoch. The closing entry will stand at `position`.
 pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Content, Damage> {
-    let unbonded_at = context.unbonded_at();
+    let (now, unbonded_at) = (context.time, context.unbonded_at());
     let registry = context.edit();
+    let_offers_lapse(registry, now);
     let Phase::Open { rekeys_only, .. } = registry.header.roll_call else {
         unreachable!("only an open roll call is over")
     };
@@ -190,6 +191,17 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
         member.settle_bond(unbonded_at);
     }
     open_next_epoch(context, position, next_version, rekeys_only)
+}
+
+/// From protocol version 3, an epoch that has outlasted the trusting period counts its newcomers as absent. Their trust may
+/// have expired since they answered, and they would then refuse the checkpoint that seats them.
+fn let_offers_lapse(registry: &mut Registry, now: Time) {
+    let header = &registry.header;
+    if header.version >= 3 && now > header.since + Duration::from_secs(header.rules.trusting_seconds) {
+        for id in registry.select(|member| member.seat.is_none() && member.offer().is_some()) {
+            call_of(registry, id).offer = None;
+        }
+    }
 }
 
 /// Opens the epoch of the members that now have seats, and returns the closing entry, which will stand at `position`.

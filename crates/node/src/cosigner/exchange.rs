@@ -124,13 +124,13 @@ impl Home {
         })
     }
 
-    /// Whether the folder `keys/` has changed since the last commit that its record knows of. A node only writes within its
-    /// files, and no copy can keep a folder's change time. A snapshot of a whole disk does, so `false` proves nothing.
+    /// Whether the folder `keys/` or the node key has changed since the last commit that the record knows of. A node changes
+    /// neither, and no copy of them can keep a change time. A snapshot of a whole disk does, so `false` proves nothing.
     fn has_copied_keys(&self, (keyring, record): &(Keyring, SigningRecord)) -> bool {
         let head = record.committed().unwrap_or(keyring.checkpoint().checkpoint.ledger_head);
-        let changed =
-            self.keys().metadata().map(|folder| folder.ctime() * 1_000_000 + folder.ctime_nsec() / 1000);
-        head.epoch.0 > 0 && changed.is_ok_and(|micros| micros > head.time.0 as i64)
+        let mut files = [self.keys(), self.key_file()].into_iter().flat_map(|path| path.metadata());
+        head.epoch.0 > 0
+            && files.any(|file| file.ctime() * 1_000_000 + file.ctime_nsec() / 1000 > head.time.0 as i64)
     }
 
     /// Whether this home holds the voting key of a seat without which the others are no quorum.

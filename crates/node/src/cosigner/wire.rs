@@ -19,7 +19,7 @@ use crate::runtime::listen;
 use crate::{Config, limits};
 
 /// The number is that of the messages in `epochal_consensus::cosigning`.
-const PROTOCOL: &[u8] = b"epochal-cosigner/1";
+const PROTOCOL: &[u8] = b"epochal-cosigner/2";
 
 pub type Stream = TlsStream<TcpStream>;
 
@@ -73,7 +73,13 @@ impl Dialler {
     async fn greet(&self, socket: TcpStream) -> io::Result<Stream> {
         listen::tune(&socket, limits::PEER_KEEPALIVE)?;
         let name = ServerName::from(socket.peer_addr()?.ip());
-        let mut stream = Stream::from(self.connector.connect(name, socket).await?);
+        let advise = |error: io::Error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
+                io::Error::other("it runs another release; install this node's there, and restart it")
+            }
+            _ => error,
+        };
+        let mut stream = Stream::from(self.connector.connect(name, socket).await.map_err(advise)?);
         if raw_keys::proven_key(&stream)? != self.cosigner {
             return Err(io::Error::other(
                 "it is not the one that this home is paired with; correct the address, or run `epochal cosigner pair --replace`",

@@ -98,7 +98,7 @@ impl Home {
         self.path.join("credentials.json")
     }
 
-    fn key_file(&self) -> PathBuf {
+    pub(crate) fn key_file(&self) -> PathBuf {
         self.path.join("node.key")
     }
 

@@ -68,7 +68,7 @@ impl Replica {
         self.readiness() >= Readiness::Writable
     }
 
-    fn on_conflict(&self) -> Option<TrustError> {
+    pub(super) fn on_conflict(&self) -> Option<TrustError> {
         self.trust.why_in_conflict(self.cx.now, self.safety.seat().is_some())
     }
 

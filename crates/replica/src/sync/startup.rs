@@ -126,6 +126,7 @@ impl Startup {
         let is_wanted = !self.owed.is_empty() || !self.checking.is_empty();
         if is_wanted && safety.can_check_record() && out.poll_every(CHECK_PERIOD, &mut self.next_check) {
             self.checking.append(&mut self.owed);
+            self.checking.iter().for_each(|(&peer, &nonce)| safety.note_challenge(peer, nonce));
             safety.check_record();
         }
     }
@@ -264,6 +265,18 @@ mod tests {
         let mut scene = Scene::new(&[1; 4]);
         scene.startup = Startup::new(Time(0), &mut scene.fixture.out.rng);
         assert!(!scene.has_quorum_with(&[1, 2, 3]));
+    }
+
+    #[test]
+    fn two_copies_of_one_memory_ask_the_cosigner_differently_about_different_challenges() {
+        let asked = |(peer, nonce)| {
+            let Scene { mut fixture, mut startup, .. } = Scene::awake();
+            startup.owe_report(node(peer), nonce);
+            startup.check_for_owed(&mut fixture.safety, &mut fixture.out);
+            fixture.safety.take_requests()[0].hash()
+        };
+        let [first, same, later, anothers] = [(1, 7), (1, 7), (1, 8), (2, 7)].map(asked);
+        assert!(first == same && first != later && first != anothers);
     }
 
     #[test]

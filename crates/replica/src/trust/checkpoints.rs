@@ -343,6 +343,8 @@ mod tests {
         }
         assert_eq!([past.is_wary(), ahead.is_wary()], [false, true]);
         assert!(past.hear(&next_checkpoint(&chain[1].checkpoint, 1), fixture.cx.now).is_err());
+        assert!(!past.is_wary(), "that rival is to a close which it has passed");
+        past.on_conflict(conflict_after(2));
         assert!(Trust::decode(&past.encode()).unwrap().is_wary());
     }
 

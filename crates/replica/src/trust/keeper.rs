@@ -175,7 +175,9 @@ impl TrustKeeper {
 
     /// This follows [`Self::hear_strangers`], which has dropped the claims that waited at the conflict.
     pub fn let_wariness_lapse(&mut self, cx: &Context, peers: &Peers, out: &mut Outbox) {
-        if self.trust.is_wary() && !self.trust.is_contested() && self.hearing.is_reassured(cx, peers) {
+        let Some(conflict) = self.trust.conflict().filter(|_| self.trust.is_wary()) else { return };
+        let is_reassured = !self.trust.is_contested() && self.hearing.is_reassured(cx, peers);
+        if is_reassured || self.trust.is_past(conflict) {
             self.trust.lapse();
             self.hearing.begin_anew(cx.now);
             self.save(out);

@@ -38,7 +38,7 @@ enum Wariness {
     None,
     /// The node [is wary](Trust::is_wary).
     Fresh(Arc<Conflict>),
-    /// The node has since taken a close that it signed, or a quorum has named its checkpoint.
+    /// The node is past it, or has since taken a close that it signed, or a quorum has named its checkpoint.
     Lapsed(Arc<Conflict>),
 }
 
@@ -120,16 +120,26 @@ impl Trust {
         self.wariness = self.conflict().cloned().map_or(Wariness::None, Wariness::Lapsed);
     }
 
-    /// Takes a conflict among checkpoints that lie ahead, of which the node follows neither. It replaces one that has lapsed.
+    /// Takes a conflict. One among checkpoints that lie ahead makes the node wary, and replaces one that has lapsed.
     pub(crate) fn on_conflict(&mut self, conflict: Arc<Conflict>) {
-        if !self.is_wary() {
+        if self.is_past(&conflict) {
+            if self.conflict().is_none() {
+                self.wariness = Wariness::Lapsed(conflict);
+            }
+        } else if !self.is_wary() {
             self.wariness = Wariness::Fresh(conflict);
         }
     }
 
-    /// Whether the node hears no strangers, so that time ends none of its hearings. That lasts from a conflict until it takes
-    /// a close that it has signed, or a quorum names its checkpoint. If it lasted longer, the seats that it would wait for
-    /// might all be gone.
+    /// Whether the node has left the epoch whose end is disputed. Wariness then guards nothing. If the node took the forgery,
+    /// the forgers chose the committee that it would wait for. If not, their keys can certify nothing that it would follow.
+    pub(crate) fn is_past(&self, conflict: &Conflict) -> bool {
+        conflict.parent.epoch() < self.latest.checkpoint.epoch()
+    }
+
+    /// Whether the node hears no strangers, so that time ends none of its hearings. That lasts from a conflict until it is
+    /// past that, or takes a close that it has signed, or a quorum names its checkpoint. If it lasted longer, the seats that it
+    /// would wait for might all be gone.
     pub(crate) fn is_wary(&self) -> bool {
         matches!(self.wariness, Wariness::Fresh(_))
     }

@@ -39,6 +39,7 @@ mod main_job;
 mod many_seats;
 mod new_node_keys;
 mod no_seeds;
+mod old_copies;
 mod old_keys_evict;
 mod old_keys_release;
 mod open_bugs;

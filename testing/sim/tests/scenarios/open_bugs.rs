@@ -88,7 +88,6 @@ fn the_next_committee_commits_after_a_short_outage_with_joins_pending() -> Verdi
 }
 
 #[test]
-#[epochal_known_bug::known_bug("N302", fails_with = "the next committee commits")]
 fn the_next_committee_commits_after_an_outage_that_expires_the_joiners_trust() -> Verdict {
     next_epoch_commits_after(fifteen_days_pass)
 }

@@ -153,6 +153,26 @@ fn a_conflict_since_the_last_signed_close_does_not_halt_a_bare_quorum() -> Verdi
     returns_to_a_bare_quorum(&mut misses_a_replacement(newly_in_conflict(Plan::calm(&SMALL_STAYER))?)?, None)
 }
 
+/// The forgers have keys that still sit, so the disputed close lies ahead of the stayer, and only the quorum's word ends its wariness.
+#[test]
+fn a_conflict_that_lies_ahead_does_not_halt_a_bare_quorum_once_a_quorum_has_been_heard() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&SMALL_STAYER) })?;
+    let genesis = world.history.latest_checkpoint().checkpoint.clone();
+    let [first, _] = two_ends_after(&world, &genesis);
+    let [second, rival] = two_ends_after(&world, &first.checkpoint);
+    let page = Message::Checkpoints(vec![first, second, rival]);
+    world.crash(STAYER, Crash::Kill);
+    world.partition(&[STAYER], true);
+    world.start(STAYER)?;
+    world.run_for(seconds(1))?;
+    (0..2).for_each(|_| world.slip_from_stranger(PublicKey([9; 32]), STAYER, page.clone()));
+    world.run_for(ms(100))?;
+    assert!(world.status(STAYER).expect("running").trouble.is_some());
+    world.heal_network();
+    world.run_for(seconds(5))?;
+    returns_to_a_bare_quorum(&mut misses_a_replacement(world)?, None)
+}
+
 /// From the moment when it meets the forger until it goes down, it hears nobody.
 fn goes_down_in_conflict() -> Verdict<World> {
     let mut world = in_conflict_after(Plan::calm(&SMALL_STAYER), |world| world.partition(&[STAYER], false))?;
@@ -162,9 +182,52 @@ fn goes_down_in_conflict() -> Verdict<World> {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("T50", fails_with = "waited 120s in vain until a transfer is saved")]
 fn a_conflict_after_which_no_quorum_was_heard_does_not_halt_a_bare_quorum() -> Verdict {
     returns_to_a_bare_quorum(&mut goes_down_in_conflict()?, None)
+}
+
+/// Each showing would otherwise begin its hearing anew.
+#[test]
+fn a_forger_that_keeps_showing_its_old_rival_does_not_keep_a_validator_out() -> Verdict {
+    let mut world = goes_down_in_conflict()?;
+    let [genesis, first] = [0, 1].map(|nth| world.history.checkpoints()[nth].checkpoint.clone());
+    let rival = forge(
+        &world,
+        &genesis.next_committee().expect("it sits"),
+        Checkpoint { next: genesis.next, ..first },
+    );
+    world.crash(1, Crash::Kill);
+    world.start(STAYER)?;
+    let payment = world.pay(Some(2));
+    for _ in 0..30 {
+        world.slip(0, STAYER, Message::Checkpoints(vec![rival.clone()]));
+        world.run_for(ms(1100))?;
+    }
+    assert!(world.saved(payment).is_some());
+    Ok(())
+}
+
+/// Its first conflict lies behind it, and the forgers have the keys of the close that it has missed too.
+#[test]
+fn a_validator_that_went_down_in_conflict_hears_an_honest_stranger_against_a_second_forgery() -> Verdict {
+    let mut world = in_conflict_after(Plan::calm(&[25; 4]), |world| world.partition(&[STAYER], false))?;
+    let (missed, forge) = (world.history.epoch(), steal_voting_keys(&world));
+    world.crash(STAYER, Crash::Kill);
+    world.heal_network();
+    hand_over(&mut world)?;
+    let truth = Arc::new(world.history.latest_checkpoint().clone());
+    let founders = world.history.checkpoints()[0].checkpoint.next.clone();
+    let rival = forge(Checkpoint { next: founders, ..truth.checkpoint.clone() });
+    world.partition(&[STAYER], true);
+    world.start(STAYER)?;
+    world.slip(0, STAYER, Message::Checkpoints(vec![rival]));
+    world.run_for(seconds(1))?;
+    let page = Message::Checkpoints(vec![truth]);
+    (0..2).for_each(|_| world.slip_from_stranger(PublicKey([1; 32]), STAYER, page.clone()));
+    world.run_for(seconds(10))?;
+    assert_eq!(world.status(STAYER).map(|status| status.epoch), Some(missed), "it follows the forgers");
+    world.heal_network();
+    votes_with_the_others(&mut world)
 }
 
 #[test]
