@@ -122,7 +122,8 @@ async fn prove(id: PaymentId, signing: &SigningArgs, session: &Session) -> Resul
 /// The index of an entry's only payment. A refused transfer counts, since the user may mean that one.
 fn lone_index(entry: &Entry) -> Result<u32> {
     let asked = entry.request().map_or(0, |(request, _)| request.transfer_count());
-    match asked.max(entry.movements().len()) {
+    let movements_of_each = if entry.queued_at(0).is_some() { 2 } else { 1 };
+    match asked.max(entry.movements().len() / movements_of_each) {
         0 | 1 => Ok(0),
         count => bail!(
             "the entry at position {0} has {count} payments; give the id that `epochal statement` or `epochal feed` \

@@ -64,3 +64,11 @@ fn a_client_that_trusts_only_a_later_epoch_lists_what_the_ledger_would_still_set
     assert_eq!(listed["position"], under_version_2["position"]);
     assert_eq!(listed, cluster.json("queue list --account 0"));
 }
+
+#[test]
+fn a_payment_that_was_netted_alone_is_returned_by_its_position() {
+    let cluster = Cluster::running(&[1000], "");
+    cluster.succeeds("queue add --from 0 --to 1 --amount 5.00");
+    cluster.succeeds(&format!("return {}", cluster.json("queue resolve")["position"]));
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_000);
+}
