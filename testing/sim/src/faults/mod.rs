@@ -6,4 +6,5 @@ pub(crate) mod disaster;
 pub(crate) mod injection;
 pub(crate) mod phase;
 mod rot;
+pub mod rot_storm;
 pub(crate) mod tampering;

@@ -1,6 +1,8 @@
 //! Faults of every disk at once. They are outside the fault bound, but leave a sound copy of everything, so the network must heal.
 
-use epochal_ledger::PAGE_BYTES;
+use borsh::BorshDeserialize;
+use epochal_ledger::{PAGE_BYTES, Tip};
+use epochal_protocol::Position;
 use epochal_storage::{Disk, FaultyDisk};
 
 use crate::{MachineId, World};
@@ -9,6 +11,13 @@ use crate::{MachineId, World};
 const HEADER_BYTES: usize = 32;
 const LENGTH_AT: usize = 24;
 const COMMIT: u8 = 3;
+
+/// Where the body of a commit record lies, and the position of its last entry.
+pub(super) struct Commit {
+    pub file: String,
+    pub offset: u64,
+    pub until: Position,
+}
 
 fn files(disk: &FaultyDisk, chosen: impl Fn(&str) -> bool) -> Vec<(String, Vec<u8>)> {
     let read = |name: String| {
@@ -38,6 +47,12 @@ impl World {
 
     /// Flips a bit in the `nth` of a machine's commit records that hold entries, which takes their effects too.
     pub fn rot_commit(&mut self, id: MachineId, nth: usize) {
+        let Commit { file, offset, .. } = &self.commits_of(id)[nth];
+        self.corrupt_at(id, file, *offset);
+    }
+
+    /// A machine's commit records that hold entries, oldest first.
+    pub(super) fn commits_of(&self, id: MachineId) -> Vec<Commit> {
         let mut commits = Vec::new();
         for (name, content) in
             files(&self.machines[id].data, |name| name.starts_with("log-") && !name.contains('.'))
@@ -50,21 +65,28 @@ impl World {
                     .get(body.clone())
                     .is_some_and(|it| it.starts_with(&[COMMIT]) && !it.ends_with(&[0; 4]))
                 {
-                    commits.push((name.clone(), body.start as u64));
+                    let tip = Tip::deserialize(&mut &content[body.start + 1..body.end]);
+                    commits.extend(tip.map(|tip| Commit {
+                        file: name.clone(),
+                        offset: body.start as u64,
+                        until: tip.ledger_head.position,
+                    }));
                 }
                 at = body.end;
             }
         }
-        let (name, offset) = &commits[nth];
-        self.corrupt_at(id, name, *offset);
+        commits
     }
 
     /// Makes every machine's reads of its state fail, as on storage that they share, or lets them work again.
     pub fn fail_reads_of_every_state(&mut self, do_fail: bool) {
-        for machine in &self.machines {
-            machine
-                .data
-                .fail_reads_of(|name| do_fail && (name.ends_with(".pages") || name.ends_with(".hashes")));
-        }
+        self.machines().for_each(|id| self.fail_reads_of_state(id, do_fail));
+    }
+
+    /// The same for one machine.
+    pub fn fail_reads_of_state(&mut self, id: MachineId, do_fail: bool) {
+        self.machines[id]
+            .data
+            .fail_reads_of(|name| do_fail && (name.ends_with(".pages") || name.ends_with(".hashes")));
     }
 }

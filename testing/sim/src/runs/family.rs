@@ -1,4 +1,4 @@
-//! The families of seeds. Each draws its own kind of plan, and all then run the same phases.
+//! The families of seeds. Each draws its own kind of plan, and all but one then run the same phases.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use clap::ValueEnum;
 use epochal_replica::Tuning;
 use epochal_storage::Options;
 
+use crate::faults::rot_storm::RotStorm;
 use crate::{Coverage, FaultPhase, Hardware, HostSpec, Plan, Rng, RoundTrips, Trace, Verdict, World, ms};
 
 /// What kind of network a seed draws.
@@ -29,6 +30,8 @@ pub enum Family {
     NewKeys,
     /// As the small family, with lanes.
     Lanes,
+    /// Rot, read errors and crashes at every machine at once, which leave a sound copy of everything.
+    Rot,
 }
 
 impl Family {
@@ -36,6 +39,8 @@ impl Family {
     pub fn plan(self, seed: u64) -> Plan {
         match self {
             Self::Small => Plan::draw(seed),
+            // The audit of durability would take a read error for a broken promise.
+            Self::Rot => Plan { audit: 0, ..Plan::draw(seed) },
             Self::Forty => large_plan(seed, 40),
             Self::HundredAndFifty => large_plan(seed, 150),
             Self::Lanes => {
@@ -53,6 +58,7 @@ impl Family {
     pub fn run(self, seed: u64, trace: Trace) -> Verdict<Coverage> {
         let mut world = World::traced(self.plan(seed), trace)?;
         match self {
+            Self::Rot => return RotStorm::run(&mut world).map(|()| world.coverage),
             Self::Settlement => world.open_market()?,
             Self::Administration => world.begin_administration()?,
             Self::NewKeys => {
