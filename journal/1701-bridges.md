@@ -20,4 +20,4 @@ A node that never held the segment keeps the nodes that the last page's proof sh
 ## What is left
 
 A gap can begin inside a segment, if the same record is lost everywhere, beyond its parity. The index then spans it only in whole groups of 32, so up to 31 entries before it have no proof. If the segment was open and the nodes restarted, there is no index, and more can be affected.
-Those nodes still say `whole` once the gap is waived. `a_lost_record_takes_no_other_entrys_proof_with_it` is expected to fail.
+[Seams](2080-seams-and-open-parity.md) have since closed that.

@@ -4,11 +4,14 @@
 
 **Cause.** Two holders tie on every such page, and only the root says which choice is right. Eighteen ties are more than the search's 65,536 tries can settle.
 
-**Fix, in part.** The search first makes one choice for each run of adjacent pages on which the nodes divide alike, so a burst counts as one place.
-The saved hashes were considered as the judge, but a start whose root is wrong replaces them with those of the rotten pages.
+**First fix.** The search makes one choice for each run of adjacent pages on which the nodes divide alike, so a burst counts as one place. More than about 16 separate places still failed.
 
-**Still open.** More than about 16 separate places between two holders are not salvaged. That needs a start to keep the old hashes, and peers to say which of their pages fail them.
+**Fix.** The node's saved hashes now say which version to try first. Three steps used to replace them with the hashes of the rotten pages: a start's redo, its fallback to hashing every page, and the beginning of a state sync.
+A start now saves hashes only once they give the root, and a sync only with its first proved chunk. The saved hashes may be lost too, so the search by majority follows if the first fails. Peers send nothing new.
 
-**Tests.** `two_holders_mend_each_others_long_bursts`, and `two_holders_mend_each_others_scattered_pages`, which is expected to fail.
+**What no search can do.** If a page and its saved hash are both rotten, only the root tells two versions apart, and *n* such places take 2^*n* tries. About 16 of those remain the limit, at the node that has fewest.
 
-**Cost.** A search that fails takes up to twice as long.
+**Tests.** `salvage::two_holders_mend_each_others_rot_in_a_hundred_places_however_often_they_have_restarted`, and the tests of `versions`.
+`two_holders_mend_each_others_scattered_pages` gave the search nothing but the root, so only a million tries could have passed it. It now also gives the saved hashes, with the same pages rotten.
+
+**Cost.** A search that fails takes up to four seconds. A start whose saved hashes are damaged reads the state twice.

@@ -4,8 +4,8 @@
 
 **Cause.** Their proofs needed a subtree that ended in the gap.
 
-**Fix.** Nodes keep [the hashes that span each segment](../1701-bridges.md) apart from it. A gap that begins inside a segment can still take the proofs of some entries before it, and that part stays open.
+**Fix.** Nodes keep [the hashes that span each segment](../1701-bridges.md) apart from it. A gap that began inside a segment still took up to 31 earlier proofs, so they now also keep [a few hashes for each record](../2080-seams-and-open-parity.md).
 
-**Tests.** The store's `gaps` tests. One of them is expected to fail.
+**Tests.** The store's `gaps` tests.
 
-**Cost.** About 1 KiB and one sync for each segment, on the scrub's thread.
+**Cost.** About 1 KiB for each segment, and about 200 bytes for each record until it is pruned. The scrub's thread writes them.

@@ -6,8 +6,10 @@
 
 **Fix.** An object's name holds the digest of its manifest, so the node makes the manifest again from the archive, and checks it by that name. A read that is refused is halved down to single sectors, and the parity supplies those. The object is then uploaded again. What cannot be mended stays a refusal, and is never a loss. So does an object of several sectors that gives none of them.
 
-The same note said that a claim to hold history cannot be withdrawn. It can: see `a_claim_to_hold_the_history_does_not_outlive_the_disk_that_held_it`. The open segment still has no parity, which would put a second write before every vote. Its rot is mended from peers (D202), so an entry is lost only if it rots at every holder first.
+The same note said that a claim to hold history cannot be withdrawn. It can: see `a_claim_to_hold_the_history_does_not_outlive_the_disk_that_held_it`.
 
-**Tests.** The store's `archive_rot` tests. `a_sector_that_rots_in_the_open_segment_of_the_only_holder_is_mended` shows what is left, and is expected to fail.
+The open segment had no parity, since that seemed to need a second write before every vote. It does not: [the scrub's thread follows the writer](../2080-seams-and-open-parity.md), about a second behind.
 
-**Cost.** About 70 small requests for each read of an object that is refused altogether.
+**Tests.** The store's `archive_rot` tests, `a_sector_that_rots_in_the_open_segment_of_the_only_holder_is_mended` and `an_open_segment_of_several_stripes_is_mended_in_each_though_it_rotted_while_it_grew`.
+
+**Cost.** About 70 small requests for each read of an object that is refused altogether. While entries arrive, the scrub's thread codes up to 4 MiB, writes up to 300 KiB and syncs two files each second.

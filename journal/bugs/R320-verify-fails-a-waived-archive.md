@@ -4,6 +4,9 @@
 
 **Cause.** The check of an archive knows no waivers, which are in the state.
 
-**It is open,** and no fix has been tried. With `--home` or `--backup`, the check should take that folder's waivers. The node may be running, so its state must first be read as a backup reads it.
+**Fix.** If the archive lacks something, the check reads the waivers from the state of the home or the backup, which it recovers in memory.
+A running node can spoil that by writing its state. After three attempts the check then fails as before, and says that it could not read the waivers.
 
-**Test.** `safe_copies::an_archive_that_lacks_only_waived_history_passes` is expected to fail.
+**Test.** `safe_copies::an_archive_that_lacks_only_waived_history_passes`.
+
+**Cost.** That of a start, and only for an archive with a hole.

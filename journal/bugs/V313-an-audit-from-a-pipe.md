@@ -6,6 +6,8 @@
 
 **Cause.** The fix of U307 opens the log twice.
 
-**It is open,** and no fix has been tried. It should hold back the first items, and read once.
+**Fix.** The audit reads once. It holds back the first items until one shows whose log it is.
 
-**Test.** `an_audit_reads_its_log_from_a_pipe`, which is expected to fail.
+**Test.** `an_audit_reads_its_log_from_a_pipe`.
+
+**Cost.** None.

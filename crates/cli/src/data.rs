@@ -62,12 +62,16 @@ impl VerifyArgs {
         let verdict = match (backup, home) {
             (Some(backup), _) => {
                 let mut verdict = Home::verify_backup(&backup, archives, trusted.clone())?;
-                let problems = verify_archive(archive, trusted).context("cannot check the archive")?.problems;
+                let problems = Home::verify_archive(&backup, archive, trusted)
+                    .context("cannot check the archive")?
+                    .problems;
                 verdict.problems.extend(problems.iter().map(|problem| format!("in the archive: {problem}")));
                 verdict
             }
-            (None, Some(home)) => home.verify_archive(archive, trusted)?,
-            (None, None) => verify_archive(archive, trusted)?,
+            (None, Some(home)) if home.data().is_dir() => {
+                Home::verify_archive(&home.data(), archive, trusted)?
+            }
+            (None, _) => verify_archive(archive, trusted)?,
         };
         report(verdict, true, output)
     }

@@ -51,6 +51,7 @@ mod statement;
 mod status;
 mod trust;
 mod values;
+mod waivers;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

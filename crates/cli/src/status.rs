@@ -33,7 +33,7 @@ pub struct Args {
 /// What an operator waits for between two steps of a runbook.
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Condition {
-    /// The node is ready, can serve the whole history, and votes if it has a seat
+    /// The node is ready, has read back its disk, can serve the whole history, and votes if it has a seat
     Whole,
     /// A quorum of the other validators votes, is whole and is linked, so this node can be stopped or its disk replaced
     Spare,
@@ -43,7 +43,12 @@ impl Condition {
     /// A validator or a link may have failed just before the wait began, so only the votes and the news since then count.
     fn holds(self, status: &Status, waited: Duration) -> bool {
         match self {
-            Self::Whole => status.ready && status.whole && (status.role.votes() || !is_seated(status)),
+            Self::Whole => {
+                status.ready
+                    && status.whole
+                    && !status.history.archives.is_reading_back
+                    && (status.role.votes() || !is_seated(status))
+            }
             Self::Spare => waited >= NEWS_OF_LINKS && status.spare_stake_within(waited).is_some(),
         }
     }
@@ -51,6 +56,9 @@ impl Condition {
     /// Why it does not hold yet.
     fn obstacle(self, status: &Status) -> String {
         match self {
+            Self::Whole if status.ready && status.whole && status.history.archives.is_reading_back => {
+                "the node works, and is reading back the history on its disk".into()
+            }
             Self::Whole => trouble(status)
                 .unwrap_or_else(|| format!("the node is {}, and not yet ready and whole", status.role)),
             Self::Spare if status.spare_stake().is_some() => {

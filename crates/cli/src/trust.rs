@@ -11,10 +11,10 @@ use epochal_replica::Trust;
 use serde_json::json;
 use tokio::runtime::Handle;
 
-use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
 use crate::session::Session;
+use crate::{files, waivers};
 
 /// How long a renewal looks for the position that was seen. Other programs cannot save theirs meanwhile.
 const FIND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,7 +66,7 @@ impl Command {
                     tokio::task::spawn_blocking(move || home.renew_trust(renewal, now())).await??;
                 if let Some(folder) = set_aside {
                     output.remark(format_args!(
-                        "The node's data was not of that history, and is now in {}. It will sync the state again.",
+                        "The node's data was not of that history, or too old to tell, and is now in {}. It will sync the state again.",
                         folder.display()
                     ));
                 }
@@ -111,7 +111,7 @@ fn epoch_at(client: &Client, position: Position, timeout: Duration, output: Outp
     Some(found.ok()?.first()?.epoch)
 }
 
-/// The checkpoint with this digest, its ancestors `since` that epoch, and the trust that follows from it, up to date.
+/// The checkpoint with this digest, its ancestors `since` that epoch that are not waived, and the trust that follows from it, up to date.
 ///
 /// One that has expired is taken only if no endpoint has a later one, as after a long outage. Its period then runs from now.
 pub async fn fetch(
@@ -125,16 +125,27 @@ pub async fn fetch(
     let (epoch, expired) = (found.pinned().epoch(), found.check(now()).err());
     let renewed_at = if expired.is_some() { now() } else { Time(0) };
     let start = LightClient::renewed(found.pinned().clone(), renewed_at)?;
-    let session = Session::from_trust(start, endpoints, options, timeout);
+    let session = Session::from_trust(start, endpoints.clone(), options.clone(), timeout);
     let fetch = async {
         let client = &session.client;
         client.refresh(timeout).await?;
-        let (mut chain, mut next) = (Vec::new(), since.unwrap_or(epoch).min(epoch));
-        while next <= epoch {
-            let page = client.checkpoints(next, timeout).await?;
-            next = page.last().context("the checkpoint is no longer served")?.checkpoint.epoch().next();
-            chain.extend(page.into_iter().filter(|certified| certified.checkpoint.epoch() <= epoch));
-        }
+        let chain_from = async |mut next: Epoch| {
+            let mut chain = Vec::new();
+            while next <= epoch {
+                let page = client.checkpoints(next, timeout).await?;
+                next = page.last().context("the checkpoint is no longer served")?.checkpoint.epoch().next();
+                chain.extend(page.into_iter().filter(|certified| certified.checkpoint.epoch() <= epoch));
+            }
+            anyhow::Ok(chain)
+        };
+        let since = since.unwrap_or(epoch).min(epoch);
+        let mut chain = match chain_from(since).await {
+            Err(error) if since < epoch => {
+                let first = waivers::first_kept_epoch(client, &endpoints, &options, timeout).await;
+                chain_from(first.filter(|&first| since < first).ok_or(error)?.min(epoch)).await?
+            }
+            chain => chain?,
+        };
         let descendants = client.network().light_client();
         if let Some(expired) = expired.filter(|_| descendants.latest().epoch() > epoch) {
             return Err(expired.into());

@@ -22,12 +22,28 @@ use crate::{Archive, Disk, Options, StoreError, recovery};
 
 /// What the folder of a stopped node, or a backup, lacks of the history that it must hold. It writes nothing.
 pub fn missing_history(data: Arc<dyn Disk>, archives: Options) -> Result<Vec<String>, StoreError> {
+    let (dir, ledger) = recover(data, archives)?;
+    missing(&dir, &ledger)
+}
+
+/// What the state in a folder says of the history. It writes nothing, and the node may be running.
+pub fn history_policy(data: Arc<dyn Disk>) -> Result<HistoryPolicy, StoreError> {
+    /// A node that writes its state meanwhile spoils an attempt.
+    const ATTEMPTS: usize = 3;
+    let read = || recover(data.clone(), Options::default());
+    let (_, ledger) = (1..ATTEMPTS).fold(read(), |last, _| last.or_else(|_| read()))?;
+    Ok(ledger.committed().history_policy().clone())
+}
+
+/// Recovers a folder in memory.
+fn recover(data: Arc<dyn Disk>, archives: Options) -> Result<(DataDir, Ledger)> {
     let (names, data) = (data.list()?, Arc::new(Overlay::new(data)));
     let mut state = StateFile::open(&*data, &names)?;
     let marks = state.marks().ok_or(StoreError::NoState)?;
     let dir = DataDir::new(data, archives, &names);
     let log = recovery::read_log(&dir, &names)?;
-    missing(&dir, &recovery::read_state(&dir, &mut state, &log, marks)?.ok_or(StoreError::NoState)?)
+    let ledger = recovery::read_state(&dir, &mut state, &log, marks)?.ok_or(StoreError::NoState)?;
+    Ok((dir, ledger))
 }
 
 /// The checkpoints and the entries that are neither in a recovered folder, nor in its archives, nor waived.

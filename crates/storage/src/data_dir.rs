@@ -49,6 +49,8 @@ pub struct Options {
     pub public_archives: Vec<PublicArchive>,
     /// Forgets pruned segments that sound public archives cover, which bounds the catalog and the manifests.
     pub forget_pruned: bool,
+    /// Whether [`Store::protect`](crate::Store::protect) reads every closed segment on the disk once after the start.
+    pub reads_back: bool,
     /// A volume of a public archive has two to the power of this many entries. The whole network must agree on it.
     pub volume_level: u32,
 }
@@ -79,6 +81,7 @@ impl Default for Options {
             keep_segments: None,
             public_archives: Vec::new(),
             forget_pruned: false,
+            reads_back: false,
             volume_level: 16,
         }
     }

@@ -42,7 +42,7 @@ mod verify;
 pub use archive::archived_log::ArchivedLog;
 pub use archive::has_archived;
 pub use backup::{LIST as BACKUP_LIST, copy_data, copy_whole_data, network_of, restore_data};
-pub use completeness::{missing_history, pruned_and_missing};
+pub use completeness::{history_policy, missing_history, pruned_and_missing};
 pub use data_dir::{Options, PublicArchive};
 #[cfg(feature = "faulty")]
 pub use disk::faulty::FaultyDisk;
@@ -56,4 +56,4 @@ pub use task::{
     ArchiveReport, Committed, EffectsMark, EffectsRun, Lane, Recovered, RecoveredState, StateSyncResult,
     StateSyncTask, SyncBegun, SyncProgress, SyncStart, Tags, Task, TaskResult,
 };
-pub use verify::{Trusted, Verdict, verify_archive, verify_backup, verify_data};
+pub use verify::{Trusted, Verdict, verify_archive, verify_archive_under, verify_backup, verify_data};

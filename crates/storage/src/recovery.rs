@@ -13,8 +13,8 @@ use crate::disk::{self, frame, parity};
 use crate::error::Result;
 use crate::file_names::{INDEX, Kind, LOST, MANIFEST, SegmentName, SenderRanges, UNFINISHED};
 use crate::log::catalog::{Segment, Stage};
-use crate::log::maintenance;
 use crate::log::record::Head;
+use crate::log::{maintenance, seams};
 use crate::state::effects::LogSegment;
 use crate::state::file::StateFile;
 use crate::state::redo::Redo;
@@ -45,7 +45,9 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
             }
             Some(_) => dir.disk().remove(name)?,
             None if name.ends_with(UNFINISHED) => dir.disk().remove(name)?,
-            None if parity::protected_by(name).is_some_and(|file| !has(file)) => dir.disk().remove(name)?,
+            None if parity::protected_by(name).or(seams::segment_of(name)).is_some_and(|file| !has(file)) => {
+                dir.disk().remove(name)?
+            }
             None => {}
         }
     }
@@ -71,6 +73,9 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 let segment = Segment { name, leaves, stage: Stage::Sealed };
                 if !has(&segment.parity_name()) {
                     dir.catalog().mark_parity_due(segment.leaves.start);
+                }
+                if dir.options().reads_back {
+                    dir.catalog().unread().insert(segment.leaves.start);
                 }
                 dir.catalog().unmeasured().push(segment.clone());
                 dir.catalog().insert(segment);

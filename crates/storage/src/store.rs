@@ -388,7 +388,9 @@ impl Store {
             && catalog.unmeasured().is_empty()
             && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
-        let (archives, gaps) = (ArchiveReport { exempt, is_readable, ..latest }, catalog.gaps());
+        let is_reading_back = !catalog.unread().is_empty();
+        let (archives, gaps) =
+            (ArchiveReport { exempt, is_readable, is_reading_back, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
         let has_gap = gaps.iter().any(|gap| !public.policy.waives(gap));
         drop((catalog, public));

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use epochal_ledger::HistoryPolicy;
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, CommitProof, Epoch, Hash, LedgerHead, Position};
 
 use crate::archive::{Mending, Remote};
@@ -122,6 +123,15 @@ pub fn verify_backup(backup: &dyn Disk, trusted: impl Into<Trusted>) -> Result<V
 /// Checks the checkpoints and segments in an archive. It needs no node and no manifest, and so cannot tell where the
 /// archive should end.
 pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) -> Result<Verdict, StoreError> {
+    verify_archive_under(archive, trusted, HistoryPolicy::default)
+}
+
+/// The same, but it may lack what the `policy` waives. That is called only if it lacks something.
+pub fn verify_archive_under(
+    archive: Arc<dyn Archive>,
+    trusted: impl Into<Trusted>,
+    policy: impl Fn() -> HistoryPolicy,
+) -> Result<Verdict, StoreError> {
     let sizes: BTreeMap<_, _> = archive.objects().map_err(StoreError::Archive)?.into_iter().collect();
     let open = |name: &str| -> Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(Remote::unchecked(archive.clone(), name.to_owned(), sizes[name])))
@@ -133,18 +143,21 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
     let trusted = trusted.into().find(&open, &mend, &names)?;
     let mut audit = Audit::new(&open, &mend, &trusted);
     audit.history(&names)?;
+    let earliest = *audit.ledger_heads.values().next().expect("the trusted one is among them");
     let Verdict { proved, unproved, problems, .. } = &mut audit.verdict;
     let mut held = Vec::from_iter(proved.iter().chain(unproved.iter()));
     held.sort_by_key(|range| range.start);
     let mut next = Position(1);
     for range in held {
-        if next < range.start {
+        if next < range.start && !policy().waives(&(next..range.start)) {
             problems.push(format!("the archive lacks positions {next} to {}", range.start.0 - 1));
         }
         next = next.max(range.end);
     }
     let indexes = names.iter().filter_map(|name| SegmentName::parse_beside(name, INDEX));
-    if let Some(last) = indexes.map(|(_, leaves)| leaves.end).max().filter(|&last| last >= next.0) {
+    if let Some(last) = indexes.map(|(_, leaves)| leaves.end).max().filter(|&last| last >= next.0)
+        && !policy().waives(&(next..Position(last).next()))
+    {
         problems.push(format!("the archive lacks positions {next} to {last}"));
     }
     if names.iter().any(|name| name == LIST || state_file::is_state_file(name)) {
@@ -152,7 +165,8 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
     }
     let mut next = Epoch(0);
     for epoch in BTreeSet::from_iter(names.iter().filter_map(|name| checkpoints::epoch_of(name))) {
-        if next < epoch {
+        if next < epoch && !(epoch <= earliest.epoch && policy().waives_checkpoints_before(earliest.position))
+        {
             problems.push(format!("the archive lacks the checkpoints of epochs {next} to {}", epoch.0 - 1));
         }
         next = Epoch(epoch.0.saturating_add(1));

@@ -36,6 +36,9 @@ pub struct Args {
     /// Demand the recovery checkpoint with this digest. Give one for each disaster since the start of the audit
     #[arg(long = "recovery", value_name = "DIGEST")]
     recoveries: Vec<Hash>,
+    /// Demand that the log leads to the checkpoint with this digest. After a waiver of checkpoints, give a later one
+    #[arg(long, value_name = "DIGEST")]
+    leads_to: Option<Hash>,
     /// Audit this file, from `epochal log --export`, and ask no node
     #[arg(long, value_name = "FILE")]
     log: Option<PathBuf>,
@@ -67,20 +70,21 @@ impl Args {
         let (network, after) =
             (base.checkpoint.next_committee()?.network(), base.checkpoint.ledger_head.position);
         let start = base.checkpoint.clone();
-        let mut replay = Replay::new(base, self.recoveries)?;
+        let mut replay = Replay::new(base, self.recoveries, self.leads_to)?;
         let archive = self.archive.as_deref().map(Home::archive_at).transpose()?;
         let archive = archive.map(ArchivedLog::open).transpose().context("cannot list the archive")?;
         let read = |take: &mut dyn FnMut(Item) -> Result<()>| match (&self.log, &archive) {
-            (Some(path), _) => transcript::read(path, after, take),
-            (None, Some(archive)) => transcript::read_archive(archive, after, take),
+            (Some(path), _) => origin::read_own(&start, |take| transcript::read(path, after, take), take),
+            (None, Some(archive)) => origin::read_own(
+                &start,
+                |take| transcript::read_archive(archive, after, self.leads_to.is_some(), take),
+                take,
+            ),
             (None, None) => block_on(self.network.session(async |session| {
                 ensure!(session.client.network().id() == network, origin::OTHER_NETWORK);
                 transcript::fetch(session, after, take).await
             })),
         };
-        if self.log.is_some() || archive.is_some() {
-            origin::check(&start, read)?;
-        }
         signatures::check_ahead(network, read, |item, is_forged| Ok(replay.take(item, is_forged)?))?;
         let (found, base) = replay.finish()?;
         self.save.map(|path| base.write(&path)).transpose()?;

@@ -37,6 +37,16 @@ pub enum Wrong {
          after that checkpoint"
     )]
     Unreached(Hash),
+    /// Without the signatures on a checkpoint, anyone could have seated the committees after it.
+    #[error(
+        "the signatures for the log after position {0} were waived; get the digest of a recent checkpoint from a source that \
+         you trust, and give it as --leads-to"
+    )]
+    Waived(Position),
+    #[error(
+        "the log does not lead to the checkpoint {0}; it stops short, or is a rival history, or the audit begins after it"
+    )]
+    Elsewhere(Hash),
     /// This program lacks the rules by which to judge the rest.
     #[error(
         "the log moves to protocol version {1} after position {0}, and this program can audit only up to version {VERSION}; \
@@ -84,12 +94,16 @@ pub struct Replay {
     recoveries: BTreeSet<Hash>,
     /// Whether a recovery entry or an unsigned checkpoint has come, for which only one of those can vouch.
     awaits_recovery: bool,
+    /// The digest of a checkpoint that was given out of band, and is still to come.
+    leads_to: Option<Hash>,
+    /// Where the chain of signatures broke at a waived checkpoint, unless that digest has come since.
+    waived_after: Option<Position>,
     requests: u64,
 }
 
 impl Replay {
     /// Fails unless the base's pages are the state that its checkpoint certifies.
-    pub fn new(base: Base, recoveries: Vec<Hash>) -> anyhow::Result<Self> {
+    pub fn new(base: Base, recoveries: Vec<Hash>, leads_to: Option<Hash>) -> anyhow::Result<Self> {
         check_version(&base.checkpoint)?;
         let ledger_head = base.checkpoint.ledger_head;
         let tip = Tip { ledger_head, frontier: base.frontier.clone() };
@@ -98,6 +112,8 @@ impl Replay {
         Ok(Self {
             ledger: Ledger::open(base.pages.clone(), base.pages.hashes(), tip, CACHE_BYTES)?,
             committee: base.checkpoint.next_committee()?,
+            leads_to: leads_to.filter(|&digest| digest != base.checkpoint.digest()),
+            waived_after: None,
             base,
             start: (ledger_head.epoch, ledger_head.position),
             block: Vec::new(),
@@ -122,7 +138,11 @@ impl Replay {
                 self.forged = self.forged.or(is_forged.then_some(self.block.len()));
                 self.block.push(entry);
             }
-            Item::Checkpoint(checkpoint) => self.pass_checkpoint(*checkpoint)?,
+            Item::Checkpoint(certified) => {
+                self.authenticate(&certified)?;
+                self.pass_checkpoint(certified.checkpoint)?;
+            }
+            Item::WaivedCheckpoint => self.pass_waived_checkpoint()?,
             Item::CommitProof(commit_proof) => self.check_commit_proof(commit_proof)?,
         }
         Ok(())
@@ -135,6 +155,9 @@ impl Replay {
         }
         if let Some(&digest) = self.recoveries.first() {
             return Err(Wrong::Unreached(digest));
+        }
+        if let Some(wrong) = self.leads_to.map(Wrong::Elsewhere).or(self.waived_after.map(Wrong::Waived)) {
+            return Err(wrong);
         }
         self.ledger.check_supply()?.map_err(|imbalance| Wrong::At(self.certified, imbalance.to_string()))?;
         let currencies = self.ledger.currencies().to_vec();
@@ -187,9 +210,20 @@ impl Replay {
         Ok(self.ledger.commit()?)
     }
 
-    fn pass_checkpoint(&mut self, certified: CertifiedCheckpoint) -> Result<(), Wrong> {
-        self.authenticate(&certified)?;
-        let checkpoint = certified.checkpoint;
+    fn pass_waived_checkpoint(&mut self) -> Result<(), Wrong> {
+        let parent = self.base.checkpoint.digest();
+        let previous = if self.awaits_recovery { Checkpoint::recovery_link(parent) } else { parent };
+        let due = self.ledger.committed().checkpoint(self.committee.network(), previous);
+        let due = due.filter(|due| due.epoch() == self.committee.epoch());
+        let due = due.ok_or_else(|| self.uncertified("a checkpoint comes where no epoch closes"))?;
+        if std::mem::take(&mut self.awaits_recovery) && !self.recoveries.remove(&due.digest()) {
+            return Err(Wrong::Unvouched(self.certified));
+        }
+        self.waived_after.get_or_insert(self.certified);
+        self.pass_checkpoint(due)
+    }
+
+    fn pass_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), Wrong> {
         // Anyone could claim a version in a checkpoint that nothing vouches for.
         if !self.awaits_recovery {
             check_version(&checkpoint)?;
@@ -203,6 +237,9 @@ impl Replay {
         self.committee = checkpoint.next_committee().map_err(|why| self.uncertified(&why.to_string()))?;
         if !self.awaits_recovery {
             self.certified = checkpoint.ledger_head.position;
+        }
+        if self.leads_to == Some(checkpoint.digest()) {
+            (self.leads_to, self.waived_after) = (None, None);
         }
         self.ledger.state().flush_all(|flush| self.base.pages.write(flush));
         (self.base.checkpoint, self.base.frontier) = (checkpoint, self.ledger.tip().frontier.clone());

@@ -11,6 +11,7 @@ use epochal_storage::ArchivedLog;
 
 use crate::files::{self, Draft};
 use crate::session::Session;
+use crate::waivers;
 
 /// A file is this, and then the encoding of each item.
 const MAGIC: &[u8; 14] = b"epochal log 1\n";
@@ -22,6 +23,8 @@ pub enum Item {
     Checkpoint(Box<CertifiedCheckpoint>),
     /// Comes last, and covers all before it.
     CommitProof(CommitProof),
+    /// Stands for a checkpoint that can no longer be had. The audit works it out, but has no signatures for it.
+    WaivedCheckpoint,
 }
 
 /// Whether the entry closes an epoch whose checkpoint the commit proof builds on.
@@ -40,7 +43,7 @@ pub async fn fetch(
     let Session { client, timeout, .. } = session;
     let commit_proof = client.commit_proof_from(after, *timeout).await?;
     let head = *commit_proof.ledger_head().context("the commit proof has no ledger head")?;
-    let (mut next, mut checkpoints) = (after.next(), VecDeque::new());
+    let (mut next, mut checkpoints, mut kept_from) = (after.next(), VecDeque::new(), Position(0));
     while next <= head.position {
         let entries = client.log(next, 0, *timeout).await?;
         for entry in entries.into_iter().take_while(|entry| entry.position <= head.position) {
@@ -48,8 +51,20 @@ pub async fn fetch(
             take(Item::Entry(entry))?;
             next = next.next();
             if closes {
-                if checkpoints.is_empty() {
-                    checkpoints = client.checkpoints(epoch, *timeout).await?.into();
+                if checkpoints.is_empty() && kept_from < next {
+                    match client.checkpoints(epoch, *timeout).await {
+                        Ok(page) => checkpoints = page.into(),
+                        Err(error) => {
+                            let status = client.status(*timeout).await.ok();
+                            let kept =
+                                status.and_then(|status| waivers::checkpoints_kept_from(&status.detail));
+                            kept_from = kept.filter(|&kept| next <= kept).ok_or(error)?;
+                        }
+                    }
+                }
+                if next <= kept_from {
+                    take(Item::WaivedCheckpoint)?;
+                    continue;
                 }
                 let checkpoint =
                     checkpoints.pop_front().with_context(|| format!("epoch {epoch} has no checkpoint"))?;
@@ -74,10 +89,12 @@ pub async fn export(session: &Session, path: &Path) -> Result<Position> {
     Ok(last)
 }
 
-/// Everything after that position for which the archive has a certificate.
+/// Everything after that position for which the archive has a certificate. If `passes_holes`, a checkpoint that it lacks
+/// counts as waived.
 pub fn read_archive(
     archive: &ArchivedLog,
     after: Position,
+    passes_holes: bool,
     mut take: impl FnMut(Item) -> Result<()>,
 ) -> Result<()> {
     let commit_proof =
@@ -95,7 +112,8 @@ pub fn read_archive(
             if let Some(epoch) = closed {
                 let lacking =
                     || format!("the checkpoint of epoch {epoch} is missing from the archive, or damaged");
-                take(Item::Checkpoint(Box::new(archive.checkpoint(epoch)?.with_context(lacking)?)))?;
+                let held = archive.checkpoint(epoch)?.map(|held| Item::Checkpoint(Box::new(held)));
+                take(held.or(passes_holes.then_some(Item::WaivedCheckpoint)).with_context(lacking)?)?;
             }
         }
     }

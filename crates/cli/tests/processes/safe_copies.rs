@@ -203,7 +203,6 @@ fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_tw
 }
 
 #[test]
-#[epochal_known_bug::known_bug("R320", fails_with = "the archive lacks positions 1 to")]
 fn an_archive_that_lacks_only_waived_history_passes() {
     let mut cluster = stopped();
     let last = files(&cluster.path().join("node-0/archive"))
@@ -217,4 +216,7 @@ fn an_archive_that_lacks_only_waived_history_passes() {
     remove(&sealed(&cluster, "node-0/archive")[0]);
     let (status, said, _) = command::run(cluster.path(), "verify --home node-0 --archive");
     assert_eq!(status, 0, "{said}");
+    remove(&sealed(&cluster, "node-0/archive")[0]);
+    let (status, said, _) = command::run(cluster.path(), "verify --home node-0 --archive");
+    assert!(status == 1 && said.contains("the archive lacks positions"), "{said}");
 }

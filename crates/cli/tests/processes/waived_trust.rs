@@ -1,4 +1,4 @@
-//! A home from before a checkpoint that every node has lost.
+//! Renewals and audits across a checkpoint that every node has lost.
 
 use std::fs;
 
@@ -8,9 +8,8 @@ use epochal_replica::Role;
 use crate::cluster::Cluster;
 use crate::command::{DEADLINE, run, until};
 
-#[test]
-#[epochal_known_bug::known_bug("U306", fails_with = "no renewal across the waiver")]
-fn the_trust_of_a_home_is_renewed_across_a_waived_checkpoint() {
+/// A lone validator whose first checkpoint is lost and waived. `snapshot` is its home as it was founded.
+fn after_a_waiver() -> Cluster {
     let mut cluster = Cluster::found(&[1000], "");
     cluster.copy_folder("node-0", "snapshot");
     // Each start seals a segment, from which a later start takes no checkpoint.
@@ -33,8 +32,42 @@ fn the_trust_of_a_home_is_renewed_across_a_waived_checkpoint() {
     cluster.await_role(0, Role::Rebuilding);
     cluster.resolve(&format!("waive-checkpoints {}", next[0].checkpoint.ledger_head.position));
     cluster.await_role(0, Role::Voting);
+    cluster
+}
 
+#[test]
+fn the_trust_of_a_home_is_renewed_across_a_waived_checkpoint() {
+    let cluster = after_a_waiver();
     let (status, _, why) =
         run(cluster.path(), &format!("trust renew {} --home snapshot --timeout 3s", cluster.genesis));
     assert_eq!(status, 0, "no renewal across the waiver: {why}");
+    assert!(why.contains("too old to tell"), "data that nothing links to the digest was kept: {why}");
+}
+
+#[test]
+fn a_home_that_has_passed_the_waived_checkpoint_keeps_its_data_and_its_keys() {
+    let mut cluster = after_a_waiver();
+    cluster.terminate(0);
+    cluster.copy_folder("node-0", "recent");
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    let (status, _, why) =
+        run(cluster.path(), &format!("trust renew {} --home recent --timeout 5s", cluster.genesis));
+    assert!(status == 0 && !why.contains("is now in"), "{why}");
+}
+
+#[test]
+fn the_log_is_exported_and_audited_across_a_waived_checkpoint_if_a_later_digest_vouches_for_it() {
+    let cluster = after_a_waiver();
+    cluster.succeeds("log --export log.bin --timeout 5s");
+    let audit = "audit genesis.json --log log.bin";
+    cluster.fails(audit, 1, "give it as --leads-to");
+    let first = cluster.json("genesis digest genesis.json")["digest"].as_str().unwrap().to_owned();
+    cluster.fails(&format!("{audit} --leads-to {first}"), 1, "give it as --leads-to");
+    cluster.fails(&format!("{audit} --leads-to {}", "07".repeat(32)), 1, "does not lead to");
+    assert!(
+        cluster
+            .succeeds(&format!("{audit} --leads-to {}", cluster.genesis))
+            .contains("sound from position 1 ")
+    );
 }

@@ -1,5 +1,6 @@
 //! What an operator does with a home's data: archive, verify, back up and restore.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
@@ -13,8 +14,8 @@ use epochal_protocol::LedgerHead;
 use epochal_replica::Trust;
 use epochal_storage::{
     Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, Verdict,
-    copy_data, copy_whole_data, missing_history, pruned_and_missing, restore_data, verify_archive,
-    verify_backup, verify_data,
+    copy_data, copy_whole_data, history_policy, missing_history, pruned_and_missing, restore_data,
+    verify_archive_under, verify_backup, verify_data,
 };
 use rand::Rng;
 
@@ -77,6 +78,7 @@ impl Home {
             archive: self.archive(&config.history)?,
             keep_segments: config.history.keep_segments,
             public_archives: self.public_archives(&config.history),
+            reads_back: true,
             forget_pruned: config.history.forget_pruned,
             volume_level: config.history.volume_level,
             ..Options::default()
@@ -208,19 +210,22 @@ impl Home {
         with_missing_history(verify_backup(&backup, trusted)?, backup, archives)
     }
 
-    /// Checks an archive, and that it has all that this home has pruned. The node may be running.
-    pub fn verify_archive(&self, archive: Arc<dyn Archive>, trusted: Trusted) -> Result<Verdict> {
-        let mut verdict = verify_archive(archive.clone(), trusted)?;
-        if self.data().is_dir() {
-            verdict.problems.extend(
-                pruned_and_missing(&existing(&self.data())?, Some(&*archive))?.iter().map(|gap| {
-                    format!(
-                        "the node has pruned positions {} to {}, and this archive lacks their files",
-                        gap.start,
-                        gap.end.0 - 1
-                    )
-                }),
-            );
+    /// Checks an archive, and that it has all that a node's `data/` or a backup has pruned, but for what is waived. The node may
+    /// be running.
+    pub fn verify_archive(data: &Path, archive: Arc<dyn Archive>, trusted: Trusted) -> Result<Verdict> {
+        let data = Arc::new(existing(data)?);
+        let read = OnceCell::new();
+        let policy =
+            || read.get_or_init(|| history_policy(data.clone())).as_ref().cloned().unwrap_or_default();
+        let mut verdict = verify_archive_under(archive.clone(), trusted, policy)?;
+        for gap in pruned_and_missing(&*data, Some(&*archive))?.iter().filter(|gap| !policy().waives(gap)) {
+            let (first, last) = (gap.start, gap.end.0 - 1);
+            verdict.problems.push(format!(
+                "the node has pruned positions {first} to {last}, and this archive lacks their files"
+            ));
+        }
+        if let (Some(Err(error)), Some(last)) = (read.get(), verdict.problems.last_mut()) {
+            *last += &format!("; that may be waived, but the node's state cannot be read: {error}");
         }
         Ok(verdict)
     }

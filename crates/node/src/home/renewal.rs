@@ -22,7 +22,8 @@ use crate::{Error, Home, Result};
 pub struct Renewal {
     /// Trust that starts from the digest's checkpoint.
     pub trust: Trust,
-    /// The checkpoints from [`Home::epoch_in_question`] up to that one, whose hashes lead to it.
+    /// The checkpoints from [`Home::epoch_in_question`] up to that one, whose hashes lead to it. Those that are waived
+    /// may be left out.
     pub ancestors: Vec<Checkpoint>,
     /// Those after it. They rest on signatures, so they can confirm what the node holds, and never overrule it.
     pub descendants: LightClient,
@@ -55,7 +56,7 @@ impl Home {
 
     /// Makes the node follow the history of this digest, which also settles a conflict. The node must be stopped.
     ///
-    /// A node that is on that history keeps its data and its keys. Otherwise the data is moved to the folder that is
+    /// A node that is shown to be on that history keeps its data and its keys. Otherwise the data is moved to the folder that is
     /// returned, and the keys are erased, but for one that the checkpoint seats.
     pub fn renew_trust(&self, renewal: Renewal, now: Time) -> Result<Option<PathBuf>> {
         let (config, _lock) = (self.config()?, self.lock()?);
@@ -96,8 +97,18 @@ impl Home {
         };
         let newest =
             [&recorded, &trusted].into_iter().flatten().map(Checkpoint::epoch).max().unwrap_or_default();
-        let is_astray =
-            [&followed, &trusted, &recorded].into_iter().flatten().any(|held| renewal.rules_out(held));
+        // Nothing links a home to the digest across a waived checkpoint, so it may have followed another history.
+        let earliest = renewal.ancestors.first().map_or(epoch, Checkpoint::epoch);
+        let reached = recorded
+            .iter()
+            .chain(&trusted)
+            .map(Checkpoint::epoch)
+            .max()
+            .or(kept.as_ref().map(Checkpoint::epoch));
+        let is_unlinked =
+            (kept.is_some() || recorded.is_some()) && reached.is_some_and(|it| it.next() < earliest);
+        let is_astray = is_unlinked
+            || [&followed, &trusted, &recorded].into_iter().flatten().any(|held| renewal.rules_out(held));
         if !is_astray && followed.is_none() && newest > epoch {
             return Err(Error::Incomparable(newest));
         }

@@ -15,6 +15,7 @@ use crate::error::Result;
 use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
 use crate::log::catalog::{Segment, Stage};
 use crate::log::scan::scan_segment;
+use crate::log::seams;
 use crate::{Archive, Disk, StoreError, checkpoints};
 
 /// After this many scrubs, which is about ten minutes, lost segments are looked for again.
@@ -315,6 +316,7 @@ pub fn prune(dir: &DataDir, segment: &Segment, redo_from: Position) -> Result<()
         dir.disk().remove(&segment.name.to_string())?;
         dir.disk().remove(&segment.index_name())?;
         dir.disk().remove(&segment.parity_name())?;
+        dir.disk().remove(&seams::name_for(segment.name))?;
     }
     Ok(())
 }

@@ -93,6 +93,14 @@ pub trait Archive: Debug + Send + Sync {
     }
 }
 
+/// Opens a file, or creates it and syncs its name.
+pub fn open_or_create(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+    match disk.open(name)? {
+        Some(file) => Ok(file),
+        None => disk.create(name).and_then(|file| disk.sync_dir().map(|()| file)),
+    }
+}
+
 /// Opens a file that ought to exist. A missing one is reported as damage.
 pub(crate) fn existing(disk: &dyn Disk, name: &str) -> Result<Arc<dyn DiskFile>> {
     disk.open(name)?.ok_or_else(|| StoreError::Damaged(name.to_owned()))

@@ -13,6 +13,9 @@
 //! That is *thin* for a short last stripe. So a second part of the same form follows, with 32 shards, or one for each sector if those
 //! are fewer. Earlier releases read and write only the thin part. Their parity gets its second part when it is next checked.
 //!
+//! A file that is still growing has a [`Growing`] parity of the same form, in which each stripe's table gives the size that the
+//! file then had.
+//!
 //! Parity never harms a good file. A table counts only for the name and the size that it was made for, a rebuilt sector only
 //! if it has its checksum, and a file is written to only if its own frames show damage.
 
@@ -34,6 +37,7 @@ const SECTORS_PER_THIN_SHARD: usize = 32;
 /// Even a short burst of damage can touch two sectors.
 const MIN_SHARDS: usize = 2;
 const PREFIX: &str = "parity-";
+const GROWING_FILES: [&str; 2] = ["open-parity-0", "open-parity-1"];
 
 /// The hash of the protected file's name, its size, and the checksums of a stripe's sectors and then of its shards.
 type Table = (u64, u64, Vec<u64>);
@@ -137,7 +141,12 @@ impl Sectors {
 
     /// Reads the `nth` stripe of a file, which must have one.
     pub fn read(file: &dyn DiskFile, nth: u64) -> io::Result<Self> {
-        let stripe = Stripe::new(nth, file.size()?);
+        Self::read_within(file, nth, file.size()?)
+    }
+
+    /// The same, as if the file ended at this size.
+    pub fn read_within(file: &dyn DiskFile, nth: u64, size: u64) -> io::Result<Self> {
+        let stripe = Stripe::new(nth, size);
         Ok(Self { bytes: stripe.read(file, 0..stripe.sectors)?, stripe })
     }
 }
@@ -291,19 +300,62 @@ impl Parity {
     }
 }
 
+/// The parity of the one file of a folder that is growing. It is written to two files in turn, so that a crash spoils at most the
+/// newer. The next file to grow takes them over.
+#[derive(Default)]
+pub struct Growing {
+    turn: usize,
+}
+
+impl Growing {
+    /// Durably protects a stripe of the named file, as far as these sectors reach.
+    pub fn write(&mut self, disk: &dyn Disk, protected: &str, sectors: &Sectors) -> Result<()> {
+        self.turn = 1 - self.turn;
+        let file = super::open_or_create(disk, GROWING_FILES[self.turn])?;
+        let parity = Parity::new(file, protected, sectors.stripe.bytes.end);
+        parity.write(sectors)?;
+        parity.sync()
+    }
+
+    /// The parities that were made of a file while it grew to this size. Each counts for its last stripe only.
+    fn of(disk: &dyn Disk, protected: &str, size: u64) -> Result<Vec<Parity>> {
+        let mut found = Vec::new();
+        for name in GROWING_FILES {
+            let Some(file) = disk.open(name)? else { continue };
+            for nth in 0..size.div_ceil(STRIPE_BYTES) {
+                let stripe = Stripe::new(nth, size).thin();
+                let Some((name, end, _)) = frame::load::<Table>(&*file, stripe.offsets()[0])? else {
+                    continue;
+                };
+                let parity = Parity::new(file.clone(), protected, end);
+                if name == parity.name && stripe.bytes.start < end && end <= stripe.bytes.end {
+                    found.push(parity);
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
 /// Mends a damaged file of frames in place, durably, as far as its parity allows. Says whether it changed anything.
 ///
 /// It overwrites only sectors that are already wrong, so a crash leaves the file no worse than it was.
 pub fn mend(disk: &dyn Disk, name: &str) -> Result<bool> {
-    let Some((file, parity)) = Parity::open(disk, name)? else { return Ok(false) };
-    if frame::is_whole(&*file)? {
+    let Some(file) = disk.open(name)? else { return Ok(false) };
+    let (parities, is_closed) = match Parity::open(disk, name)? {
+        Some((_, parity)) => (vec![parity], true),
+        None => (Growing::of(disk, name, file.size()?)?, false),
+    };
+    if parities.is_empty() || frame::is_whole(&*file)? {
         return Ok(false);
     }
     let mut sectors = 0;
-    for nth in 0..parity.stripes() {
-        for (offset, sector) in parity.rebuild(&*file, &parity.stored_stripe(nth)?)? {
-            file.write_at(offset, &sector)?;
-            sectors += 1;
+    for parity in parities {
+        for nth in if is_closed { 0 } else { parity.stripes() - 1 }..parity.stripes() {
+            for (offset, sector) in parity.rebuild(&*file, &parity.stored_stripe(nth)?)? {
+                file.write_at(offset, &sector)?;
+                sectors += 1;
+            }
         }
     }
     if sectors > 0 {

@@ -11,17 +11,39 @@ use parking_lot::Mutex;
 use crate::disk::frame::{self, Frame, Frames};
 use crate::error::Result;
 use crate::log::index::leaves_of;
-use crate::{Disk, StoreError};
+use crate::{Disk, DiskFile, StoreError, disk};
 
 const FILE: &str = "bridges";
 
-/// One frame of the file.
+/// One frame of the file, or of one of [seams](super::seams).
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Record {
+pub struct Record {
     /// The first leaf and the end of the segment that these nodes span, unless they are from elsewhere.
-    segment: Option<(u64, u64)>,
+    pub segment: Option<(u64, u64)>,
     /// Each node's level, index and hash.
     nodes: Vec<(u32, u64, Hash)>,
+}
+
+impl Record {
+    /// A record of these nodes.
+    pub fn new(segment: Option<(u64, u64)>, nodes: Vec<(Subtree, Hash)>) -> Self {
+        Self {
+            segment,
+            nodes: nodes.into_iter().map(|(Subtree { level, index }, hash)| (level, index, hash)).collect(),
+        }
+    }
+
+    /// Its nodes.
+    pub fn into_nodes(self) -> impl Iterator<Item = (Subtree, Hash)> {
+        self.nodes.into_iter().map(|(level, index, hash)| (Subtree { level, index }, hash))
+    }
+
+    /// Durably adds it to a file.
+    pub fn append_to(&self, file: &dyn DiskFile) -> Result<()> {
+        let mut frames = Frames::at(file.size()?);
+        frames.push(self);
+        frames.sync(file)
+    }
 }
 
 /// What is known of the file.
@@ -44,7 +66,7 @@ impl BridgeFile {
         let mut spanned = self.spanned.lock();
         if spanned.is_none() {
             let mut segments = BTreeSet::new();
-            each_record(disk, |record| segments.extend(record.segment))?;
+            each_record(disk, FILE, |record| segments.extend(record.segment))?;
             *spanned = Some(segments);
         }
         Ok(spanned.as_ref().is_some_and(|all| all.contains(&(leaves.start, leaves.end))))
@@ -93,9 +115,8 @@ impl BridgeFile {
             return Ok(None);
         }
         let mut wanted = BTreeMap::new();
-        each_record(disk, |record| {
-            let nodes = record.nodes.into_iter().map(|(level, index, hash)| (Subtree { level, index }, hash));
-            wanted.extend(nodes.filter(|&(subtree, _)| ends_in(&gaps, subtree)));
+        each_record(disk, FILE, |record| {
+            wanted.extend(record.into_nodes().filter(|&(subtree, _)| ends_in(&gaps, subtree)));
         })?;
         *read_for = gaps;
         Ok(Some(wanted))
@@ -103,23 +124,17 @@ impl BridgeFile {
 }
 
 fn append(disk: &dyn Disk, segment: Option<(u64, u64)>, nodes: Vec<(Subtree, Hash)>) -> Result<()> {
-    let file = match disk.open(FILE)? {
-        Some(file) => file,
-        None => disk.create(FILE).and_then(|file| disk.sync_dir().map(|()| file))?,
-    };
-    let nodes = nodes.into_iter().map(|(Subtree { level, index }, hash)| (level, index, hash)).collect();
-    let mut frames = Frames::at(file.size()?);
-    frames.push(&Record { segment, nodes });
-    frames.sync(&*file)
+    Record::new(segment, nodes).append_to(&*disk::open_or_create(disk, FILE)?)
 }
 
 fn ends_in(gaps: &[Range<u64>], subtree: Subtree) -> bool {
     gaps.iter().any(|gap| gap.contains(&(leaves_of(subtree).end - 1)))
 }
 
-fn each_record(disk: &dyn Disk, mut visit: impl FnMut(Record)) -> Result<()> {
-    let Some(file) = disk.open(FILE)? else { return Ok(()) };
+/// Visits the intact records of a file, if it exists.
+pub fn each_record(disk: &dyn Disk, name: &str, mut visit: impl FnMut(Record)) -> Result<()> {
+    let Some(file) = disk.open(name)? else { return Ok(()) };
     frame::each_intact(&*file, |frame| {
-        frame.decode().map(&mut visit).ok_or_else(|| StoreError::Foreign(FILE.into()))
+        frame.decode().map(&mut visit).ok_or_else(|| StoreError::Foreign(name.into()))
     })
 }

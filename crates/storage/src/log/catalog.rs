@@ -161,6 +161,8 @@ pub struct Catalog {
     unsealed: Vec<Segment>,
     /// The first leaves of the closed segments whose parity is due to be made or checked.
     parity_due: BTreeSet<u64>,
+    /// By first leaf, the seams of the segments that this run has closed, until they are saved.
+    seams: BTreeMap<u64, Vec<(Subtree, Hash)>>,
     /// The position of the latest close of an epoch that this run has logged.
     last_close: Position,
     /// The first leaves of the segments at these stages.
@@ -179,6 +181,8 @@ pub struct Catalog {
     kept_bridges: BTreeMap<Subtree, Hash>,
     /// The segments that the start took for whole by their names, and whose lengths have yet to be checked.
     unmeasured: Vec<Segment>,
+    /// The first leaves of those whose bytes have yet to be read back.
+    unread: BTreeSet<u64>,
     lost: LostSegments,
 }
 
@@ -219,14 +223,18 @@ impl Catalog {
                 self.discard(other);
             }
         }
-        match segment.stage {
-            Stage::Finished(_) => {
+        match &segment.stage {
+            Stage::Finished(index) => {
+                self.seams.insert(start, index.read().seams().to_vec());
                 self.unsealed.push(segment.clone());
                 self.parity_due.insert(start);
             }
             Stage::Sealed => _ = self.sealed.insert(start),
             Stage::Archived => _ = self.archived.insert(start),
-            Stage::Pruned => _ = self.pruned.insert(start),
+            Stage::Pruned => {
+                self.pruned.insert(start);
+                self.seams.remove(&start);
+            }
             Stage::Growing(_) => {}
         }
         self.segments.insert(start, segment);
@@ -289,6 +297,17 @@ impl Catalog {
     /// Hands over the newest segment whose parity is due to be made or checked.
     pub fn pop_parity_due(&mut self) -> Option<Segment> {
         std::iter::from_fn(|| self.parity_due.pop_last()).find_map(|start| self.segments.get(&start).cloned())
+    }
+
+    /// Hands over the seams of the segment that begins at this leaf, if this run has closed it.
+    pub fn take_seams(&mut self, start: u64) -> Option<Vec<(Subtree, Hash)>> {
+        self.seams.remove(&start)
+    }
+
+    /// The segment that is being logged to, if it has any entries.
+    pub fn open_log_segment(&self) -> Option<Segment> {
+        let last = self.holding(self.written.0.checked_sub(1)?)?;
+        (last.is_growing() && last.name.kind == Kind::Log).then(|| last.clone())
     }
 
     /// Records that an epoch closes at this position.
@@ -355,6 +374,23 @@ impl Catalog {
     /// The segments whose lengths have yet to be checked.
     pub fn unmeasured(&mut self) -> &mut Vec<Segment> {
         &mut self.unmeasured
+    }
+
+    /// The first leaves of the segments that the start found, and that have yet to be read back.
+    pub fn unread(&mut self) -> &mut BTreeSet<u64> {
+        &mut self.unread
+    }
+
+    /// The newest of those that is still on the disk.
+    pub fn next_unread(&mut self) -> Option<Segment> {
+        loop {
+            match self.segments.get(self.unread.last()?) {
+                Some(segment) if !matches!(segment.stage, Stage::Pruned) && !segment.is_growing() => {
+                    return Some(segment.clone());
+                }
+                _ => self.unread.pop_last(),
+            };
+        }
     }
 
     /// A node of a bridge. It may be wrong, so a proof that uses it must be verified before it is served.

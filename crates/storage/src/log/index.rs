@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 
 use crate::disk::sorted_table::{self, Cursor, SortedTable, TableWriter};
 use crate::error::Result;
+use crate::log::seam_finder::SeamFinder;
 use crate::{Disk, DiskFile};
 
 /// Nodes below this level of the log tree are recomputed from their entries. It is part of the format.
@@ -39,12 +40,21 @@ pub struct OpenIndex {
     nodes: Vec<(NodeKey, Hash)>,
     /// In the order of the log, so that adding one is a push. Leaves count from `start`.
     requests: BTreeMap<Sender, Vec<(Sequence, u32)>>,
+    /// They have a file of their own.
+    seams: SeamFinder,
 }
 
 impl OpenIndex {
     /// An empty index for a segment that follows the log tree `start`.
     pub fn new(start: Frontier) -> Self {
-        Self { end: start.leaves(), start, records: Vec::new(), nodes: Vec::new(), requests: BTreeMap::new() }
+        Self {
+            end: start.leaves(),
+            start,
+            records: Vec::new(),
+            nodes: Vec::new(),
+            requests: BTreeMap::new(),
+            seams: SeamFinder::default(),
+        }
     }
 
     /// The leaves that have been indexed.
@@ -52,9 +62,16 @@ impl OpenIndex {
         self.start.leaves()..self.end
     }
 
+    /// The segment's [seams](super::seams) so far.
+    pub fn seams(&self) -> &[(Subtree, Hash)] {
+        &self.seams.found
+    }
+
     /// Adds the next entries, which are among those of the record at `offset`.
     pub fn add(&mut self, offset: u64, entries: &[Entry], new_nodes: &NewNodes) {
-        if self.records.last().is_none_or(|&(_, last)| last != offset) {
+        let begins_record = self.records.last().is_none_or(|&(_, last)| last != offset);
+        self.seams.add(new_nodes, begins_record);
+        if begins_record {
             self.records.push((self.end, offset));
         }
         for entry in entries {

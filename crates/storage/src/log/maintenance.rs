@@ -12,10 +12,10 @@ use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk::{frame, parity};
 use crate::error::Result;
 use crate::log::backfill::Backfill;
-use crate::log::bridges;
 use crate::log::catalog::{Segment, Stage};
 use crate::log::index::OpenIndex;
 use crate::log::scan::{Scan, scan_segment};
+use crate::log::{bridges, seams};
 
 /// The archived position moves by a whole epoch at once, and flushes must not wait for all those deletions.
 const FORGOTTEN_AT_ONCE: usize = 64;
@@ -63,8 +63,14 @@ pub fn adopt(dir: &DataDir, segment: &SegmentFile, until: u64) -> Result<Scan> {
                     "{} is damaged; keeping what is good, and asking peers for the rest",
                     segment.name
                 );
-                let mut salvage = Backfill::default();
-                scan_segment(segment, |_, entries, new_nodes| salvage.add(dir, entries, new_nodes))?;
+                let (mut salvage, mut lost, mut next) = (Backfill::default(), Vec::new(), 0);
+                scan_segment(segment, |_, entries, new_nodes| {
+                    lost.extend(Some(next..new_nodes.before().leaves()).filter(|gap| !gap.is_empty()));
+                    next = new_nodes.after().leaves();
+                    salvage.add(dir, entries, new_nodes)
+                })?;
+                lost.push(next..u64::MAX);
+                seams::bridge(dir, segment.name, &lost)?;
                 salvage.finish(dir)?;
             }
             let effects_until =
@@ -194,6 +200,7 @@ pub fn sweep(dir: &DataDir, redo_from: Position) -> Result<()> {
         dir.disk().remove(&segment.index_name())?;
         dir.disk().remove(&segment.name.to_string())?;
         dir.disk().remove(&segment.parity_name())?;
+        dir.disk().remove(&seams::name_for(segment.name))?;
     }
     while let Some(segment) = { dir.catalog().pop_replaced() } {
         dir.disk().remove(&segment.lost_name())?;

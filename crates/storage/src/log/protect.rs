@@ -7,8 +7,10 @@ use crate::disk::frame::{self, Frame};
 use crate::disk::parity::{self, Parity, STRIPE_BYTES, Sectors};
 use crate::error::Result;
 use crate::file_names::{SegmentName, UNFINISHED};
-use crate::log::bridges;
 use crate::log::catalog::{Segment, Stage};
+use crate::log::open_segment::OpenSegment;
+use crate::log::scrub::uncache;
+use crate::log::{bridges, seams};
 use crate::{Advice, StoreError, disk};
 
 /// One reading of a segment on the disk. It checks the frames, and mends what it can. A closed segment has a durable parity
@@ -109,31 +111,58 @@ impl Walk {
     }
 }
 
-/// Makes or checks the parity that is due: the checkpoints' first, and then the segments', from the newest back.
+/// Makes or checks the parity that is due: the checkpoints' first, then the closed segments' from the newest back, and then the
+/// open segment's. After that it reads back the segments that the start found.
 #[derive(Default)]
-pub struct Protector(Option<(Segment, Walk)>);
+pub struct Protector {
+    closed: Option<(Segment, Walk)>,
+    open: OpenSegment,
+}
 
 impl Protector {
     /// Protects a few checkpoints and a stripe's worth of segments, and says whether there may be more to do.
     pub fn step(&mut self, dir: &DataDir) -> Result<bool> {
         let has_more_checkpoints = dir.checkpoints().protect_some()?;
-        let mut budget = STRIPE_BYTES;
+        let (mut budget, mut has_followed) = (STRIPE_BYTES, false);
         while budget > 0 {
-            let (segment, walk) = match self.0.take() {
+            let (segment, walk) = match self.closed.take() {
                 Some((segment, walk)) => (segment, Some(walk)),
-                None => match dir.catalog().pop_parity_due() {
-                    Some(segment) => (segment, None),
-                    None => return Ok(has_more_checkpoints),
-                },
+                None => {
+                    let due = dir.catalog().pop_parity_due();
+                    if due.is_none() && !std::mem::replace(&mut has_followed, true) {
+                        self.follow_log(dir)?;
+                    }
+                    let Some(segment) = due.map_or_else(|| next_unread(dir), |due| Ok(Some(due)))? else {
+                        return Ok(has_more_checkpoints);
+                    };
+                    (segment, None)
+                }
             };
             match self.advance(dir, &segment, walk) {
-                // Each file costs two syncs, however short it is.
-                Ok(bytes) => budget = budget.saturating_sub(bytes.max(STRIPE_BYTES / 4)),
+                // Each file costs two syncs, however short it is, unless it is only read back.
+                Ok(bytes) => {
+                    budget =
+                        budget.saturating_sub(bytes.max(STRIPE_BYTES / if has_followed { 64 } else { 4 }))
+                }
                 Err(StoreError::Damaged(_)) => dir.catalog().suspect_on_disk(&segment),
                 Err(error) => return Err(error),
             }
+            if self.closed.is_none() {
+                dir.catalog().unread().remove(&segment.leaves.start);
+            }
         }
         Ok(true)
+    }
+
+    fn follow_log(&mut self, dir: &DataDir) -> Result<()> {
+        let Some(segment) = ({ dir.catalog().open_log_segment() }) else { return Ok(()) };
+        match self.open.step(dir, &segment) {
+            Err(StoreError::Damaged(_)) => dir.catalog().suspect_on_disk(&segment),
+            // A read error may pass, and the next step tries again.
+            Err(StoreError::Io(error)) if disk::is_eio(&error) => {}
+            stepped => stepped?,
+        }
+        Ok(())
     }
 
     /// Takes one step in a segment, and says how many bytes that read.
@@ -146,8 +175,11 @@ impl Protector {
         let is_done = walk.step(dir, &segment, u64::MAX)?;
         let bytes = walk.bytes_read() - before;
         if !is_done {
-            self.0 = Some((segment, walk));
-        } else if let Some(parity) = dir.disk().open(&parity::name_for(&segment.name.to_string()))? {
+            self.closed = Some((segment, walk));
+            return Ok(bytes);
+        }
+        seams::keep_all(dir, &segment)?;
+        if let Some(parity) = dir.disk().open(&parity::name_for(&segment.name.to_string()))? {
             parity.advise(Advice::Done);
             // Old history would otherwise fill the page cache.
             if dir.catalog().segments_from(segment.leaves.end).nth(1).is_some() {
@@ -156,4 +188,11 @@ impl Protector {
         }
         Ok(bytes)
     }
+}
+
+/// The next segment to read back, which is dropped from the page cache for that.
+fn next_unread(dir: &DataDir) -> Result<Option<Segment>> {
+    let Some(segment) = ({ dir.catalog().next_unread() }) else { return Ok(None) };
+    [segment.name.to_string(), segment.index_name()].iter().try_for_each(|name| uncache(dir, name))?;
+    Ok(Some(segment))
 }

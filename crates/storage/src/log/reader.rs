@@ -105,10 +105,15 @@ impl<'a> Reader<'a> {
 
     /// A node of the log tree of length `len`, if it follows from this node's own segments alone.
     pub fn held_node(&mut self, subtree: Subtree, len: u64) -> Result<Option<Hash>> {
+        let node = self.known_node(subtree, len)?;
+        Ok(if self.bridged { None } else { node })
+    }
+
+    /// The same, if it follows from those and from the bridges, which nothing has verified.
+    pub fn known_node(&mut self, subtree: Subtree, len: u64) -> Result<Option<Hash>> {
         let Some(last) = self.holding(len - 1) else { return Ok(None) };
         self.bridged = false;
-        let node = or_none(self.open(last).and_then(|last| self.node(subtree, &last)))?;
-        Ok(if self.bridged { None } else { node })
+        or_none(self.open(last).and_then(|last| self.node(subtree, &last)))
     }
 
     /// Finds and proves a batch of receipts, and calls `answer` for each.

@@ -16,6 +16,7 @@ use crate::file_names::{Kind, SegmentName};
 use crate::log::catalog::{Segment, Stage};
 use crate::log::protect::Walk;
 use crate::log::scrub::uncache;
+use crate::log::seams;
 use crate::{Archive, StoreError, archive, disk};
 
 /// The file that holds the leaves which an unfinished pass has yet to read. A pass can take days, and so must outlive restarts.
@@ -174,6 +175,9 @@ impl Reread {
             _ => {
                 for name in [segment.name.to_string(), segment.index_name(), segment.parity_name()] {
                     uncache(dir, &name)?;
+                }
+                if !segment.is_growing() && !seams::are_kept(dir, segment)? {
+                    dir.catalog().mark_parity_due(segment.leaves.start);
                 }
                 Walk::begin(dir, segment, SCRATCH)?
             }

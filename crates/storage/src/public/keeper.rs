@@ -11,6 +11,7 @@ use std::sync::Arc;
 use epochal_ledger::HistoryPolicy;
 use epochal_protocol::Position;
 
+use super::bridge;
 use super::reading::{self, Fault, PART_BYTES, Wanted};
 use super::requests::Indexer;
 use super::volume::{FORMAT, Layout, STAMP_BYTES};
@@ -102,7 +103,7 @@ pub fn exempt(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> 
 }
 
 /// Whether the node may drop what it holds of the [exempt] entries. Not if any comes before a waiver: its proof can need the
-/// header of a waived volume, which no member has looked for in the archives.
+/// bridge of a waived volume, which no member has looked for in the archives.
 pub fn may_forget(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> bool {
     report(dir, policy, standings).checked >= Some(policy.archived())
         && policy.waived.iter().all(|waived| waived.is_empty() || waived.start == Position(1))
@@ -274,7 +275,7 @@ impl Keeper {
         wanted: Wanted,
     ) -> Result<(), Fault> {
         let mut later = Vec::new();
-        let outcome = reading::read(reader, &*public.archive, layout, wanted, &mut later);
+        let outcome = reading::read(reader, &public.archive, layout, wanted, &mut later);
         if let Err(Fault::Lost(blamed)) = outcome
             && !later.is_empty()
         {
@@ -309,9 +310,14 @@ impl Keeper {
         let pass = if pass.is_empty() { 0..volumes } else { pass };
         self.unscrubbed = Some(pass.start + 1..pass.end);
         let name = layout.name(pass.start);
-        if let Some(size) = public.archive.size_of(&name).map_err(Fault::Unreachable)?
-            && !has_parity(&public.archive, &name, size)?
-        {
+        let is_due = match public.archive.size_of(&name).map_err(Fault::Unreachable)? {
+            Some(size) => {
+                !has_parity(&public.archive, &name, size)?
+                    || bridge::read(&public.archive, layout, pass.start)?.is_empty()
+            }
+            None => self.is_waived(layout.leaves(pass.start)),
+        };
+        if is_due {
             self.ensure(dir, reader, layout, public, pass.start)?;
         }
         self.indexer(dir, layout, public).scrub(pass.start)
@@ -356,8 +362,8 @@ impl Keeper {
     }
 
     /// Whether the archive has exactly this volume, after uploading it and its parity if need be and if this node publishes there.
-    /// A volume that is wholly waived counts as there. It is still published if it can be built, since its header proves
-    /// earlier entries.
+    /// A volume that is wholly waived counts as there. It is still published if it can be built, and its bridge in any case,
+    /// since that proves earlier entries.
     fn ensure(
         &mut self,
         dir: &DataDir,
@@ -383,7 +389,19 @@ impl Keeper {
             }
             _ => FORMAT,
         };
+        let scratch = format!("volume-{}", self.nth);
+        let publish_bridge =
+            |nodes| bridge::publish(&public.archive, layout, volume, nodes, (dir.disk(), &scratch));
         let Some(file) = self.build(dir, reader, layout, volume).map_err(Fault::Disk)? else {
+            if is_waived {
+                let (under, mut nodes) = (dir.catalog().synced().0, Vec::new());
+                for subtree in bridge::subtrees(layout, volume) {
+                    nodes.extend(
+                        reader.known_node(subtree, under).map_err(Fault::Disk)?.map(|hash| (subtree, hash)),
+                    );
+                }
+                publish_bridge(nodes)?;
+            }
             return Ok(is_waived);
         };
         layout.convert(&*file, format)?;
@@ -415,8 +433,14 @@ impl Keeper {
         }
         // The parity goes first, so that no crash leaves a volume beside the parity of another format's.
         if !is_there || !has_parity(&public.archive, &name, true_size)? {
-            upload_parity(&public.archive, &name, &*file, (dir.disk(), &format!("volume-{}", self.nth)))?;
+            upload_parity(&public.archive, &name, &*file, (dir.disk(), &scratch))?;
         }
+        let mut header = vec![0; layout.header_bytes() as usize];
+        file.read_at(0, &mut header).map_err(|error| Fault::Disk(error.into()))?;
+        let contents = layout.contents(volume, &header).expect("this node built the volume");
+        publish_bridge(
+            bridge::subtrees(layout, volume).filter_map(|it| Some((it, contents.node(it)?))).collect(),
+        )?;
         if is_there {
             return Ok(true);
         }

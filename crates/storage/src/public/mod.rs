@@ -13,6 +13,7 @@
 //! 3. The node does without old entries only while at least two archives that the ledger names are within reach,
 //!    and are not known to have lost any.
 
+mod bridge;
 mod keeper;
 mod order;
 mod reading;

@@ -1,7 +1,7 @@
 //! Reads entries from a public archive, and proves them in this node's log.
 //!
 //! A proof needs nodes of the log tree from later in the log. Those that this node lacks come from the headers of the
-//! same archive's later volumes, one for each level. So a false proof has one author, and another archive is tried.
+//! same archive's later volumes, one for each level, or from their [bridges](bridge). So a false proof has one author, and another archive is tried.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -12,6 +12,7 @@ use borsh::BorshDeserialize;
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof, Subtree, cover};
 use epochal_protocol::{Entry, Hash, NetworkId, Position, ProvedEntries};
 
+use super::bridge;
 use super::volume::{self, Contents, Layout};
 use crate::archive::Mending;
 use crate::data_dir::DataDir;
@@ -75,7 +76,7 @@ pub fn proved_entries(
     let ranked = dir.archive_order().ranked(archives.len()).into_iter();
     let mut untried = VecDeque::from_iter(ranked.map(|nth| (archives[nth].archive.clone(), true)));
     while let Some((archive, may_mend)) = untried.pop_front() {
-        match read(reader, &*archive, layout, wanted, &mut Vec::new()) {
+        match read(reader, &archive, layout, wanted, &mut Vec::new()) {
             Ok(proved) => return Ok(Some(proved)),
             Err(Fault::Disk(error)) => return Err(error),
             Err(Fault::NoRoot) => break,
@@ -93,7 +94,7 @@ pub fn proved_entries(
 /// given as lost, though the fault may lie in one of those.
 pub fn read(
     reader: &mut Reader,
-    archive: &dyn Archive,
+    shared: &Arc<dyn Archive>,
     layout: Layout,
     Wanted { first, under, limit, max_bytes }: Wanted,
     later: &mut Vec<u64>,
@@ -101,7 +102,7 @@ pub fn read(
     let peaks = cover(0..under).map(|peak| local_node(reader, peak, under)?.ok_or(Fault::NoRoot));
     let root = Frontier::new(under, peaks.collect::<Result<_, _>>()?).ok_or(Fault::NoRoot)?.root();
 
-    let volume = first / layout.entries();
+    let (archive, volume) = (&**shared, first / layout.entries());
     let end = under.min(first.saturating_add(limit.max(1) as u64));
     let contents = contents_of(reader, archive, layout, volume)?;
     let (mut entries, tree) = read_groups(reader, archive, layout, &contents, first..end, max_bytes)?;
@@ -123,7 +124,13 @@ pub fn read(
             Some(hash) => Ok(hash),
             None => {
                 later.push(completed_by);
-                contents_of(reader, archive, layout, completed_by)?.node(subtree).ok_or(Fault::Lost(volume))
+                match contents_of(reader, archive, layout, completed_by) {
+                    Err(lost @ Fault::Lost(_)) => {
+                        let mut nodes = bridge::read(shared, layout, completed_by)?.into_iter();
+                        nodes.find(|node| node.0 == subtree).map(|node| node.1).ok_or(lost)
+                    }
+                    contents => contents?.node(subtree).ok_or(Fault::Lost(volume)),
+                }
             }
         }
     })?;

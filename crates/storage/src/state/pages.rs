@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochal_ledger::{
-    ChunkIndex, Damage, PAGE_BYTES, PAGES_PER_CHUNK, Page, PageIndex, PageSource, page_hashes, zero_page_hash,
+    ChunkIndex, Damage, PAGE_BYTES, PAGES_PER_CHUNK, Page, PageIndex, PageSource, RootBuilder, page_hash,
+    page_hashes, zero_page_hash,
 };
 use epochal_protocol::Hash;
 
@@ -330,6 +331,23 @@ impl Pages {
             }
         }
         Ok(())
+    }
+
+    /// The tree of the pages as they are. It trusts no saved hash.
+    pub fn tree(&self) -> Result<RootBuilder> {
+        let mut tree = RootBuilder::default();
+        self.scan(|first, _, hashes| {
+            tree.set((first.0..).map(PageIndex).zip(hashes.iter().copied()));
+            Ok(())
+        })?;
+        Ok(tree)
+    }
+
+    /// Whether the file's version of a page, without its dirty words, has the saved hash.
+    pub fn is_filed_as_saved(&self, page: PageIndex) -> Result<bool> {
+        let ((region, nth), mut filed) = (self.locate(page), [0; PAGE_BYTES]);
+        region.pages.read_at(nth * PAGE_BYTES as u64, &mut filed)?;
+        Ok(self.saved_hashes(page..PageIndex(page.0 + 1))? == [page_hash(&filed)])
     }
 
     /// Replaces the saved hashes with those of the pages as they are.

@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use epochal_ledger::{Effects, Ledger, Tip, page_hashes};
-use epochal_protocol::Position;
+use epochal_ledger::{Effects, Ledger, PageIndex, Tip, page_hashes};
+use epochal_protocol::{Hash, Position};
 use rustc_hash::FxHashSet;
 
 use crate::data_dir::DataDir;
@@ -40,15 +40,27 @@ impl Redo<'_> {
         let restore =
             || file.hash_journal.restore(self.dir.disk(), pages, span.clone(), options.redo_threads);
         let (hashed, is_whole) = parallel::join(options.redo_threads, restore, || self.recall_words(pages));
-        if !is_whole? || !self.hash_pages_changed_after(hashed?, pages)? {
+        if !is_whole? {
             return Ok(None);
         }
+        let Some(changed) = self.hash_pages_changed_after(hashed?, pages)? else { return Ok(None) };
         tracing::debug!("building the tree");
-        let mut ledger = self.open(file)?;
-        if ledger.is_none() {
+        // A salvage tells rotten pages by their saved hashes, so none is replaced unless the page is known to be sound.
+        let mut ledger = self.open(file, &changed)?;
+        if ledger.is_some() {
+            pages.write_hashes(&changed)?;
+        } else {
             tracing::warn!("the saved page hashes do not give the certified state root; hashing the pages");
-            pages.rehash()?;
-            ledger = self.open(file)?;
+            if pages.tree()?.root() == self.tip.ledger_head.state_root {
+                pages.rehash()?;
+                ledger = self.open(file, &[])?;
+            } else {
+                for (page, hash) in changed {
+                    if pages.is_filed_as_saved(page)? {
+                        pages.write_hashes(&[(page, hash)])?;
+                    }
+                }
+            }
         }
         let Some(ledger) = ledger else { return Ok(None) };
         if file.outgrows(options.cache_bytes)?
@@ -83,8 +95,12 @@ impl Redo<'_> {
         })
     }
 
-    /// Reads the pages that changed after a position, and saves their hashes. Says whether the log had every change.
-    fn hash_pages_changed_after(&self, hashed: Position, pages: &Pages) -> Result<bool> {
+    /// The pages that changed after a position, ascending, with their hashes. Gives `None` unless the log has every change.
+    fn hash_pages_changed_after(
+        &self,
+        hashed: Position,
+        pages: &Pages,
+    ) -> Result<Option<Vec<(PageIndex, Hash)>>> {
         let mut stale = FxHashSet::default();
         let is_whole = self.each_effect(hashed..self.position(), |_, effects| {
             stale.extend(effects.words().map(|(page, ..)| page));
@@ -92,20 +108,33 @@ impl Redo<'_> {
         })?;
         let mut stale = Vec::from_iter(stale);
         stale.sort_unstable();
-        let batches = pages.announced(stale.chunks(PAGES_AT_ONCE));
-        parallel::for_each(self.dir.options().redo_threads, batches, |batch| {
-            let hashes = page_hashes(&pages.contents(batch)?);
-            pages.write_hashes(&Vec::from_iter(batch.iter().copied().zip(hashes)))
+        let mut hashes = vec![Hash::ZERO; stale.len()];
+        let batches = pages.announced(stale.chunks(PAGES_AT_ONCE)).zip(hashes.chunks_mut(PAGES_AT_ONCE));
+        parallel::for_each(self.dir.options().redo_threads, batches, |(batch, into)| {
+            into.copy_from_slice(&page_hashes(&pages.contents(batch)?));
+            Result::<()>::Ok(())
         })?;
-        Ok(is_whole)
+        Ok(is_whole.then(|| stale.into_iter().zip(hashes).collect()))
     }
 
-    /// Gives `None` unless the saved hashes make the tip's state root.
-    fn open(&self, StateFile { pages, .. }: &StateFile) -> Result<Option<Ledger>> {
+    /// Gives `None` unless the saved hashes, with those of the `changed` pages in place of theirs, make the tip's state root.
+    fn open(
+        &self,
+        StateFile { pages, .. }: &StateFile,
+        changed: &[(PageIndex, Hash)],
+    ) -> Result<Option<Ledger>> {
         let mut failure = Ok(());
         let cache_bytes = self.dir.options().cache_bytes;
         let ledger = parallel::with_hashing_threads(self.dir.options().redo_threads, || {
-            Ledger::open(pages.clone(), pages.hashes(&mut failure), self.tip.clone(), cache_bytes)
+            let (mut saved, mut changed) = (pages.hashes(&mut failure).peekable(), changed.iter().peekable());
+            let hashes = std::iter::from_fn(|| {
+                let Some(new) = changed.next_if(|new| saved.peek().is_none_or(|old| new.0 <= old.0)) else {
+                    return saved.next();
+                };
+                saved.next_if(|old| old.0 == new.0);
+                Some(*new)
+            });
+            Ledger::open(pages.clone(), hashes, self.tip.clone(), cache_bytes)
         });
         failure.map(|()| ledger.ok())
     }

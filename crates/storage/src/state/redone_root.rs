@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use epochal_ledger::{PageIndex, RootBuilder, page_hashes};
+use epochal_ledger::{PageIndex, page_hashes};
 use epochal_protocol::{Hash, Position};
 
 use crate::Disk;
@@ -24,11 +24,7 @@ pub fn redone_root(
     span: Range<Position>,
     max_bytes: usize,
 ) -> Result<Option<Hash>> {
-    let mut root = RootBuilder::default();
-    pages.scan(|first, _, hashes| {
-        root.set((first.0..).map(PageIndex).zip(hashes.iter().copied()));
-        Ok(())
-    })?;
+    let mut root = pages.tree()?;
     let mut wanted = PageIndex(0)..PageIndex::END;
     while !wanted.is_empty() {
         let mut patches = Patches::default();

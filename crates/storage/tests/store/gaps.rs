@@ -78,7 +78,6 @@ fn a_lost_record_takes_the_proofs_of_fewer_than_32_entries_before_it() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("D207", fails_with = "cannot be proved")]
 fn a_lost_record_takes_no_other_entrys_proof_with_it() {
     for (gap, unproved) in after_losing_a_record() {
         assert!(unproved.is_empty(), "{unproved:?} cannot be proved, though the gap begins at {gap}");
@@ -101,7 +100,6 @@ fn a_node_with_a_closed_segment_that_was_cut_short_never_takes_its_history_for_w
 }
 
 #[test]
-#[epochal_known_bug::known_bug("K219", fails_with = "an entry of the open segment is lost")]
 fn a_sector_that_rots_in_the_open_segment_of_the_only_holder_is_mended() {
     let disk = crate::node::founded(0);
     let options = epochal_storage::Options { segment_bytes: 1 << 20, ..crate::node::options() };
@@ -117,4 +115,76 @@ fn a_sector_that_rots_in_the_open_segment_of_the_only_holder_is_mended() {
         Node::open_with(&disk, options).unwrap().serves_all(BLOCKS),
         "an entry of the open segment is lost"
     );
+}
+
+#[test]
+fn a_record_that_the_open_segment_loses_beyond_its_parity_takes_no_other_entrys_proof() {
+    let start = crate::node::founded(0);
+    let options = epochal_storage::Options { segment_bytes: 1 << 20, ..crate::node::options() };
+    let mut node = Node::open_with(&start, options.clone()).unwrap();
+    for height in 1..=BLOCKS {
+        node.run_to(height).unwrap();
+        while node.store.protect().unwrap() {}
+    }
+    let segments = start.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    let (size, open) =
+        segments.map(|name| (start.open(&name).unwrap().unwrap().size().unwrap(), name)).max().unwrap();
+    let mut gaps = std::collections::BTreeSet::new();
+    for offset in (4000..size / 2).step_by(997) {
+        let disk = start.copy(0);
+        ["open-parity-0", "open-parity-1"].iter().for_each(|name| disk.remove(name).unwrap());
+        disk.corrupt(&open, offset);
+        let mut node = Node::open_with(&disk, options.clone()).unwrap();
+        gaps.extend(node.gap.as_ref().map(|gap| gap.start));
+        assert_eq!(unproved(&mut node), [0; 0], "without {:?}", node.gap);
+    }
+    assert!(gaps.len() > 3);
+}
+
+#[test]
+fn an_open_segment_of_several_stripes_is_mended_in_each_though_it_rotted_while_it_grew() {
+    let disk = crate::node::founded(0);
+    let options = epochal_storage::Options { segment_bytes: 64 << 20, ..crate::node::options() };
+    let mut node = Node::open_with(&disk, options.clone()).unwrap();
+    node.run_to(1).unwrap();
+    let size = |name: &String| disk.open(name).unwrap().unwrap().size().unwrap();
+    let open =
+        disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max_by_key(size).unwrap();
+    for height in 2..=BLOCKS {
+        let empty =
+            |_| Task::Commit(epochal_storage::Committed { executions: Vec::new(), commit_proof: None });
+        node.run(Lane::Log, (0..1500).map(empty).collect()).unwrap();
+        node.run_to(height).unwrap();
+        while node.store.protect().unwrap() {}
+        assert!(height != 4 || disk.corrupt(&open, 2000));
+    }
+    drop(node);
+    assert!(size(&open) > 8 << 20);
+    (3000..size(&open) - 600_000).step_by(500_000).for_each(|offset| assert!(disk.corrupt(&open, offset)));
+    assert!(Node::open_with(&disk, options).unwrap().serves_all(BLOCKS));
+    assert!(!disk.list().unwrap().iter().any(|name| name.starts_with("fill-")), "it was not mended in place");
+}
+
+#[test]
+fn a_node_that_has_read_back_its_disk_knows_of_the_rot_that_nothing_else_has_read() {
+    let (start, segments) = settled();
+    for name in segments.iter().map(Some).chain([None]) {
+        let disk = start.copy(0);
+        if let Some(name) = name {
+            let parity = disk.open(&format!("parity-{name}")).unwrap().unwrap();
+            parity.write_at(0, &vec![7; parity.size().unwrap() as usize]).unwrap();
+            (1000..6000).for_each(|offset| _ = disk.corrupt(name, offset));
+        }
+        let mut node =
+            Node::open_with(&disk, epochal_storage::Options { reads_back: true, ..crate::node::options() })
+                .unwrap();
+        let is_reading_back = |node: &mut Node| {
+            let reports = node.run(Lane::Background, Vec::new()).unwrap();
+            matches!(reports[..], [epochal_storage::TaskResult::Archives(report)] if report.is_reading_back)
+        };
+        assert!(is_reading_back(&mut node));
+        while node.store.protect().unwrap() {}
+        assert!(!is_reading_back(&mut node));
+        assert_eq!(node.gap.is_some(), name.is_some(), "{name:?}");
+    }
 }

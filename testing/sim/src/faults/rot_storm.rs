@@ -54,7 +54,7 @@ impl RotStorm {
             match kind {
                 0 => self.rot_pages(world, id),
                 1 => world.fail_reads_of_state(id, do_fail),
-                2 => self.rot_commit(world, id),
+                2 if world.machines.len() > 1 => self.rot_commit(world, id),
                 3 | 4 => world.crash(id, crash),
                 _ => {}
             }

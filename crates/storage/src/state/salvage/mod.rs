@@ -176,18 +176,27 @@ impl Salvage {
                 }
             }
         }
-        Ok(self.after_comparing())
+        self.after_comparing()
     }
 
-    fn after_comparing(&mut self) -> SalvageNeed {
+    fn after_comparing(&mut self) -> Result<SalvageNeed> {
         let root = self.tip.ledger_head.state_root;
         if self.versions.root() != root
             && let Stage::Comparing(left) = &self.stage
             && let Some(&chunk) = left.front().filter(|_| self.versions.has_room())
         {
-            return SalvageNeed::Ask(SalvageWant::Pages(chunk, Held::new(self.own[&chunk].clone())));
+            return Ok(SalvageNeed::Ask(SalvageWant::Pages(chunk, Held::new(self.own[&chunk].clone()))));
         }
-        if self.versions.search(&root) { SalvageNeed::Adopt } else { SalvageNeed::Retry }
+        let mut expected = BTreeMap::new();
+        for page in self.versions.disputed() {
+            // The saved hash may be from before the gathered effects, or after them.
+            let hash = match self.pages.is_filed_as_saved(page)? {
+                true => self.own[&ChunkIndex::of(page)][usize::from(page.0 as u8)],
+                false => self.pages.saved_hashes(page..PageIndex(page.0 + 1))?[0],
+            };
+            expected.insert(page, hash);
+        }
+        Ok(if self.versions.search(&root, &expected) { SalvageNeed::Adopt } else { SalvageNeed::Retry })
     }
 
     /// Whether it has found the tip's state.

@@ -1,20 +1,23 @@
 //! Chooses among the versions that several nodes hold of each page, until together they give a state root.
 //!
-//! A root says only whether all the pages are right. So each page first gets the version that most nodes hold. If that fails,
-//! the search departs from it in one place, then in two, and so on. Rot comes in bursts, so a place is at first a whole run of
-//! adjacent pages on which the nodes divide alike, and only then a single page.
+//! A root says only whether all the pages are right. So each page first gets the version that this node's saved hash points to.
+//! If that fails, the search departs from it in one place, then in two, and so on. Rot comes in bursts, so a place is at first a
+//! whole run of adjacent pages on which the nodes divide alike, and only then a single page. The saved hashes may be damaged
+//! too, so a second search begins with the versions that most nodes hold.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use epochal_ledger::{ChunkIndex, Page, PageIndex, RootBuilder, page_hash};
 use epochal_protocol::Hash;
 
+use crate::disk::bad_sectors::is_unread;
 use crate::salvage_task::OfferedPages;
 
 /// How many pages may have several versions. Half of that room is kept for those in which this node is outvoted.
 const MAX_DISPUTES: usize = 1 << 15;
-/// How many versions each of the two searches tries, which takes about a second.
+/// How many versions each search tries, which takes about a second.
 const MAX_TRIES: usize = 1 << 16;
 
 /// The versions of the pages, and the root that the chosen ones give.
@@ -27,7 +30,7 @@ pub struct Versions {
 /// A page of which the nodes hold several versions.
 struct Dispute {
     page: PageIndex,
-    /// The most widely held is first.
+    /// The likeliest is first.
     versions: Vec<Version>,
     chosen: usize,
 }
@@ -89,10 +92,38 @@ impl Versions {
         chosen
     }
 
-    /// Looks for a choice that gives this root, and keeps it.
-    pub fn search(&mut self, root: &Hash) -> bool {
+    /// The pages that have several versions.
+    pub fn disputed(&self) -> impl Iterator<Item = PageIndex> {
+        self.disputes.iter().map(|dispute| dispute.page)
+    }
+
+    /// Looks for a choice that gives this root, and keeps it. `expected` has the hashes that this node's pages would have,
+    /// by its own records, had none rotted.
+    pub fn search(&mut self, root: &Hash, expected: &BTreeMap<PageIndex, Hash>) -> bool {
+        let doubt = |page, version: &Version| {
+            let is_unexpected = expected.get(&page).is_some_and(|hash| *hash != version.hash);
+            let is_own_or_unread = version.content.as_deref().is_none_or(|content| is_unread(content));
+            u8::from(is_unexpected) + u8::from(is_unexpected && is_own_or_unread)
+        };
+        let search =
+            |this: &mut Self| this.search_by(Dispute::runs_into, root) || this.search_by(|_, _| false, root);
+        if self.root() == *root {
+            return true;
+        }
         self.disputes.sort_by_key(|dispute| dispute.page);
-        self.search_by(Dispute::runs_into, root) || self.search_by(|_, _| false, root)
+        self.rank(doubt);
+        search(self) || (self.rank(|_, _| 0) && search(self))
+    }
+
+    /// Chooses for each page the least doubted version, and among those the most widely held. Says whether any choice changed.
+    fn rank(&mut self, doubt: impl Fn(PageIndex, &Version) -> u8) -> bool {
+        let before = self.root();
+        for nth in 0..self.disputes.len() {
+            let Dispute { page, versions, .. } = &mut self.disputes[nth];
+            versions.sort_by_key(|it| (doubt(*page, it), Reverse(it.holders), it.first_holder));
+            self.choose(nth, 0);
+        }
+        self.root() != before
     }
 
     /// Searches with the same choice throughout each run of disputes that go `together`.
@@ -104,7 +135,7 @@ impl Versions {
         }));
         runs.sort_by_key(|run| {
             let versions = &self.disputes[run.start].versions;
-            versions[0].holders - versions[1].holders
+            versions[0].holders.saturating_sub(versions[1].holders)
         });
         (0..=runs.len()).any(|departures| self.depart(&runs, departures, root, &mut tries))
     }
@@ -152,15 +183,20 @@ mod tests {
 
     /// Whether the state of pages of ones is found, if each node's pages are filled with these bytes. The first is ours.
     fn is_found(nodes: &[&[u8]]) -> bool {
+        is_found_with(nodes, None)
+    }
+
+    /// The same, if our saved hashes are those of pages of this byte.
+    fn is_found_with(nodes: &[&[u8]], saved: Option<u8>) -> bool {
         let own = Vec::from_iter(nodes[0].iter().map(|&byte| page_hash(&[byte; PAGE_BYTES])));
         let offer =
             |bytes: &&[u8]| (0..).zip(bytes.iter().map(|&byte| Box::new([byte; PAGE_BYTES]))).collect();
         let mut versions = Versions::default();
         versions.hold(ChunkIndex::FIRST, &own);
         versions.compare(ChunkIndex::FIRST, &own, nodes[1..].iter().map(offer).collect());
-        versions.search(&state_root(
-            (0..own.len() as u64).map(|nth| (PageIndex(nth), page_hash(&[1; PAGE_BYTES]))),
-        ))
+        let hashes =
+            |byte| (0..own.len() as u64).map(move |nth| (PageIndex(nth), page_hash(&[byte; PAGE_BYTES])));
+        versions.search(&state_root(hashes(1)), &saved.into_iter().flat_map(hashes).collect())
     }
 
     /// A node's 200 pages, of which the chosen ones are rotten.
@@ -175,10 +211,15 @@ mod tests {
     }
 
     #[test]
-    #[epochal_known_bug::known_bug("C312", fails_with = "the search gave up")]
     fn two_holders_mend_each_others_scattered_pages() {
-        let found = is_found(&[&rotten(|page| page % 20 == 0), &rotten(|page| page % 20 == 10)]);
+        let found =
+            is_found_with(&[&rotten(|page| page % 20 == 0), &rotten(|page| page % 20 == 10)], Some(1));
         assert!(found, "the search gave up");
+    }
+
+    #[test]
+    fn saved_hashes_that_are_lost_do_not_mislead_the_search_for_good() {
+        assert!(is_found_with(&[&rotten(|page| page == 1), &rotten(|page| page % 4 == 0)], Some(0)));
     }
 
     #[test]

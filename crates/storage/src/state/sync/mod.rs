@@ -14,11 +14,11 @@
 pub mod journal;
 mod pending;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use epochal_ledger::{CHUNK_DEPTH, ChunkIndex, Effects, Held, PAGES_PER_CHUNK, PageIndex, ProvedChunk, Tip};
-use epochal_protocol::Position;
+use epochal_protocol::{Hash, Position};
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
@@ -54,6 +54,9 @@ pub struct StateSync {
     suspect: Option<ChunkIndex>,
     /// The attempt at salvage that runs beside it. It rests on the file as it is, so a write ends it.
     salvage: Option<Salvage>,
+    /// The hashes that it has taken before its first write. Until then the saved ones are kept, since they show a salvage
+    /// which pages have rotted.
+    unsaved: BTreeMap<ChunkIndex, Vec<Hash>>,
 }
 
 /// The effects between two certified positions.
@@ -111,7 +114,9 @@ impl StateSync {
                 state.pages.write_all_dirty()?;
                 // Any that are left would hide the newer words of fetched pages. The watermarks still cover them.
                 state.pages.dirty.clear();
-                state.pages.forget_hashes()?;
+                if state.marks().is_none() {
+                    state.pages.forget_hashes()?;
+                }
                 (sync, None)
             }
         };
@@ -140,6 +145,7 @@ impl StateSync {
             filed: None,
             suspect: None,
             salvage: None,
+            unsaved: BTreeMap::new(),
         }
     }
 
@@ -175,7 +181,10 @@ impl StateSync {
     /// Hashes a chunk's pages as they are, and saves the hashes.
     pub fn hash(&mut self, state: &StateFile, chunk: ChunkIndex) -> Result<Held> {
         let (_, hashes) = state.pages.read_chunk(chunk)?;
-        state.pages.save_hashes(chunk.first_page(), &hashes)?;
+        match state.marks() {
+            Some(_) => _ = self.unsaved.insert(chunk, hashes.clone()),
+            None => state.pages.save_hashes(chunk.first_page(), &hashes)?,
+        }
         Ok(Held::new(hashes))
     }
 
@@ -186,6 +195,12 @@ impl StateSync {
         }
         self.salvage = None;
         if state.marks().is_some() {
+            if self.repairs.is_none() {
+                state.pages.forget_hashes()?;
+            }
+            for (chunk, hashes) in std::mem::take(&mut self.unsaved) {
+                state.pages.save_hashes(chunk.first_page(), &hashes)?;
+            }
             state.set_redo_from(None)?;
         }
         state.write(chunk.pages())?;
