@@ -58,8 +58,26 @@ impl Command {
                 home.config()?;
                 let profile = network.profile()?;
                 let (endpoints, options) = (profile.endpoints()?, profile.options()?);
-                let renewal =
-                    fetch(recent, home.epoch_in_question(), endpoints, options, network.timeout).await?;
+                let renewal = match fetch(
+                    recent,
+                    home.epoch_in_question(),
+                    endpoints,
+                    options,
+                    network.timeout,
+                )
+                .await
+                {
+                    // Every node may have lost its trust, and then none runs.
+                    Err(error)
+                        if matches!(error.downcast_ref(), Some(epochal_client::Error::Unknown { .. })) =>
+                    {
+                        let home = Home::at(home.path());
+                        tokio::task::spawn_blocking(move || home.own_renewal(recent, now()))
+                            .await??
+                            .ok_or(error)?
+                    }
+                    fetched => fetched?,
+                };
                 let light_client = renewal.descendants.clone();
                 // The store blocks, and its archives have runtimes of their own.
                 let set_aside =

@@ -12,7 +12,7 @@ use epochal_protocol::{Hash, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::members::Members;
-use super::roster::save;
+use super::roster::{load, save};
 use crate::{Credential, Error, Result};
 
 /// A credential of the config whose member is known.
@@ -39,9 +39,10 @@ pub(super) struct Revocations {
 
 impl Revocations {
     pub fn read(file: PathBuf) -> Result<Self> {
-        let known = match std::fs::read(&file) {
+        let known = match load(&file) {
             Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
-            read => serde_json::from_slice(&read.map_err(Error::file("read", &file))?).map_err(|flaw| {
+            Err(error) if error.raw_os_error().is_some() => return Err(Error::file("read", &file)(error)),
+            read => read.map_err(|flaw| {
                 let advice = "delete it, and take each credential that was revoked out of config.toml";
                 Error::bad_file(&file, format!("{flaw}; {advice}"))
             })?,
@@ -85,4 +86,17 @@ impl Revocations {
     pub async fn save(&mut self) {
         self.is_saved = self.is_saved || save(&self.file, &self.known).await;
     }
+}
+
+#[tokio::test]
+async fn a_rotten_digit_does_not_undo_a_revocation() {
+    let folder = tempfile::tempdir().unwrap();
+    let (file, digest) = (folder.path().join("credentials.json"), Hash([0x44; _]));
+    Revocations { file: file.clone(), known: [(digest, OnLedger::Revoked)].into(), is_saved: false }
+        .save()
+        .await;
+    assert_eq!(Revocations::read(file.clone()).unwrap().revoked(), [digest].into());
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replacen("44444444", "44444445", 1))
+        .unwrap();
+    assert!(Revocations::read(file).is_err_and(|error| error.to_string().contains("it is damaged")));
 }

@@ -7,7 +7,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use epochal_protocol::{ListedCredential, MemberId, Position};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 
 use crate::home;
 
@@ -29,7 +32,7 @@ pub(super) struct KeptRoster {
 impl KeptRoster {
     /// A file that cannot be read stops no validator, since the ledger will give its contents again.
     pub fn read(file: PathBuf) -> Self {
-        let latest = match std::fs::read(&file).and_then(|text| Ok(serde_json::from_slice(&text)?)) {
+        let latest = match load(&file) {
             Ok(latest) => latest,
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => {
@@ -57,10 +60,31 @@ impl KeptRoster {
     }
 }
 
+/// Notes with their checksum, since a rotten digit would name another credential.
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    notes: Value,
+    sha256: String,
+}
+
+fn checksum(notes: &Value) -> String {
+    hex::encode(Sha256::digest(notes.to_string()))
+}
+
+/// Reads what [`save`] wrote.
+pub(super) fn load<T: DeserializeOwned>(file: &Path) -> io::Result<T> {
+    let Checked { notes, sha256 } = serde_json::from_slice(&std::fs::read(file)?)?;
+    if checksum(&notes) != sha256 {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "it is damaged"));
+    }
+    Ok(serde_json::from_value(notes)?)
+}
+
 /// Replaces a file of the home with these notes on credentials, and says whether it could.
 pub(super) async fn save(file: &Path, notes: &impl Serialize) -> bool {
-    let (file, text) = (file.to_owned(), serde_json::to_vec(notes).expect("its keys are text or numbers"));
-    match tokio::task::spawn_blocking(move || home::replace(&file, &text)).await {
+    let (file, notes) = (file.to_owned(), json!(notes));
+    let text = json!(Checked { sha256: checksum(&notes), notes }).to_string();
+    match tokio::task::spawn_blocking(move || home::replace(&file, text.as_bytes())).await {
         Ok(Ok(())) => return true,
         Ok(Err(error)) => tracing::error!(%error, "a revoked credential may be let in after a restart"),
         Err(_stopping) => {}

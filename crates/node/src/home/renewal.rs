@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use epochal_consensus::Safety;
 use epochal_durable::sync_folder_of;
-use epochal_protocol::{Checkpoint, Epoch, LightClient, Time};
+use epochal_protocol::{Checkpoint, Epoch, Hash, LightClient, Time};
 use epochal_replica::{Trust, is_off_chain, is_past_close};
 use epochal_storage::{Lane, Store, Task};
 
@@ -52,6 +52,26 @@ impl Home {
         let has_files = |folder: PathBuf| folder.read_dir().is_ok_and(|mut files| files.next().is_some());
         let pinned = self.saved_trust().map_or(Epoch(0), |trust| trust.light_client().pinned().epoch());
         (has_files(self.data()) || has_files(self.keys())).then_some(pinned)
+    }
+
+    /// The renewal that the node's own data gives, if it has that checkpoint and has merely lost its trust file. A conflict or an
+    /// expiry needs what other nodes know.
+    pub fn own_renewal(&self, digest: Hash, now: Time) -> Result<Option<Renewal>> {
+        let is_lost = matches!(self.saved_trust(), Err(Error::NoTrust(_) | Error::DamagedTrust(_)));
+        if !is_lost || self.conflict_file().exists() || self.epoch_in_question().is_none() {
+            return Ok(None);
+        }
+        let (config, _lock) = (self.config()?, self.lock()?);
+        let (data, keys) = self.disks()?;
+        let (store, _) = Store::open(data, keys, self.store_options(&config)?)?;
+        let chain = chain::read(&store, Epoch(0), usize::MAX)?;
+        let Some(nth) = chain.iter().position(|held| held.checkpoint.digest() == digest) else {
+            return Ok(None);
+        };
+        let descendants = LightClient::new(chain[nth].checkpoint.clone()).map_err(Error::Untrusted)?;
+        let trust = Trust::new((*chain[nth]).clone()).map_err(Error::Untrusted)?;
+        let ancestors = chain[..nth].iter().map(|held| held.checkpoint.clone()).collect();
+        Ok(descendants.check(now).is_ok().then_some(Renewal { trust, ancestors, descendants }))
     }
 
     /// Makes the node follow the history of this digest, which also settles a conflict. The node must be stopped.
