@@ -33,6 +33,9 @@ func (p leafProof) open(address uint64, root Hash) ([]byte, error) {
 // slot says where each sender of a table has some record: so many times its segment's size, so many times its place in that, and an offset.
 type slot struct{ table, sizes, stride, offset uint64 }
 
+// spaced is added to the address of a segment in which each client has a leaf to itself.
+const spaced = 1 << 62
+
 var windowSlots = map[uint8]slot{Client: {0, 0, 2, 0}, Operator: {1, 0, 56, 0}, RecoveryKey: {1, 0, 56, 1}, Governor: {2, 0, 128, 0}}
 
 // List is one of the two that the state has for each client.
@@ -76,7 +79,11 @@ func (p slotProof) open(s slot, number uint32) ([]byte, error) {
 	case !r.bad && n >= length && p.leaf == nil:
 		return nil, nil
 	case !r.bad && n < length && p.leaf != nil && k < len(segments):
-		return p.leaf.open(segments[k]+s.sizes*size+s.stride*(n+8-size)+s.offset, p.commit.Head.StateRoot)
+		first := segments[k]
+		if s.table == 0 && first >= spaced {
+			first, s.sizes, s.stride = first-spaced, 8*s.sizes, 16
+		}
+		return p.leaf.open(first+s.sizes*size+s.stride*(n+8-size)+s.offset, p.commit.Head.StateRoot)
 	}
 	return nil, ErrInvalid
 }

@@ -299,8 +299,12 @@ impl Genesis {
     /// The record after the last account, if the protocol version has a salt. It comes from the founders' proofs of
     /// possession, which are in no checkpoint and cannot be guessed.
     pub fn salt_record(&self) -> Option<Record> {
+        self.salt().map(Salt::to_record)
+    }
+
+    fn salt(&self) -> Option<Salt> {
         let proofs = Vec::from_iter(self.founders.iter().flat_map(|founder| founder.possession.0));
-        (self.version >= SALTED_FROM_VERSION).then(|| Salt::first(&proofs).to_record())
+        (self.version >= SALTED_FROM_VERSION).then(|| Salt::first(&proofs))
     }
 
     /// The listed currencies, with the founders' stakes as their only supply so far.
@@ -342,10 +346,11 @@ impl Genesis {
         };
         let seats = registry.seats();
         evidence::remember_committee(&mut registry.header, &seats).into_iter().for_each(&mut put);
-        let clients = self.clients.iter();
-        clients
-            .flat_map(|client| clients::enrol(&mut registry.header, client.member, client.key))
-            .for_each(&mut put);
+        let salt = self.salt();
+        for client in &self.clients {
+            let records = clients::enrol(&mut registry.header, client.member, client.key);
+            records.into_iter().chain(clients::salt_of_newest(&registry.header, salt)).for_each(&mut put);
+        }
         for (id, list) in (0..).zip(owned) {
             let address = registry.address_of(Slot::List(ListId::Accounts(ClientId(id))));
             (address.expect("it has just been enrolled")..).zip(list.to_records()).for_each(&mut put);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
-use epochal_protocol::{DIRECTORY_RECORD, FIRST_SEGMENT, Segments, codec};
+use epochal_protocol::{ClientId, DIRECTORY_RECORD, FIRST_SEGMENT, LIST_RECORDS, SPACED, Segments, codec};
 
 use crate::state::{Damage, State};
 
@@ -97,7 +97,7 @@ impl Default for Heap {
 
 impl Heap {
     /// Whether a member's request may still take from the heap. Members get the lower half. No request takes
-    /// over 2^37 records, so most of the upper half is left for closes, which cannot be refused.
+    /// over 2^38 records, so much of the upper half is left for closes, which cannot be refused.
     pub fn is_open_to_members(self) -> bool {
         self.0 < FIRST_ACCOUNT / 2
     }
@@ -119,25 +119,16 @@ impl Heap {
     }
 }
 
-/// A list of slots of `WIDTH` records that never move. Each segment has twice the slots of the one before,
-/// and is followed by an annex with `ANNEX` more records for each of them.
+/// A list of slots of `WIDTH` records that never move. Each segment has twice the slots of the one before.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Table<const WIDTH: u64, const ANNEX: u64 = 0> {
+pub struct Table<const WIDTH: u64> {
     len: u64,
     segments: Vec<u64>,
 }
 
-impl<const WIDTH: u64, const ANNEX: u64> Table<WIDTH, ANNEX> {
+impl<const WIDTH: u64> Table<WIDTH> {
     pub fn segments(&self) -> Segments<'_> {
         Segments(self.len, &self.segments)
-    }
-
-    /// Whether the record is in an annex.
-    pub fn is_in_annex(&self, address: u64) -> bool {
-        self.segments.partition_point(|&start| start <= address).checked_sub(1).is_some_and(|segment| {
-            (WIDTH..WIDTH + ANNEX)
-                .contains(&((address - self.segments[segment]) / (FIRST_SEGMENT << segment)))
-        })
     }
 
     pub fn len(&self) -> u64 {
@@ -159,10 +150,55 @@ impl<const WIDTH: u64, const ANNEX: u64> Table<WIDTH, ANNEX> {
     pub fn push(&mut self, heap: &mut Heap) -> u64 {
         let (segment, offset) = Segments::locate(self.len);
         if offset == 0 {
-            self.segments.push(heap.take((FIRST_SEGMENT << segment) * (WIDTH + ANNEX)));
+            self.segments.push(heap.take((FIRST_SEGMENT << segment) * WIDTH));
         }
         self.len += 1;
         self.segments[segment] + offset * WIDTH
+    }
+}
+
+/// The table of clients. Each segment is followed by an annex with their lists.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ClientTable {
+    len: u64,
+    segments: Vec<u64>,
+}
+
+impl ClientTable {
+    pub fn segments(&self) -> Segments<'_> {
+        Segments(self.len, &self.segments)
+    }
+
+    pub fn is_in_annex(&self, address: u64) -> bool {
+        let after = self.segments.partition_point(|&segment| Segments::spacing(segment).0 <= address);
+        after.checked_sub(1).is_some_and(|segment| {
+            let (first, width) = Segments::spacing(self.segments[segment]);
+            (width..width + 2 * LIST_RECORDS).contains(&((address - first) / (FIRST_SEGMENT << segment)))
+        })
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// The address of a client's slot, if it has been added.
+    #[inline]
+    pub fn slot(&self, id: u32) -> Option<u64> {
+        Some(self.segments().of_client(ClientId(id))?.0)
+    }
+
+    /// Adds a slot of zeros, and returns its address. If that takes a new segment and it `is_spaced`, the annex is the segment's
+    /// sibling in the state tree, so the proof of a slot has no hash of only some of the lists.
+    pub fn push(&mut self, heap: &mut Heap, is_spaced: bool) -> u64 {
+        let (segment, offset) = Segments::locate(self.len);
+        if offset == 0 {
+            let mark = if is_spaced { SPACED } else { 0 };
+            let records = (FIRST_SEGMENT << segment) * (Segments::spacing(mark).1 + 2 * LIST_RECORDS);
+            heap.align(if is_spaced { records } else { 1 });
+            self.segments.push(heap.take(records) + mark);
+        }
+        self.len += 1;
+        self.slot((self.len - 1) as u32).expect("it has just been added")
     }
 }
 

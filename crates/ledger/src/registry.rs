@@ -10,13 +10,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
 use epochal_protocol::{
-    Account, CLIENT_RECORDS, Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, GOVERNOR_SLOT_RECORDS,
-    Hash, LIST_RECORDS, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey,
-    Seat, Sender, Slot, Stake, Time,
+    Account, Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, GOVERNOR_SLOT_RECORDS, Hash, LedgerHead,
+    MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey, Seat, Sender, Slot, Stake, Time,
 };
 
 use crate::hold_table::HoldTable;
-use crate::layout::{HEADER_RECORDS, Heap, Records, Table, differences, list_differences};
+use crate::layout::{ClientTable, HEADER_RECORDS, Heap, Records, Table, differences, list_differences};
 use crate::member::Member;
 use crate::profiles::{Oversight, Profile, ProfileTable, Profiles};
 use crate::replay_window::SpareRings;
@@ -37,7 +36,7 @@ const MOTION_RECORDS: u64 = 14;
 pub struct Header {
     /// Each client's replay window and status, then its key. Its lists are in the annex, so that those who need only
     /// the former have fewer pages to cache. These three tables come first, where a proof of a [`Slot`] finds them.
-    pub clients: Table<CLIENT_RECORDS, { 2 * LIST_RECORDS }>,
+    pub clients: ClientTable,
     pub members: Table<MEMBER_SLOT_RECORDS>,
     pub governors: Table<GOVERNOR_SLOT_RECORDS>,
     pub rules: Rules,
@@ -191,7 +190,7 @@ impl Registry {
             forfeited: 0,
             heap: Heap::default(),
             spare_rings: SpareRings::default(),
-            clients: Table::default(),
+            clients: ClientTable::default(),
             members: Table::default(),
             governors: Table::default(),
             enacted: Table::default(),

@@ -7,7 +7,7 @@
 //! | The hash | What it also covers |
 //! |---|---|
 //! | Of all accounts, the state root, and a block's effects | the salt itself, in the record after the last account |
-//! | Of a feed, a hold, a segment of notes, or an expiry's entry | a value that is [derived](Salt::derive) from it |
+//! | Of a client's own leaf, a feed, a hold, a segment of notes, or an expiry's entry | a value that is [derived](Salt::derive) from it |
 //! | Of any other entry that moves money | its request's signature |
 
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};

@@ -137,7 +137,7 @@ enum Phase {
 impl HeaderPrefix {
     /// The addresses of a member's profile, if it has one. It never moves.
     pub fn profile_of(&self, member: MemberId) -> Option<Range<u64>> {
-        let first = Segments(self.profiles.0, &self.profiles.1).address(member.0, 0, PROFILE_RECORDS)?;
+        let first = Segments(self.profiles.0, &self.profiles.1).address(member.0, PROFILE_RECORDS)?;
         Some(first..first.checked_add(PROFILE_RECORDS)?)
     }
 }

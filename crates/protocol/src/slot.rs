@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::state_tree::{LeafProof, Record};
+use crate::state_tree::{LeafProof, RECORDS_PER_LEAF, Record};
 use crate::{
     ClientId, CommitProof, Freeze, Hash, Invalid, Item, LIST_RECORDS, List, MemberId, Previous, Sender,
     Sequence, Sibling, TAGS_FROM_VERSION,
 };
 
-/// The records in a client's slot.
+/// The records in a client's slot, unless its segment is [`SPACED`].
 pub const CLIENT_RECORDS: u64 = 2;
+/// Added to the address of a segment of clients in which each slot is a whole leaf, so that the proof of one shows no other.
+pub const SPACED: u64 = 1 << 62;
 /// The records in a member's slot.
 pub const MEMBER_SLOT_RECORDS: u64 = 56;
 /// The records in a governor's slot.
@@ -80,11 +82,32 @@ impl Segments<'_> {
         (segment as usize, index + FIRST_SEGMENT - (FIRST_SEGMENT << segment))
     }
 
-    /// The address of an element of `width` records, in an array that follows `skip` records for each slot of its segment.
+    /// The address of a slot of `width` records.
     #[inline]
-    pub(crate) fn address(self, index: u32, skip: u64, width: u64) -> Option<u64> {
+    pub(crate) fn address(self, index: u32, width: u64) -> Option<u64> {
+        let (segment, _, place) = self.find(index)?;
+        segment.checked_add(place * width)
+    }
+
+    /// In the table of clients, the addresses of a client's window and of its lists.
+    #[inline]
+    pub fn of_client(self, id: ClientId) -> Option<(u64, u64)> {
+        let (segment, size, place) = self.find(id.0)?;
+        let (first, width) = Self::spacing(segment);
+        Some((first.checked_add(place * width)?, first.checked_add(size * width + place * 2 * LIST_RECORDS)?))
+    }
+
+    /// Where a segment of clients begins, and the records in each of its slots.
+    #[inline]
+    pub fn spacing(segment: u64) -> (u64, u64) {
+        segment.checked_sub(SPACED).map_or((segment, CLIENT_RECORDS), |first| (first, RECORDS_PER_LEAF))
+    }
+
+    /// A slot's segment, the slots in that, and its place among them.
+    #[inline]
+    fn find(self, index: u32) -> Option<(u64, u64, u64)> {
         let (segment, place) = (u64::from(index) < self.0).then(|| Self::locate(index.into()))?;
-        self.1.get(segment)?.checked_add((FIRST_SEGMENT << segment) * skip + place * width)
+        Some((*self.1.get(segment)?, FIRST_SEGMENT << segment, place))
     }
 }
 
@@ -92,14 +115,12 @@ impl Slot {
     /// Its address, given the tables of clients, members and governors. A node or an unknown sender has none.
     #[inline]
     pub fn address(self, [clients, members, governors]: [Segments; 3]) -> Option<u64> {
-        let lists = |id: ClientId| clients.address(id.0, CLIENT_RECORDS, 2 * LIST_RECORDS);
+        let lists = |id: ClientId| Some(clients.of_client(id)?.1);
         match self {
-            Self::Window(Sender::Client(id)) => clients.address(id.0, 0, CLIENT_RECORDS),
-            Self::Window(Sender::Operator(id)) => members.address(id.0, 0, MEMBER_SLOT_RECORDS),
-            Self::Window(Sender::Recovery(id)) => {
-                members.address(id.0, 0, MEMBER_SLOT_RECORDS)?.checked_add(1)
-            }
-            Self::Window(Sender::Governor(id)) => governors.address(id.0, 0, GOVERNOR_SLOT_RECORDS),
+            Self::Window(Sender::Client(id)) => Some(clients.of_client(id)?.0),
+            Self::Window(Sender::Operator(id)) => members.address(id.0, MEMBER_SLOT_RECORDS),
+            Self::Window(Sender::Recovery(id)) => members.address(id.0, MEMBER_SLOT_RECORDS)?.checked_add(1),
+            Self::Window(Sender::Governor(id)) => governors.address(id.0, GOVERNOR_SLOT_RECORDS),
             Self::Window(Sender::Node(_)) => None,
             Self::List(ListId::Feed(id)) => lists(id),
             Self::List(ListId::Accounts(id)) => lists(id)?.checked_add(LIST_RECORDS),

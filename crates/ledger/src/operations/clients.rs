@@ -1,14 +1,18 @@
 //! Registers, rotates and revokes a member's clients.
 //!
 //! Each client has two records. The first holds its replay window and its [`Client`], and the second its key.
+//! If it has a leaf to itself, a third is a salt, or its neighbour could try sequences against the hash of that leaf.
 
 use epochal_protocol::state_tree::{RECORDS_PER_LEAF, Record};
-use epochal_protocol::{ClientId, Freeze, MemberId, Outcome, PublicKey, Refusal, Sender};
+use epochal_protocol::{
+    CLIENT_RECORDS, ClientId, Freeze, MemberId, Outcome, PublicKey, Refusal, SPACED, Segments, Sender,
+};
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
+use crate::layout::spread;
 use crate::operations::quota;
 use crate::registry::Header;
-use crate::salt::SALTED_FROM_VERSION;
+use crate::salt::{SALTED_FROM_VERSION, Salt};
 
 /// A client's member and status, kept in the last word of its first record.
 #[derive(Clone, Copy)]
@@ -63,8 +67,15 @@ pub fn enrol(header: &mut Header, member: MemberId, key: PublicKey) -> [(u64, Re
         // A credential that may only pay is shown the whole leaf of its window, so that must hold no feed and no note.
         header.heap.align(RECORDS_PER_LEAF);
     }
-    let slot = header.clients.push(&mut header.heap);
+    let slot = header.clients.push(&mut header.heap, header.version >= 3);
     [(slot, Client { member, revoked: false }.write(Record::default())), (slot + 1, key.0)]
+}
+
+/// The salt of the newest client's leaf, and its address, if that client has a leaf to itself.
+pub fn salt_of_newest(header: &Header, salt: Option<Salt>) -> Option<(u64, Record)> {
+    let Segments(len, segments) = header.clients.segments();
+    let address = header.clients.slot((len - 1) as u32)? + CLIENT_RECORDS;
+    (*segments.last()? >= SPACED).then_some((address, spread(&salt?.derive(address), 1)[0]))
 }
 
 pub fn register(context: &mut ExecutionContext, member: MemberId, key: PublicKey) -> Verdict {
@@ -72,7 +83,9 @@ pub fn register(context: &mut ExecutionContext, member: MemberId, key: PublicKey
     require(u32::try_from(id).is_ok(), Refusal::TooMany)?;
     quota::check_client(&context.registry, member)?;
     context.edit()[member].usage.clients += 1;
-    for (address, record) in enrol(&mut context.edit().header, member, key) {
+    let records = enrol(&mut context.edit().header, member, key);
+    for (address, record) in records.into_iter().chain(salt_of_newest(&context.registry.header, context.salt))
+    {
         context.state.put(address, record)?;
     }
     Ok(Outcome::Created(id))

@@ -221,13 +221,17 @@ impl Net {
 
     /// Has the governors allow the newest protocol version, and closes the epoch with every seat ready for it.
     pub fn upgrade(&mut self) {
-        assert_eq!(self.enact(Motion::AllowVersion { version: VERSION }), Outcome::Done);
+        self.upgrade_to(VERSION);
+    }
+
+    pub fn upgrade_to(&mut self, version: u32) {
+        assert_eq!(self.enact(Motion::AllowVersion { version }), Outcome::Done);
         self.open_roll_call();
         let epoch = self.epoch;
         for (member, _) in self.seats() {
-            self.does(node(member), offer(epoch, voting_secret(member, epoch.0).public(), VERSION));
+            self.does(node(member), offer(epoch, voting_secret(member, epoch.0).public(), version));
         }
-        assert_eq!(self.checkpoint().unwrap().next_version, VERSION);
+        assert_eq!(self.checkpoint().unwrap().next_version, version);
     }
 
     pub fn founded(genesis: &Genesis) -> Self {

@@ -90,16 +90,19 @@ fn confirmations(net: impl Fn() -> Net) -> usize {
     (0..truth.len()).filter(|&nth| truth[nth] == right[nth] && truth[nth] != wrong[nth]).count()
 }
 
-fn upgraded() -> Net {
+fn upgraded(version: u32) -> Net {
     let mut net = Net::new(&[10; 4]);
-    net.upgrade();
+    net.upgrade_to(version);
     net
 }
 
 #[test]
 fn a_guesser_who_lacks_one_signature_can_confirm_nothing_from_protocol_version_2_on() {
     assert!(confirmations(|| Net::new(&[10; 4])) > 0, "the guesser must succeed where there is no salt");
-    assert_eq!([confirmations(Net::newest), confirmations(upgraded)], [0, 0]);
+    for version in 2..=VERSION {
+        let founded = || Net::founded(&Genesis { version, ..genesis(&[10; 4]) });
+        assert_eq!([confirmations(founded), confirmations(|| upgraded(version))], [0, 0]);
+    }
 }
 
 #[test]
@@ -164,9 +167,8 @@ fn the_salts_are_the_same_wherever_a_replay_divides_a_block() {
     }
 }
 
-/// Client 0's feed is in the leaf after the windows, and nothing but an entry that names its accounts changes that.
+/// Nothing but an entry that names a client's accounts changes its feed.
 #[test]
-#[epochal_known_bug::known_bug("H142", fails_with = "it can tell who was paid")]
 fn a_service_cannot_tell_which_client_was_paid_from_which_hashes_change() {
     let changed_by_paying = |payee| {
         let mut net = Net::newest();
@@ -179,9 +181,8 @@ fn a_service_cannot_tell_which_client_was_paid_from_which_hashes_change() {
     assert_eq!(changed_by_paying(0), changed_by_paying(2), "it can tell who was paid");
 }
 
-/// A service is shown the whole leaf of its window, which it shares with seven other clients.
+/// A service is shown the whole leaf of its window.
 #[test]
-#[epochal_known_bug::known_bug("K224", fails_with = "it sees its neighbour's sequence")]
 fn a_service_cannot_read_another_clients_sequence() {
     let leaf_after = |requests| {
         let mut net = Net::newest();
@@ -190,4 +191,47 @@ fn a_service_cannot_read_another_clients_sequence() {
         net.ledger.state().prove(&[window]).unwrap().remove(0).leaf
     };
     assert_eq!(leaf_after(1), leaf_after(2), "it sees its neighbour's sequence");
+}
+
+fn path_of(net: &mut Net, id: u32) -> Vec<Hash> {
+    let window = net.ledger.address_of(Slot::Window(client(id))).unwrap();
+    net.ledger.state().prove(&[window]).unwrap().remove(0).path
+}
+
+/// Clients 0 and 1 are founded, and 8 and 9 are registered. A guesser has every key, but not the genesis file.
+#[test]
+fn a_service_cannot_confirm_its_neighbours_sequence_from_the_hash_of_that_leaf() {
+    let [truth, guess] = [4, 5].map(|founders| {
+        let founders = genesis(&vec![10; founders]).founders;
+        let mut net = Net::founded(&Genesis { version: VERSION, founders, ..genesis(&[10; 4]) });
+        for id in 4..10 {
+            net.send(operator(0), Operation::RegisterClient { key: key(client(id)).public() });
+        }
+        [1, 9].map(|id| path_of(&mut net, id)[0])
+    });
+    assert!(truth[0] != guess[0] && truth[1] != guess[1]);
+}
+
+#[test]
+#[epochal_known_bug::known_bug("H142", fails_with = "it can tell who has sent")]
+fn a_service_cannot_tell_which_client_has_sent_from_which_hashes_change() {
+    let changed_by = |sender| {
+        let mut net = Net::newest();
+        let before = path_of(&mut net, 1);
+        net.does(client(sender), Operation::Void);
+        Vec::from_iter(before.iter().zip(path_of(&mut net, 1)).map(|(before, after)| *before != after))
+    };
+    assert_eq!(changed_by(0), changed_by(2), "it can tell who has sent");
+}
+
+/// A service is shown a currency's record, for its decimals.
+#[test]
+#[epochal_known_bug::known_bug("K224", fails_with = "it sees what another client has issued")]
+fn a_service_cannot_read_a_supply() {
+    let leaf_after = |amount| {
+        let mut net = Net::newest();
+        net.send(client(0), Operation::Issue { to: AccountId(DOLLARS), amount, reference: Reference::ZERO });
+        net.ledger.state().prove(&[state_tree::FIRST_CURRENCY]).unwrap().remove(0).leaf
+    };
+    assert_eq!(leaf_after(1), leaf_after(2), "it sees what another client has issued");
 }

@@ -142,7 +142,7 @@ class BankNotes:
     async def of(cls, client: int, read: ReadRecords) -> Self:
         data, head = await read(range(_HEADER_RECORDS))
         header = decode_prefix(_Header, data)
-        window = header.senders.clients.address(client, 2)
+        window = header.senders.clients.of_client(client)
         if window is None:
             raise Invalid("the ledger has no such client")
         member = member_in((await read(range(window, window + 1)))[0])

@@ -15,6 +15,8 @@ from .request import Role, Sender
 
 FEED, ACCOUNTS = 0, 8
 """Where each of a client's lists begins, among its 16 records."""
+_SPACED = 2**62
+"""Added to the address of a segment in which each client has a leaf to itself."""
 _CHAINS = 7
 _ZERO = bytes(32)
 _TAGS_FROM_VERSION = 3
@@ -41,13 +43,25 @@ class Table:
     length: U64
     segments: tuple[U64, ...]
 
-    def address(self, number: int, width: int, offset: int = 0, skip: int = 0) -> int | None:
-        """In an array that follows `skip` records for each slot of its segment."""
+    def address(self, number: int, width: int, offset: int = 0) -> int | None:
+        found = self._find(number)
+        return found and found[0] + width * found[2] + offset
+
+    def of_client(self, number: int, which: int | None = None) -> int | None:
+        """The address of a client's window, or of one of its lists."""
+        if not (found := self._find(number)):
+            return None
+        segment, size, place = found
+        first, width = (segment - _SPACED, 16) if segment >= _SPACED else (segment, 2)
+        return first + (width * place if which is None else width * size + 16 * place + which)
+
+    def _find(self, number: int) -> tuple[int, int, int] | None:
+        """A slot's segment, the slots in that, and its place among them."""
         segment = (number // 8 + 1).bit_length() - 1
         if number >= self.length or segment >= len(self.segments):
             return None
         size = 8 << segment
-        return self.segments[segment] + skip * size + width * (number + 8 - size) + offset
+        return self.segments[segment], size, number + 8 - size
 
 
 @dataclass(frozen=True)
@@ -76,7 +90,7 @@ def governors_freeze(leaves: Sequence[LeafProof], owner: int, head: LedgerHead) 
             raise Invalid("the proof is not of that sender")
         return b"".join(leaf.records(address, head))
 
-    bank = member_in(records(client, tables.clients.address(owner, 2)))
+    bank = member_in(records(client, tables.clients.of_client(owner)))
     data = records(member, tables.members.address(bank, 56, offset=2))
     at = 4 + decode(U32, data[:4]) + 16
     # Each of three fields has a payload of this size, unless its tag is 0.
@@ -95,7 +109,7 @@ class SlotProof:
         """The sender's window in that state; None if it is proved that there is no such sender."""
         tables, number = _tables(self.header, head), sender.number
         addresses = {
-            Role.CLIENT: tables.clients.address(number, 2),
+            Role.CLIENT: tables.clients.of_client(number),
             Role.OPERATOR: tables.members.address(number, 56),
             Role.RECOVERY: tables.members.address(number, 56, offset=1),
             Role.GOVERNOR: tables.governors.address(number, 128),
@@ -116,14 +130,14 @@ class SlotProof:
 
     def member(self, client: int, head: LedgerHead) -> int:
         """Which member a client is of, from the proof of its window."""
-        records = self._records(_tables(self.header, head).clients.address(client, 2), head)
+        records = self._records(_tables(self.header, head).clients.of_client(client), head)
         if not records:
             raise Invalid("it proves that there is no such sender")
         return member_in(records[0])
 
     def chains(self, client: int, which: int, head: LedgerHead) -> list[bytes]:
         """The latest values of a list's chains. The lists of a client that does not exist are empty."""
-        records = self._records(_tables(self.header, head).clients.address(client, 16, which, skip=2), head)
+        records = self._records(_tables(self.header, head).clients.of_client(client, which), head)
         return records[1 : 1 + _CHAINS] or [_ZERO]
 
     def _records(self, address: int | None, head: LedgerHead) -> list[bytes]:

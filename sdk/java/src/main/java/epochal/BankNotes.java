@@ -125,10 +125,10 @@ final class BankNotes {
         var header = Borsh.decodePrefix(Header.class, first.records);
         head = first.head;
         cutoff = header.cutoff;
-        long window = header.senders.first.address(client, 0, 2).orElseThrow();
+        long window = header.senders.first.window(client).orElseThrow();
         int member = Borsh.decodePrefix(Window.class, read(window, 1).records).member;
         profile = header.profiles
-                .address(member, 0, PROFILE_RECORDS)
+                .address(member, PROFILE_RECORDS)
                 .map(from -> Borsh.decodePrefix(MemberProfile.class, read(from, PROFILE_RECORDS).records));
     }
 

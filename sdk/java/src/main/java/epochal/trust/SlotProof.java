@@ -14,9 +14,6 @@ import java.util.Optional;
 
 /** The leaf that holds a sender's window or a client's list, and the first leaf of the state, which says where that is. */
 public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof commitProof) {
-    private static final int CLIENTS = 0;
-    private static final int MEMBERS = 1;
-    private static final int GOVERNORS = 2;
     private static final int CHAINS = 7;
     private static final int TAGS_FROM_VERSION = 3;
 
@@ -27,11 +24,11 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
         int number = sender.number();
         Optional<Long> address =
                 switch (sender.role()) {
-                    case CLIENT -> address(header, CLIENTS, number, 0, 2, head);
-                    case OPERATOR -> address(header, MEMBERS, number, 0, 56, head);
+                    case CLIENT -> tables(header, head).clients.window(number);
+                    case OPERATOR -> tables(header, head).members.address(number, 56);
                     case RECOVERY ->
-                        address(header, MEMBERS, number, 0, 56, head).map(operator -> operator + 1);
-                    case GOVERNOR -> address(header, GOVERNORS, number, 0, 128, head);
+                        tables(header, head).members.address(number, 56).map(operator -> operator + 1);
+                    case GOVERNOR -> tables(header, head).governors.address(number, 128);
                     case NODE -> Optional.empty();
                 };
         return records(leaf, address, head).map(records -> {
@@ -62,7 +59,7 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
     }
 
     private static int member(LeafProof header, Optional<LeafProof> leaf, int client, LedgerHead head) {
-        var window = records(leaf, address(header, CLIENTS, client, 0, 2, head), head);
+        var window = records(leaf, tables(header, head).clients.window(client), head);
         verifyThat(window.isPresent(), "it proves that there is no such sender");
         return littleEndian(window.orElseThrow().get(0)).getInt(24);
     }
@@ -72,7 +69,8 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
         verifyThat(leaves.size() == 3, "the governors' freeze is not proved; upgrade the node");
         LeafProof header = leaves.get(0);
         int bank = member(header, Optional.of(leaves.get(1)), owner, head);
-        List<Bytes> records = records(Optional.of(leaves.get(2)), address(header, MEMBERS, bank, 0, 56, head), head)
+        List<Bytes> records = records(
+                        Optional.of(leaves.get(2)), tables(header, head).members.address(bank, 56), head)
                 .orElseThrow();
         ByteBuffer data = ByteBuffer.allocate(32 * records.size()).order(ByteOrder.LITTLE_ENDIAN);
         records.stream().skip(2).forEach(record -> data.put(record.toArray()));
@@ -86,22 +84,14 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
 
     /** Returns the latest values of a list's chains. The lists of a client that does not exist are empty. */
     List<Bytes> chains(int client, ListProof.Kind kind, LedgerHead head) {
-        return records(
-                        leaf,
-                        address(header, CLIENTS, client, 2, 16, head).map(lists -> lists + 8L * kind.ordinal()),
-                        head)
+        return records(leaf, tables(header, head).clients.lists(client).map(lists -> lists + 8L * kind.ordinal()), head)
                 .map(records -> records.stream().skip(1).limit(CHAINS).toList())
                 .orElse(List.of(ListProof.ZERO));
     }
 
-    /** Locates an element of an array that follows {@code skip} records for each slot of its segment. */
-    private static Optional<Long> address(
-            LeafProof header, int table, int number, int skip, int width, LedgerHead head) {
+    private static Tables tables(LeafProof header, LedgerHead head) {
         header.records(0, head);
-        var tables = Borsh.decodePrefix(Tables.class, header.leaf().toArray());
-        return List.of(tables.clients, tables.members, tables.governors)
-                .get(table)
-                .address(number, skip, width);
+        return Borsh.decodePrefix(Tables.class, header.leaf().toArray());
     }
 
     private static Optional<List<Bytes>> records(Optional<LeafProof> leaf, Optional<Long> address, LedgerHead head) {
