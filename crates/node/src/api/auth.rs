@@ -554,24 +554,33 @@ fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<RangeInc
     Ok((Arc::new(config).into(), validity))
 }
 
-#[test]
-fn each_of_another_banks_credentials_has_its_own_memory_whatever_the_others_hold() {
+/// The least memory that any of another bank's credentials gets, if each in turn takes all that it can.
+#[cfg(test)]
+fn least_memory(last_key: u8) -> Option<usize> {
     use epochal_protocol::{AccessRole, ListedCredential, PublicKey};
 
     let address = ([127, 0, 0, 1], 1).into();
     let config = Config { localnet: true, call_memory_mib: 8, ..Config::new(address, address) };
     let auth = Auth::new(&Home::at("unused"), &config, 8, tokio::sync::mpsc::unbounded_channel().0).unwrap();
     auth.set_credentials(&[("own".into(), Hash::ZERO.into())].into());
-    for (last, least) in [(19, 2 << 20), (255, 160 << 10)] {
-        let list =
-            |key| ListedCredential { key: PublicKey([key; 32]), role: AccessRole::Member, expires: None };
-        let mut members = Members::default();
-        members.credentials = Some((0..=last).map(|key| (Some(MemberId(1)), list(key))).collect());
-        auth.set_members(&members);
-        let current = auth.current.read();
-        let held = Vec::from_iter(current.on_ledger.values().map(|listing| {
-            Vec::from_iter(std::iter::from_fn(|| listing.budgets.as_ref()?.memory.charge(1 << 10)))
-        }));
-        assert!(held[1..].iter().all(|charges| charges.len() << 10 == least), "with {last} others");
-    }
+    let list = |key| ListedCredential { key: PublicKey([key; 32]), role: AccessRole::Member, expires: None };
+    let mut members = Members::default();
+    members.credentials = Some((0..=last_key).map(|key| (Some(MemberId(1)), list(key))).collect());
+    auth.set_members(&members);
+    let current = auth.current.read();
+    let held = Vec::from_iter(current.on_ledger.values().map(|listing| {
+        Vec::from_iter(std::iter::from_fn(|| listing.budgets.as_ref()?.memory.charge(1 << 10)))
+    }));
+    held.iter().map(|charges| charges.len() << 10).min()
+}
+
+#[test]
+fn each_of_another_banks_credentials_has_its_own_memory_whatever_the_others_hold() {
+    assert_eq!([19, 255].map(least_memory), [Some(2 << 20), Some(160 << 10)]);
+}
+
+#[test]
+#[epochal_known_bug::known_bug("L210", fails_with = "it has less than was promised")]
+fn each_of_another_banks_256_credentials_has_2_mib() {
+    assert!(least_memory(255) >= Some(2 << 20), "it has less than was promised");
 }
