@@ -4,8 +4,12 @@
 
 **Cause.** The index executes the log from genesis.
 
-**Fix.** In part. The status now shows `TROUBLE`, and says to copy `statements/` from another node. We looked at beginning from the node's state. A statement's completeness is proved from its client's list, of which the state holds too little to prove the earlier items, and the index has no way to copy a state. That was not built, so the bug stays open.
+**Fix.** At a waived entry that a whole node lacks, the index adopts the node's state, which it reads from `data/` and checks against its root. It works out the rows after the gap from the entries' movements, without executing them.
+A first look had judged this impossible, in the belief that a statement is proved from its client's feed. It is proved from the account's count of postings, which also shows exactly which accounts the gap named.
+Each of those gets a row in the gap, so a statement that reaches it is refused, as an index that had kept the true row would refuse it. That holds for a search by reference too.
 
-**Tests.** `waived_statements`, of which one is expected to fail.
+**What cannot be rebuilt.** A feed is a chain of hashes, and the state has only its latest value. The items in the gap are lost, so no page up to the adopted state can be proved, and a reader could not get past it. Such a feed is refused. Other clients' feeds are whole.
 
-**Cost.** None.
+**Tests.** `waived_statements`. Its first test used to wait for the `TROUBLE` that stood in for this fix. It now holds the rebuilt lines against those of the original index.
+
+**Cost.** Once: a reading of the state, two of the log after the gap, and about 100 bytes of memory for each account that has moved since the gap began. A page of a feed or a search by reference makes one more look-up.

@@ -8,42 +8,56 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{HistoryPolicy, Ledger};
+use epochal_ledger::{HistoryPolicy, Ledger, Page, PageIndex, Tip};
 use epochal_protocol::{Epoch, Position};
 
 use crate::archive::Manifest;
 use crate::data_dir::DataDir;
 use crate::disk::overlay::Overlay;
 use crate::error::Result;
-use crate::file_names::{MANIFEST, SegmentName};
+use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
 use crate::public::{self, Layout, Standing};
 use crate::state::file::StateFile;
 use crate::{Archive, Disk, Options, StoreError, recovery};
 
 /// What the folder of a stopped node, or a backup, lacks of the history that it must hold. It writes nothing.
 pub fn missing_history(data: Arc<dyn Disk>, archives: Options) -> Result<Vec<String>, StoreError> {
-    let (dir, ledger) = recover(data, archives)?;
+    let (dir, _, ledger) = recover(data, archives)?;
     missing(&dir, &ledger)
 }
 
 /// What the state in a folder says of the history. It writes nothing, and the node may be running.
 pub fn history_policy(data: Arc<dyn Disk>) -> Result<HistoryPolicy, StoreError> {
+    Ok(recover_running(&data)?.1.committed().history_policy().clone())
+}
+
+/// Visits each page of the state in a folder, and gives its tip. It writes nothing. If the node is running, it may change a
+/// page meanwhile, so the caller must hold the pages against the tip's root.
+pub fn read_pages(data: Arc<dyn Disk>, mut visit: impl FnMut(PageIndex, &Page)) -> Result<Tip, StoreError> {
+    let (state, ledger) = recover_running(&data)?;
+    state.pages.scan(|first, pages, _| {
+        (first.0..).zip(pages).for_each(|(index, page)| visit(PageIndex(index), page));
+        Ok(())
+    })?;
+    Ok(ledger.tip().clone())
+}
+
+fn recover_running(data: &Arc<dyn Disk>) -> Result<(StateFile, Ledger)> {
     /// A node that writes its state meanwhile spoils an attempt.
     const ATTEMPTS: usize = 3;
-    let read = || recover(data.clone(), Options::default());
-    let (_, ledger) = (1..ATTEMPTS).fold(read(), |last, _| last.or_else(|_| read()))?;
-    Ok(ledger.committed().history_policy().clone())
+    let read = || recover(data.clone(), Options::default()).map(|(_, state, ledger)| (state, ledger));
+    (1..ATTEMPTS).find_map(|_| read().ok()).map_or_else(read, Ok)
 }
 
 /// Recovers a folder in memory.
-fn recover(data: Arc<dyn Disk>, archives: Options) -> Result<(DataDir, Ledger)> {
+fn recover(data: Arc<dyn Disk>, archives: Options) -> Result<(DataDir, StateFile, Ledger)> {
     let (names, data) = (data.list()?, Arc::new(Overlay::new(data)));
     let mut state = StateFile::open(&*data, &names)?;
     let marks = state.marks().ok_or(StoreError::NoState)?;
     let dir = DataDir::new(data, archives, &names);
     let log = recovery::read_log(&dir, &names)?;
     let ledger = recovery::read_state(&dir, &mut state, &log, marks)?.ok_or(StoreError::NoState)?;
-    Ok((dir, ledger))
+    Ok((dir, state, ledger))
 }
 
 /// The checkpoints and the entries that are neither in a recovered folder, nor in its archives, nor waived.
@@ -61,9 +75,9 @@ pub(crate) fn missing(dir: &DataDir, ledger: &Ledger) -> Result<Vec<String>> {
     };
     let gaps = dir.catalog().gaps();
     add(gaps, "");
-    match pruned_and_missing(dir.disk(), dir.options().archive.as_deref()) {
+    match unlisted(dir.disk(), dir.options().archive.as_deref(), MANIFEST) {
         Err(error @ StoreError::Archive(_)) => {
-            add(pruned_and_missing(dir.disk(), None)?, &format!(" ({error})"))
+            add(unlisted(dir.disk(), None, MANIFEST)?, &format!(" ({error})"))
         }
         gaps => add(gaps?, " (pruned, and not found in its archive)"),
     }
@@ -83,9 +97,26 @@ pub fn pruned_and_missing(
     data: &dyn Disk,
     archive: Option<&dyn Archive>,
 ) -> Result<Vec<Range<Position>>, StoreError> {
+    // A running node sets the manifest aside as soon as it misses a segment, so those are looked at last.
+    let (mut missing, names) = (unlisted(data, archive, MANIFEST)?, data.list()?);
+    let held =
+        names.iter().flat_map(|name| [INDEX, MANIFEST].map(|kind| SegmentName::parse_beside(name, kind)));
+    let held = merge(held.flatten().map(|(_, leaves)| leaves));
+    for mut lost in unlisted(data, archive, LOST)? {
+        for refilled in held.iter().filter(|held| held.start < lost.end) {
+            missing.push(lost.start..refilled.start);
+            lost.start = lost.start.max(refilled.end);
+        }
+        missing.push(lost);
+    }
+    Ok(merge(missing.into_iter().map(|gap| gap.start.0 - 1..gap.end.0 - 1)))
+}
+
+/// The same, of the segments whose manifests have this extension.
+fn unlisted(data: &dyn Disk, archive: Option<&dyn Archive>, extension: &str) -> Result<Vec<Range<Position>>> {
     let names = data.list()?;
     let pruned = Vec::from_iter(names.iter().filter_map(|name| {
-        let (segment, leaves) = SegmentName::parse_beside(name, MANIFEST)?;
+        let (segment, leaves) = SegmentName::parse_beside(name, extension)?;
         names.binary_search(&segment.to_string()).is_err().then_some((name, leaves))
     }));
     let listed = match archive {
@@ -119,21 +150,26 @@ fn published_through(
         let leaves = layout.leaves(volume);
         !policy.waives(&(Position(leaves.start + 1)..Position(leaves.end + 1)))
     };
-    let needed = Vec::from_iter(
-        ((gap.start.0 - 1) / layout.entries()..end).filter(is_needed).map(|it| layout.name(it)),
-    );
+    let needed = Vec::from_iter(((gap.start.0 - 1) / layout.entries()..end).filter(is_needed));
     let standings = dir.options().public_archives.iter().map(|public| {
         Standing::unchecked(
-            public::recorded_loss(public, names).is_none() && has_all(&*public.archive, &needed),
+            public::recorded_loss(public, names).is_none() && has_all(&*public.archive, layout, &needed),
         )
     });
     public::exempt(dir, policy, &Vec::from_iter(standings))
 }
 
-/// A listing saves a question for each object, but another party's archive may refuse one.
-fn has_all(archive: &dyn Archive, names: &[String]) -> bool {
+/// Whether each of these volumes is there, and is as long as its header says.
+fn has_all(archive: &dyn Archive, layout: Layout, volumes: &[u64]) -> bool {
+    // A listing saves a question for each object, but another party's archive may refuse one.
     let listed = LazyCell::new(|| BTreeMap::from_iter(archive.objects().unwrap_or_default()));
-    names.iter().all(|name| listed.contains_key(name) || matches!(archive.size_of(name), Ok(Some(_))))
+    let is_whole = |volume| {
+        let name = layout.name(volume);
+        let size = listed.get(&name).copied().or_else(|| archive.size_of(&name).ok()?)?;
+        let contents = layout.contents(volume, &archive.get(&name, 0..layout.header_bytes()).ok()?)?;
+        Some(contents.bytes_of(0..contents.groups()).end == size)
+    };
+    volumes.iter().all(|&volume| is_whole(volume) == Some(true))
 }
 
 /// Ranges of leaves, as the fewest ranges of positions.

@@ -42,7 +42,7 @@ mod verify;
 pub use archive::archived_log::ArchivedLog;
 pub use archive::has_archived;
 pub use backup::{LIST as BACKUP_LIST, copy_data, copy_whole_data, network_of, restore_data};
-pub use completeness::{history_policy, missing_history, pruned_and_missing};
+pub use completeness::{history_policy, missing_history, pruned_and_missing, read_pages};
 pub use data_dir::{Options, PublicArchive};
 #[cfg(feature = "faulty")]
 pub use disk::faulty::FaultyDisk;

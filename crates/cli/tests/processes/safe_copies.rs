@@ -193,6 +193,11 @@ fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_tw
     remove(&sealed(&cluster, "node-0/data")[0]);
     fs::rename(volume("second", 1), cluster.path().join("away")).unwrap();
     cluster.fails("backup --home node-0 --to holed", 1, "the node lacks positions 1 to");
+    let whole = fs::read(cluster.path().join("away")).unwrap();
+    for length in [0, whole.len() - 1] {
+        fs::write(volume("second", 1), &whole[..length]).unwrap();
+        cluster.fails(&format!("backup --home node-0 --to cut-{length}"), 1, "the node lacks positions 1 to");
+    }
     fs::rename(cluster.path().join("away"), volume("second", 1)).unwrap();
 
     cluster.start(0);

@@ -6,7 +6,7 @@ use epochal_node::{Config, Statements};
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
-use crate::command::{eventually, run, until};
+use crate::command::{eventually, run};
 
 /// A lone validator whose first segment is lost and waived, and whose index has been moved to `kept/`.
 fn without_its_index() -> Cluster {
@@ -39,11 +39,22 @@ fn without_its_index() -> Cluster {
 }
 
 #[test]
-fn an_index_that_needs_a_waived_entry_says_so_and_a_copy_of_another_serves() {
+fn an_index_refuses_only_what_needs_a_waived_entry_and_a_copy_of_another_serves() {
     let mut cluster = without_its_index();
-    until("it says why", || {
-        cluster.succeeds("status").contains("no account statements: the index needs entry 1")
-    });
+    cluster.succeeds("statement 2");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+    let lines = |cluster: &Cluster| {
+        let text = cluster.succeeds("statement 1 --from 2 --csv");
+        Vec::from_iter(text.lines().filter(|line| line.contains("transfer")).map(str::to_owned))
+    };
+    let rebuilt = lines(&cluster);
+    assert_eq!(rebuilt.len(), 3, "{rebuilt:?}");
+    for needy in
+        ["statement 1", "statement 1 --from 1", "statement 1 --reference 07070707070707070707070707070707"]
+    {
+        let (status, _, why) = run(cluster.path(), &format!("{needy} --timeout 2s"));
+        assert!(status != 0 && why.contains("does not hold that part"), "{needy}: {why}");
+    }
     cluster.terminate(0);
     let home = cluster.home(0);
     fs::remove_dir_all(home.path().join("statements")).unwrap();
@@ -51,11 +62,11 @@ fn an_index_that_needs_a_waived_entry_says_so_and_a_copy_of_another_serves() {
     cluster.start(0);
     cluster.await_role(0, Role::Voting);
     cluster.succeeds("statement 2");
+    assert_eq!(lines(&cluster), rebuilt);
     assert!(!cluster.succeeds("status").contains("TROUBLE"));
 }
 
 #[test]
-#[epochal_known_bug::known_bug("D211", fails_with = "no statement after the waiver")]
 fn an_index_is_built_again_for_the_accounts_that_no_waived_entry_names() {
     let (status, _, why) = run(without_its_index().path(), "statement 2 --timeout 3s");
     assert_eq!(status, 0, "no statement after the waiver: {why}");

@@ -28,6 +28,9 @@ pub enum IndexError {
     /// A genesis file could not be read.
     #[error(transparent)]
     File(#[from] Error),
+    /// The node's own state could not be read, to cross a waiver with.
+    #[error("cannot read the node's state, which the index needs after a waiver: {0}")]
+    NodesState(Error),
     /// The key-value store failed.
     #[error(transparent)]
     Disk(#[from] fjall::Error),
@@ -42,7 +45,7 @@ impl IndexError {
     pub fn may_be_damage(&self) -> bool {
         use rustix::io::Errno;
         match self {
-            Self::Diverges(_) | Self::Unreadable | Self::Damage(_) => true,
+            Self::Diverges(_) | Self::Unreadable | Self::Damage(_) | Self::NodesState(_) => true,
             Self::Disk(fjall::Error::Locked | fjall::Error::Poisoned) => false,
             Self::Disk(error) => {
                 std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())

@@ -3,17 +3,20 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use epochal_ledger::Ledger;
 use epochal_protocol::{NetworkId, Position};
 use epochal_replica::{Call, CallError, Response};
+use epochal_storage::FsDisk;
 use futures_util::FutureExt;
 use tokio::task::spawn_blocking;
 
+use super::crossing::Crossing;
 use super::error::IndexError;
 use super::index::Index;
 use super::indexer::Indexer;
 use super::store::IndexStore;
-use crate::limits;
 use crate::runtime::dispatcher::Caller;
+use crate::{Error, limits};
 
 impl Index {
     /// Runs for as long as the node does, unless its genesis is wrong. After what may be damage the store is opened again, and
@@ -48,17 +51,27 @@ impl Index {
         }
     }
 
-    /// An entry that the node lacks is usually on its way. One that the governors have waived is not, so the operator must be told.
-    async fn note_if_waived(&self, position: Position, caller: &Caller) {
-        if let Ok(Response::Status(status)) = caller.ask(Call::OwnStatus).await.answer
-            && status.history.policy.waives(&(position..position.next()))
-        {
-            let why = format!(
-                "the index needs entry {position}, which was waived; stop the node, and copy statements/ from a stopped node that has it"
-            );
-            tracing::error!("no account statements: {why}");
-            *self.trouble.lock() = Some(why);
+    /// Takes the indexer across a gap, whose last position is `lost`.
+    async fn cross(&self, indexer: Indexer, lost: Position, caller: &Caller) -> Result<Ledger, IndexError> {
+        let data = FsDisk::open(&self.data)
+            .map_err(Error::file("read", &self.data))
+            .map_err(IndexError::NodesState)?;
+        let mut crossing = spawn_blocking(move || indexer.cross(Arc::new(data.read_only()))).await??;
+        for pass in [Crossing::rewind, Crossing::post] {
+            let mut from = lost.next();
+            while from <= crossing.end() {
+                let Ok(Response::Log(page)) = caller.ask(Call::Log { from, limit: usize::MAX }).await.answer
+                else {
+                    tokio::time::sleep(limits::STATEMENT_POLL_PERIOD).await;
+                    continue;
+                };
+                let mut entries = page.proved.entries;
+                entries.retain(|entry| entry.position <= crossing.end());
+                from = Position(from.0 + entries.len() as u64);
+                crossing = spawn_blocking(move || pass(&mut crossing, &entries).map(|()| crossing)).await??;
+            }
         }
+        spawn_blocking(move || crossing.finish(lost)).await?
     }
 
     async fn follow(
@@ -90,7 +103,7 @@ impl Index {
         // What a query found before now was in another store.
         _ = self.damaged.notified().now_or_never();
         // No sooner, since a store with half of genesis in it would pass for one at position 0.
-        *self.store.lock() = Some(store);
+        *self.store.lock() = Some(store.clone());
         self.trouble.lock().take();
         loop {
             if self.damaged.notified().now_or_never().is_some() {
@@ -98,8 +111,11 @@ impl Index {
             }
             self.reached.send_replace(Some(indexer.position()));
             let reply = caller.ask(Call::Log { from: indexer.wanted(), limit: usize::MAX }).await;
-            if matches!(reply.answer, Err(CallError::HistoryMissing)) && self.trouble().is_none() {
-                self.note_if_waived(indexer.wanted(), caller).await;
+            if matches!(reply.answer, Err(CallError::HistoryMissing))
+                && let Some(lost) = last_lost(indexer.wanted(), caller).await
+            {
+                indexer = Indexer::resume(store.clone(), self.cross(indexer, lost, caller).await?);
+                continue;
             }
             if let Ok(Response::Log(page)) = reply.answer {
                 self.trouble.lock().take();
@@ -112,4 +128,22 @@ impl Index {
             tokio::time::sleep(limits::STATEMENT_POLL_PERIOD).await;
         }
     }
+}
+
+/// The last entry that the node lacks, if this one is waived and the node is whole. Until then an entry may be on its way.
+async fn last_lost(wanted: Position, caller: &Caller) -> Option<Position> {
+    let Ok(Response::Status(status)) = caller.ask(Call::OwnStatus).await.answer else { return None };
+    let policy = status.history.policy;
+    if !status.whole || !policy.waives(&(wanted..wanted.next())) {
+        return None;
+    }
+    for waived in policy.waived.into_iter().rev() {
+        for from in (waived.start.max(wanted).0..waived.end.0).rev().map(Position) {
+            match caller.ask(Call::Log { from, limit: 1 }).await.answer {
+                Ok(_) => {}
+                Err(problem) => return matches!(problem, CallError::HistoryMissing).then_some(from),
+            }
+        }
+    }
+    None
 }

@@ -16,6 +16,8 @@ use crate::{Config, Error, Home, Statements, limits};
 pub struct Index {
     /// Where its store is.
     pub(super) folder: PathBuf,
+    /// The node's `data/`, whose state it reads to cross a waiver.
+    pub(super) data: PathBuf,
     /// The genesis that it executes from.
     pub(super) genesis: Genesis,
     /// The opening balances, if any.
@@ -57,6 +59,7 @@ impl Index {
         crate::home::create_private(&folder)?;
         Ok(Arc::new(Self {
             folder,
+            data: home.data(),
             genesis: serde_json::from_str(&text).map_err(|flaw| Error::bad_file(&path, flaw))?,
             accounts_csv: settings.accounts_csv.as_ref().map(|csv| home.path().join(csv)),
             store: Mutex::default(),

@@ -11,7 +11,9 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
     AccountId, ClientId, Content, Entry, Item, List, ListId, LogPage, NetworkId, Outcome, Position, Sender,
 };
+use epochal_storage::Disk;
 
+use super::crossing::Crossing;
 use super::error::IndexError;
 use super::store::{Batch, IndexStore, Row};
 use crate::{Import, limits};
@@ -52,7 +54,17 @@ impl Indexer {
             }
         };
         let ledger = Ledger::open(store.clone(), store.page_hashes()?, tip, limits::STATEMENT_CACHE_BYTES)?;
-        Ok(Self { ledger, store, unfinished: Vec::new() })
+        Ok(Self::resume(store, ledger))
+    }
+
+    /// Begins to cross a gap at [`Self::wanted`], by way of the state in the node's `data`.
+    pub fn cross(self, data: Arc<dyn Disk>) -> Result<Crossing, IndexError> {
+        Crossing::begin(self.store, self.ledger, data)
+    }
+
+    /// Goes on from the ledger of that store.
+    pub fn resume(store: Arc<IndexStore>, ledger: Ledger) -> Self {
+        Self { ledger, store, unfinished: Vec::new() }
     }
 
     /// The last position that has been indexed.
@@ -142,34 +154,47 @@ impl Indexer {
             known.insert(AccountId(number), (owner, 0));
             items.insert(ListId::Accounts(owner), Item::account(AccountId(number)));
         }
-        let (position, movements, mut rows) = (entry.position, entry.movements(), BTreeMap::new());
-        for movement in &movements {
-            for id in movement.accounts() {
-                let (owner, before) = match known.get(&id) {
-                    Some(&changed) => changed,
-                    None => {
-                        let account = self.ledger.account(id)?.ok_or(IndexError::Diverges(position))?;
-                        (account.owner, account.balance)
-                    }
-                };
-                let after = u64::try_from(i128::from(before) + movement.change(id))
-                    .or(Err(IndexError::Diverges(position)))?;
-                known.insert(id, (owner, after));
-                rows.entry(id).or_insert(Row { position, before, after }).after = after;
-            }
-        }
-        for movement in movements {
-            for account in movement.accounts() {
-                batch.post(account, None, rows[&account]);
-                batch.post(account, movement.reference, rows[&account]);
-            }
-        }
-        for account in rows.into_keys() {
-            let empty = Item { key: position.0, accounts: Vec::new() };
-            items.entry(ListId::Feed(known[&account].0)).or_insert(empty).accounts.push(account);
-        }
+        items.extend(post_movements(&mut self.ledger, entry, known, batch)?);
         Ok(items)
     }
+}
+
+/// Adds an entry's movements to the statements, and returns what they add to the feeds. An account that is not `known` is as in
+/// the committed ledger.
+pub fn post_movements(
+    ledger: &mut Ledger,
+    entry: &Entry,
+    known: &mut BTreeMap<AccountId, (ClientId, u64)>,
+    batch: &mut Batch,
+) -> Result<BTreeMap<ListId, Item>, IndexError> {
+    let mut items = BTreeMap::new();
+    let (position, movements, mut rows) = (entry.position, entry.movements(), BTreeMap::new());
+    for movement in &movements {
+        for id in movement.accounts() {
+            let (owner, before) = match known.get(&id) {
+                Some(&changed) => changed,
+                None => {
+                    let account = ledger.account(id)?.ok_or(IndexError::Diverges(position))?;
+                    (account.owner, account.balance)
+                }
+            };
+            let after = u64::try_from(i128::from(before) + movement.change(id))
+                .or(Err(IndexError::Diverges(position)))?;
+            known.insert(id, (owner, after));
+            rows.entry(id).or_insert(Row { position, before, after }).after = after;
+        }
+    }
+    for movement in movements {
+        for account in movement.accounts() {
+            batch.post(account, None, rows[&account]);
+            batch.post(account, movement.reference, rows[&account]);
+        }
+    }
+    for account in rows.into_keys() {
+        let empty = Item { key: position.0, accounts: Vec::new() };
+        items.entry(ListId::Feed(known[&account].0)).or_insert(empty).accounts.push(account);
+    }
+    Ok(items)
 }
 
 /// The length of the last block, if it may be the start of a recovery's, which cannot be executed without its close.

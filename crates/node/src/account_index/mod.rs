@@ -3,6 +3,7 @@
 //! It reads the log through the dispatcher, as any client would. The replica knows nothing of it and never waits for
 //! it, and if it fails the node goes on.
 
+mod crossing;
 mod error;
 mod following;
 mod held_proofs;

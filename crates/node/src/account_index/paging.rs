@@ -168,9 +168,11 @@ impl Index {
                 Err(problem) => return Some(Err(problem)),
             }
         }
-        let page =
-            self.read(caller, head.position, move |store, _| store.list(id, &list, from, limit)).await?;
-        Some(page.map(|(page, _)| (page, slot)))
+        let read = move |store: &IndexStore, _| {
+            (!store.is_broken(id)?).then(|| store.list(id, &list, from, limit)).transpose()
+        };
+        let page = self.read(caller, head.position, read).await?;
+        Some(page.and_then(|(page, _)| Ok((page.ok_or(CallError::HistoryMissing)?, slot))))
     }
 
     /// Waits for the index to reach `min_position` and the read gate's floor, and reads the store on a thread of its own. Both `read` and the

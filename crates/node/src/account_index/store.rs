@@ -30,6 +30,9 @@ const TIP: &str = "tip 5";
 /// The key-value store says nothing of such a loss. It makes a keyspace anew if a file is gone, and passes over the rest of
 /// a damaged journal although it replays the next. Marks sort after all other keys.
 const MARK: &[u8] = &[0xff; 128];
+/// In the head, these precede the last position of a gap that was crossed, and a list that has items in such a gap.
+const GAP: &[u8] = b"gap ";
+const BROKEN: &[u8] = b"broken ";
 /// The least that the key-value store allows.
 const JOURNAL_BYTES: u64 = 64 << 20;
 
@@ -69,6 +72,8 @@ pub struct Batch {
     rows: BTreeMap<(AccountId, Option<Reference>, Position), Row>,
     items: Vec<(ListId, u64, Item)>,
     links: Vec<(ListId, u8, u64, Link)>,
+    /// Keys for the head, which say what a gap has left the index without.
+    notes: Vec<Vec<u8>>,
 }
 
 /// Consecutive items of a list, with what proves them.
@@ -96,6 +101,20 @@ impl Batch {
     /// Adds the writes of an execution.
     pub fn apply(&mut self, effects: &Effects) {
         self.words.extend(effects.words().map(|(page, offset, value)| ((page, offset as u16), value)));
+    }
+
+    /// Adds the writes that turn one version of a page into another.
+    pub fn replace(&mut self, index: PageIndex, old: &Page, new: &Page) {
+        let words = (0..).step_by(8).zip(old.as_chunks::<8>().0.iter().zip(new.as_chunks().0));
+        self.words.extend(
+            words.filter(|(_, (old, new))| old != new).map(|(offset, (_, new))| ((index, offset), *new)),
+        );
+    }
+
+    /// Records a gap that ends with the position `lost`, and the lists that have items in it.
+    pub fn note_gap(&mut self, lost: Position, broken: Vec<ListId>) {
+        self.notes.push([GAP, &lost.0.to_be_bytes()].concat());
+        self.notes.extend(broken.into_iter().map(broken_key));
     }
 
     /// Adds a row to the account's statement, or to its statement for one reference.
@@ -186,12 +205,8 @@ impl IndexStore {
     /// Stores the next page of the genesis state, and adds its accounts to their owners' lists, which stand at `owned`.
     pub fn put_genesis(&self, index: PageIndex, page: &Page, owned: &mut [List]) -> Result<(), IndexError> {
         let mut changes = Batch::default();
-        if let Some(first) = (index.0 * RECORDS_PER_PAGE).checked_sub(FIRST_ACCOUNT) {
-            let accounts = page.as_chunks().0.iter().map_while(Account::from_record);
-            for (number, Account { owner, .. }) in (first..).zip(accounts) {
-                let item = Item::account(AccountId(number));
-                changes.append(ListId::Accounts(owner), &mut owned[owner.0 as usize], item);
-            }
+        for (id, Account { owner, .. }) in accounts_in(index, page) {
+            changes.append(ListId::Accounts(owner), &mut owned[owner.0 as usize], Item::account(id));
         }
         let mut batch = self.stage(changes);
         batch.insert(&self.genesis, index.0.to_be_bytes(), &page[..]);
@@ -217,8 +232,9 @@ impl IndexStore {
         batch.commit().map_err(|error| self.cause_of(error).into())
     }
 
-    fn stage(&self, Batch { words, rows, items, links }: Batch) -> fjall::OwnedWriteBatch {
+    fn stage(&self, Batch { words, rows, items, links, notes }: Batch) -> fjall::OwnedWriteBatch {
         let mut batch = self.database.batch();
+        notes.into_iter().for_each(|key| batch.insert(&self.head, key, []));
         for ((page, offset), value) in words {
             batch.insert(&self.words, [&page.0.to_be_bytes()[..], &offset.to_be_bytes()].concat(), value);
         }
@@ -267,7 +283,32 @@ impl IndexStore {
             let (before, after) = codec::decode(balances).or(Err(IndexError::Unreadable))?;
             Ok(Row { position, before, after })
         };
-        self.keyspace_of(reference).range(keys).take(limit).map(row).collect()
+        let mut rows: Vec<_> = self
+            .keyspace_of(reference)
+            .range(keys)
+            .take(limit)
+            .map(row)
+            .collect::<Result<_, IndexError>>()?;
+        // The entries of a gap that named the account may have had any reference.
+        for gap in reference.iter().flat_map(|_| self.head.prefix(GAP)) {
+            let position =
+                Position(u64::from_be_bytes(*gap.key()?.last_chunk().ok_or(IndexError::Unreadable)?));
+            if (from..=through).contains(&position)
+                && self.by_account.contains_key(key(account, None, position))?
+            {
+                rows.insert(
+                    rows.partition_point(|row| row.position < position),
+                    Row { position, before: 0, after: 0 },
+                );
+            }
+        }
+        rows.truncate(limit);
+        Ok(rows)
+    }
+
+    /// Whether a list has items in a gap, so that no page of it can be proved.
+    pub fn is_broken(&self, id: ListId) -> Result<bool, IndexError> {
+        Ok(self.head.contains_key(broken_key(id))?)
     }
 
     /// The first `limit` items with keys from `from` on, as of when the list stood at `list`. The store may be further on.
@@ -328,7 +369,8 @@ impl IndexStore {
         Ok(hashes)
     }
 
-    fn page(&self, index: PageIndex) -> Result<Page, IndexError> {
+    /// A page of the state.
+    pub fn page(&self, index: PageIndex) -> Result<Page, IndexError> {
         let mut page = match self.genesis.get(index.0.to_be_bytes())? {
             Some(bytes) => Page::try_from(&bytes[..]).or(Err(IndexError::Unreadable))?,
             None => [0; PAGE_BYTES],
@@ -344,6 +386,17 @@ impl IndexStore {
     fn keyspace_of(&self, reference: Option<Reference>) -> &Keyspace {
         if reference.is_some() { &self.by_reference } else { &self.by_account }
     }
+}
+
+/// The accounts that a page of the state holds.
+pub fn accounts_in(index: PageIndex, page: &Page) -> impl Iterator<Item = (AccountId, Account)> {
+    let first = (index.0 * RECORDS_PER_PAGE).checked_sub(FIRST_ACCOUNT);
+    let ids = first.into_iter().flat_map(|first| first..).map(AccountId);
+    ids.zip(page.as_chunks().0.iter().map_while(Account::from_record)).fuse()
+}
+
+fn broken_key(id: ListId) -> Vec<u8> {
+    [BROKEN, &list_key(id, 0, 0)[..]].concat()
 }
 
 impl PageSource for IndexStore {
