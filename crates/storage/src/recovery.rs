@@ -53,6 +53,7 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
     }
     for (name, leaves) in names.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST)) {
         if !segments.contains(&name) {
+            dir.catalog().unread().extend(dir.options().reads_back.then_some(leaves.start));
             dir.catalog().insert(Segment { name, leaves, stage: Stage::Pruned });
         }
     }

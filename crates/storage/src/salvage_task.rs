@@ -1,6 +1,6 @@
 //! The steps of a salvage, and what peers exchange for one. `state::salvage` gives the design.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_ledger::{ChunkIndex, Effects, Held, Page};
@@ -58,6 +58,8 @@ pub struct SalvageOffer {
     pub effects: Vec<(Position, Effects)>,
     /// The pages that differ, by their places in the chunk.
     pub pages: OfferedPages,
+    /// Those of them that fail the peer's own saved hashes.
+    pub doubted: BTreeSet<u8>,
 }
 
 impl std::fmt::Debug for SalvageOffer {

@@ -331,7 +331,8 @@ impl Store {
     /// Makes the parity of a few more megabytes of closed segments, and of new checkpoints. Says whether to call again at once;
     /// otherwise call in a second. It belongs on the scrub's thread, since no lane may wait for it.
     pub fn protect(&self) -> Result<bool, StoreError> {
-        self.protector.lock().step(&self.dir)
+        let is_within_reach = self.public.lock().is_own_within_reach;
+        self.protector.lock().step(&self.dir, is_within_reach)
     }
 
     /// Reads a few more megabytes for a [`Task::Reread`], and says whether to call again at once; otherwise call in a second.

@@ -192,6 +192,7 @@ fn samples() -> Vec<(&'static str, Message)> {
             answer(StateSyncAnswer::Salvage(SalvageOffer {
                 effects: vec![(from, encoded_as(vec![65u8, 66]))],
                 pages: [(67, Box::new([68; _]))].into(),
+                doubted: [67].into(),
             })),
         ),
     ]

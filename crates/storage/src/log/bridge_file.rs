@@ -72,6 +72,13 @@ impl BridgeFile {
         Ok(spanned.as_ref().is_some_and(|all| all.contains(&(leaves.start, leaves.end))))
     }
 
+    /// Has the file read again when it is next needed. A sector that could not be read may have come back, and another may have
+    /// rotted.
+    pub fn forget(&self) {
+        self.spanned.lock().take();
+        self.read_for.lock().clear();
+    }
+
     /// Durably adds those nodes.
     pub fn add_segment(
         &self,

@@ -376,16 +376,17 @@ impl Catalog {
         &mut self.unmeasured
     }
 
-    /// The first leaves of the segments that the start found, and that have yet to be read back.
+    /// The first leaves of the segments that the start found, and that have yet to be read back. A pruned one is only
+    /// given its bridge.
     pub fn unread(&mut self) -> &mut BTreeSet<u64> {
         &mut self.unread
     }
 
-    /// The newest of those that is still on the disk.
+    /// The newest of those that is still part of the history.
     pub fn next_unread(&mut self) -> Option<Segment> {
         loop {
             match self.segments.get(self.unread.last()?) {
-                Some(segment) if !matches!(segment.stage, Stage::Pruned) && !segment.is_growing() => {
+                Some(segment) if !segment.is_growing() => {
                     return Some(segment.clone());
                 }
                 _ => self.unread.pop_last(),

@@ -121,7 +121,8 @@ pub struct Protector {
 
 impl Protector {
     /// Protects a few checkpoints and a stripe's worth of segments, and says whether there may be more to do.
-    pub fn step(&mut self, dir: &DataDir) -> Result<bool> {
+    /// Pruned segments wait until the archive `is_within_reach`.
+    pub fn step(&mut self, dir: &DataDir, is_within_reach: bool) -> Result<bool> {
         let has_more_checkpoints = dir.checkpoints().protect_some()?;
         let (mut budget, mut has_followed) = (STRIPE_BYTES, false);
         while budget > 0 {
@@ -132,7 +133,9 @@ impl Protector {
                     if due.is_none() && !std::mem::replace(&mut has_followed, true) {
                         self.follow_log(dir)?;
                     }
-                    let Some(segment) = due.map_or_else(|| next_unread(dir), |due| Ok(Some(due)))? else {
+                    let Some(segment) =
+                        due.map_or_else(|| next_unread(dir, is_within_reach), |due| Ok(Some(due)))?
+                    else {
                         return Ok(has_more_checkpoints);
                     };
                     (segment, None)
@@ -168,8 +171,12 @@ impl Protector {
     /// Takes one step in a segment, and says how many bytes that read.
     fn advance(&mut self, dir: &DataDir, segment: &Segment, walk: Option<Walk>) -> Result<u64> {
         let current = dir.catalog().current(segment).cloned();
-        let Some(segment) = current.filter(|it| !matches!(it.stage, Stage::Pruned)) else { return Ok(0) };
+        let Some(segment) = current else { return Ok(0) };
+        let was_bridged = dir.bridge_file().spans(dir.disk(), &segment.leaves)?;
         bridges::keep_over(dir, &segment)?;
+        if matches!(segment.stage, Stage::Pruned) {
+            return Ok(if was_bridged { 0 } else { STRIPE_BYTES / 4 });
+        }
         let mut walk = walk.map_or_else(|| Walk::begin(dir, &segment, "protect"), Ok)?;
         let before = walk.bytes_read();
         let is_done = walk.step(dir, &segment, u64::MAX)?;
@@ -191,8 +198,11 @@ impl Protector {
 }
 
 /// The next segment to read back, which is dropped from the page cache for that.
-fn next_unread(dir: &DataDir) -> Result<Option<Segment>> {
+fn next_unread(dir: &DataDir, is_within_reach: bool) -> Result<Option<Segment>> {
     let Some(segment) = ({ dir.catalog().next_unread() }) else { return Ok(None) };
+    if matches!(segment.stage, Stage::Pruned) {
+        return Ok(is_within_reach.then_some(segment));
+    }
     [segment.name.to_string(), segment.index_name()].iter().try_for_each(|name| uncache(dir, name))?;
     Ok(Some(segment))
 }

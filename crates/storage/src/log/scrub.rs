@@ -23,6 +23,8 @@ const STEP_ENTRIES: u64 = 16_384;
 pub const REST_STEPS: u32 = 30;
 /// The steps that are left out after one in the archive, where reads cost money.
 const ARCHIVE_REST_STEPS: u32 = 7;
+/// The file of bridges has 16 MiB for each terabyte of the log.
+const STEPS_PER_READING_OF_BRIDGES: u64 = 600;
 
 /// How far the scrub has got.
 pub struct Scrub {
@@ -32,6 +34,7 @@ pub struct Scrub {
     /// The first pass begins at random, so that frequent restarts neglect no part of the log.
     is_first: bool,
     rest: u32,
+    steps: u64,
     /// The checkpoint that was read last.
     epoch: Epoch,
     /// The segment that the present pass dropped from the page cache last.
@@ -40,13 +43,17 @@ pub struct Scrub {
 
 impl Default for Scrub {
     fn default() -> Self {
-        Self { pass: None, is_first: true, rest: REST_STEPS, epoch: Epoch(0), uncached: None }
+        Self { pass: None, is_first: true, rest: REST_STEPS, steps: 0, epoch: Epoch(0), uncached: None }
     }
 }
 
 impl Scrub {
     /// Reads one checkpoint, and a little more of one segment. Pruned ones are passed over unless the archive `is_within_reach`.
     pub fn step(&mut self, dir: &DataDir, is_within_reach: bool) -> Result<()> {
+        self.steps += 1;
+        if self.steps.is_multiple_of(STEPS_PER_READING_OF_BRIDGES) {
+            dir.bridge_file().forget();
+        }
         if self.rest > 0 {
             self.rest -= 1;
             return Ok(());

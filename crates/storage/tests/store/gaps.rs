@@ -188,3 +188,16 @@ fn a_node_that_has_read_back_its_disk_knows_of_the_rot_that_nothing_else_has_rea
         assert_eq!(node.gap.is_some(), name.is_some(), "{name:?}");
     }
 }
+
+#[test]
+fn bridges_that_could_not_be_read_for_a_while_are_read_again() {
+    let (disk, segments) = settled();
+    segments[2..4].iter().for_each(|name| disk.remove(name).unwrap());
+    disk.fail_reads_of(|name| name == "bridges");
+    let mut node = Node::open(&disk).unwrap();
+    assert!(!unproved(&mut node).is_empty());
+    disk.fail_reads_of(|_| false);
+    (0..600).for_each(|_| node.store.scrub().unwrap());
+    node.run(Lane::Background, Vec::new()).unwrap();
+    assert_eq!(unproved(&mut node), [0; 0]);
+}

@@ -54,7 +54,7 @@ impl RotStorm {
             match kind {
                 0 => self.rot_pages(world, id),
                 1 => world.fail_reads_of_state(id, do_fail),
-                2 if world.machines.len() > 1 => self.rot_commit(world, id),
+                2 => self.rot_commit(world, id),
                 3 | 4 => world.crash(id, crash),
                 _ => {}
             }
@@ -84,7 +84,16 @@ impl RotStorm {
     fn rot_commit(&mut self, world: &mut World, id: MachineId) {
         let commits = world.commits_of(id);
         let Some([before, commit, next]) = self.rng.pick(commits.windows(3)) else { return };
-        if self.rotten.iter().all(|rotten| rotten.end <= before.until || next.until <= rotten.start) {
+        // A machine that synced the state has not logged it, and one that has not gone on since may lose it with its power.
+        let has_logged = |other| {
+            let theirs = world.commits_of(other);
+            let run = [before.until, commit.until, next.until];
+            theirs.windows(5).any(|five| five[..3].iter().map(|it| it.until).eq(run))
+        };
+        let has_copy = world.machines().any(|other| other != id && has_logged(other));
+        if has_copy
+            && self.rotten.iter().all(|rotten| rotten.end <= before.until || next.until <= rotten.start)
+        {
             self.rotten.push(before.until..next.until);
             world.corrupt_at(id, &commit.file, commit.offset);
         }

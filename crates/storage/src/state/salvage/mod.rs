@@ -160,9 +160,9 @@ impl Salvage {
             }
             Stage::Comparing(left) => {
                 let Some(chunk) = left.pop_front() else { return Ok(SalvageNeed::Retry) };
-                let mut offers = Vec::from_iter(offers.into_iter().flatten().map(|offer| offer.pages));
+                let mut offers = Vec::from_iter(offers.into_iter().flatten());
                 for (page, offset, value) in self.pages.dirty.in_pages(chunk.pages(0)) {
-                    let offered = offers.iter_mut().filter_map(|pages| pages.get_mut(&(page.0 as u8)));
+                    let offered = offers.iter_mut().filter_map(|offer| offer.pages.get_mut(&(page.0 as u8)));
                     offered.for_each(|content| content[offset..][..value.len()].copy_from_slice(&value));
                 }
                 let last = self.versions.compare(chunk, &self.own[&chunk], offers);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use epochal_ledger::{CHUNK_BYTES, Effects};
+use epochal_ledger::{CHUNK_BYTES, Effects, PageIndex};
 use epochal_protocol::Position;
 
 use crate::data_dir::DataDir;
@@ -31,6 +31,13 @@ pub fn read(dir: &DataDir, reader: &mut Reader, pages: &Pages, want: SalvageWant
             let differing =
                 (0..=u8::MAX).zip(held.hashes()).filter(|&(nth, held)| hashes[usize::from(nth)] != held);
             offer.pages = differing.map(|(nth, _)| (nth, Box::new(contents[usize::from(nth)]))).collect();
+            let saved = pages.saved_hashes(chunk.pages(0))?;
+            for &nth in offer.pages.keys().filter(|&&nth| saved[usize::from(nth)] != hashes[usize::from(nth)])
+            {
+                if !pages.is_filed_as_saved(PageIndex(chunk.first_page().0 + u64::from(nth)))? {
+                    offer.doubted.insert(nth);
+                }
+            }
         }
     }
     Ok(offer)

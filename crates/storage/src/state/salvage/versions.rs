@@ -1,6 +1,7 @@
 //! Chooses among the versions that several nodes hold of each page, until together they give a state root.
 //!
-//! A root says only whether all the pages are right. So each page first gets the version that this node's saved hash points to.
+//! A root says only whether all the pages are right. So each page first gets the version that this node's saved hash points to,
+//! or else one that a peer's does.
 //! If that fails, the search departs from it in one place, then in two, and so on. Rot comes in bursts, so a place is at first a
 //! whole run of adjacent pages on which the nodes divide alike, and only then a single page. The saved hashes may be damaged
 //! too, so a second search begins with the versions that most nodes hold.
@@ -12,8 +13,7 @@ use std::ops::Range;
 use epochal_ledger::{ChunkIndex, Page, PageIndex, RootBuilder, page_hash};
 use epochal_protocol::Hash;
 
-use crate::disk::bad_sectors::is_unread;
-use crate::salvage_task::OfferedPages;
+use crate::salvage_task::SalvageOffer;
 
 /// How many pages may have several versions. Half of that room is kept for those in which this node is outvoted.
 const MAX_DISPUTES: usize = 1 << 15;
@@ -47,6 +47,8 @@ impl Dispute {
 struct Version {
     hash: Hash,
     holders: usize,
+    /// Whether a peer has offered it, and its saved hash agrees.
+    is_vouched: bool,
     /// The first offer that has it, unless it is this node's own.
     first_holder: Option<usize>,
     /// There is none for this node's own.
@@ -70,15 +72,26 @@ impl Versions {
     }
 
     /// Takes each peer's version of a chunk, and gives the hash that it chooses for the last page.
-    pub fn compare(&mut self, chunk: ChunkIndex, own: &[Hash], mut offers: Vec<OfferedPages>) -> Hash {
+    pub fn compare(&mut self, chunk: ChunkIndex, own: &[Hash], mut offers: Vec<SalvageOffer>) -> Hash {
         let mut chosen = Hash::ZERO;
         for (nth, &own) in (0..=u8::MAX).zip(own) {
-            let mut versions = vec![Version { hash: own, holders: 1, first_holder: None, content: None }];
-            for (peer, content) in offers.iter_mut().map(|pages| pages.remove(&nth)).enumerate() {
+            let mut versions =
+                vec![Version { hash: own, holders: 1, is_vouched: false, first_holder: None, content: None }];
+            for (peer, offer) in offers.iter_mut().enumerate() {
+                let (content, is_vouched) = (offer.pages.remove(&nth), !offer.doubted.contains(&nth));
                 let hash = content.as_deref().map_or(own, page_hash);
                 match versions.iter_mut().find(|version| version.hash == hash) {
-                    Some(version) => version.holders += 1,
-                    None => versions.push(Version { hash, holders: 1, first_holder: Some(peer), content }),
+                    Some(version) => {
+                        version.holders += 1;
+                        version.is_vouched |= is_vouched && content.is_some();
+                    }
+                    None => versions.push(Version {
+                        hash,
+                        holders: 1,
+                        is_vouched,
+                        first_holder: Some(peer),
+                        content,
+                    }),
                 }
             }
             versions.sort_by_key(|version| Reverse(version.holders));
@@ -102,8 +115,7 @@ impl Versions {
     pub fn search(&mut self, root: &Hash, expected: &BTreeMap<PageIndex, Hash>) -> bool {
         let doubt = |page, version: &Version| {
             let is_unexpected = expected.get(&page).is_some_and(|hash| *hash != version.hash);
-            let is_own_or_unread = version.content.as_deref().is_none_or(|content| is_unread(content));
-            u8::from(is_unexpected) + u8::from(is_unexpected && is_own_or_unread)
+            u8::from(is_unexpected) + u8::from(is_unexpected && !version.is_vouched)
         };
         let search =
             |this: &mut Self| this.search_by(Dispute::runs_into, root) || this.search_by(|_, _| false, root);
@@ -189,8 +201,10 @@ mod tests {
     /// The same, if our saved hashes are those of pages of this byte.
     fn is_found_with(nodes: &[&[u8]], saved: Option<u8>) -> bool {
         let own = Vec::from_iter(nodes[0].iter().map(|&byte| page_hash(&[byte; PAGE_BYTES])));
-        let offer =
-            |bytes: &&[u8]| (0..).zip(bytes.iter().map(|&byte| Box::new([byte; PAGE_BYTES]))).collect();
+        let offer = |bytes: &&[u8]| SalvageOffer {
+            pages: (0..).zip(bytes.iter().map(|&byte| Box::new([byte; PAGE_BYTES]))).collect(),
+            ..SalvageOffer::default()
+        };
         let mut versions = Versions::default();
         versions.hold(ChunkIndex::FIRST, &own);
         versions.compare(ChunkIndex::FIRST, &own, nodes[1..].iter().map(offer).collect());
