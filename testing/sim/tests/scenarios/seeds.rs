@@ -43,6 +43,12 @@ fn a_few_seeds_pass() {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn networks_heal_from_storms_of_rot_and_read_errors_at_every_node() {
+    assert_eq!(campaign(Family::Rot, 0..30).passed, 30);
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_fixed_set_of_seeds_passes_and_reaches_everything() {
     let missing: Vec<_> = campaign(Family::Small, 0..1000).coverage.missing().collect();
     assert!(missing.is_empty(), "never reached: {missing:?}");
