@@ -9,3 +9,5 @@
 **Test.** `short_archives::segments_that_were_pruned_without_bridges_get_them_after_a_start`.
 
 **Cost.** A few reads from the archive for each such segment, once.
+
+The bug's script was rerun with one change: it now upgrades the cosigner together with the node.

@@ -14,7 +14,7 @@ use epochal_protocol::{AccountId, ClientId, Entry, Item, List, ListId, Position}
 use epochal_storage::Disk;
 
 use super::error::IndexError;
-use super::indexer::post_movements;
+use super::indexer::{Indexer, post_movements};
 use super::store::{Batch, IndexStore, Row, accounts_in};
 use crate::{Error, limits};
 
@@ -68,12 +68,9 @@ impl Changes {
 }
 
 impl Crossing {
-    /// Replaces the state of the index, which `ledger` is, with that in the node's `data`.
-    pub fn begin(
-        store: Arc<IndexStore>,
-        mut ledger: Ledger,
-        data: Arc<dyn Disk>,
-    ) -> Result<Self, IndexError> {
+    /// Replaces the state of the index with that in the node's `data`.
+    pub fn begin(indexer: Indexer, data: Arc<dyn Disk>) -> Result<Self, IndexError> {
+        let (store, mut ledger) = indexer.into_parts();
         let (before, mut changes, mut owners) = (ledger.tip().clone(), Changes::default(), BTreeSet::new());
         for id in (0..ledger.accounts()).map(AccountId) {
             owners.extend(ledger.account(id)?.map(|account| account.owner));

@@ -56,7 +56,8 @@ impl Index {
         let data = FsDisk::open(&self.data)
             .map_err(Error::file("read", &self.data))
             .map_err(IndexError::NodesState)?;
-        let mut crossing = spawn_blocking(move || indexer.cross(Arc::new(data.read_only()))).await??;
+        let mut crossing =
+            spawn_blocking(move || Crossing::begin(indexer, Arc::new(data.read_only()))).await??;
         for pass in [Crossing::rewind, Crossing::post] {
             let mut from = lost.next();
             while from <= crossing.end() {

@@ -11,9 +11,7 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
     AccountId, ClientId, Content, Entry, Item, List, ListId, LogPage, NetworkId, Outcome, Position, Sender,
 };
-use epochal_storage::Disk;
 
-use super::crossing::Crossing;
 use super::error::IndexError;
 use super::store::{Batch, IndexStore, Row};
 use crate::{Import, limits};
@@ -57,9 +55,9 @@ impl Indexer {
         Ok(Self::resume(store, ledger))
     }
 
-    /// Begins to cross a gap at [`Self::wanted`], by way of the state in the node's `data`.
-    pub fn cross(self, data: Arc<dyn Disk>) -> Result<Crossing, IndexError> {
-        Crossing::begin(self.store, self.ledger, data)
+    /// Gives up its store and its ledger.
+    pub fn into_parts(self) -> (Arc<IndexStore>, Ledger) {
+        (self.store, self.ledger)
     }
 
     /// Goes on from the ledger of that store.
