@@ -11,3 +11,5 @@ Letting such a joiner take the close despite its expiry would have needed no ver
 **Tests.** `the_next_committee_commits_after_an_outage_that_expires_the_joiners_trust` and `from_version_3_a_newcomer_whose_trust_may_have_expired_waits_for_the_next_close`. The model is `roll_call/AnswerOutlastsTrust`.
 
 **Cost.** After such an outage, even a joiner that has renewed its trust waits for the second close.
+
+**The script** waited for the joiners to be seated, which they now rightly are not. A copy that waits for the next epoch instead passes.
