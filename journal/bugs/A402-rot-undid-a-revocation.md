@@ -8,6 +8,6 @@
 
 **Fix.** Both have one. A node does not start on the first if it is damaged, and makes the second again.
 
-**Test.** `a_rotten_digit_does_not_undo_a_revocation`.
+**Test.** `a_rotten_digit_does_not_undo_a_revocation`. The tester's script now stops where it waits for that node.
 
 **Cost.** None.
