@@ -7,7 +7,7 @@
 **Cause.** `roster.json` went back with the home, and receipts and the log pass no read gate.
 
 **Fix.** After a start, a node answers `CATCHING_UP` to any call that could show a payment, until it has caught up and read the credentials again. Its health waits for the same.
-Its status, its checkpoints and the directory do not wait, since its operator needs them meanwhile. An unknown signed token is told to retry whenever the node is not caught up.
+Its status, its checkpoints and the directory do not wait, since its operator needs them meanwhile. Another bank's line of the config waits for those too: a test had seen a revoked one get a status now and then. An unknown signed token is told to retry whenever the node is not caught up.
 
 **What is left cannot be fixed without breaking P36.** A node must serve its receipts with no quorum, and the runbook for a disaster depends on that. So the wait also ends once the node has learnt nothing for five seconds.
 Take two nodes that reach no peer, one restarted and one restored from a snapshot of that very moment. Their disks and their inputs are the same, and P36 has the first answer a call that P52 has the second refuse. The same holds for a node that is cut off.

@@ -318,8 +318,9 @@ impl Auth {
                 members.learn(status, &ties, &mut roster, &caller).await;
                 revocations.review(&self.configured(&members), &members);
                 members.revoked = revocations.revoked();
+                members.is_starting = !self.started_open && start.must_wait(status, Instant::now());
                 self.set_members(&members);
-                knows_callers.store(self.started_open || !start.must_wait(status, Instant::now()), Release);
+                knows_callers.store(!members.is_starting, Release);
                 roster.save().await;
                 revocations.save().await;
             }

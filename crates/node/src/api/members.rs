@@ -79,6 +79,8 @@ pub(super) struct Members {
     pub revoked_on_ledger: BTreeMap<MemberId, Arc<Vec<PublicKey>>>,
     /// Whether the node is caught up. Otherwise the ledger may list credentials that it has not seen.
     pub is_caught_up: bool,
+    /// Whether it has just started, and may be about to learn of a revocation.
+    pub is_starting: bool,
     /// The first member that could list credentials from its admission on, once that is known.
     pub first_lister: Option<MemberId>,
     admitted: BTreeSet<MemberId>,
@@ -112,8 +114,10 @@ impl Members {
         };
         match (self.expelled.contains_key(member), self.admitted.contains(member)) {
             (true, _) => Standing::Expelled(*member),
-            (false, true) => Standing::Welcome,
-            (false, false) => Standing::Unknown,
+            (false, true) if !self.is_starting || self.named_by(&Tie::Own) == Some(*member) => {
+                Standing::Welcome
+            }
+            (false, _) => Standing::Unknown,
         }
     }
 
