@@ -13,7 +13,7 @@ pub fn feed(bytes: &[u8]) {
         assert!(qc.vote_data == network.vote_data() || qc == Qc::root(committee));
     }
     if let Some(tc) = decode::<Tc>(bytes).and_then(|tc| tc.verify(committee).ok()) {
-        assert!(tc.view == View(1) && tc.timeouts.len() >= 3);
+        assert!(tc.view == View(1) && tc.signers().count() >= 3);
     }
     if let Some(timeout) = decode::<Timeout>(bytes).and_then(|timeout| timeout.verify(committee).ok()) {
         assert_eq!((timeout.view, timeout.high), (View(1), Rank::default()));

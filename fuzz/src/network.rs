@@ -137,9 +137,8 @@ impl Network {
     }
 
     pub fn tc(&self, view: View) -> Tc {
-        let timeouts =
-            self.committee.indices().map(|seat| (seat, Rank::default(), self.timeout(seat, view).signature));
-        Tc { view, timeouts: timeouts.collect(), high_qc: Qc::root(&self.committee).into_inner() }
+        let timeouts = self.committee.indices().map(|seat| self.timeout(seat, view));
+        Tc::new(view, timeouts, Qc::root(&self.committee).into_inner())
     }
 
     pub fn close(&self) -> Checkpoint {

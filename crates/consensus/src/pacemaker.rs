@@ -5,10 +5,10 @@
 //! exponentially after repeated failures, up to a cap. Byzantine leaders can slow QCs and fail views at will, so
 //! that works only below [`Timeouts::ceiling`]. Beyond it they follow [`Timeouts::needed`], which has no limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochal_protocol::{Committee, Qc, SeatIndex, Tc, Time, Timeout, Verified, View};
+use epochal_protocol::{Committee, Qc, SeatIndex, Tc, Time, Timeout, TimeoutAggregator, Verified, View};
 
 /// How many views ahead timeouts are kept for. Views with dead leaders are skipped in quick succession, so
 /// peers can be several views ahead.
@@ -56,7 +56,9 @@ pub struct Pacemaker {
     decayed: u32,
     /// When we gave up on this view, if we have, and the wait that applied.
     failing: Option<(Time, Duration)>,
-    timeouts: BTreeMap<View, BTreeMap<SeatIndex, Verified<Timeout>>>,
+    timeouts: BTreeMap<View, TimeoutAggregator>,
+    /// The seats whose timeouts have had a false share. They are ignored, so that each can cause only one search.
+    forgers: BTreeSet<SeatIndex>,
 }
 
 /// How far the present view has got.
@@ -79,6 +81,7 @@ impl Pacemaker {
             decayed: 0,
             failing: None,
             timeouts: BTreeMap::new(),
+            forgers: BTreeSet::new(),
         }
     }
 
@@ -184,36 +187,38 @@ impl Pacemaker {
     pub fn wants(&self, timeout: &Timeout, high_qc: &Verified<Qc>) -> bool {
         timeout.view.0.checked_sub(self.view.0).is_some_and(|ahead| ahead <= VIEWS_AHEAD)
             && timeout.high <= high_qc.rank()
-            && self.timeouts.get(&timeout.view).is_none_or(|seats| !seats.contains_key(&timeout.seat))
+            && !self.forgers.contains(&timeout.seat)
+            && self.timeouts.get(&timeout.view).is_none_or(|counted| !counted.has(timeout.seat))
     }
 
     /// Counts a timeout, if it is [wanted](Self::wants).
     pub fn count(&mut self, timeout: Verified<Timeout>, high_qc: &Verified<Qc>) {
         if self.wants(&timeout, high_qc) {
-            self.timeouts.entry(timeout.view).or_default().insert(timeout.seat, timeout);
+            self.timeouts
+                .entry(timeout.view)
+                .or_insert_with_key(|&view| TimeoutAggregator::new(view))
+                .add(timeout);
         }
     }
 
     /// Whether a timeout from this seat has been counted in the current view.
     pub fn has_timed_out(&self, seat: SeatIndex) -> bool {
-        self.timeouts.get(&self.view).is_some_and(|seats| seats.contains_key(&seat))
+        self.timeouts.get(&self.view).is_some_and(|counted| counted.has(seat))
     }
 
     /// The seats from which a timeout has been counted in the current view.
     pub fn timed_out(&self) -> impl Iterator<Item = SeatIndex> {
-        self.timeouts.get(&self.view).into_iter().flat_map(|seats| seats.keys().copied())
+        self.timeouts.get(&self.view).into_iter().flat_map(TimeoutAggregator::seats)
     }
 
     /// The stake that has timed out in the current view.
     pub fn stake_timed_out(&self, committee: &Committee) -> u128 {
-        self.timeouts.get(&self.view).map_or(0, |seats| committee.weigh(seats.keys().copied()))
+        committee.weigh(self.timed_out())
     }
 
     /// The TC of the latest view for which there is one.
-    pub fn certificate(&self, committee: &Committee, high_qc: &Verified<Qc>) -> Option<Verified<Tc>> {
-        let mut views = self.timeouts.iter().rev();
-        let (&view, seats) =
-            views.find(|(_, seats)| committee.weigh(seats.keys().copied()) >= committee.quorum())?;
-        Tc::assemble(committee, view, seats.values(), high_qc).ok()
+    pub fn certificate(&mut self, committee: &Committee, high_qc: &Verified<Qc>) -> Option<Verified<Tc>> {
+        let mut views = self.timeouts.values_mut().rev();
+        views.find_map(|counted| counted.certificate(committee, high_qc, &mut self.forgers))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{
-    Checkpoint, Epoch, Hash, Height, LedgerHead, Qc, Rank, Tc, Timeout, View, VoteData, VotingKey,
+    BareTimeout, Checkpoint, Epoch, Hash, Height, LedgerHead, Qc, Rank, Tc, View, VoteData, VotingKey,
 };
 
 /// What a validator must remember across a crash in order not to equivocate or to forget a QC that it voted
@@ -48,7 +48,8 @@ impl Stamp {
 pub(crate) struct LastSigned {
     pub vote: Option<VoteData>,
     pub proposal: Option<Rank>,
-    pub timeout: Option<Timeout>,
+    /// Its share is made again whenever it is sent.
+    pub timeout: Option<BareTimeout>,
     pub checkpoint: Option<Hash>,
 }
 

@@ -92,7 +92,23 @@ impl<T: Certifiable> SignatureAggregator<T> {
             self.hunt(committee, &message, &seats, forgers);
         }
     }
+}
 
+/// Adds to `forgers` the seats whose shares on `message` keep the aggregate of all from verifying.
+pub(crate) fn find_forgers(
+    committee: &Committee,
+    message: &BlsMessage,
+    shares: BTreeMap<SeatIndex, min_sig::Signature>,
+    forgers: &mut BTreeSet<SeatIndex>,
+) {
+    let seats = Vec::from_iter(shares.keys().copied());
+    let aggregator = SignatureAggregator { subject: (), shares, stake: 0 };
+    if aggregator.true_sum(committee, message, &seats).is_none() {
+        aggregator.hunt(committee, message, &seats, forgers);
+    }
+}
+
+impl<T> SignatureAggregator<T> {
     /// The aggregate of these seats' shares, if it verifies.
     fn true_sum(
         &self,

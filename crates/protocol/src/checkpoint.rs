@@ -68,7 +68,7 @@ impl Checkpoint {
 
     /// The committee that this checkpoint seats. Fails if the seats are malformed.
     pub fn next_committee(&self) -> Result<Committee, Invalid> {
-        Committee::new(self.network, self.epoch().next(), self.digest(), &self.next)
+        Committee::new(self.network, self.epoch().next(), self.next_version, self.digest(), &self.next)
     }
 
     /// The leader of a view in the next epoch. Unlike [`Self::next_committee`], this decompresses no voting

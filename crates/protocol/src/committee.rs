@@ -69,6 +69,7 @@ impl QuorumSignature {
 pub struct Committee {
     network: NetworkId,
     epoch: Epoch,
+    version: u32,
     checkpoint: Hash,
     seats: Vec<Seat>,
     keys: Vec<min_sig::PublicKey>,
@@ -81,6 +82,7 @@ impl Committee {
     pub(crate) fn new(
         network: NetworkId,
         epoch: Epoch,
+        version: u32,
         checkpoint: Hash,
         seats: &[Seat],
     ) -> Result<Self, Invalid> {
@@ -101,6 +103,7 @@ impl Committee {
         Ok(Self {
             network,
             epoch,
+            version,
             checkpoint,
             seats: seats.to_vec(),
             keys: keys.ok_or(Invalid::Shape("a voting key is not a point"))?,
@@ -117,6 +120,11 @@ impl Committee {
     /// The epoch in which it serves.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Whether its TCs are made of BLS shares, as they are from protocol version 3.
+    pub fn sums_timeouts(&self) -> bool {
+        self.version >= 3
     }
 
     /// The digest of the checkpoint that seated this committee.

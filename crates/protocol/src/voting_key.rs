@@ -33,7 +33,7 @@ use crate::{
     Deserialize,
 )]
 pub struct VotingKey {
-    /// Signs votes and checkpoints, which are added up into certificates.
+    /// Signs votes, timeouts and checkpoints, which are added up into certificates.
     pub bls: BlsKey,
     /// Signs proposals and timeouts, which are checked one by one, fifty times faster than BLS.
     pub ed25519: PublicKey,

@@ -228,14 +228,10 @@ impl Fixture {
     /// Shows the node a TC that takes it to the next view.
     pub fn fail_view(&mut self) {
         let (committee, view, high_qc) = (&self.cx.committee, self.safety.view(), self.safety.high_qc());
-        let time_out = |seat: SeatIndex| {
-            Timeout::sign(committee, seat, &voting_key(seat.0), view, high_qc.rank())
-                .verify(committee)
-                .unwrap()
-        };
-        let timeouts: Vec<_> = committee.indices().map(time_out).collect();
-        let tc = Tc::assemble(committee, view, timeouts.iter(), high_qc).unwrap();
-        self.safety.observe_tc(tc);
+        let time_out =
+            |seat: SeatIndex| Timeout::sign(committee, seat, &voting_key(seat.0), view, high_qc.rank());
+        let tc = Tc::new(view, committee.indices().map(time_out), Qc::clone(high_qc));
+        self.safety.observe_tc(tc.verify(committee).unwrap());
     }
 }
 

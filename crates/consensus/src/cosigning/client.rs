@@ -3,7 +3,8 @@
 //! It owns the stamps. It knows nothing of the safety rules, and is given the record whenever it needs one.
 
 use epochal_protocol::{
-    BlsKey, BlsMessage, Domain, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare, Vote, VotingKey,
+    BlsKey, BlsMessage, Domain, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare, Timeout, Vote,
+    VotingKey,
 };
 
 use super::messages::{Answer, Batch, Fence, Half, Pairing, Reply, Request, Save};
@@ -351,7 +352,9 @@ impl Client {
         // The halves are not verified here, which would take a pairing for each vote. A false one only spoils this seat's.
         let mut shares = shares.into_iter().flatten();
         let complete = |mut draft: Draft| {
-            if let Signed::Vote(Vote { share, .. }) | Signed::Checkpoint { share, .. } = &mut draft.signed
+            if let Signed::Vote(Vote { share, .. })
+            | Signed::Timeout(Timeout { share: Some(share), .. })
+            | Signed::Checkpoint { share, .. } = &mut draft.signed
                 && let Some(half) = shares.next()
             {
                 *share = share.plus(&half)?;

@@ -64,14 +64,14 @@ pub struct Save {
     pub erase: Vec<VotingKey>,
 }
 
-/// Signatures by one key in one epoch. Timeouts need no half, and are covered by the record alone.
+/// Signatures by one key in one epoch. Proposals need no half, and are covered by the record alone.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     /// The key that signs.
     pub key: VotingKey,
     /// The epoch in which it signs.
     pub epoch: Epoch,
-    /// The votes and checkpoints, which the cosigner's half signs too.
+    /// The votes, timeouts and checkpoints, which the cosigner's half signs too.
     pub messages: Vec<BlsMessage>,
     /// The latest of the batch's proposals, each of which is the first of its view.
     pub term: Option<Fence>,

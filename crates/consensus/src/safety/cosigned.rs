@@ -2,7 +2,7 @@
 //! record that they agree on allows to sign.
 
 use epochal_protocol::{
-    BlsMessage, BlsSignature, Epoch, Height, KeyOffer, PublicKey, Qc, Rank, SeededRng, Tc, Timeout,
+    BareTimeout, BlsMessage, BlsSignature, Epoch, Height, KeyOffer, PublicKey, Qc, Rank, SeededRng, Tc,
     VotingKey, VotingSecret,
 };
 
@@ -150,7 +150,8 @@ impl Safety {
                 self.committee.indices().find(|&seat| Some(self.committee[seat].voting_key) == record.signer)
         {
             // The record is of a rival history, but its timeout holds in this one too.
-            self.last_signed.timeout = record.last_signed.timeout.map(|timeout| Timeout { seat, ..timeout });
+            self.last_signed.timeout =
+                record.last_signed.timeout.map(|timeout| BareTimeout { seat, ..timeout });
             self.signer = record.signer;
         }
     }

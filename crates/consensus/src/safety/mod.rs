@@ -7,10 +7,10 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash,
-    Header, Height, KeyOffer, MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId,
-    SeatIndex, SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote, VoteData,
-    VotingKey, VotingSecret,
+    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy,
+    Epoch, Hash, Header, Height, KeyOffer, MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request,
+    RequestId, SeatIndex, SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote,
+    VoteData, VotingKey, VotingSecret,
 };
 
 use self::clearance::{Clearance, Settled};
@@ -332,10 +332,11 @@ impl Safety {
     /// Times out in the current view (rule 4). A second call in the same view releases the same timeout.
     pub fn time_out(&mut self) -> Result<(), SafetyError> {
         let (seat, key) = self.signing_key()?;
-        let sign = || Timeout::sign(&self.committee, seat, &key, self.view(), self.high_qc.rank());
-        let timeout = self.timeout().unwrap_or_else(sign);
-        self.last_signed.timeout = Some(timeout);
-        self.draft(key.public(), Signed::Timeout(timeout), None);
+        let high = self.timeout().map_or(self.high_qc.rank(), |first| first.high);
+        let timeout = Timeout::sign(&self.committee, seat, &key, self.view(), high);
+        let message = timeout.share.is_some().then(|| Timeout::message(&self.committee, timeout.view, high));
+        self.last_signed.timeout = Some(timeout.into());
+        self.draft(key.public(), Signed::Timeout(timeout), message);
         Ok(())
     }
 
@@ -518,8 +519,7 @@ impl Safety {
         certificates
     }
 
-    /// Whether a TC of the previous view whose highest reported rank is `rank` would allow first blocks that
-    /// are not allowed yet, and so is worth verifying.
+    /// Whether no TC of the previous view has yet allowed a first block whose justify has this rank.
     pub fn lowers_floor(&self, rank: Rank) -> bool {
         self.floor.is_none_or(|floor| rank < floor)
     }
@@ -544,7 +544,7 @@ impl Safety {
         self.last_signed.timeout.is_some_and(|timeout| timeout.view >= view)
     }
 
-    fn timeout(&self) -> Option<Timeout> {
+    fn timeout(&self) -> Option<BareTimeout> {
         self.last_signed.timeout.filter(|timeout| timeout.view == self.view())
     }
 }

@@ -4,6 +4,7 @@ mod confirming;
 mod cosigner_limits;
 mod cosigning;
 mod keys;
+mod old_records;
 mod pacing;
 mod safety;
 mod stage;

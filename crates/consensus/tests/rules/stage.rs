@@ -173,8 +173,9 @@ impl Stage {
     }
 
     pub fn see_tc(&mut self, view: u64, reported: Rank, high_qc: &Verified<Qc>) {
-        let timeouts = [1, 2, 3].map(|seat| self.timeout(seat, view, reported));
-        self.safety.observe_tc(Tc::assemble(&self.committee, View(view), timeouts.iter(), high_qc).unwrap());
+        let timeouts = [1, 2, 3].map(|seat| *self.timeout(seat, view, reported));
+        self.safety
+            .observe_tc(Tc::new(View(view), timeouts, Qc::clone(high_qc)).verify(&self.committee).unwrap());
     }
 
     pub fn persist(&mut self, pledge: Pledge) -> Signed {

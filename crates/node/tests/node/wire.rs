@@ -51,7 +51,10 @@ fn samples() -> Vec<(&'static str, Message)> {
     let qc = Qc { vote_data, quorum: quorum.clone() };
     let (high, seat, signature) =
         (Rank { view: View(15), height: Height(16) }, SeatIndex(17), Signature([18; 64]));
-    let tc = Tc { view: View(19), timeouts: vec![(seat, high, signature)], high_qc: qc.clone() };
+    let timeout = Timeout { epoch, view, high, seat, signature, share: None };
+    let tc = Tc::new(View(19), [timeout], qc.clone());
+    let sums = TcTimeouts::Summed(vec![(high, vec![seat], BlsSignature([93; 48]))]);
+    let summed = ViewCertificate::Tc(Tc { timeouts: sums, ..tc.clone() }.into());
 
     let id = RequestId { sender: Sender::Client(ClientId(20)), sequence: Sequence(21) };
     let request = Request::sign(network, &key(1), id, &Operation::Void).unwrap();
@@ -140,10 +143,13 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("stripe", Message::Shard(shard)),
         ("vote", Message::Vote(Vote { vote_data, share })),
         ("certificate", Message::Certificate(ViewCertificate::Qc(qc.clone().into()))),
+        ("timeout", Message::Timeout { timeout, high_qc: qc.clone() }),
         (
-            "timeout",
-            Message::Timeout { timeout: Timeout { epoch, view, high, seat, signature }, high_qc: qc.clone() },
+            "timeout-with-share",
+            Message::Timeout { timeout: Timeout { share: Some(share), ..timeout }, high_qc: qc.clone() },
         ),
+        ("summed-tc", Message::Certificate(summed.clone())),
+        ("summed-report", Message::Report { epoch, nonce: 94, certificates: vec![summed] }),
         ("wake", Message::Wake),
         ("stand_in", Message::StandIn(StandIn { seat, signature })),
         ("backlog", Message::Backlog { epoch, view }),

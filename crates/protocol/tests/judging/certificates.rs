@@ -155,12 +155,9 @@ fn a_tc_needs_a_quorum_of_distinct_seats_and_the_highest_qc_that_they_report() {
     let verdict = |seats: &[u16], signed_view, high_qc: &Qc| {
         let timeout = |&seat: &u16| {
             let key = &office.keys[usize::from(seat)];
-            let timeout =
-                Timeout::sign(&office.committee, SeatIndex(seat), key, View(signed_view), qc.rank());
-            (timeout.seat, timeout.high, timeout.signature)
+            Timeout::sign(&office.committee, SeatIndex(seat), key, View(signed_view), qc.rank())
         };
-        let tc =
-            Tc { view: View(2), timeouts: seats.iter().map(timeout).collect(), high_qc: high_qc.clone() };
+        let tc = Tc::new(View(2), seats.iter().map(timeout), high_qc.clone());
         tc.verify(&office.committee).err()
     };
     assert_eq!(verdict(&[0, 1], 2, &qc), None);

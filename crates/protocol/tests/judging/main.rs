@@ -4,3 +4,4 @@ mod certificates;
 mod evidence;
 mod light_client;
 mod office;
+mod timeouts;

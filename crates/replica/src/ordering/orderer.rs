@@ -263,9 +263,7 @@ impl Orderer {
         let Env { cx, safety, pacemaker, peers, out, .. } = env;
         let timeout = pacemaker.peer_timeout(cx);
         let quickest = match safety.view_certificate() {
-            ViewCertificate::Tc(tc) if safety.high_qc().vote_data.view <= tc.view => {
-                tc.timeouts.iter().map(|timeout| timeout.0).collect()
-            }
+            ViewCertificate::Tc(tc) if safety.high_qc().vote_data.view <= tc.view => tc.signers().collect(),
             _ => safety.high_qc().quorum.signers().collect(),
         };
         let collectors = routes::summing_collectors(cx, peers, safety.view());

@@ -63,10 +63,13 @@ impl Voter {
         committed_height(qc) > Some(safety.committed_height()) || qc.rank() > safety.high_qc().rank()
     }
 
-    /// Whether the TC would open a later view, or allow more first blocks in the present one.
+    /// Whether the TC would open a later view, or allow a first block on its QC in the present one.
+    ///
+    /// A leader that holds it builds on nothing lower. Liars can invent any number of ever lower reports, each of them
+    /// costly to verify, but they cannot invent QCs.
     pub fn is_tc_news(safety: &Safety, tc: &Tc) -> bool {
         let (opens, view) = (tc.view.next(), safety.view());
-        opens > view || (opens == view && safety.lowers_floor(tc.highest_reported()))
+        opens > view || (opens == view && safety.lowers_floor(tc.high_qc.rank()))
     }
 
     /// The first view whose leader can still take a request. The present one cannot once its `last` block is `executed`.

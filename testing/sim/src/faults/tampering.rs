@@ -119,7 +119,7 @@ impl World {
                 let high_qc = self.safety_checker.header(vote.vote_data.block.id)?.justify.clone();
                 let own = Timeout::sign(&committee, seat, &key, view, high_qc.rank());
                 let copies = self.rng.one_of([1, 3 * committee.seats().len()]);
-                let tc = Tc { view, timeouts: vec![(seat, own.high, own.signature); copies], high_qc };
+                let tc = Tc::new(view, vec![own; copies], high_qc);
                 Some(vec![Message::Certificate(ViewCertificate::Tc(Arc::new(tc)))])
             }
             (Lie::ForgeSignatures, Message::Vote(vote)) if self.rng.percent(5) => {

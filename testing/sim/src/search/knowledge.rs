@@ -148,12 +148,7 @@ impl Knowledge {
         };
         let count = (1..=lowest_first.len()).find(is_quorum)?;
         let high_qc = self.qcs.range((lowest_first[count - 1].high, false)..).next()?.1.clone();
-        let mut timeouts: Vec<_> = lowest_first[..count]
-            .iter()
-            .map(|timeout| (timeout.seat, timeout.high, timeout.signature))
-            .collect();
-        timeouts.sort_by_key(|(seat, ..)| *seat);
-        Some(Tc { view, timeouts, high_qc })
+        Some(Tc::new(view, lowest_first.into_iter().take(count), high_qc))
     }
 
     /// Signs a timeout, and tells the safety checker of it.

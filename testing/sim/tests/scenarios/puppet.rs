@@ -319,11 +319,7 @@ fn one_validators_timeout_is_no_tc_however_often_it_is_listed() -> Verdict {
         puppet.await_turn()?;
         let Puppet { committee, key, view, root, .. } = &puppet;
         let own = Timeout::sign(committee, SeatIndex(ATTACKER as u16), key, *view, root.rank());
-        let tc = Tc {
-            view: *view,
-            timeouts: vec![(own.seat, own.high, own.signature); times],
-            high_qc: root.clone(),
-        };
+        let tc = Tc::new(*view, vec![own; times], root.clone());
         assert!(!puppet.ends_view(Message::Certificate(ViewCertificate::Tc(Arc::new(tc))))?);
     }
     Ok(())

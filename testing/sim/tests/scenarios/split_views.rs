@@ -158,10 +158,9 @@ impl Attack {
         self.world.run_until("three time out", seconds(1), |_| heard.borrow()[&view].timeouts.len() >= 3)?;
         let mut all = self.timeouts();
         all.extend(ATTACKERS.map(|id| (id, self.own_timeout(id))));
-        let timeouts =
-            all.values().map(|(timeout, _)| (timeout.seat, timeout.high, timeout.signature)).collect();
+        let timeouts = Vec::from_iter(all.values().map(|(timeout, _)| *timeout));
         let high_qc = all.into_values().map(|(_, qc)| qc).max_by_key(Qc::rank).expect("there are some");
-        Ok(Message::Certificate(ViewCertificate::Tc(Arc::new(Tc { view: self.view, timeouts, high_qc }))))
+        Ok(Message::Certificate(ViewCertificate::Tc(Arc::new(Tc::new(self.view, timeouts, high_qc)))))
     }
 
     fn awaits(&self, payments: &[RequestId], limit: Duration) -> bool {

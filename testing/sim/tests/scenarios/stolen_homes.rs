@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{
-    BlsMessage, Certifiable, Checkpoint, CommitProof, Committee, Epoch, Hash, Height, LightClient, Proposal,
-    Qc, QuorumSignature, SeatIndex, SignatureAggregator, Tc, Timeout, View, VotingSecret,
+    BlsMessage, Certifiable, Checkpoint, CommitProof, Committee, Epoch, Equivocation, Evidence, Hash, Header,
+    Height, LightClient, MemberId, Operation, Proposal, Qc, QuorumSignature, SeatIndex, SignatureAggregator,
+    Tc, Timeout, View, VotingSecret,
 };
 use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
@@ -84,15 +85,17 @@ impl Thieves {
         }
     }
 
-    /// Timeouts need no cosigner's half.
+    fn timeouts(&self, view: View, high_qc: &Qc) -> Vec<Timeout> {
+        let sign = |(seat, secret)| Timeout::sign(&self.committee, seat, secret, view, high_qc.rank());
+        let timeouts = self.committee.indices().zip(&self.secrets).map(sign);
+        timeouts.map(|timeout| *timeout.verify(&self.committee).expect("it is signed")).collect()
+    }
+
+    /// A TC of every seat, as the thieves can sign it.
     fn tc(&self, view: View, high_qc: &Qc) -> Message {
         let high_qc = high_qc.clone().verify(&self.committee).expect("it is a true QC");
-        let timeouts = Vec::from_iter(self.committee.indices().zip(&self.secrets).map(|(seat, secret)| {
-            let timeout = Timeout::sign(&self.committee, seat, secret, view, high_qc.rank());
-            timeout.verify(&self.committee).expect("it is signed")
-        }));
-        let tc = Tc::assemble(&self.committee, view, timeouts.iter(), &high_qc).expect("they are a quorum");
-        Message::Certificate(ViewCertificate::Tc(Arc::new(tc.into_inner())))
+        let tc = Tc::new(view, self.timeouts(view, &high_qc), high_qc.into_inner());
+        Message::Certificate(ViewCertificate::Tc(Arc::new(tc)))
     }
 
     fn rival_checkpoint(&self, world: &World) -> epochal_protocol::CertifiedCheckpoint {
@@ -224,11 +227,12 @@ fn old_homes_prove_nothing_to_a_client_that_missed_the_close() -> Verdict {
 
 /// m0 alone knows of a commit, and gives its receipt.
 /// A forged TC then hides the block's QC, and opens a view of m3, which has not seen that QC.
-#[test]
-#[epochal_known_bug::known_bug("K207", fails_with = "two entries at")]
-fn homes_that_are_stolen_while_their_keys_sit_cannot_undo_a_receipt() -> Verdict {
+fn undo_a_receipt(
+    has_cosigners: bool,
+    forge: fn(&Thieves, View, &Qc) -> Vec<(MachineId, Message)>,
+) -> Verdict {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
-    let thieves = Thieves::rob(&world, false);
+    let thieves = Thieves::rob(&world, has_cosigners);
     world.judge_outcomes_only();
     wait_for_a_fresh_term_of_m0(&mut world)?;
     world.run_for(ms(20))?;
@@ -253,8 +257,64 @@ fn homes_that_are_stolen_while_their_keys_sit_cannot_undo_a_receipt() -> Verdict
     world.heal_network();
     let now = world.status(1).expect("running").view.0;
     let view = (now..).map(View).find(|view| thieves.committee.leader(view.next()) == SeatIndex(3));
-    let tc = thieves.tc(view.expect("m3 leads some time"), &old_qc.take().expect("m0 has proposed"));
-    (1..4).for_each(|id| world.slip(0, id, tc.clone()));
+    let forged = forge(&thieves, view.expect("m3 leads some time"), &old_qc.take().expect("m0 has proposed"));
+    for (from, message) in forged {
+        (1..4).filter(|&id| id != from).for_each(|id| world.slip(from, id, message.clone()));
+    }
     world.call_close();
     world.run_for(seconds(5))
+}
+
+fn needs_the_cosigners(forge: fn(&Thieves, View, &Qc) -> Vec<(MachineId, Message)>) -> Verdict {
+    let fork = undo_a_receipt(true, forge).expect_err("whole keys can hide a QC");
+    assert!(fork.to_string().contains("two entries at"), "{fork}");
+    undo_a_receipt(false, forge)
+}
+
+#[test]
+fn homes_that_are_stolen_while_their_keys_sit_cannot_undo_a_receipt() -> Verdict {
+    needs_the_cosigners(|thieves, view, qc| vec![(0, thieves.tc(view, qc))])
+}
+
+/// With a quorum of such keys, the thieves would certify whatever they liked in the next epoch.
+#[test]
+#[epochal_known_bug::known_bug("N401", fails_with = "the thief's key is seated")]
+fn a_stolen_home_cannot_seat_a_key_that_needs_no_cosigner() -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    world.judge_outcomes_only();
+    let (network, epoch) = (world.history.latest_checkpoint().checkpoint.network, world.history.epoch());
+    let whole = VotingSecret::from_seed(&[7; 64]);
+    let (key, possession) = (whole.public(), whole.prove_possession(network, MemberId(3), epoch));
+    let answer = Operation::Answer { epoch, key, possession, newest_version: epochal_protocol::VERSION };
+    // The thief's answer is the first.
+    world.lose_messages(Box::new(|from, _, message| from == 3 && matches!(message, Message::Answer(_))));
+    wait_for_a_fresh_term_of_m0(&mut world)?;
+    world.call_close();
+    while world.history.epoch() == epoch {
+        assert!(world.elapsed() < seconds(30), "the epoch does not close");
+        world.say_as(3, &answer);
+        world.run_for(ms(1))?;
+    }
+    let seats = world.history.seats(epoch.next());
+    assert!(seats.iter().all(|seat| seat.voting_key != key), "the thief's key is seated");
+    Ok(())
+}
+
+#[test]
+#[epochal_known_bug::known_bug("N402", fails_with = "the bank is accused")]
+fn a_stolen_home_cannot_have_its_bank_slashed() -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    let thieves = Thieves::rob(&world, false);
+    // The simulator stops at an accusation of a member that it takes for honest.
+    world.twin(3);
+    let forged = thieves.rival_blocks(&world)?;
+    let header = &forged.iter().find_map(Message::proposal).expect("the false world has blocks").header;
+    let (network, half) = (thieves.committee.network(), &thieves.secrets[3]);
+    let rivals =
+        [false, true].map(|confirm| Proposal::sign(network, Header { confirm, ..header.clone() }, half));
+    let evidence = Evidence { key: half.public(), equivocation: Equivocation::TwoBlocks(Box::new(rivals)) };
+    world.slip(3, 0, Message::Evidence(Box::new(evidence)));
+    world.run_for(seconds(2))?;
+    assert!(!world.history.was_accused(world.member(3)), "the bank is accused");
+    Ok(())
 }

@@ -1,10 +1,10 @@
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, WINDOW};
-use epochal_protocol::{Block, View};
+use epochal_protocol::{Block, Qc, Rank, SeatIndex, Tc, Timeout, View};
 
 use super::{at, extend};
 use crate::ordering::view_budget::ViewBudget;
 use crate::ordering::voter::Voter;
-use crate::testing::{Fixture, millis};
+use crate::testing::{Fixture, millis, voting_key};
 
 /// Votes for what can be voted for, and returns the height of the last vote.
 fn vote(fixture: &mut Fixture) -> Option<u64> {
@@ -83,4 +83,19 @@ fn any_setting_of_the_clock_drift_can_be_voted_with() {
     let (justify, time) = (fixture.root_qc(), fixture.cx.now + millis(5000));
     extend(&mut fixture, &justify, |header| header.time = time);
     assert_eq!(vote(&mut fixture), Some(1));
+}
+
+#[test]
+fn a_second_tc_of_a_view_is_news_only_if_its_qc_is_too_low_for_the_first() {
+    let mut fixture = Fixture::new();
+    let root = fixture.root_qc();
+    let block = fixture.block(1, fixture.tree.root(), &root);
+    let (qc, committee) = (fixture.qc(&block), fixture.cx.committee.clone());
+    let tc = |high: Rank, qc: &Qc| {
+        let sign = |seat: SeatIndex| Timeout::sign(&committee, seat, &voting_key(seat.0), View(1), high);
+        Tc::new(View(1), committee.indices().map(sign), qc.clone())
+    };
+    fixture.safety.observe_tc(tc(qc.rank(), &qc).verify(&committee).unwrap());
+    assert!(!Voter::is_tc_news(&fixture.safety, &tc(root.rank(), &qc)));
+    assert!(Voter::is_tc_news(&fixture.safety, &tc(root.rank(), &root)));
 }
