@@ -37,3 +37,8 @@ The node and its cosigner also make one BLS signature for each timeout that is s
 
 Four validators of 02233261 were upgraded one by one, each in a halt, and after each step a validator was killed so that every other's timeout was needed. One was rolled back and upgraded again.
 The governors then allowed version 3, and the same faults were repeated. Transfers settled at every step, and no node refused another's message.
+
+## The simulator
+
+Every scenario with a limit of time passed unchanged. One with a limit of bytes, `repeats_of_a_header_add_nothing_to_what_a_node_reads`, read 70 KB more than its 82 MB.
+Its sum left out the blocks of its warm-up, from which the flooder still had 458 KB to spend, and it had passed only because a message is 791 KB. It now counts them. With the rule that it guards removed, it reads 109 MB and fails.

@@ -247,6 +247,8 @@ fn repeats_of_a_header_add_nothing_to_what_a_node_reads() -> Verdict {
             _ => matches!(message, Message::Entries { .. }),
         }
     }));
+    // The small blocks of the warm-up have earned their part too.
+    let earlier = 1024 * world.status(victim).expect("running").height.0 as usize;
     world.offer(200);
     let junk = Payload::new(&Vec::from_iter((0..24).map(|_| world.sign_ballast())));
     let (began, mut shown) = (world.elapsed(), 0);
@@ -263,7 +265,8 @@ fn repeats_of_a_header_add_nothing_to_what_a_node_reads() -> Verdict {
     world.run_for(ms(100))?;
     let proposed: u32 = proposals.borrow().iter().map(|proposal| proposal.header.payload_len.max(1024)).sum();
     let by_time = ((world.elapsed() - began).as_secs_f64() * f64::from(16 << 20)) as usize;
-    let allowed = ((4 + 32 + 4 * asked.get()) << 20) + by_time + 4 * proposed as usize + junk.bytes().len();
+    let allowed =
+        ((4 + 32 + 4 * asked.get()) << 20) + by_time + 4 * (earlier + proposed as usize) + junk.bytes().len();
     assert!(flooded.get() <= allowed, "it read {} bytes, where {allowed} were allowed", flooded.get());
     assert!(world.coverage.count("link left unread for other traffic") > 0, "that was no flood");
     Ok(())
