@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::curves::min_sig;
 use crate::ed25519::reference_accepts;
@@ -92,6 +92,9 @@ impl Timeout {
         self.share?.point()
     }
 }
+
+/// Honest signers report few ranks. The sums of so many are verified in one batch.
+const FEW_SUMS: usize = 4;
 
 const OTHER_VERSION: Invalid = Invalid::Shape("timeouts of another protocol version");
 
@@ -202,9 +205,20 @@ impl Tc {
 
     /// Verifies every timeout and the QC, and that the signers are a quorum.
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, Invalid> {
+        self.verify_salted(committee, 0)
+    }
+
+    /// Whether it has more than a few sums, each of which takes a pairing.
+    pub fn is_costly(&self) -> bool {
+        matches!(&self.timeouts, TcTimeouts::Summed(sums) if sums.len() > FEW_SUMS)
+    }
+
+    /// Gives the verdict of [`Self::verify`]. If the sender cannot guess the `salt`, a [costly](Self::is_costly) TC in which
+    /// much of the stake has not signed fails after a few pairings.
+    pub fn verify_salted(self, committee: &Committee, salt: u64) -> Result<Verified<Self>, Invalid> {
         self.check_shape(committee)?;
         // The batch's weights follow from all that it checks, so no forger can choose signatures to suit them.
-        let seed = Domain::TC_WEIGHTS.digest(&(committee.checkpoint(), &self));
+        let seed = Domain::TC_WEIGHTS.digest(&(committee.checkpoint(), &self, salt));
         let rng = &mut SeededRng::from_seed(seed.0);
         match &self.timeouts {
             TcTimeouts::Single(timeouts) => self.verify_single(committee, timeouts, rng)?,
@@ -235,18 +249,30 @@ impl Tc {
         )
     }
 
+    /// Draws the sums by stake, and verifies them in batches that double.
     fn verify_sums(
         &self,
         committee: &Committee,
         sums: &[(Rank, Vec<SeatIndex>, BlsSignature)],
         rng: &mut SeededRng,
     ) -> Result<(), Invalid> {
-        let batch = sums.iter().map(|(high, seats, sum)| {
-            let key = bls::sum_keys(seats.iter().map(|&seat| committee.key(seat)))?;
-            Some((Timeout::message(committee, self.view, *high), sum.point()?, key))
-        });
-        let batch = batch.collect::<Option<Vec<_>>>();
-        require(batch.is_some_and(|batch| bls::all_signed(&batch, rng)), Invalid::Signature)
+        // Efraimidis and Spirakis's weighted shuffle.
+        let mut drawn = Vec::from_iter(
+            sums.iter()
+                .map(|sum| (-rng.random::<f64>().ln() / committee.weigh(sum.1.iter().copied()) as f64, sum)),
+        );
+        drawn.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut done = 0;
+        while done < drawn.len() {
+            let batch = drawn[done..].iter().take(done.max(FEW_SUMS)).map(|(_, (high, seats, sum))| {
+                let key = bls::sum_keys(seats.iter().map(|&seat| committee.key(seat)))?;
+                Some((Timeout::message(committee, self.view, *high), sum.point()?, key))
+            });
+            let batch = batch.collect::<Option<Vec<_>>>().ok_or(Invalid::Signature)?;
+            require(bls::all_signed(&batch, rng), Invalid::Signature)?;
+            done += batch.len();
+        }
+        Ok(())
     }
 
     /// The seats that have signed.

@@ -515,7 +515,7 @@ impl Replica {
             let certificate = ViewCertificate::Qc(qc);
             if !self.peers.is_banned(&from, self.cx.now)
                 && let Err(invalid) =
-                    self.order(|ordering, env| ordering.on_certificate(env, Some(from), certificate))
+                    self.order(|ordering, env| ordering.on_certificate(env, from, true, certificate))
             {
                 self.ban(from, invalid);
             }

@@ -14,6 +14,7 @@ pub(crate) mod routes;
 mod slew;
 mod solicitation;
 mod sums;
+mod tc_check;
 mod timing;
 mod turnover;
 mod unverified;

@@ -25,6 +25,7 @@ use super::pacemaker::Pacemaker;
 use super::proposer::{Content, HandoverBlock, Proposer, Supply};
 use super::routes;
 use super::solicitation::Solicitation;
+use super::tc_check::TcCheck;
 use super::unverified::Unverified;
 use super::view_budget::ViewBudget;
 use super::voter::{Voter, commits_entries};
@@ -118,6 +119,7 @@ struct EpochState {
     timeouts_sent: u32,
     /// Seats that have sent a false signature share. Theirs are not counted again.
     forgers: BTreeSet<SeatIndex>,
+    tc_check: TcCheck,
     accuser: Accuser,
 }
 
@@ -145,6 +147,7 @@ impl EpochState {
             last_vote: None,
             timeouts_sent: 0,
             forgers: BTreeSet::new(),
+            tc_check: TcCheck::default(),
             accuser: Accuser::default(),
         }
     }
@@ -564,18 +567,19 @@ impl Orderer {
     pub fn on_certificate(
         &mut self,
         env: &mut Env,
-        from: Option<PublicKey>,
+        from: PublicKey,
+        is_alone: bool,
         certificate: ViewCertificate,
     ) -> Result<(), Invalid> {
         let cx = env.cx;
         match certificate {
             ViewCertificate::Qc(qc) if Voter::is_news(env.safety, &qc) => {
-                let source = Source::of(cx, from, &qc);
+                let source = Source::of(cx, is_alone.then_some(from), &qc);
                 self.observe_qc(env, Qc::clone(&qc).verify(&cx.committee)?, source);
             }
             ViewCertificate::Tc(tc) if Voter::is_tc_news(env.safety, &tc) => {
-                let verified = Tc::clone(&tc).verify(&cx.committee)?;
-                if let Some(from) = from {
+                let verified = self.epoch.tc_check.verify(cx, env.peers, &from, &tc, env.out)?;
+                if is_alone {
                     pass_tc_on(cx, env.peers, from, tc, env.out);
                 }
                 self.observe_tc(env, verified);

@@ -147,7 +147,7 @@ impl Replica {
             Message::Solicit(_, view) => self.order(|ordering, env| ordering.on_solicited(env, from, view)),
             Message::Certificate(ViewCertificate::Qc(qc)) => self.ordering.defer_qc(from, qc, &mut self.out),
             Message::Certificate(tc) => {
-                self.order(|ordering, env| ordering.on_certificate(env, Some(from), tc))?
+                self.order(|ordering, env| ordering.on_certificate(env, from, true, tc))?
             }
             Message::Timeout { timeout, high_qc } => {
                 if timeout.view >= self.safety.view() {
@@ -202,7 +202,7 @@ impl Replica {
             Message::Challenge { nonce, .. } => self.serving.on_challenge(flow(), from, nonce),
             Message::Report { nonce, certificates, .. } => {
                 certificates.into_iter().try_for_each(|certificate| {
-                    self.order(|ordering, env| ordering.on_certificate(env, None, certificate))
+                    self.order(|ordering, env| ordering.on_certificate(env, from, false, certificate))
                 })?;
                 self.startup.on_report(&self.cx, &from, nonce);
             }

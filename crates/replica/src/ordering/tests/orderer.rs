@@ -83,7 +83,7 @@ fn a_term_begins_once_and_ends_when_a_certificate_moves_the_view() {
     let tc @ ViewCertificate::Tc(_) = peer.safety.view_certificate().clone() else {
         panic!("the view failed")
     };
-    scene.order(|orderer, env| orderer.on_certificate(env, Some(node(1)), tc)).unwrap();
+    scene.order(|orderer, env| orderer.on_certificate(env, node(1), true, tc)).unwrap();
     assert!(matches!(scene.outcomes[..], [Outcome::TermEnded]));
     assert!(!scene.orderer.is_leading());
 }
