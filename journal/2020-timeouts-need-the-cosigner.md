@@ -32,6 +32,7 @@ The node and its cosigner also make one BLS signature for each timeout that is s
 - **A bitmap for each rank** would let liars make a TC nearly three times as long as any before, and the record must hold it. The signers are lists.
 - **Keys that cancel.** Two accomplices can hold k and −k, and report a rank of their own. Each share is true and the sum never verifies, so a validator would have recorded a TC that made it panic at its next start. Such a group is dropped.
 - **Ever lower TCs.** A second TC of a view was verified whenever it reported a lower rank, and liars can invent ranks. At 20 ms each that mattered. It is now verified only if its QC is too low for the first, since its holder builds on nothing lower.
+- **A wrong guess of ours.** The share at first covered the checkpoint, as a vote does. A tester saw that a node which had timed out under a rival would then be ignored for the epoch, even after `trust renew`. It now signs what the Ed25519 key always did.
 - **False TCs,** which we missed too, and a tester found: [N421](bugs/N421-false-tcs-with-many-ranks.md). The table is from before its fix, which verifies many sums in a few batches and not in one.
 
 ## The upgrade

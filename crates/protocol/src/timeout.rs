@@ -69,9 +69,10 @@ impl Timeout {
         Self { epoch, view, high, seat, signature, share }
     }
 
-    /// What a timeout's share signs. Like a vote, it proves nothing under another checkpoint.
+    /// What a timeout's share signs. Unlike a vote, it does not name the checkpoint: a node that has only timed out under a
+    /// forged one keeps its key, and must not have been taken for a forger.
     pub fn message(committee: &Committee, view: View, high: Rank) -> BlsMessage {
-        let signed = (committee.epoch(), view, high, committee.checkpoint());
+        let signed = (committee.epoch(), view, high);
         BlsMessage::new(committee.network(), SigningDomain::Timeout, &signed)
     }
 

@@ -54,7 +54,7 @@ fn an_epoch_takes_only_the_timeouts_of_its_own_protocol_version() {
 }
 
 #[test]
-fn the_sums_cover_the_view_the_checkpoint_and_what_each_seat_reported() {
+fn the_sums_cover_the_view_and_what_each_seat_reported() {
     let office = office_with(|_| ());
     let whole = tc(&office, &[timeout(&office, 0, 1), timeout(&office, 1, 2)]);
     let TcTimeouts::Summed(sums) = &whole.timeouts else { panic!("{whole:?}") };
@@ -76,9 +76,12 @@ fn the_sums_cover_the_view_the_checkpoint_and_what_each_seat_reported() {
     assert_eq!(verdict(&[]), Some(Invalid::NoQuorum));
 
     assert_eq!(Tc { view: VIEW.next(), ..whole.clone() }.verify(&office.committee), Err(Invalid::Signature));
-    let rival = office_with(|checkpoint| checkpoint.trusting_seconds += 1);
-    let moved = Tc { high_qc: rival.certify(rival.vote_data(0)), ..whole.clone() };
-    assert_eq!(moved.verify(&rival.committee), Err(Invalid::Signature));
+}
+
+#[test]
+fn a_seat_that_has_timed_out_under_a_rival_checkpoint_is_not_taken_for_a_forger() {
+    let (office, rival) = (office_with(|_| ()), office_with(|checkpoint| checkpoint.trusting_seconds += 1));
+    assert_eq!(collect(&office, &[timeout(&rival, 0, 0), timeout(&office, 1, 1)]), [vec![0, 1], vec![]]);
 }
 
 #[test]
