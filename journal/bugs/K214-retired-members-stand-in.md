@@ -1,11 +1,13 @@
 # K214. Retired members can stand in for endpoints that have departed
 
-**Found by** a reader of the journal's caveats. Once a client's endpoints have departed, two members with half of the stake and retired keys can vouch for a closed epoch. A member can also make an address depart, by listing it and unlisting it. Both are now reproduced.
+**Found by** a reader of the journal's caveats. Once a client's endpoints had departed, two members with half of the stake and retired keys could vouch for a closed epoch. A member could also make any address depart, by listing it and unlisting it.
 
 **Cause.** A client that outlives its endpoints must believe somebody else, and the directory does not prove whose an address is.
 
-**Why it is open.** For the first part, the client sees the same if half of the committee is honest and the rest are down. Asking for two thirds would gain nothing, since forgers have a quorum's keys already. For the second, an address could stay while any member lists it. That lets one liar stop every client whose banks move, and does not protect an observer's address, which nobody lists. A fix needs an endpoint to tell the client whose it is while it is up, and a new field in `NAME.endpoints`. That has been neither modelled nor built.
+**Fix.** A node names its member with its checkpoints, and the client saves that in `NAME.owners-E`. An endpoint that has named another owner does not depart. It now takes two thirds of the stake to stand in. [2100](../2100-who-may-vouch.md) has the options.
 
-**Test.** Two tests in `crates/client/tests/sdk/committee.rs` are expected to fail.
+**What stays open.** Members with two thirds of the stake can still do it, if they run their listed servers and the client reaches no honest node. The client sees the same if they are honest and the rest are down, so a higher bar would let one bank of four stop it. An endpoint that the client has never heard, or that runs an earlier release, has named no owner, and any member can still make it depart.
 
-**Cost.** Nothing has changed.
+**Test.** `an_endpoint_departs_only_if_the_member_that_it_named_unlists_it` and the two that lost their marks, in `crates/client/tests/sdk/committee.rs`, and two scenarios of `sdk/faults/test_vouching.py`. `most_of_a_retired_committee_does_not_vouch_for_endpoints_that_moved` is expected to fail. The test that half of the committee may vouch now asks for three of four.
+
+**Cost.** A client whose endpoints have departed stops if it cannot reach two thirds of the stake at the addresses that it last saved. Half was enough before. It writes one small file when an endpoint first answers.

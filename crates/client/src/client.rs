@@ -145,6 +145,7 @@ impl Client {
     /// The client also keeps the committee's endpoints beside that file, and starts from those that are there.
     pub fn obey_renewals(&self, file: &SeenFile) {
         let fence = self.0.verifier.fence.get_or_init(|| file.fence());
+        self.0.verifier.keep_owners_beside(fence.trust_file());
         if let Some(book) = self.0.verifier.address_book() {
             book.keep_beside(fence.trust_file());
             book.announce(self.network().current().latest());

@@ -48,7 +48,9 @@ pub const REASON_LIFE: Duration = ms(6_000);
 /// Connections that are kept for unary calls, beside the first endpoint's and those that streams use.
 pub const SPARE_CONNECTIONS: usize = 2;
 pub const CONNECT_TIMEOUT: Duration = ms(3_000);
-pub const KEEP_ALIVE: Duration = ms(20_000);
+pub const KEEP_ALIVE: Duration = ms(10_000);
+/// No ping is sent until TLS has been set up, so that needs a deadline of its own.
+pub const HANDSHAKE_TIMEOUT: Duration = ms(10_000);
 /// For a call that the SDK makes on its own account: a health check, or a page of checkpoints.
 pub const BACKGROUND_TIMEOUT: Duration = ms(3_000);
 

@@ -24,6 +24,7 @@ mod stamps;
 mod summons;
 mod trust;
 mod unbonding;
+mod vouching;
 mod witness;
 
 use std::{env, process::ExitCode, time::Instant};
@@ -50,6 +51,7 @@ fn main() -> ExitCode {
     check_witness(&mut cases);
     check_trust(&mut cases);
     check_renewal(&mut cases);
+    check_vouching(&mut cases);
     check_hearing(&mut cases);
     check_naming(&mut cases);
     check_gateway(&mut cases);
@@ -361,6 +363,21 @@ fn check_renewal(cases: &mut Cases) {
         (PositionIsUnlocked, UNDONE),
     ] {
         cases.check(&format!("renewal/{flaw:?}"), Renewal(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_vouching(cases: &mut Cases) {
+    use vouching::{DECEIVED, Flaw::*, Vouching};
+    const HALF: Vouching = Vouching { forgers: &[1, 3], banks_move: true, flaw: None };
+    const MOST: Vouching = Vouching { forgers: &[1, 2, 3], banks_move: false, flaw: None };
+    cases.check("vouching, half forge", HALF, None);
+    cases.check("vouching, most forge", MOST, None);
+    // The limit. A client that outlives its endpoints must believe somebody else.
+    cases.check("vouching, most forge and banks move", Vouching { banks_move: true, ..MOST }, Some(DECEIVED));
+    for (flaw, rules) in
+        [(HalfStandsIn, HALF), (AnyoneUnlists, MOST), (LapseLowersTheCount, HALF), (SilenceDeparts, MOST)]
+    {
+        cases.check(&format!("vouching/{flaw:?}"), Vouching { flaw: Some(flaw), ..rules }, Some(DECEIVED));
     }
 }
 

@@ -10,15 +10,20 @@ fn accepted(label: &str, url: &str) -> Option<String> {
 }
 
 #[test]
-#[known_bug("K223", fails_with = "one bank can pass for another")]
 fn two_slips_in_a_label_make_no_banks_certificate_an_authority() {
     let for_another = accepted("endpiont a:1", "https://b:1").unwrap_or_default();
     assert!(!for_another.contains("AAAA"), "one bank can pass for another");
 }
 
 #[test]
-#[known_bug("K223", fails_with = "any public authority can vouch for it")]
 fn a_misspelt_host_does_not_leave_its_endpoint_to_the_systems_authorities() {
     let accepted = accepted("endpoint: https://bnak:1", "https://bank:1");
+    assert!(accepted.is_some(), "any public authority can vouch for it");
+}
+
+#[test]
+#[known_bug("K223", fails_with = "any public authority can vouch for it")]
+fn a_wrong_port_does_not_leave_its_endpoint_to_the_systems_authorities() {
+    let accepted = accepted("endpoint: https://bank:2", "https://bank:1");
     assert!(accepted.is_some(), "any public authority can vouch for it");
 }

@@ -81,7 +81,8 @@ impl<V: Validator> Call<V> {
     }
 
     /// How many validators have turned the call down, if that is enough to give up. One validator's word is not,
-    /// unless there is no other to ask. Nor is that of a minority of the client's own endpoints.
+    /// unless there is no other to ask. Nor is that of a minority of the client's own endpoints, or of listed ones that are a
+    /// minority of all.
     pub fn declined_by(&self, validators: &[V]) -> Option<usize> {
         let history = self.history().filter(|history| !history.excluded.is_empty())?;
         let has_failed = |validator: &V| {
@@ -89,7 +90,9 @@ impl<V: Validator> Call<V> {
         };
         let declines = history.declines[0].max(history.declines[1]);
         let given = validators.iter().filter(|validator| !validator.is_listed()).count();
-        let is_enough = declines >= super::limits::REFUSALS.max(given.div_ceil(2))
+        let many_of = |all: usize| super::limits::REFUSALS.max(all.div_ceil(2));
+        let is_enough = history.declines[0] >= many_of(given)
+            || history.declines[1] >= many_of(validators.len())
             || validators.iter().all(|validator| self.excludes(validator))
             || (declines > 1 && validators.iter().all(has_failed));
         is_enough.then_some(history.excluded.len())

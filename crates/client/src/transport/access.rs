@@ -51,9 +51,9 @@ impl Options {
     }
 
     /// The PEM certificates to accept from this endpoint, or `None` for the system's. There are none if the file fails
-    /// [`Self::check_certificates`].
+    /// [`Self::check_certificates`], or if this endpoint's label seems to be misspelt.
     pub fn certificates_for(&self, url: &str) -> Option<String> {
-        let Ok(Sections { common, mut own }) = Sections::parse(self.ca_pem.as_deref()?) else {
+        let Ok(Sections { common, mut own }) = Sections::parse_for(url, self.ca_pem.as_deref()?) else {
             return Some(String::new());
         };
         let is_for_others = own.is_empty() || common.contains("-----BEGIN");
@@ -73,8 +73,13 @@ impl Options {
         if token.chars().any(char::is_control) {
             return Err(unusable("the token is not one line of text"));
         }
-        let has_tls = url.to_ascii_lowercase().starts_with("https:");
-        if has_tls && let Some(pem) = self.certificates_for(url) {
+        if let Some(bytes) = &self.ca_pem {
+            Sections::parse_for(url, bytes)
+                .map_err(|why| format!("cannot use the file of certificates: {why}"))?;
+        }
+        if has_tls(url)
+            && let Some(pem) = self.certificates_for(url)
+        {
             let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
             if !found.is_ok_and(|found| RootCertStore::empty().add_parsable_certificates(found).0 > 0) {
                 return Err(unusable("its part of the file of certificates is empty or damaged"));
@@ -96,6 +101,10 @@ pub(super) fn check_url(url: &str) -> Result<(), &'static str> {
     if address.split('/').skip(3).all(str::is_empty) { Ok(()) } else { Err("an endpoint cannot have a path") }
 }
 
+fn has_tls(url: &str) -> bool {
+    url.to_ascii_lowercase().starts_with("https:")
+}
+
 /// A file of certificates, cut at its labels.
 #[derive(Default)]
 struct Sections {
@@ -105,6 +114,21 @@ struct Sections {
 }
 
 impl Sections {
+    /// An endpoint whose label was misspelt would be left to the authorities.
+    fn parse_for(url: &str, bytes: &[u8]) -> Result<Self, String> {
+        let sections = Self::parse(bytes)?;
+        if has_tls(url)
+            && let Some(meant) = Audience::of(url).filter(|it| !sections.own.contains_key(it))
+            && let Some(near) =
+                sections.own.keys().find(|it| is_one_slip(&it.to_string(), &meant.to_string()))
+        {
+            return Err(format!(
+                "it has a label for {near}, and none for {meant}; correct that label, or add one"
+            ));
+        }
+        Ok(sections)
+    }
+
     /// A label that went unnoticed would make one bank's certificate an authority for others. So a line that may be meant as
     /// one is refused unless it is one.
     fn parse(bytes: &[u8]) -> Result<Self, String> {
@@ -140,8 +164,30 @@ fn label_in(line: &str) -> Option<Audience> {
 /// Either the word or the URL survives a slip. Comments and what OpenSSL prints of a certificate may have other URLs.
 fn may_be_label(line: &str) -> bool {
     let is_remark = line.starts_with('#') || line.contains("uri:") || line.starts_with("cps:");
-    (line.starts_with("endpoint") && line.contains([':', '.']))
+    ((line.starts_with("endpoint") || has_misspelt_word(line)) && line.contains([':', '.']))
         || (line.contains("://") && (line.contains("endpoint") || !is_remark))
+}
+
+/// Whether the line is two words, of which the first is like `endpoint`. One slip leaves its beginning or its end.
+fn has_misspelt_word(line: &str) -> bool {
+    let line = line.trim_start_matches(['#', ' ', '\t']);
+    (7..=9).filter_map(|length| line.split_at_checked(length)).any(|(word, rest)| {
+        let last = rest.trim_start_matches([':', ' ', '\t']);
+        (word.starts_with("end") || word.ends_with("oint"))
+            && (1..rest.len()).contains(&last.len())
+            && !last.contains([' ', '\t'])
+    })
+}
+
+/// Whether they differ by one character more or less, or by two that have changed places. Digits do not count, since they tell
+/// sibling hosts apart.
+fn is_one_slip(a: &str, b: &str) -> bool {
+    let same = a.bytes().zip(b.bytes()).take_while(|(a, b)| a == b).count();
+    let (a, b) = (&a.as_bytes()[same..], &b.as_bytes()[same..]);
+    let adds =
+        |long: &[u8], short| matches!(long, [more, rest @ ..] if rest == short && !more.is_ascii_digit());
+    let swaps = matches!(a, [x, y, rest @ ..] if [&[*y, *x], rest].concat() == b && !x.is_ascii_digit());
+    adds(a, b) || adds(b, a) || swaps
 }
 
 /// One client's options, and the endpoint to which a plain token is bound.

@@ -66,6 +66,7 @@ impl Connection {
         if page.iter().zip(epochs).any(|(certified, epoch)| certified.checkpoint.epoch() != epoch) {
             return Err(AttemptError::Invalid("the checkpoints are not those asked for".into()));
         }
+        *self.endpoint.owner.lock() = answer.owner;
         Ok((page, Epoch(answer.epoch), answer.caught_up))
     }
 
@@ -88,7 +89,7 @@ impl Connection {
 }
 
 fn tls_for(endpoint: &Endpoint, access: &Access) -> ClientTlsConfig {
-    let tls = ClientTlsConfig::new();
+    let tls = ClientTlsConfig::new().timeout(limits::HANDSHAKE_TIMEOUT);
     match &endpoint.listed {
         Some(Listed { certificates, .. }) if certificates.is_empty() => tls.with_native_roots(),
         Some(Listed { certificates, .. }) => {

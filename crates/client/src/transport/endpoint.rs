@@ -26,6 +26,8 @@ pub struct Endpoint {
     pub walking: tokio::sync::Mutex<()>,
     /// When the last poll began in which it had caught up.
     pub caught_up_at: AtomicU64,
+    /// Whose node it last said that it is.
+    pub owner: parking_lot::Mutex<String>,
     health: Health,
 }
 
@@ -37,6 +39,7 @@ impl Endpoint {
             fetching: tokio::sync::Mutex::default(),
             walking: tokio::sync::Mutex::default(),
             caught_up_at: 0.into(),
+            owner: parking_lot::Mutex::default(),
             health: Health::default(),
         }
     }

@@ -21,6 +21,7 @@ use crate::durable::folder_of;
 use crate::policy::Validator;
 use crate::transport::access::Options;
 use crate::transport::endpoint::{Endpoint, Listed};
+use crate::trust::owners::Owners;
 
 const MAGIC: &[u8] = b"epochal endpoints 1\n";
 
@@ -96,8 +97,7 @@ impl AddressBook {
         let own = BTreeSet::from_iter(
             self.given.iter().filter_map(|each| Some(Audience::of(&each.url)?.to_string())),
         );
-        let digest = Sha512::digest(Vec::from_iter(own.iter().map(String::as_str)).join(" "));
-        let name = Vec::from_iter(digest[..8].iter().map(|byte| format!("{byte:02x}"))).concat();
+        let name = short_digest(&own);
         let paths = ["endpoints", &format!("endpoints-{name}")].map(|it| trust_file.with_extension(it));
         let [common, saved] = paths.each_ref().map(|path| self.load(path));
         let state = &mut *self.state.lock();
@@ -122,11 +122,20 @@ impl AddressBook {
     }
 
     /// Takes a directory that was read once enough endpoints had vouched for these seats.
-    pub fn advance(&self, digests: Vec<Hash>, members: Vec<Vec<ApiEndpoint>>, seats: Vec<Seat>) {
+    pub fn advance(
+        &self,
+        digests: Vec<Hash>,
+        members: Vec<Vec<ApiEndpoint>>,
+        seats: Vec<Seat>,
+        owners: &Owners,
+    ) {
         let state = &mut *self.state.lock();
         let new = Listings { digests, members, seats, departed: BTreeSet::new() };
         let unlisted = state.listings.seated().filter(|old| !new.seated().any(|each| each == *old));
-        let unlisted = BTreeSet::from_iter(unlisted.filter_map(|(_, each)| Audience::of(&each.url)));
+        let unlisted = BTreeSet::from_iter(unlisted.filter_map(|(member, each)| {
+            Audience::of(&each.url)
+                .filter(|it| !owners.denies(it, &Audience::of_member(self.network, member)))
+        }));
         let own = self.given.iter().filter_map(|each| Audience::of(&each.url));
         let mut departed = state.listings.departed.clone();
         departed.extend(own.filter(|each| unlisted.contains(each)).map(|each| each.to_string()));
@@ -191,7 +200,7 @@ impl AddressBook {
         self.state.lock().members.iter().flatten().filter(|each| each.listed.is_some()).cloned().collect()
     }
 
-    /// The client's own endpoints that have departed, if those that have caught up are of two members with half of the stake.
+    /// The client's own endpoints that have departed, if those that have caught up are of two members with two thirds of the stake.
     pub fn stood_in_for(&self, caught_up: &[Arc<Endpoint>]) -> Vec<Arc<Endpoint>> {
         let state = self.state.lock();
         let Listings { seats, departed, .. } = &state.listings;
@@ -201,7 +210,7 @@ impl AddressBook {
         }));
         let stake = |seat: &Seat| u128::from(seat.stake.0);
         if there.len() < seats.len().min(2)
-            || 2 * there.into_iter().map(stake).sum::<u128>() < seats.iter().map(stake).sum()
+            || 3 * there.into_iter().map(stake).sum::<u128>() < 2 * seats.iter().map(stake).sum::<u128>()
         {
             return Vec::new();
         }
@@ -230,8 +239,14 @@ impl AddressBook {
     }
 }
 
-/// It takes no lock, since any writer's listings will do.
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+/// What stands for a set of words in a file's name.
+pub fn short_digest(words: &BTreeSet<String>) -> String {
+    let digest = Sha512::digest(Vec::from_iter(words.iter().map(String::as_str)).join(" "));
+    Vec::from_iter(digest[..8].iter().map(|byte| format!("{byte:02x}"))).concat()
+}
+
+/// It takes no lock, since any writer's content will do.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut draft = tempfile::Builder::new()
         .permissions(PermissionsExt::from_mode(0o666))
         .tempfile_in(folder_of(path))?;

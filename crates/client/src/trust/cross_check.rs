@@ -35,20 +35,25 @@ pub struct Heard {
 
 /// Ends when those that have caught up `suffice`, or all have answered or failed. A forger may well be the
 /// fastest, so the first answer shows nothing. But a liar may be as slow as it likes, so once most have ended the
-/// rest get only the time of one call. The slowest are compared in the background.
+/// rest get only the time of one call. The slowest are compared in the background, so `on_caught_up` may be called later.
 pub async fn ask(
     network: &Network,
     asked: Vec<Arc<Endpoint>>,
     access: &Access,
     suffice: impl Fn(&[Arc<Endpoint>]) -> bool,
+    on_caught_up: impl Fn(&Endpoint) + Clone + Send + 'static,
 ) -> Heard {
     let (began, count) = (crate::now(), asked.len());
     let compare = |endpoint| {
         let (network, connection) = (network.clone(), Connection::new(endpoint, access));
+        let on_caught_up = on_caught_up.clone();
         tokio::spawn(async move {
             let compared = compare(&network, &connection).await;
             match compared {
-                Ok(true) => connection.endpoint.caught_up_at.store(began.0, Relaxed),
+                Ok(true) => {
+                    connection.endpoint.caught_up_at.store(began.0, Relaxed);
+                    on_caught_up(&connection.endpoint);
+                }
                 Err(AttemptError::Invalid(_)) => {
                     connection.endpoint.health().eject(clock::now(), Fault::Byzantine);
                 }

@@ -12,7 +12,7 @@ use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::trust::address_book::AddressBook;
 use crate::trust::cross_check::{self, Heard};
-use crate::trust::polls::{CheckpointPoller, enough_of};
+use crate::trust::polls::CheckpointPoller;
 use crate::{Network, limits};
 
 /// One client's turn to poll for all that share its poller.
@@ -30,12 +30,15 @@ impl Poll {
     pub async fn run(self, asked: Vec<Arc<Endpoint>>) -> Option<bool> {
         let (began, count) = (crate::now(), asked.len());
         let is_most = |caught_up: &[Arc<Endpoint>]| caught_up.len() > count / 2;
-        let mut heard = cross_check::ask(&self.network, asked, &self.access, is_most).await;
+        let polls = self.polls.clone();
+        let note = move |own: &Endpoint| polls.owners.note(&own.url, &own.owner.lock());
+        let mut heard = cross_check::ask(&self.network, asked, &self.access, is_most, note).await;
+        self.polls.owners.save().await;
         if count < self.polls.endpoints.len() {
             return None;
         }
         self.polls.set_rejecting(&heard.rejecting);
-        let mut is_enough = heard.caught_up.len() >= enough_of(count - heard.rejecting.len());
+        let mut is_enough = heard.caught_up.len() >= self.polls.enough(count - heard.rejecting.len());
         if let Some(book) = &self.polls.book {
             is_enough = is_enough || self.turn_to_committee(book, &mut heard).await;
             if is_enough {
@@ -59,7 +62,7 @@ impl Poll {
     /// members that hold retired keys.
     async fn turn_to_committee(&self, book: &AddressBook, heard: &mut Heard) -> bool {
         let is_enough = |more: &[Arc<Endpoint>]| self.polls.are_enough(&[&heard.caught_up, more].concat());
-        let more = cross_check::ask(&self.network, book.listed(), &self.access, is_enough).await;
+        let more = cross_check::ask(&self.network, book.listed(), &self.access, is_enough, |_| ()).await;
         let is_enough = is_enough(&more.caught_up);
         heard.any |= more.any;
         heard.caught_up.extend(more.caught_up);
@@ -105,7 +108,7 @@ impl Poll {
                 if members.len() < page.digests.len() {
                     continue;
                 }
-                book.advance(page.digests, members, latest.next.clone());
+                book.advance(page.digests, members, latest.next.clone(), &self.polls.owners);
             }
             *self.polls.directory_head.lock() = (head.epoch, head.position);
             return Some(());

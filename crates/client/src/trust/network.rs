@@ -188,7 +188,7 @@ impl Network {
         };
         all.iter().filter_map(Weak::upgrade).find(is_same).unwrap_or_else(|| {
             let book = follows.then(|| AddressBook::new(network, given.clone(), options.clone()));
-            let polls = Arc::new(CheckpointPoller::new(endpoints, token.clone(), book));
+            let polls = Arc::new(CheckpointPoller::new(endpoints, options, book));
             all.push(Arc::downgrade(&polls));
             polls
         })

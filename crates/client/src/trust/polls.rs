@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use epochal_protocol::{Epoch, Position, Time};
+use epochal_protocol::{Audience, Epoch, Position, Time};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -12,8 +12,10 @@ use tokio::time::Instant;
 
 use crate::limits;
 use crate::policy::Validator;
+use crate::transport::access::Options;
 use crate::transport::endpoint::Endpoint;
 use crate::trust::address_book::AddressBook;
+use crate::trust::owners::Owners;
 
 /// How many of so many endpoints must vouch for an answer: half of them, and never one alone unless it is the only one. A
 /// minority can then neither deceive a client nor stop it.
@@ -27,6 +29,7 @@ pub struct CheckpointPoller {
     pub token: Option<String>,
     /// Where the committee is, if its clients follow that.
     pub book: Option<Arc<AddressBook>>,
+    pub owners: Owners,
     /// The ledger head under which the directory was last proved.
     pub directory_head: Mutex<(Epoch, Position)>,
     /// Those that did not reject it in the last poll of all.
@@ -44,11 +47,15 @@ pub struct CheckpointPoller {
 
 impl CheckpointPoller {
     /// What these endpoints said in the polls of other lists counts.
-    pub fn new(endpoints: Vec<Arc<Endpoint>>, token: Option<String>, book: Option<AddressBook>) -> Self {
+    pub fn new(endpoints: Vec<Arc<Endpoint>>, options: &Options, book: Option<AddressBook>) -> Self {
+        let key = options.credential();
+        let name =
+            |it: Audience| key.as_ref().map_or_else(|| it.to_string(), |key| key.token_for(&it).to_string());
         let polls = Self {
             usable: endpoints.clone().into(),
+            owners: Owners::new(endpoints.iter().filter_map(|each| Audience::of(&each.url)).map(name)),
             endpoints,
-            token,
+            token: options.token.clone(),
             book: book.map(Arc::new),
             directory_head: Mutex::default(),
             origin: Instant::now(),
@@ -75,7 +82,13 @@ impl CheckpointPoller {
         let departed = self.book.as_ref().map(|book| book.stood_in_for(heard)).unwrap_or_default();
         let vouches = |own: &&Arc<Endpoint>| heard.iter().chain(&departed).any(|each| each.is(own));
         let usable = self.usable();
-        usable.iter().filter(vouches).count() >= enough_of(usable.len())
+        usable.iter().filter(vouches).count() >= self.enough(usable.len())
+    }
+
+    /// How many must vouch while so many take the token. Those that once took it still count, or else a forger would be
+    /// believed alone once the credential had lapsed at every honest node. One of two is no minority, and may go on alone.
+    pub fn enough(&self, usable: usize) -> usize {
+        enough_of(if self.endpoints.len() > 2 { usable.max(self.owners.count()) } else { usable })
     }
 
     pub fn set_rejecting(&self, rejecting: &[Arc<Endpoint>]) {

@@ -1,5 +1,6 @@
 //! One client's view of the ledger: the network that it trusts, and how far it has seen.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::trust::address_book::AddressBook;
 use crate::trust::cross_check;
 use crate::trust::fence::{Fence, Fenced};
 use crate::trust::following::Poll;
-use crate::trust::polls::{CheckpointPoller, enough_of};
+use crate::trust::polls::CheckpointPoller;
 use crate::trust::seen::{Seen, SeenWriter};
 use crate::{Error, Network, Stage, limits, now};
 
@@ -62,6 +63,11 @@ impl Verifier {
     /// Where the committee is, if the client follows it.
     pub fn address_book(&self) -> Option<Arc<AddressBook>> {
         self.polls.read().book.clone()
+    }
+
+    /// Keeps what its endpoints have said of themselves beside this trust file.
+    pub fn keep_owners_beside(&self, trust_file: &Path) {
+        self.polls.read().owners.keep_beside(trust_file);
     }
 
     /// Whether these endpoints are enough to vouch for an answer.
@@ -174,12 +180,13 @@ impl Verifier {
 
     async fn is_held_by_enough(&self, head: &LedgerHead, sender: &Connection) -> bool {
         let usable = self.polls.read().usable();
+        let enough = self.polls.read().enough(usable.len());
         let others = usable.iter().filter(|endpoint| !Arc::ptr_eq(endpoint, &sender.endpoint));
         let mut answers: FuturesUnordered<_> =
             others.map(|endpoint| cross_check::holds_log(self.pool.connection(endpoint), head)).collect();
         // The sender holds it, if it is one of them.
         let mut holders = usable.len() - answers.len();
-        while holders < enough_of(usable.len()) {
+        while holders < enough {
             let Some(holds) = answers.next().await else { return false };
             holders += usize::from(holds);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochal_api::problem::Code;
 use epochal_client::{Client, Error, Options, trust_file};
 use epochal_known_bug::known_bug;
-use epochal_protocol::{AccountId, ApiEndpoint, LightClient, MemberListing};
+use epochal_protocol::{AccountId, ApiEndpoint, Audience, LightClient, MemberId, MemberListing};
 
 use crate::history::History;
 use crate::validator::Conduct;
@@ -19,7 +19,7 @@ fn founded() -> Scene {
 }
 
 impl Scene {
-    fn list(&self, history: &mut History, places: [usize; 4]) {
+    fn list<const N: usize>(&self, history: &mut History, places: [usize; N]) {
         let endpoint = |at: usize| ApiEndpoint { url: self.validators[at].url.clone(), certificates: vec![] };
         history.listings =
             places.map(|at| MemberListing { endpoints: vec![endpoint(at)], ..Default::default() }).into();
@@ -98,10 +98,10 @@ async fn one_member_with_half_of_the_stake_does_not_vouch_alone() {
 }
 
 #[tokio::test]
-async fn half_of_the_committee_vouches_for_endpoints_that_were_seen_to_move() {
+async fn two_thirds_of_the_committee_vouch_for_endpoints_that_were_seen_to_move() {
     let mut scene = founded();
     let client = scene.client_that_saw_all_move().await;
-    scene.validators[..6].iter_mut().for_each(|gone| gone.kill());
+    scene.validators[..5].iter_mut().for_each(|gone| gone.kill());
     assert!(is_vouched_for(&client).await);
     client.submit(&scene.request(), DEADLINE).await.unwrap();
 }
@@ -144,7 +144,6 @@ async fn a_minority_of_many_endpoints_cannot_decline_a_call() {
 }
 
 #[tokio::test]
-#[known_bug("K214", fails_with = "retired keys are believed")]
 async fn half_of_a_retired_committee_does_not_vouch_for_endpoints_that_moved() {
     let mut scene = founded();
     let client = scene.client_that_saw_all_move().await;
@@ -153,7 +152,15 @@ async fn half_of_a_retired_committee_does_not_vouch_for_endpoints_that_moved() {
 }
 
 #[tokio::test]
-#[known_bug("K214", fails_with = "they count as departed")]
+#[known_bug("K214", fails_with = "retired keys are believed")]
+async fn most_of_a_retired_committee_does_not_vouch_for_endpoints_that_moved() {
+    let mut scene = founded();
+    let client = scene.client_that_saw_all_move().await;
+    scene.leave_only_forgers(&[5, 6, 7], |_, _| {});
+    assert!(!is_vouched_for(&client).await, "retired keys are believed");
+}
+
+#[tokio::test]
 async fn a_member_that_lists_and_unlists_anothers_address_does_not_make_it_depart() {
     let mut scene = founded();
     let client = scene.client_of(&[4, 5]);
@@ -163,6 +170,57 @@ async fn a_member_that_lists_and_unlists_anothers_address_does_not_make_it_depar
     }
     scene.leave_only_forgers(&[2, 3], |_, _| {});
     assert!(!is_vouched_for(&client).await, "they count as departed");
+}
+
+#[tokio::test]
+async fn an_endpoint_departs_only_if_the_member_that_it_named_unlists_it() {
+    for (owner, departs) in [(None, false), (Some(0), false), (Some(3), true)] {
+        let mut scene = founded();
+        let named = |member| Audience::of_member(scene.network.id(), MemberId(member)).to_string();
+        for own in [4, 5] {
+            *scene.validators[own].state.owner.lock() = owner.map_or("nobody".into(), named);
+        }
+        let client = scene.client_of(&[4, 5]);
+        for last in [4, 5, 3] {
+            scene.list(&mut scene.chain.lock().history, [0, 1, 2, last]);
+            assert!(is_vouched_for(&client).await);
+        }
+        scene.validators[4..].iter_mut().for_each(|own| own.kill());
+        assert_eq!(is_vouched_for(&client).await, departs, "{owner:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_only_endpoint_that_still_takes_a_lapsed_credential_does_not_vouch_alone() {
+    let scene = founded();
+    let client = scene.client_of(&[0, 1, 2]);
+    assert!(is_vouched_for(&client).await);
+    scene.validators[1..4].iter().for_each(|honest| honest.behave(Conduct::RejectsPolls));
+    assert!(!is_vouched_for(&client).await);
+}
+
+#[tokio::test]
+async fn three_listed_members_of_ten_cannot_decline_a_call() {
+    let scene = Scene::of(10, History::seating((0..10).collect()));
+    scene.list(&mut scene.chain.lock().history, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
+    scene.validators[0].behave(Conduct::Says(Code::CatchingUp));
+    scene.validators[1..4].iter().for_each(|liar| liar.behave(Conduct::Says(Code::Malformed)));
+    let first = scene.client_of(&[0]);
+    assert!(is_vouched_for(&first).await);
+    // A client picks among the listed ones at random.
+    for _ in 0..200 {
+        scene.client_of(&[0]).submit(&scene.request(), DEADLINE).await.unwrap();
+    }
+}
+
+/// The client gets the same messages as in the test of K215, so no rule passes both.
+#[tokio::test]
+async fn one_of_three_endpoints_is_not_believed_that_the_other_two_have_moved() {
+    let mut scene = founded();
+    let client = scene.client_of(&[0, 1, 2]);
+    assert!(is_vouched_for(&client).await);
+    scene.leave_only_forgers(&[0, 3, 5, 6], |scene, rival| scene.list(rival, [0, 5, 6, 3]));
+    assert!(!is_vouched_for(&client).await);
 }
 
 #[tokio::test]

@@ -154,6 +154,10 @@ impl Members {
         if self.first_lister.is_none() && !ledger.credentials().is_empty() {
             self.first_lister = first_lister(&ledger, caller).await;
         }
+        if status.serving || self.own.is_some() {
+            *caller.dispatcher.owner.lock() =
+                self.own.as_ref().map_or("nobody".into(), |(_, it)| it.to_string());
+        }
         let is_open = |members: &Self, tie: &Tie| matches!(tie, Tie::NodeKey(digits) if !members.by_node_key.contains_key(digits));
         while self.unread < status.epoch && ties.iter().any(|tie| is_open(self, tie)) {
             let reply = caller.ask(Call::Checkpoints { from: self.unread }).await;

@@ -119,7 +119,8 @@ pub fn from_index<T, R: ApiResponse>(
 
 /// Reads a page of certified checkpoints.
 pub async fn get_checkpoints(caller: Caller, call: GetCheckpointsRequest) -> CheckpointsResponse {
-    responses::checkpoints(caller.ask(Call::Checkpoints { from: Epoch(call.from_epoch) }).await)
+    let page = responses::checkpoints(caller.ask(Call::Checkpoints { from: Epoch(call.from_epoch) }).await);
+    CheckpointsResponse { owner: caller.dispatcher.owner.lock().clone(), ..page }
 }
 
 /// Reads which sequence numbers a sender has used, with its proof.

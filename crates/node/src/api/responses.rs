@@ -137,7 +137,14 @@ pub fn checkpoints(reply: Reply) -> CheckpointsResponse {
     });
     let checkpoints = encoded.map(Into::into).collect();
     let (epoch, position) = (reply.epoch.0, reply.position.0);
-    CheckpointsResponse { epoch, position, problem: None, checkpoints, caught_up: *is_caught_up }
+    CheckpointsResponse {
+        epoch,
+        position,
+        problem: None,
+        checkpoints,
+        caught_up: *is_caught_up,
+        owner: String::new(),
+    }
 }
 
 /// The response to a read of a sender's sequence numbers.

@@ -47,6 +47,8 @@ pub struct Dispatcher {
     pub stalls: Arc<Stalls>,
     /// The address of the node to which this one's seat has gone, if it has.
     pub successor: parking_lot::Mutex<Option<String>>,
+    /// Whose node this is, as clients are told. It is empty until the node knows.
+    pub owner: parking_lot::Mutex<String>,
     /// False while a starting node may be about to learn that a credential was revoked. No credential sees a payment meanwhile.
     pub knows_callers: AtomicBool,
 }
@@ -101,6 +103,7 @@ impl Dispatcher {
             own: Groups::new(0),
             peers,
             cosigner,
+            owner: parking_lot::Mutex::default(),
             metrics,
             statements,
             stalls: Arc::default(),

@@ -4,6 +4,7 @@ Any endpoint may be Byzantine. So nothing that one is sent is good at another, a
 supplied vouches for no other. `docs/api.md` has the formats.
 """
 
+import os
 import re
 import ssl
 from pathlib import Path
@@ -15,6 +16,8 @@ from .errors import Malformed
 
 _CREDENTIAL = "epochal-credential-"
 _LABEL = re.compile(r"endpoint\s*:\s*(.*)", re.IGNORECASE)
+# One slip in the word leaves its beginning or its end.
+_MISSPELT_LABEL = re.compile(r"[#\s]*(end.{4,6}|.{3,5}oint)[:\s]+[^:\s]\S*")
 _URL = re.compile(r"(https?)://([a-z0-9._-]+|\[[0-9a-f:.]*\])(?::([0-9]+))?(?:/[!-~]*)?")
 
 
@@ -92,6 +95,11 @@ def certificates_for(url: str, content: bytes) -> str | None:
             )
         elif line:
             section.append(line + "\n")
+    # An endpoint whose label was misspelt would be left to the authorities.
+    if url.lower().startswith("https:") and (meant := audience(url)) and meant not in own:
+        for near in filter(None, own):
+            slip = f"it has a label for {near}, and none for {meant}; correct that label, or add one"
+            require(not _is_one_slip(near, meant), slip)
     is_for_others = not own or any("-----BEGIN" in line for line in common)
     lines = own.get(audience(url), common if is_for_others else None)
     return None if lines is None else "".join(lines)
@@ -100,6 +108,13 @@ def certificates_for(url: str, content: bytes) -> str | None:
 def _may_be_label(line: str) -> bool:
     """Either the word or the URL survives a slip. Comments and what OpenSSL prints may have other URLs."""
     is_remark = line.startswith(("#", "cps:")) or "uri:" in line
-    if line.startswith("endpoint") and (":" in line or "." in line):
+    if (line.startswith("endpoint") or _MISSPELT_LABEL.fullmatch(line)) and (":" in line or "." in line):
         return True
     return "://" in line and ("endpoint" in line or not is_remark)
+
+
+def _is_one_slip(a: str, b: str) -> bool:
+    """One character more or less, or two that have changed places. Digits tell sibling hosts apart."""
+    same = len(os.path.commonprefix([a, b]))
+    a, b = a[same:], b[same:]
+    return (not a[:1].isdigit() and b in (a[1:], a[1::-1] + a[2:])) or (not b[:1].isdigit() and a == b[1:])

@@ -7,10 +7,7 @@ the client was given, nor another member's, and the token that goes there is goo
 import asyncio
 import contextlib
 import functools
-import hashlib
-import os
 import re
-import secrets
 import ssl
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, replace
@@ -26,8 +23,10 @@ from .directory import DirectoryPage
 from .endpoint import Endpoint, unbase64
 from .errors import Invalid, Malformed
 from .operations import ApiEndpoint
+from .owners import Owners
 from .profile import Profile
 from .proofs import CommitProof
+from .side_files import overwrite, short_digest
 
 _MAGIC = b"epochal endpoints 1\n"
 
@@ -56,7 +55,7 @@ class AddressBook:
         self._given, self._token = given, profile.token
         self._ca_content = Path(profile.ca_file).read_bytes() if profile.ca_file else None
         own = set(filter(None, (audience(each.url) for each in given)))
-        name = hashlib.sha512(" ".join(sorted(own)).encode()).hexdigest()[:16]
+        name = short_digest(own)
         suffixes = (f".endpoints-{name}", ".endpoints")
         self._paths = list(map(trust_file.with_suffix, suffixes)) if trust_file else []
         """The file of this set of endpoints, and then the common one."""
@@ -72,10 +71,10 @@ class AddressBook:
         return {endpoint for own in self._members for endpoint in own.values()} - set(self._given)
 
     def stood_in_for(self, caught_up: Collection[Endpoint]) -> set[Endpoint]:
-        """The given endpoints that have departed, if these are of two members with half of the stake."""
+        """Its own that have departed, if these are of two members with two thirds of the stake."""
         seats = self._listings.seats
         there = [seat.stake for seat in seats if any(own in caught_up for own in self._of(seat.member))]
-        if len(there) < min(2, len(seats)) or 2 * sum(there) < sum(seat.stake for seat in seats):
+        if len(there) < min(2, len(seats)) or 3 * sum(there) < 2 * sum(seat.stake for seat in seats):
             return set()
         return {each for each in self._given if audience(each.url) in self._listings.departed}
 
@@ -90,6 +89,7 @@ class AddressBook:
         source: Endpoint,
         min_position: int,
         seats: tuple[Seat, ...],
+        owners: Owners,
         verify: Callable[[CommitProof, Endpoint], Awaitable[LedgerHead]],
     ) -> LedgerHead:
         """Brings the book up to date. The first page shows whether anything has changed."""
@@ -110,7 +110,11 @@ class AddressBook:
             members += (listing.endpoints for listing in page.listings)
         before = self.listed
         new = _Listings(self._listings.network, page.contents.digests, tuple(members), seats)
-        unlisted = {audience(each.url) for _, each in self._listings.seated() - new.seated()}
+        unlisted = {
+            audience(each.url)
+            for member, each in self._listings.seated() - new.seated()
+            if not owners.denies(each.url, self._audience_of(member))
+        }
         departed = filter(None, unlisted & {audience(each.url) for each in self._given})
         self._listings = replace(new, departed=tuple(sorted({*self._listings.departed, *departed})))
         self._connect()
@@ -123,8 +127,11 @@ class AddressBook:
         if listings != self._saved:
             with contextlib.suppress(OSError):
                 for path in self._paths:
-                    _replace(path, _MAGIC + encode(listings))
+                    overwrite(path, _MAGIC + encode(listings))
                 self._saved = listings
+
+    def _audience_of(self, member: int) -> str:
+        return f"member {member} of {self._listings.network.hex()}"
 
     def _of(self, member: int) -> list[Endpoint]:
         return list(self._members[member].values()) if member < len(self._members) else []
@@ -153,26 +160,13 @@ class AddressBook:
             accepted = certificates_for(given.url, self._ca_content) if self._ca_content else None
             if is_plain or _bodies(accepted) == _bodies(pem):
                 return given
-        named = f"member {member} of {self._listings.network.hex()}"
-        token = token_for(listed.url, self._token, is_first=False, member=named)
+        token = token_for(listed.url, self._token, is_first=False, member=self._audience_of(member))
         # A member may list a server that is no node, so it does not get to choose the path that is called.
         origin = f"{'http' if is_plain else 'https'}://{audience(listed.url)}"
         try:
             return Endpoint(origin, token, tls(pem or None), is_listed=True)
         except (ssl.SSLError, httpx.InvalidURL, ValueError):
             return None  # A member can list anything, and that must fail no call.
-
-
-def _replace(path: Path, content: bytes) -> None:
-    draft = path.with_name(f".{secrets.token_hex(8)}.tmp")
-    try:
-        with draft.open("xb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(path)
-    finally:
-        draft.unlink(missing_ok=True)
 
 
 def _load(path: Path, network: bytes) -> _Listings | None:

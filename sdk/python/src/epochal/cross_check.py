@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import logging
 import math
+import os
 import time
 from collections.abc import Callable, Iterable, Sequence
 
@@ -16,6 +17,7 @@ from .codec import decode
 from .endpoint import Endpoint, Problem, unbase64
 from .errors import EpochalError, Invalid, OutcomeUnknown
 from .fence import BehindRenewal, Fence
+from .owners import Owners
 from .proofs import CommitProof, LogPage, RangeProof
 from .retry_loop import ATTEMPT_ERRORS, LIES, Unconfirmed
 from .seen import Seen
@@ -36,11 +38,12 @@ class CrossCheck:
         self._updating: asyncio.Task[None] | None = None
         self._catching_up = asyncio.Lock()
         self._endpoints, self._turns = endpoints, itertools.cycle(endpoints)
+        self._owners = Owners(endpoints, fence.trust_file if fence else None)
         self._rejecting: set[Endpoint] = set()
         self._poll: asyncio.Task[None] | None = None
         self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
         self._due, self._began = -math.inf, 0.0
-        self._is_saved = True
+        self._is_saved = fence is None or os.path.exists(fence.trust_file)
         self._heard_since = -math.inf
         """When the last poll that found enough began, by the system's clock, which runs in a suspension."""
         self._has_failed = False
@@ -118,9 +121,12 @@ class CrossCheck:
     def _enough(self) -> int:
         """How many must vouch for an answer. A minority can then neither deceive the client nor stop it.
 
-        Those that reject its token are not its endpoints.
+        Those that reject its token are not its endpoints, unless they once took it. A forger would
+        otherwise be believed alone once the credential had lapsed at every honest node.
         """
         usable = len(set(self._endpoints) - self._rejecting)
+        if len(self._endpoints) > 2:
+            usable = max(usable, self._owners.count)
         return 1 if usable < 2 else max(2, math.ceil(usable / 2))
 
     def _is_fresh(self, within: float = limits.POLL_STALE) -> bool:
@@ -178,6 +184,7 @@ class CrossCheck:
         if width < count:
             return
         caught_up = await _await_caught_up(running, lambda some: len(some) > count // 2)
+        await self._owners.save()
         is_enough = len(caught_up) >= self._enough
         if book := self._book:
             is_enough = is_enough or await self._turn_to_committee(book, caught_up)
@@ -228,7 +235,9 @@ class CrossCheck:
         # A position of an epoch that has closed may be forged, and every answer is later than its true ones.
         min_position = self.furthest.position if self.furthest.epoch > self.light_client.latest.epoch else 0
         try:
-            head = await book.read(source, min_position, self.light_client.latest.next, self._verify)
+            head = await book.read(
+                source, min_position, self.light_client.latest.next, self._owners, self._verify
+            )
         except (EpochalError, TimeoutError):
             return False
         self.furthest = max(self.furthest, Seen(head.epoch, head.position))
@@ -265,6 +274,7 @@ class CrossCheck:
             page, _ = await endpoint.checkpoints(following)
         if is_caught_up:
             endpoint.caught_up_at = began
+            self._owners.note(endpoint)
         return is_caught_up
 
     async def _update_or_find_fork(self, page: list[CertifiedCheckpoint], sender: Endpoint) -> None:

@@ -80,6 +80,9 @@ class Endpoint:
         """Whether the client has it from the directory."""
         self.caught_up_at = 0.0
         """When it last said that it had caught up."""
+        self.owner = ""
+        """Whose node it last said that it is."""
+        self.signed_token = token if token and token.startswith("epochal-token-") else None
         self._ejected_until = 0.0
         self._attempts: set[asyncio.Task[Any]] = set()
         self._turns = asyncio.Semaphore(limits.MAX_CONNECTIONS)
@@ -214,6 +217,7 @@ class Endpoint:
         page = [decode(CertifiedCheckpoint, unbase64(text)) for text in encoded]
         in_order = all(each.checkpoint.epoch == epoch for epoch, each in enumerate(page, from_epoch))
         require(in_order, "the checkpoints are not those asked for")
+        self.owner = str(answer.get("owner", ""))
         return page, number(answer, "epoch"), answer.get("caught_up") is True
 
     async def close(self) -> None:

@@ -182,14 +182,17 @@ class RetryLoop(Generic[T]):
         self._pauses[endpoint] = min(pause, limits.MAX_PAUSE) * random.uniform(1, 1.5)
 
     def _is_declined(self) -> bool:
-        """The word of one, or of a minority of the given endpoints, is not enough while others may answer."""
+        """The word of one, or of a minority, is not enough while others may answer."""
         # One member can be both among the given endpoints and among the listed ones.
-        count = max(Counter(each.is_listed for each in self._declined).values(), default=0)
+        listed = sum(each.is_listed for each in self._declined)
+        own = len(self._declined) - listed
         have_all = all(each in self._declined for each in self._endpoints)
         if have_all or self._another_may_differ():
             return have_all
         given = sum(not each.is_listed for each in self._endpoints)
-        return count >= max(limits.REFUSALS, given / 2) or (count > 1 and self._others_failed())
+        shares = (own, given), (listed, len(self._endpoints))
+        are_many = any(some >= max(limits.REFUSALS, among / 2) for some, among in shares)
+        return are_many or (max(own, listed) > 1 and self._others_failed())
 
     def _another_may_differ(self) -> bool:
         """However many validators keep no statements, or reject this client, another may not."""

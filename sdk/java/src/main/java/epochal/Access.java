@@ -6,6 +6,7 @@ import epochal.codec.Bytes;
 import epochal.codec.Domains;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -21,6 +22,9 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 final class Access {
     private static final String CREDENTIAL = "epochal-credential-";
     private static final Pattern LABEL = Pattern.compile("(?i)endpoint\\s*:\\s*(.*)");
+    /** One slip in the word leaves its beginning or its end. */
+    private static final Pattern MISSPELT_LABEL = Pattern.compile("[#\\s]*(end.{4,6}|.{3,5}oint)[:\\s]+[^:\\s]\\S*");
+
     private static final Pattern URL =
             Pattern.compile("(?i)(https?)://([a-z0-9._-]+|\\[[0-9a-f:.]*])(?::0*([0-9]{1,5}))?(?:/[!-~]*)?");
 
@@ -87,6 +91,15 @@ final class Access {
                 section.append(line).append('\n');
             }
         }
+        String meant = audience(url);
+        // An endpoint whose label was misspelt would be left to the authorities.
+        if (url.toLowerCase(Locale.ROOT).startsWith("https:") && meant != null && !own.containsKey(meant)) {
+            own.keySet()
+                    .forEach(near -> require(
+                            !isOneSlip(near, meant),
+                            "the file of certificates has a label for " + near + ", and none for " + meant
+                                    + "; correct that label, or add one"));
+        }
         boolean isForOthers = own.isEmpty() || common.indexOf("-----BEGIN") >= 0;
         return Objects.toString(own.getOrDefault(audience(url), isForOthers ? common : null), null);
     }
@@ -94,8 +107,19 @@ final class Access {
     /** Either the word or the URL survives a slip. Comments and what OpenSSL prints may have other URLs. */
     private static boolean mayBeLabel(String line) {
         boolean isRemark = line.startsWith("#") || line.startsWith("cps:") || line.contains("uri:");
-        return (line.startsWith("endpoint") && (line.contains(":") || line.contains(".")))
+        return ((line.startsWith("endpoint") || MISSPELT_LABEL.matcher(line).matches())
+                        && (line.contains(":") || line.contains(".")))
                 || (line.contains("://") && (line.contains("endpoint") || !isRemark));
+    }
+
+    /** One character more or less, or two that have changed places. Digits tell sibling hosts apart. */
+    private static boolean isOneSlip(String written, String meant) {
+        int same = Arrays.mismatch(written.toCharArray(), meant.toCharArray());
+        String a = written.substring(same);
+        String b = meant.substring(same);
+        return b.equals(a.replaceFirst("^\\D", ""))
+                || a.equals(b.replaceFirst("^\\D", ""))
+                || b.equals(a.replaceFirst("^(\\D)(.)", "$2$1"));
     }
 
     /** Returns the text without a byte order mark, or the blanks and line ends around it. */

@@ -92,8 +92,7 @@ public final class AddressBook implements AutoCloseable {
         this.connector = connector;
         List<String> own =
                 given.stream().map(this::audienceOf).distinct().sorted().toList();
-        String name =
-                "%016x".formatted(ByteBuffer.wrap(sha512(String.join(" ", own))).getLong());
+        String name = shortDigest(own.stream());
         files = fence == null
                 ? List.of()
                 : Stream.of("endpoints-" + name, "endpoints")
@@ -129,8 +128,11 @@ public final class AddressBook implements AutoCloseable {
         }
     }
 
-    private static byte[] sha512(String text) {
-        return new SHA512.Digest().digest(text.getBytes(StandardCharsets.UTF_8));
+    /** Returns what stands for a set of words in a file's name. */
+    static String shortDigest(Stream<String> words) {
+        byte[] text = String.join(" ", words.distinct().sorted().toList()).getBytes(StandardCharsets.UTF_8);
+        return "%016x"
+                .formatted(ByteBuffer.wrap(new SHA512.Digest().digest(text)).getLong());
     }
 
     /** Writes the files if they lack the listings. It takes no lock, since any writer's listings will do. */
@@ -144,7 +146,12 @@ public final class AddressBook implements AutoCloseable {
     }
 
     /** Brings the book up to date. The first page shows whether anything has changed. */
-    LedgerHead read(Endpoint source, long minPosition, List<Seat> seats, Function<CommitProof, LedgerHead> trust) {
+    LedgerHead read(
+            Endpoint source,
+            long minPosition,
+            List<Seat> seats,
+            Owners owners,
+            Function<CommitProof, LedgerHead> trust) {
         var read = new ArrayList<Member>();
         DirectoryPage page = source.directory(0, minPosition);
         List<Bytes> digests = page.contents().digests();
@@ -155,7 +162,7 @@ public final class AddressBook implements AutoCloseable {
                     head.position() >= minPosition && page.contents().digests().equals(digests),
                     "the directory is older than was asked, or has changed between pages");
             page.listings().forEach(listing -> read.add(new Member(listing.endpoints())));
-            if (complete(digests, read, seats)) {
+            if (complete(digests, read, seats, owners)) {
                 return head;
             }
             page = source.directory(read.size(), minPosition);
@@ -163,18 +170,20 @@ public final class AddressBook implements AutoCloseable {
     }
 
     /** Takes the listings if they are all there, and returns whether the book now has these digests and seats. */
-    private synchronized boolean complete(List<Bytes> digests, List<Member> read, List<Seat> seats) {
+    private synchronized boolean complete(List<Bytes> digests, List<Member> read, List<Seat> seats, Owners owners) {
         if (read.size() == digests.size() && !isClosed) {
             var next = new Listings(MAGIC, listings.network, digests, List.copyOf(read), seats, List.of());
-            set(new Listings(MAGIC, next.network, digests, next.members, seats, departedBy(next)));
+            set(new Listings(MAGIC, next.network, digests, next.members, seats, departedBy(next, owners)));
         }
         return isClosed || (listings.digests.equals(digests) && listings.seats.equals(seats));
     }
 
-    private List<String> departedBy(Listings next) {
+    private List<String> departedBy(Listings next, Owners owners) {
         var staying = Set.copyOf(next.seated());
         List<String> unlisted = listings.seated().stream()
                 .filter(each -> !staying.contains(each))
+                .filter(each -> !owners.denies(
+                        connector.audience(each.getValue().url()), "member " + each.getKey() + " of " + next.network))
                 .map(each -> connector.audience(each.getValue().url()))
                 .toList();
         Stream<String> own = given.stream().map(this::audienceOf).filter(unlisted::contains);
@@ -220,13 +229,16 @@ public final class AddressBook implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the client's own endpoints that have departed, if these are of two members with half of the stake. */
+    /** Returns the client's own endpoints that have departed, if these are of two members with two thirds of the stake. */
     synchronized List<Endpoint> stoodInFor(Collection<Endpoint> caughtUp) {
         List<Seat> there = listings.seats.stream()
                 .filter(seat -> of(seat.member()).values().stream().anyMatch(caughtUp::contains))
                 .toList();
         if (there.size() < Math.min(2, listings.seats.size())
-                || stakeOf(there.stream()).shiftLeft(1).compareTo(stakeOf(listings.seats.stream())) < 0) {
+                || stakeOf(there.stream())
+                                .multiply(BigInteger.valueOf(3))
+                                .compareTo(stakeOf(listings.seats.stream()).shiftLeft(1))
+                        < 0) {
             return List.of();
         }
         return given.stream()

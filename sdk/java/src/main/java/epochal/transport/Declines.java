@@ -43,6 +43,10 @@ final class Declines {
         return Optional.of(new DeclinedException(first.code, first.getMessage()));
     }
 
+    private static boolean areMany(int some, long among) {
+        return some >= Limits.DECLINES && 2L * some >= among;
+    }
+
     private boolean isEnough() {
         int count = declined.size();
         int validators = inUse.getAsInt();
@@ -51,8 +55,9 @@ final class Declines {
         }
         boolean othersFailed = count + failed.cardinality() >= validators;
         int members = Math.max(listed.cardinality(), count - listed.cardinality());
-        // A minority of the client's own endpoints must not stop it.
-        boolean areMany = members >= Limits.DECLINES && 2L * members >= given.getAsLong();
+        // A minority of the client's own endpoints must not stop it, nor listed ones that are a minority of all.
+        boolean areMany =
+                areMany(count - listed.cardinality(), given.getAsLong()) || areMany(listed.cardinality(), validators);
         return count >= validators || areMany || (members > 1 && othersFailed);
     }
 }

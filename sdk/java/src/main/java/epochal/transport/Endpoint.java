@@ -23,6 +23,7 @@ import epochal.v1.LedgerGrpc;
 import epochal.v1.LedgerGrpc.LedgerBlockingStub;
 import epochal.v1.LedgerGrpc.LedgerStub;
 import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -39,23 +40,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** The connection to one validator. Nothing that it says is believed here. */
 public final class Endpoint implements AutoCloseable {
     /** A page of checkpoints, and the epoch that the validator says it is in. */
-    record Checkpoints(List<CertifiedCheckpoint> page, long epoch, boolean isCaughtUp) {}
+    record Checkpoints(List<CertifiedCheckpoint> page, long epoch, boolean isCaughtUp, String owner) {}
 
     final Health health = new Health();
     /** When the last poll began in which it had caught up. */
     volatile long caughtUpAt;
+    /** Its token, if a credential signed that. */
+    final Optional<String> signedToken;
 
     private final URI address;
     private final ManagedChannel channel;
+    /** When the connection that is being made is given up. */
+    private final AtomicLong readyBy = new AtomicLong(Long.MAX_VALUE);
 
     /** Prepares a connection to an {@code http} or {@code https} address. The token and the PEM may be null. */
     public Endpoint(URI address, String token, String certificates) throws IOException {
         this.address = address;
+        signedToken = Optional.ofNullable(token).filter(text -> text.startsWith("epochal-token-"));
         ChannelCredentials credentials = InsecureChannelCredentials.create();
         if (address.getScheme().equals("https")) {
             var tls = TlsChannelCredentials.newBuilder();
@@ -96,8 +103,7 @@ public final class Endpoint implements AutoCloseable {
     }
 
     LedgerStub streaming() {
-        // Our own back-off decides when to try again. gRPC's would grow to two minutes.
-        channel.resetConnectBackoff();
+        hastenConnection();
         return LedgerGrpc.newStub(channel).withMaxInboundMessageSize(Limits.MAX_BATCH_RESPONSE_BYTES);
     }
 
@@ -122,7 +128,7 @@ public final class Endpoint implements AutoCloseable {
                     "the checkpoints are not those asked for");
             page.add(certified);
         }
-        return new Checkpoints(page, response.getEpoch(), response.getCaughtUp());
+        return new Checkpoints(page, response.getEpoch(), response.getCaughtUp(), response.getOwner());
     }
 
     /** Returns a page of the directory, which is not verified yet. */
@@ -168,9 +174,30 @@ public final class Endpoint implements AutoCloseable {
         throw AttemptError.of(problem.build(), 0);
     }
 
-    private LedgerBlockingStub unary(long timeout) {
+    /**
+     * Our own back-off decides when to try again, since gRPC's would grow to two minutes. Nor has gRPC a deadline for
+     * HTTP/2's handshake, so a connection that does not get ready is given up here.
+     */
+    private void hastenConnection() {
+        long now = Scheduling.now();
+        if (channel.getState(false) == ConnectivityState.READY) {
+            readyBy.set(Long.MAX_VALUE);
+            return;
+        }
+        long due = readyBy.accumulateAndGet(now + Limits.CONNECT_TIMEOUT, Math::min);
+        if (now >= due && readyBy.compareAndSet(due, now + Limits.CONNECT_TIMEOUT)) {
+            channel.enterIdle();
+        }
         channel.resetConnectBackoff();
+    }
+
+    private LedgerBlockingStub unary(long timeout) {
+        hastenConnection();
         return LedgerGrpc.newBlockingStub(channel).withDeadlineAfter(timeout, TimeUnit.MILLISECONDS);
+    }
+
+    String audience() {
+        return address.getAuthority();
     }
 
     /** Returns whether it has been closed. */

@@ -52,6 +52,8 @@ final class Limits {
     static final int QUEUE_TIMEOUTS = 4;
     /** How long one unary call may take. */
     static final long CALL_TIMEOUT = 15_000;
+    /** How long a connection may take to get ready. */
+    static final long CONNECT_TIMEOUT = 10_000;
     /** A connection that is silent for so long is pinged, and is given up after as long again. gRPC allows no less. */
     static final long KEEP_ALIVE = 10_000;
     /** The least time between a reader's trials. */

@@ -39,6 +39,7 @@ public final class Verifier {
 
     private final LightClient lightClient;
     private final List<Endpoint> endpoints;
+    private final Owners owners;
     /** It is null unless the client follows the committee. */
     private final AddressBook book;
     /** The ledger head under which the directory was last proved. */
@@ -74,6 +75,7 @@ public final class Verifier {
         this.lightClient = lightClient;
         this.endpoints = endpoints;
         this.fence = fence;
+        owners = new Owners(endpoints, fence);
         disk = fence == null ? null : new SeenFile(fence, lightClient);
     }
 
@@ -248,9 +250,13 @@ public final class Verifier {
         }
     }
 
-    /** Returns how many of these must vouch for an answer. A minority can then neither deceive the client nor stop it. */
-    private static int enoughOf(List<Endpoint> usable) {
-        return usable.size() < 2 ? 1 : Math.max(2, (usable.size() + 1) / 2);
+    /**
+     * Returns how many of these must vouch for an answer. A minority can then neither deceive the client nor stop it.
+     * Those that once took the token still count, or else a forger would be believed alone once the credential had lapsed.
+     */
+    private int enoughOf(List<Endpoint> usable) {
+        int counted = endpoints.size() > 2 ? Math.max(usable.size(), owners.count()) : usable.size();
+        return counted < 2 ? 1 : Math.max(2, (counted + 1) / 2);
     }
 
     /** Returns those that take the token. The others are not counted among the client's, so nor do they vouch. */
@@ -338,6 +344,11 @@ public final class Verifier {
 
     /** Returns whether enough have caught up, of the client's own endpoints or of the committee, and reads the directory. */
     private boolean follow(boolean areOwnEnough) {
+        try {
+            owners.save();
+        } catch (IOException e) {
+            LOG.log(System.Logger.Level.WARNING, "cannot save whose the endpoints are", e);
+        }
         if (book == null) {
             return areOwnEnough;
         }
@@ -394,7 +405,7 @@ public final class Verifier {
         try {
             long minPosition = Math.max(seen(), reached(directoryHead.get()));
             LedgerHead head = book.read(
-                    source, minPosition, lightClient.latest().next(), proof -> verifySignatures(proof, source));
+                    source, minPosition, lightClient.latest().next(), owners, proof -> verifySignatures(proof, source));
             directoryHead.accumulateAndGet(Seen.of(head), Seen::max);
             return true;
         } catch (RuntimeException e) {
@@ -434,6 +445,7 @@ public final class Verifier {
             rejecting.remove(endpoint);
             if (answer.isCaughtUp()) {
                 endpoint.caughtUpAt = began;
+                owners.note(endpoint, answer.owner());
             }
             return answer.isCaughtUp();
         } catch (RuntimeException e) {
