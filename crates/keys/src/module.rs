@@ -1,5 +1,6 @@
 //! Ed25519 keys in a hardware module, through PKCS#11 3.0's `CKM_EDDSA`.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use cryptoki::error::{Error as ModuleError, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
-use cryptoki::session::{Session, UserType};
+use cryptoki::session::{Session, SessionState, UserType};
 use cryptoki::types::AuthPin;
 use epochal_client::ExternalKey;
 use epochal_protocol::{PublicKey, Signature};
@@ -23,6 +24,8 @@ const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
 /// How often this process has restarted a module. A handle from before a restart may name another key after it.
 static RESTARTS: RwLock<u64> = RwLock::new(0);
+/// The tokens in which keys have been opened. Those log in again by themselves.
+static TOKENS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 /// A key pair in a token. It logs in again if its session is lost, as when the module restarts or fails over.
 pub struct ModuleKey {
@@ -52,6 +55,7 @@ impl ModuleKey {
         let restarts = RESTARTS.read();
         let opened = Opened::find(log_in(uri, false, &pin)?, uri, *restarts)?;
         let public = opened.public;
+        TOKENS.lock().insert(uri.token.clone());
         Ok(Self {
             uri: uri.clone(),
             public,
@@ -62,7 +66,7 @@ impl ModuleKey {
     /// Some modules find a token that came back only once they are initialised again. That ends all their sessions, so it comes last.
     fn reopen(&self, pin: &str, restarts: &mut u64) -> Result<Opened, Error> {
         let session = match log_in(&self.uri, false, pin) {
-            Err(Error::Module(_)) => {
+            Err(Error::Module(_)) if !is_used_by_host(&self.uri.module) => {
                 *restarts += 1;
                 let _ = Pkcs11::new(&self.uri.module).and_then(Pkcs11::finalize);
                 log_in(&self.uri, false, pin)
@@ -178,6 +182,16 @@ fn take_turn(module: &Path) -> Option<File> {
         std::thread::sleep(Duration::from_millis(2));
     }
     Some(library)
+}
+
+/// Whether the program has logged in to a token by itself. A restart would end those sessions behind its back.
+fn is_used_by_host(module: &Path) -> bool {
+    let Ok(module) = Pkcs11::new(module) else { return false };
+    module.get_slots_with_token().unwrap_or_default().into_iter().any(|slot| {
+        let state = || module.open_ro_session(slot)?.get_session_info().map(|it| it.session_state());
+        module.get_token_info(slot).is_ok_and(|token| !TOKENS.lock().contains(token.label()))
+            && state().is_ok_and(|state| state == SessionState::RoUser)
+    })
 }
 
 fn pin_of(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Secret, Error> {
@@ -329,6 +343,21 @@ mod tests {
                 without_the_token(|| assert!(key.sign(b"message").is_err()));
                 assert_eq!([sign(), sign()], [before; 2]);
             }
+        });
+    }
+
+    #[test]
+    fn a_token_that_is_away_ends_no_session_of_the_host_program() {
+        with_token("a_token_that_is_away_ends_no_session_of_the_host_program", |uri| {
+            let own =
+                std::fs::read_dir(".").unwrap().map(|it| it.unwrap().path()).find(|it| it.is_dir()).unwrap();
+            let line = "--init-token --free --label host --so-pin 135790 --pin 246810";
+            assert!(Command::new("softhsm2-util").args(line.split(' ')).status().unwrap().success());
+            let hosts = log_in(&Uri { token: "host".into(), ..uri.clone() }, false, "246810").unwrap();
+            let key = generate(&uri, pin).and_then(|_| ModuleKey::open(&uri, pin)).unwrap();
+            std::fs::remove_dir_all(own).unwrap();
+            assert!(key.sign(b"message").is_err());
+            assert_eq!(hosts.get_session_info().unwrap().session_state(), SessionState::RoUser);
         });
     }
 

@@ -5,6 +5,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pkcs11
 import pytest
@@ -121,6 +122,22 @@ def test_each_key_signs_again_once_its_token_is_back(folder: Path, tmp_path: Pat
             key.sign(b"message")
         away.rename(token)
         assert [each.sign(b"message") for each in keys] == [before] * 2
+
+
+def test_a_token_that_is_away_ends_no_session_of_the_host_program(folder: Path, tmp_path: Path) -> None:
+    """It comes last of those with a module, since it leaves the token away."""
+    uri = ModuleUri.parse(str(Profile.read(folder / "module.toml").key))
+    [token] = Path((folder / "conf").read_text().partition(" = ")[2]).iterdir()
+    line = "softhsm2-util --init-token --free --label host --so-pin 135790 --pin 246810"
+    subprocess.run(line.split(), check=True, capture_output=True)
+    library: Any = pkcs11.lib(uri.module)
+    library.reinitialize()
+    hosts = library.get_token(token_label="host").open(user_pin="246810")
+    secret, key = hosts.generate_key(pkcs11.KeyType.AES, 128, label="the host's"), ModuleKey(uri, SECRET)
+    token.rename(tmp_path / "away")
+    with pytest.raises(KeyUnusable):
+        key.sign(b"message")
+    assert list(hosts.get_objects({Attribute.LABEL: "the host's"})) == [secret]
 
 
 def test_a_faulty_signature_is_never_used_and_takes_no_sequence() -> None:

@@ -68,6 +68,22 @@ class _Module:
         self.lock = threading.Lock()
         self.restarts = 0
         """A handle from before a restart may name another key after it."""
+        self.tokens: set[str] = set()
+        """Those in which keys have been opened, which log in again by themselves."""
+
+    def is_used_by_host(self, library: Any) -> bool:
+        """Whether the program has logged in to another token, and so can see private objects there."""
+        try:
+            slots = library.get_slots(token_present=True)
+        except pkcs11.PKCS11Error:
+            return False
+        for slot in slots:
+            with contextlib.suppress(pkcs11.PKCS11Error):
+                if (token := slot.get_token()).label not in self.tokens:
+                    with token.open() as session:
+                        if list(session.get_objects({Attribute.PRIVATE: True})):
+                            return True
+        return False
 
 
 _MODULES: dict[tuple[int, str], _Module] = {}
@@ -84,6 +100,7 @@ class ModuleKey:
         with self._module.lock, _explained(f"cannot use the module {uri.module}"):
             self._private, self.public = _find_pair(self._log_in(), uri)
             self._restarts = self._module.restarts
+            self._module.tokens.add(uri.token)
 
     def sign(self, message: bytes) -> bytes:
         if self._pid != os.getpid():
@@ -107,10 +124,10 @@ class ModuleKey:
         try:
             session = self._log_in()
         except (pkcs11.PKCS11Error, KeyUnusable):
-            if self._pin is None:
+            library: Any = pkcs11.lib(self._uri.module)
+            if self._pin is None or self._module.is_used_by_host(library):
                 raise
             self._module.restarts += 1
-            library: Any = pkcs11.lib(self._uri.module)
             library.finalize()
             session = self._log_in()
         private, public = _find_pair(session, self._uri)

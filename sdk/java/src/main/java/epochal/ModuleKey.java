@@ -9,6 +9,7 @@ import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKO_PUBLIC_KEY;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKR_CRYPTOKI_ALREADY_INITIALIZED;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKR_PIN_INCORRECT;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKR_USER_ALREADY_LOGGED_IN;
+import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKS_RO_USER_FUNCTIONS;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKU_USER;
 
 import epochal.codec.Bytes;
@@ -16,8 +17,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -34,6 +37,8 @@ import org.xipki.pkcs11.wrapper.Token;
 final class ModuleKey implements SigningKey {
     /** A process loads and initialises a module only once, however many keys it opens. */
     private static final Map<String, PKCS11Module> MODULES = new HashMap<>();
+    /** The tokens in which keys have been opened. Those log in again by themselves. */
+    private static final Set<String> TOKENS = new HashSet<>();
 
     static {
         StaticLogger.setLogger(new ModuleLog());
@@ -63,6 +68,7 @@ final class ModuleKey implements SigningKey {
         this.pin = Optional.of(pin);
         opened = findOrClose(logIn());
         publicKey = opened.publicKey;
+        TOKENS.add(uri.token());
     }
 
     private Opened findOrClose(Session session) throws PKCS11Exception {
@@ -146,12 +152,37 @@ final class ModuleKey implements SigningKey {
         try {
             return logIn();
         } catch (KeyUnusableException | PKCS11Exception e) {
-            if (pin.isEmpty() || !MODULES.containsKey(uri.module())) {
+            if (pin.isEmpty() || !MODULES.containsKey(uri.module()) || isUsedByHost(MODULES.get(uri.module()))) {
                 throw e;
             }
             RESTARTS.incrementAndGet();
             MODULES.remove(uri.module()).finalize(null);
             return logIn();
+        }
+    }
+
+    /** Returns whether the program has logged in to a token by itself. A restart would end those sessions. */
+    private static boolean isUsedByHost(PKCS11Module module) {
+        try {
+            return Arrays.stream(module.getSlotList(true)).anyMatch(ModuleKey::isUsedByHost);
+        } catch (PKCS11Exception e) {
+            return false;
+        }
+    }
+
+    private static boolean isUsedByHost(Slot slot) {
+        try {
+            if (TOKENS.contains(slot.getToken().getTokenInfo().getLabel().stripTrailing())) {
+                return false;
+            }
+            Session session = slot.getToken().openSession(false);
+            try {
+                return session.getSessionInfo().getState() == CKS_RO_USER_FUNCTIONS;
+            } finally {
+                close(session);
+            }
+        } catch (PKCS11Exception e) {
+            return false;
         }
     }
 

@@ -67,6 +67,30 @@ class KeysTest {
         assertEquals("passed", run(java, "-cp", all, getClass().getName(), uri));
         String said = run(java, "-cp", all.replace("ipkcs11wrapper", "absent"), WithoutWrapper.class.getName(), uri);
         assertTrue(said.contains("needs the dependency org.xipki:ipkcs11wrapper"), said);
+        String own = folder.resolve("tokens").toFile().listFiles()[0].toString();
+        run("softhsm2-util", "--init-token", "--free", "--label", "host", "--so-pin", "135790", "--pin", PIN);
+        assertEquals("passed", run(java, "-cp", all, WithOwnToken.class.getName(), uri, own));
+    }
+
+    /** A program keeps the session that it opened by itself, while the token of the SDK's key is away. */
+    static final class WithOwnToken {
+        public static void main(String[] given) throws Exception {
+            SigningKey key = Keys.open(given[0], PIN);
+            for (var slot :
+                    PKCS11Module.getInstance(ModuleUri.parse(given[0]).module()).getSlotList(true)) {
+                if (slot.getToken().getTokenInfo().getLabel().startsWith("host")) {
+                    var session = slot.getToken().openSession(false);
+                    session.login(PKCS11Constants.CKU_USER, PIN.toCharArray());
+                    Files.move(Path.of(given[1]), Path.of("away"));
+                    assertThrows(KeyUnusableException.class, () -> key.sign(new byte[1]));
+                    assertEquals(
+                            PKCS11Constants.CKS_RO_USER_FUNCTIONS,
+                            session.getSessionInfo().getState());
+                    System.out.println("passed");
+                    return;
+                }
+            }
+        }
     }
 
     /** A program that lacks the optional dependency signs with a file's key, and is told what a module's needs. */
