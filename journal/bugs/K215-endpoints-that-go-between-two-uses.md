@@ -6,6 +6,8 @@
 
 **Why it is open.** The third endpoint could as well be a forger with retired keys, who has cut the other two off and has listed servers of its own. The client gets the same messages in both cases, so a rule that goes on in one returns forged receipts in the other. One of two endpoints being down is the same case ([N3](../360-enough-endpoints-must-vouch.md)). The error says to put the present endpoints in the profile.
 
-**Test.** `a_profile_outlives_two_of_its_three_endpoints_that_move_between_two_uses` is expected to fail.
+**An attempt that failed.** The committee was let stand in for any endpoint that is silent. The marked test still failed, since only half of the stake is left at the addresses that the client knows. And `a_first_endpoint_that_lists_itself_as_every_member_is_not_believed` then failed too. `vouching/SilenceDeparts` in `spec/` shows how that rule lets forgers in.
+
+**Test.** `one_of_three_endpoints_is_not_believed_that_the_other_two_have_moved` gives the client the same story from forgers, and passes. `a_profile_outlives_two_of_its_three_endpoints_that_move_between_two_uses` is expected to fail.
 
 **Cost.** Nothing has changed.

@@ -77,6 +77,9 @@ fn a_member_that_lists_others_addresses_gets_no_token_for_them_and_stops_no_clie
     assert!(cluster.runtime.block_on(client.submit(&request, DEADLINE)).unwrap().is_done());
     assert!(is_vouched_for(cluster));
     cluster.kill(3);
+    let (home, api_listen) = (cluster.home(3), cluster.endpoint(9).replace("http://", "").parse().unwrap());
+    home.set_config(&Config { api_listen, ..home.config().unwrap() }).unwrap();
+    cluster.start(3);
     until("the committee vouches", || is_vouched_for(cluster));
     cluster.runtime.block_on(client.balance(AccountId(0), DEADLINE)).unwrap();
 
