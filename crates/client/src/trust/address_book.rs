@@ -4,24 +4,21 @@
 //! was given, nor another member's, and the token that goes there is good only at that member's nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::{ApiEndpoint, Audience, Checkpoint, Hash, MemberId, NetworkId, Seat, codec};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::durable::folder_of;
 use crate::policy::Validator;
 use crate::transport::access::Options;
 use crate::transport::endpoint::{Endpoint, Listed};
 use crate::trust::owners::Owners;
+use crate::trust::side_files::{replace, short_digest};
 
 const MAGIC: &[u8] = b"epochal endpoints 1\n";
 
@@ -200,7 +197,7 @@ impl AddressBook {
         self.state.lock().members.iter().flatten().filter(|each| each.listed.is_some()).cloned().collect()
     }
 
-    /// The client's own endpoints that have departed, if those that have caught up are of two members with two thirds of the stake.
+    /// The client's own endpoints that have departed, if those that have caught up are enough of the committee.
     pub fn stood_in_for(&self, caught_up: &[Arc<Endpoint>]) -> Vec<Arc<Endpoint>> {
         let state = self.state.lock();
         let Listings { seats, departed, .. } = &state.listings;
@@ -209,9 +206,11 @@ impl AddressBook {
             own.any(|own| caught_up.iter().any(|each| each.is(own)))
         }));
         let stake = |seat: &Seat| u128::from(seat.stake.0);
-        if there.len() < seats.len().min(2)
-            || 3 * there.into_iter().map(stake).sum::<u128>() < 2 * seats.iter().map(stake).sum::<u128>()
-        {
+        let (held, all) =
+            (there.iter().copied().map(stake).sum::<u128>(), seats.iter().map(stake).sum::<u128>());
+        // Seats count too, or else one large bank would stop the client for good by moving.
+        let are_two_thirds = 3 * held >= 2 * all || 3 * there.len() >= 2 * seats.len();
+        if there.len() < seats.len().min(2) || 2 * held < all || !are_two_thirds {
             return Vec::new();
         }
         let has_departed = |url: &str| Audience::of(url).is_some_and(|it| departed.contains(&it.to_string()));
@@ -237,20 +236,4 @@ impl AddressBook {
             state.followed = followed;
         }
     }
-}
-
-/// What stands for a set of words in a file's name.
-pub fn short_digest(words: &BTreeSet<String>) -> String {
-    let digest = Sha512::digest(Vec::from_iter(words.iter().map(String::as_str)).join(" "));
-    Vec::from_iter(digest[..8].iter().map(|byte| format!("{byte:02x}"))).concat()
-}
-
-/// It takes no lock, since any writer's content will do.
-pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut draft = tempfile::Builder::new()
-        .permissions(PermissionsExt::from_mode(0o666))
-        .tempfile_in(folder_of(path))?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    Ok(draft.persist(path).map(drop)?)
 }

@@ -19,4 +19,5 @@ pub mod network;
 pub mod owners;
 pub mod polls;
 pub mod seen;
+mod side_files;
 pub mod verifier;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use epochal_protocol::Audience;
 use parking_lot::Mutex;
 
-use crate::trust::address_book::{replace, short_digest};
+use crate::trust::side_files::{replace, short_digest};
 
 const MAGIC: &str = "epochal owners 1\n";
 

@@ -7,7 +7,7 @@ use epochal_client::{Client, Error, Options, trust_file};
 use epochal_known_bug::known_bug;
 use epochal_protocol::{AccountId, ApiEndpoint, Audience, LightClient, MemberId, MemberListing};
 
-use crate::history::History;
+use crate::history::{History, LARGE_BANK};
 use crate::validator::Conduct;
 use crate::{DEADLINE, Scene};
 
@@ -104,6 +104,18 @@ async fn two_thirds_of_the_committee_vouch_for_endpoints_that_were_seen_to_move(
     scene.validators[..5].iter_mut().for_each(|gone| gone.kill());
     assert!(is_vouched_for(&client).await);
     client.submit(&scene.request(), DEADLINE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_large_bank_that_moves_does_not_stop_a_client_whose_endpoints_have_departed() {
+    let mut scene = Scene::of(5, History::seating(vec![0, 1, 2, LARGE_BANK]));
+    let client = scene.client_of(&[4]);
+    for first in [4, 0] {
+        scene.list(&mut scene.chain.lock().history, [first, 1, 2, 3, 3, 3, 3, 3, 3, 3, 3]);
+        assert!(is_vouched_for(&client).await);
+    }
+    scene.validators[3..].iter_mut().for_each(|gone| gone.kill());
+    assert!(is_vouched_for(&client).await);
 }
 
 #[tokio::test]

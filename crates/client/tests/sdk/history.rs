@@ -72,10 +72,13 @@ fn ledger_head(epoch: Epoch, log: &Frontier, listings: &[MemberListing]) -> Ledg
     LedgerHead { epoch, position, time: now(), log_root, state_root, effects_hash: Hash::ZERO }
 }
 
+/// It has twice the stake of any other member.
+pub const LARGE_BANK: u32 = 10;
+
 fn checkpoint(ledger_head: LedgerHead, previous: Hash, seated: &[u32]) -> Checkpoint {
     let seat = |&member: &u32| Seat {
         member: MemberId(member),
-        stake: Stake(1),
+        stake: Stake(if member == LARGE_BANK { 2 } else { 1 }),
         voting_key: voting_key(ledger_head.epoch.next(), member).public(),
         node_key: PublicKey([member as u8; 32]),
         address: "bank:1".into(),

@@ -71,10 +71,13 @@ class AddressBook:
         return {endpoint for own in self._members for endpoint in own.values()} - set(self._given)
 
     def stood_in_for(self, caught_up: Collection[Endpoint]) -> set[Endpoint]:
-        """Its own that have departed, if these are of two members with two thirds of the stake."""
+        """Its own that have departed, if these are enough of the committee."""
         seats = self._listings.seats
         there = [seat.stake for seat in seats if any(own in caught_up for own in self._of(seat.member))]
-        if len(there) < min(2, len(seats)) or 3 * sum(there) < 2 * sum(seat.stake for seat in seats):
+        held, whole = sum(there), sum(seat.stake for seat in seats)
+        # Seats count too, or else one large bank would stop the client for good by moving.
+        are_two_thirds = 3 * held >= 2 * whole or 3 * len(there) >= 2 * len(seats)
+        if len(there) < min(2, len(seats)) or 2 * held < whole or not are_two_thirds:
             return set()
         return {each for each in self._given if audience(each.url) in self._listings.departed}
 

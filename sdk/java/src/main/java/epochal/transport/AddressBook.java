@@ -229,16 +229,16 @@ public final class AddressBook implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the client's own endpoints that have departed, if these are of two members with two thirds of the stake. */
+    /** Returns the client's own endpoints that have departed, if these are enough of the committee. */
     synchronized List<Endpoint> stoodInFor(Collection<Endpoint> caughtUp) {
         List<Seat> there = listings.seats.stream()
                 .filter(seat -> of(seat.member()).values().stream().anyMatch(caughtUp::contains))
                 .toList();
-        if (there.size() < Math.min(2, listings.seats.size())
-                || stakeOf(there.stream())
-                                .multiply(BigInteger.valueOf(3))
-                                .compareTo(stakeOf(listings.seats.stream()).shiftLeft(1))
-                        < 0) {
+        BigInteger held = stakeOf(there.stream());
+        BigInteger rest = stakeOf(listings.seats.stream()).subtract(held);
+        // Seats count too, or else one large bank would stop the client for good by moving.
+        boolean areTwoThirds = held.compareTo(rest.shiftLeft(1)) >= 0 || 3 * there.size() >= 2 * listings.seats.size();
+        if (there.size() < Math.min(2, listings.seats.size()) || held.compareTo(rest) < 0 || !areTwoThirds) {
             return List.of();
         }
         return given.stream()
