@@ -266,7 +266,7 @@ impl Draft {
             });
         }
         let lowest = lost.map_or(Sequence(0), |lost| lost.id().sequence.next());
-        let used = self.used_sequences(session).await?;
+        let used = self.known(session.client.sequences_to_try(self.sender, session.timeout).await)?;
         let sequence = outbox.free_sequence(Sequences { floor: used.floor.max(lowest), ..used })?;
         let signer = Signer::new(session.client.network().id(), self.key.clone(), self.sender, sequence);
         Ok(signer.sign_until(operation, *deadline)?)
@@ -339,7 +339,10 @@ impl Draft {
     }
 
     async fn used_sequences(&self, session: &Session) -> Result<Sequences> {
-        let used = session.client.sequences(self.sender, session.timeout).await;
+        self.known(session.client.sequences(self.sender, session.timeout).await)
+    }
+
+    fn known(&self, used: Result<Sequences, Error>) -> Result<Sequences> {
         used.with_context(|| {
             format!("nothing was signed, for the next sequence of {} is not known", self.sender)
         })

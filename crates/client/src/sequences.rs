@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use epochal_api::GetSequenceRequest;
 use epochal_protocol::{
-    ClientId, LedgerHead, MemberId, Position, Sender, Sequences, SlotProof, TagsKept, codec,
+    ClientId, LedgerHead, MemberId, Position, RequestId, Sender, Sequence, Sequences, SlotProof, TagsKept,
+    codec,
 };
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::policy::Validator;
 use crate::transport::attempt::AttemptError;
@@ -46,6 +47,38 @@ impl Client {
         self.release(admitted_at, Ok((newest.used, newest.tags)))
     }
 
+    /// Sequences to sign above, for a caller that signs again only once a receipt shows that its sequence was taken.
+    ///
+    /// They are those of [`Self::sequences`], unless no state can be believed for half of the deadline. They may then be too low.
+    pub async fn sequences_to_try(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
+        let from_receipt = async {
+            sleep(deadline / 2).await;
+            self.sequence_after_a_receipt(sender, deadline / 2).await
+        };
+        tokio::select! {
+            proved = self.sequences(sender, deadline) => proved,
+            Ok(Some(next)) = from_receipt => Ok(Sequences { floor: next, next }),
+        }
+    }
+
+    /// A state for which too few vouch may be forged, and a request under a far sequence could be neither settled nor voided.
+    /// But receipts are still believed, so its floor is taken if the sequence before has one.
+    async fn sequence_after_a_receipt(
+        &self,
+        sender: Sender,
+        deadline: Duration,
+    ) -> Result<Option<Sequence>, Error> {
+        let seen = self.min_position()?;
+        let attempt = |connection: Arc<Connection>| async move {
+            let proof = fetch_slot(sender, seen, &connection).await?;
+            let head = self.verifier().verify_log(&proof.commit_proof, &connection).await?;
+            Ok(proof.sequences(sender, &head.state_root)?)
+        };
+        let Some(Sequences { floor, .. }) = self.ask(deadline, attempt).await?.0 else { return Ok(None) };
+        let Some(sequence) = floor.0.checked_sub(1).map(Sequence) else { return Ok(Some(floor)) };
+        Ok(self.receipt(RequestId { sender, sequence }, deadline).await?.map(|_| floor))
+    }
+
     /// The member that a client belongs to, with proof. That never changes.
     pub async fn member_of(&self, client: ClientId, deadline: Duration) -> Result<MemberId, Error> {
         let seen = self.min_position()?;
@@ -64,10 +97,7 @@ impl Client {
         seen: Position,
         connection: &Connection,
     ) -> Result<(SlotProof, LedgerHead), AttemptError> {
-        let call = GetSequenceRequest { sender: sender.to_string(), min_position: seen.0 };
-        let answer = connection.api()?.get_sequence(call).await?.into_inner();
-        AttemptError::if_any(answer.problem).map_err(|error| error.excused_if(answer.position < seen.0))?;
-        let proof: SlotProof = codec::decode(&answer.proof)?;
+        let proof = fetch_slot(sender, seen, connection).await?;
         let head = self.verify_fresh(&proof.commit_proof, seen, connection).await?;
         Ok((proof, head))
     }
@@ -86,6 +116,18 @@ impl Client {
         self.has_verified(head.position);
         Ok(Window { used, tags, position: head.position, source: connection.endpoint.clone() })
     }
+}
+
+/// The proof of a sender's window, unverified.
+async fn fetch_slot(
+    sender: Sender,
+    seen: Position,
+    connection: &Connection,
+) -> Result<SlotProof, AttemptError> {
+    let call = GetSequenceRequest { sender: sender.to_string(), min_position: seen.0 };
+    let answer = connection.api()?.get_sequence(call).await?.into_inner();
+    AttemptError::if_any(answer.problem).map_err(|error| error.excused_if(answer.position < seen.0))?;
+    Ok(codec::decode(&answer.proof)?)
 }
 
 /// One node's verified answer.
