@@ -11,7 +11,7 @@ use super::stale_node::StaleNode;
 use crate::command::{succeeds, until};
 
 /// A gateway of bank 0 that reaches only the first nodes, each through a proxy.
-fn gateway_behind<const N: usize>(banks: &Banks, store: &str) -> (Gateway, [StaleNode; N]) {
+pub fn gateway_behind<const N: usize>(banks: &Banks, store: &str) -> (Gateway, [StaleNode; N]) {
     let mut profile: toml::Table =
         fs::read_to_string(banks.path().join("bank-0.toml")).unwrap().parse().unwrap();
     let nodes =

@@ -14,6 +14,7 @@ mod iso_doubts;
 mod iso_status;
 mod iso_whose;
 mod kills;
+mod lone_endpoint;
 mod netted;
 mod orders;
 mod outside;
