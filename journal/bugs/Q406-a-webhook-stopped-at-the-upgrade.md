@@ -10,4 +10,4 @@
 
 **Test.** `a_webhook_goes_on_from_its_number_though_the_upgrade_gives_it_an_account_or_a_new_after`.
 
-**Cost.** A restart among the events with no number repeats them.
+**Cost.** See [G404](G404-a-webhook-began-again.md).

@@ -6,8 +6,7 @@
 
 **Cause.** Such an enquiry may mean a payment that was received, or one of the bank's own that has yet to come.
 
-**Fix.** Before it gives that `RJCT`, the gateway ends the UETR for the bank's own payments, so the answer is true either way. A caller that cannot pay gets `PDNG RC01`. To give that to every caller would have broken each payee that asks by the UETR alone.
+**It is open.** A fix was built that ended the UETR for the bank's own payments before it gave that `RJCT`, so that the answer was true either way. A tester showed that it spoilt a payment which came again by another route, in plain use (G401, G405), and it was undone.
+To answer `PDNG` would break each payee that asks by the UETR alone, as 02233261 allows. The answer does name the delivery that it is about, and an enquiry that names the bank's own message is safe.
 
-**Test.** `a_rejection_that_answers_a_bare_enquiry_holds_for_the_banks_own_payment_too`.
-
-**Cost.** One entry for such an enquiry. An enquiry that names the bank or the delivery ends nothing.
+**Test.** `a_rejection_that_answers_a_bare_enquiry_holds_for_the_banks_own_payment_too`, which is expected to fail.

@@ -187,20 +187,28 @@ impl Webhook {
 
     /// Delivers the events that lie among the numbered ones and have no number, and gives the place from which to go on.
     async fn deliver_unnumbered(&self, pause: &mut Duration) -> Result<Option<Cursor>, Error> {
-        let (ends, mut after) = (numbers::ends(self.gateway.store()).await?, Cursor::default());
+        let ends = numbers::ends(self.gateway.store()).await?;
         let end = Cursor::before(ends.values().copied().max().unwrap_or_default());
+        let (records, id) = (self.gateway.records("unnumbered webhooks"), self.caller.id().as_bytes());
         self.gateway.catch_up().await?;
-        while after < end {
+        loop {
+            let mut record = records.get(id).await?;
+            let after = record.as_deref().map(codec::decode).transpose()?.unwrap_or_default();
             let Events { events, next } =
                 self.gateway.events(&self.caller, after, PAGE, Duration::ZERO).await?;
-            after = if events.is_empty() { end } else { next };
-            for event in events.iter().filter(|event| event.cursor < end) {
-                if Some(&event.position) >= ends.get(&event.owner) && !self.deliver(event, pause).await? {
+            if events.first().is_none_or(|first| first.cursor > end) {
+                return Ok(Some(end));
+            }
+            for event in
+                events.iter().filter(|it| it.cursor < end && Some(&it.position) >= ends.get(&it.owner))
+            {
+                if !self.deliver(event, pause).await? {
                     return Ok(None);
                 }
+                records.swap(id, record.replace(codec::encode(&event.cursor)), record.clone()).await?;
             }
+            records.swap(id, record, Some(codec::encode(&next))).await?;
         }
-        Ok(Some(end))
     }
 
     /// Says whether the event was taken before it was time to let another gateway try.

@@ -158,9 +158,19 @@ impl Desk {
         Ok(events)
     }
 
-    /// The payment that the bank sent under a UETR, as far as the stream has come.
+    /// The payment that the bank sent under a UETR, as far as the stream has come. Another caller's hold counts only if it may be one.
     pub async fn sent_so_far(&self, uetr: Uetr) -> Result<Option<Payment>, Error> {
-        Ok(self.payments(uetr.reference(), Side::Payer).await?.into_iter().next())
+        let mut payments = self.payments(uetr.reference(), Side::Payer).await?;
+        payments.sort_by_key(|payment| !self.reaches(payment));
+        for payment in payments {
+            if self.reaches(&payment)
+                || !self.gateway.keeps(payment.hold.transfer.to).await?
+                    && Box::pin(self.told_ids(&payment)).await?.is_some()
+            {
+                return Ok(Some(payment));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether a payment is of one of the caller's accounts.
@@ -233,6 +243,10 @@ impl Desk {
     /// An event's details, if it has any, or what their sender did wrong. Without the key, nothing can be said of them.
     pub fn details(&self, event: &Event) -> Result<Option<Result<Vec<u8>, SealError>>, Error> {
         match self.gateway.details(event) {
+            _ if self.gateway.is_lost(event) => Err(Error::Unavailable(format!(
+                "{} is sealed to one of the gateway's `lost_keys`, so nothing can be compared with it; use JSON",
+                event.id()
+            ))),
             Some(Err(SealError::NotARecipient)) => Err(Error::Unavailable(format!(
                 "{} is sealed to none of the gateway's `decryption_keys`; add the one of {} that its bank had listed then, \
                  or name that in `lost_keys` if it is gone for good",
@@ -277,6 +291,9 @@ impl Desk {
     /// The ids by which the caller knows a payment, and the flaw in its message if that is false. Returns `None` if it has no
     /// well-formed message.
     pub async fn ids(&self, payment: &Payment) -> Result<Option<(Ids, Option<Flaw>)>, Error> {
+        if self.gateway.is_lost(&payment.placed) {
+            return Ok(payment.unread_ids());
+        }
         let remembered = self.checked.0.lock().get(&payment.placed.position).cloned();
         let (mut ids, flaw) = match remembered {
             Some(ids) => (ids, None),
@@ -303,7 +320,7 @@ impl Desk {
     /// The ids under which a payment's later events are told. Those are true without its message, so they need no key for it.
     pub async fn told_ids(&self, payment: &Payment) -> Result<Option<(Ids, Option<Flaw>)>, Error> {
         match self.ids(payment).await {
-            Err(_) if self.lacks_key(&payment.placed) => Ok(Some((payment.bare_ids(), None))),
+            Err(_) if self.lacks_key(&payment.placed) => Ok(payment.unread_ids()),
             ids => ids,
         }
     }
@@ -360,8 +377,9 @@ impl Desk {
 
     /// Whether a payment has each id that a message gives, and its amount.
     pub async fn has_all_of(&self, message: &Transaction, payment: &Payment) -> Result<bool, Error> {
-        let has_ids =
-            message.names_only(&Ids::default()) || message.names_only(&self.any_ids(payment).await?);
+        let has_ids = message.names_only(&Ids::default())
+            || self.gateway.is_lost(&payment.placed)
+            || message.names_only(&self.any_ids(payment).await?);
         Ok(has_ids && !self.contradicts(message, payment).await?)
     }
 

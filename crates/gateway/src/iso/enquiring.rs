@@ -3,7 +3,7 @@
 //! A bank that passes a payment on has two legs under one UETR, and the status of one must never be given for the other.
 
 use epochal_iso20022::{Flaw, Ids, State, Status, Transaction};
-use epochal_protocol::{AccountId, MovementKind};
+use epochal_protocol::AccountId;
 
 use crate::error::Error;
 use crate::iso::desk::Stop;
@@ -47,17 +47,11 @@ fn either_leg(message: &Transaction) -> Flaw {
 }
 
 impl Sender {
-    pub async fn enquire(&self, mut message: Transaction) -> Result<Status, Stop> {
-        message.take_doubt()?;
+    pub async fn enquire(&self, message: Transaction) -> Result<Status, Stop> {
         let (desk, ids) = (&self.desk, Ids { uetr: Some(message.uetr()), ..Ids::default() });
         let onward = self.onward(&message).await?;
         if let Some(payment) = self.received(&message, onward.as_ref()).await? {
-            let status = desk.status(&payment).await?;
-            let names_none = named_delivery(&message).is_none() && message.next_agent().is_err();
-            if status.state == State::Rejected && names_none && onward.is_none() {
-                self.bar_onward(&message).await?;
-            }
-            return Ok(status);
+            return Ok(desk.status(&payment).await?);
         }
         match onward {
             Some(Onward::Placed(payment)) => Ok(desk.status(&payment).await?),
@@ -66,19 +60,6 @@ impl Sender {
             // It may be on its way here, so this is no rejection.
             None => Ok(pending(ids, "NOOR", "the caller's accounts have no such payment, so send it again")),
         }
-    }
-
-    /// Makes a rejection true also of a payment of the caller's own with this UETR, which it may have meant, and which may yet come.
-    async fn bar_onward(&self, message: &Transaction) -> Result<(), Stop> {
-        if self.desk.sent_so_far(message.uetr()).await?.is_none() {
-            let ended = self
-                .reject(&payment_key(message.uetr()), either_leg(message), self.could_pay(None).await?)
-                .await;
-            if !matches!(Stop::verdict(ended)?, Ok(Fate::Rejected(_))) {
-                return Err(Stop::Ambiguous(either_leg(message)));
-            }
-        }
-        Ok(())
     }
 
     /// The leg that the caller sent, unless the enquiry gives another's ids, or names another member than that leg's two.
@@ -128,10 +109,6 @@ impl Sender {
             {
                 continue;
             }
-            // If both legs were rejected, the one that was placed has more to say.
-            let has_failed =
-                payment.end.as_ref().is_some_and(|end| end.movement.kind != MovementKind::Accept);
-            let onward = onward.filter(|onward| !(has_failed && matches!(onward, Onward::Rejected(_))));
             let means_onward = self.means_onward(message, onward, &payment).await?;
             if (!means_onward || may_mean_either(message, onward))
                 && desk.fits_agents(message, &payment).await?

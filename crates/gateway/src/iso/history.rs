@@ -35,7 +35,8 @@ impl Side {
 
 /// A bank's first hold with sealed details that has a UETR, as one side saw it. Any later one from that bank is a duplicate.
 ///
-/// Another bank's is another payment. Otherwise whoever learnt a UETR early could use it up.
+/// Another bank's is another payment. Otherwise whoever learnt a UETR early could use it up. For the same reason, the paying
+/// bank counts the first from each of its accounts.
 #[derive(Clone)]
 pub struct Payment {
     pub side: Side,
@@ -58,6 +59,11 @@ impl Payment {
     /// Its UETR alone.
     pub fn bare_ids(&self) -> Ids {
         Ids { uetr: Uetr::of(self.hold.transfer.reference), ..Ids::default() }
+    }
+
+    /// What stands for its ids if its message cannot be read. Without a UETR, it is no payment of ISO 20022.
+    pub fn unread_ids(&self) -> Option<(Ids, Option<Flaw>)> {
+        Some((self.bare_ids(), None)).filter(|(ids, _)| ids.uetr.is_some())
     }
 
     /// The ids of its message, or else its UETR alone.
@@ -111,8 +117,14 @@ impl History {
                 }
             }
             let side = Side::of(&event);
+            let is_rival =
+                |earlier: &&Payment| side == Side::Payee || earlier.placed.account == event.account;
             if let Some((hold, payer)) = offer
-                && !self.payments.iter().any(|earlier| (earlier.side, earlier.payer) == (side, payer))
+                && !self
+                    .payments
+                    .iter()
+                    .filter(is_rival)
+                    .any(|earlier| (earlier.side, earlier.payer) == (side, payer))
             {
                 self.payments.push(Payment {
                     side,

@@ -82,6 +82,8 @@ impl Sender {
                     if !referring.repeats(&sent)
                         || named_delivery(message).is_some_and(|id| id != payment.placed.id())
                     {
+                        // It may differ only by ids that can no longer be read.
+                        desk.details(&payment.placed)?;
                         let problem = "another return under this UETR has it, and stands as it was";
                         return Err(message.flaw("AM05", "RtrId", problem).into());
                     }

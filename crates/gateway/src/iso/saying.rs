@@ -28,6 +28,7 @@ impl Sender {
         for payment in self.desk.payments(message.uetr().reference(), side).await? {
             let ids = if message.kind() == Kind::Status { payment.bare_ids() } else { ids.clone() };
             if !self.desk.reaches(&payment)
+                && !self.desk.caller.is_read_only()
                 && let Ok(status) = Stop::verdict(Box::pin(about(payment)).await)?
             {
                 return Ok(Status { ids, ..status });
@@ -52,7 +53,7 @@ impl Sender {
                 }
                 (format!("iso20022/accept/{hold}"), Action::Accept { hold }.into(), State::Settled)
             }
-            "RJCT" => {
+            "RJCT" if is_own => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;
                 (self.key_by_content(&order, &payment)?, order, State::Rejected)
             }
@@ -178,7 +179,7 @@ impl Sender {
         Err(Stop::NoAnswer("the keys in the directory keep changing".into()))
     }
 
-    /// How the order under a key stands. Only its sender knows the words from which a shared key follows.
+    /// How the order under a key stands. A shared key follows from words and an id that their sender chose.
     async fn said(&self, key: &str) -> Result<order::State, Error> {
         let gateway = &self.desk.gateway;
         let asker = if key.starts_with(SHARED) { gateway.whole_bank() } else { &self.desk.caller };

@@ -89,8 +89,7 @@ impl Sender {
     /// Rejects whatever has this key for good, unless it has an order. A caller that lacks the paying account decides nothing.
     pub async fn reject(&self, key: &str, flaw: Flaw, has_account: bool) -> Result<Fate, Stop> {
         let (Desk { gateway, caller, .. }, number) = (&self.desk, number_of(flaw.code));
-        if (flaw.code == "AG01" || !has_account) && flaw != rejected_before(number) && !caller.is_read_only()
-        {
+        if !has_account && flaw != rejected_before(number) && !caller.is_read_only() {
             return match Box::pin(gateway.status(gateway.whole_bank(), key, self.wait())).await {
                 Ok(None) => Err(flaw.into()),
                 Ok(Some(status)) => Ok(Fate::Ordered(status.state)),

@@ -140,21 +140,24 @@ impl Sender {
         Ok(Order { details: Some(message.pack()?), ..action.into() })
     }
 
-    /// Whether the caller has the account that would pay. Where the currency leaves that open, any settlement account counts.
-    pub async fn could_pay(&self, currency: Option<Currency>) -> Result<bool, Error> {
+    /// False if the paying account is known not to be the caller's. A payment that cannot be read has any settlement account.
+    async fn could_pay(&self, currency: Option<Currency>) -> Result<bool, Error> {
         let (ledger, bank) = (self.desk.gateway.ledger(), self.desk.gateway.bank().await?);
         let directory = ledger.directory_through(ledger.client().seen()).await?;
         let listed = directory.member(bank).map_or(&[][..], |listing| &listing.accounts);
-        let usual = listed.iter().find(|it| Some(it.currency) == currency).map(|it| it.account);
-        let accounts = match self.terms.account.or(usual) {
+        let accounts = match self.terms.account {
             Some(account) => vec![account],
-            None => listed.iter().map(|it| it.account).collect(),
+            None => listed
+                .iter()
+                .filter(|it| currency.is_none_or(|own| own == it.currency))
+                .map(|it| it.account)
+                .collect(),
         };
         for &account in &accounts {
             if ledger
                 .account(account)
                 .await?
-                .is_some_and(|(owner, _)| self.desk.caller.reaches(account, owner))
+                .is_none_or(|(owner, _)| self.desk.caller.reaches(account, owner))
             {
                 return Ok(true);
             }

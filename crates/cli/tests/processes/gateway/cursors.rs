@@ -134,10 +134,10 @@ fn a_gateway_does_not_start_with_a_webhook_after_a_number_that_its_store_lacks()
 fn a_webhook_goes_on_from_its_number_though_the_upgrade_gives_it_an_account_or_a_new_after() {
     let (banks, postgres) = (Banks::start(), Postgres::new());
     transfer(&banks, 5, &["1.00", "2.00", "3.00"]);
-    transfer(&banks, 10, &["9.00"]);
+    transfer(&banks, 10, &["8.00", "9.00"]);
     let events = banks.gateway_with(0, &postgres.setting()).api().events();
     postgres.sql(TO_FORMAT_1);
-    let (first, second) = (text(&events[events.len() - 6]["cursor"]), events.len() - 3);
+    let (first, second) = (text(&events[events.len() - 7]["cursor"]), events.len() - 4);
     postgres.sql(&format!(
         r"INSERT INTO epochal_gateway VALUES ('uwebhooks\000cards', borsh({second}) || borsh(1))"
     ));
@@ -146,7 +146,13 @@ fn a_webhook_goes_on_from_its_number_though_the_upgrade_gives_it_an_account_or_a
     let settings =
         settings.replace("[5]", "[5, 10]").replace("'secret'", &format!("'secret', after = {first}"));
     let _gateway = banks.gateway_with(0, &settings);
-    assert_eq!([(); 3].map(|()| receive(&banks, &listener, 200).1), ["3.00", "9.00", "4.00"]);
+    assert_eq!([(); 2].map(|()| receive(&banks, &listener, 200).1), ["3.00", "8.00"]);
+    // So many failures end its turn.
+    assert_eq!(
+        [429, 429, 429, 429, 429, 200].map(|status| receive(&banks, &listener, status).1),
+        ["9.00"; 6]
+    );
+    assert_eq!(receive(&banks, &listener, 200).1, "4.00");
 }
 
 #[test]

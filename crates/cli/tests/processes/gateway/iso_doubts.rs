@@ -148,6 +148,11 @@ fn nothing_waits_for_a_key_that_is_declared_lost() {
     assert_eq!(all(&report(&a, 2, "camt.054"), "Ntry").len(), 2);
     // It cannot tell a repeat from another payment, and so must not reject it.
     assert_eq!([send(&a, &one(1, "5.00")), send(&a, &pacs028(&uetr(1)))], ["PDNG NARR", "ACSC"]);
+    let ask = naming("<OrgnlEndToEndId>FUNDING</OrgnlEndToEndId>", &pacs028(&uetr(2)));
+    assert_eq!(
+        [pacs002(&[uetr(2)], None), pacs004("R-2", &uetr(2), "1.00"), ask].map(|it| send(&a, &it)),
+        ["ACSC"; 3]
+    );
 }
 
 #[test]
