@@ -9,6 +9,7 @@ A first look had judged this impossible, in the belief that a statement is prove
 Each of those gets a row in the gap, so a statement that reaches it is refused, as an index that had kept the true row would refuse it. That holds for a search by reference too.
 
 **What cannot be rebuilt.** A feed is a chain of hashes, and the state has only its latest value. The items in the gap are lost, so no page up to the adopted state can be proved, and a reader could not get past it. Such a feed is refused. Other clients' feeds are whole.
+This stays open, and `a_feed_that_waived_entries_name_is_served_from_after_them_by_an_index_that_was_built_again` is expected to fail.
 
 **Tests.** `waived_statements`. Its first test used to wait for the `TROUBLE` that stood in for this fix. It now holds the rebuilt lines against those of the original index.
 

@@ -57,7 +57,7 @@ impl Condition {
     fn obstacle(self, status: &Status) -> String {
         match self {
             Self::Whole if status.ready && status.whole && status.history.archives.is_reading_back => {
-                "the node works, and is reading back the history on its disk".into()
+                "the node works, and is reading back its disk, or waits for a peer to mend a page that its log names".into()
             }
             Self::Whole => trouble(status)
                 .unwrap_or_else(|| format!("the node is {}, and not yet ready and whole", status.role)),

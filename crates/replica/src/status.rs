@@ -216,6 +216,10 @@ impl Status {
                 next_total += now.max(next);
             }
         }
+        // A newcomer that has answered is seated even if it has failed since, and nothing here shows whether it has.
+        let is_called = |id| self.roll_call.as_ref().is_some_and(|call| call.called.contains(id));
+        let newcomers = self.members.iter().filter(|member| member.stake.is_none() && is_called(&member.id));
+        next_total += newcomers.filter_map(next_stake_of).map(|stake| u128::from(stake.0)).sum::<u128>();
         let next_spare = next_stake.checked_sub(Committee::quorum_of(next_total));
         stake.checked_sub(self.quorum).min(next_spare).filter(|_| self.serving)
     }

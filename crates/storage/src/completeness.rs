@@ -3,7 +3,6 @@
 //! A manifest is no proof that its segment is anywhere, and the ledger's archived position is none that this node can reach
 //! the public archives. So whatever the folder does not hold counts only if an archive in the node's settings shows it now.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -153,23 +152,11 @@ fn published_through(
     let needed = Vec::from_iter(((gap.start.0 - 1) / layout.entries()..end).filter(is_needed));
     let standings = dir.options().public_archives.iter().map(|public| {
         Standing::unchecked(
-            public::recorded_loss(public, names).is_none() && has_all(&*public.archive, layout, &needed),
+            public::recorded_loss(public, names).is_none()
+                && needed.iter().all(|&volume| public::has_both_ends(dir, &public.archive, layout, volume)),
         )
     });
     public::exempt(dir, policy, &Vec::from_iter(standings))
-}
-
-/// Whether each of these volumes is there, and is as long as its header says.
-fn has_all(archive: &dyn Archive, layout: Layout, volumes: &[u64]) -> bool {
-    // A listing saves a question for each object, but another party's archive may refuse one.
-    let listed = LazyCell::new(|| BTreeMap::from_iter(archive.objects().unwrap_or_default()));
-    let is_whole = |volume| {
-        let name = layout.name(volume);
-        let size = listed.get(&name).copied().or_else(|| archive.size_of(&name).ok()?)?;
-        let contents = layout.contents(volume, &archive.get(&name, 0..layout.header_bytes()).ok()?)?;
-        Some(contents.bytes_of(0..contents.groups()).end == size)
-    };
-    volumes.iter().all(|&volume| is_whole(volume) == Some(true))
 }
 
 /// Ranges of leaves, as the fewest ranges of positions.

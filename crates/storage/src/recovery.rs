@@ -104,7 +104,9 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 }
                 scan.checkpoints.iter().for_each(|checkpoint| _ = dir.checkpoints().add(checkpoint));
                 until = scan.head.as_ref().map_or(until, Head::position);
-                if may_hold_head && scan.damaged {
+                if may_hold_head
+                    && (scan.damaged || parity::Growing::shows_damage(dir.disk(), &name.to_string())?)
+                {
                     end.damaged = Some(name);
                 }
                 if may_hold_head && scan.begun {

@@ -46,7 +46,7 @@ use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
 use crate::state::redo::Redo;
 use crate::state::salvage::{Salvage, offer};
-use crate::state::scrub::{PageScrub, restore};
+use crate::state::scrub::{PageReadBack, PageScrub, restore};
 use crate::state::sync::journal::Journal;
 use crate::state::sync::{Remainder, StateSync};
 use crate::state::sync_effects;
@@ -70,6 +70,7 @@ pub struct Store {
     /// The state's pages, for those that only read them.
     pages: Arc<Pages>,
     page_scrub: Mutex<PageScrub>,
+    page_read_back: Mutex<PageReadBack>,
     archiver: Mutex<Option<Archiver>>,
     keepers: Vec<Mutex<Keeper>>,
     scrub: Mutex<Scrub>,
@@ -98,6 +99,8 @@ struct PublicState {
     is_reread_refused: bool,
     /// What the scrub of the pages has found, and has yet to be reported.
     suspect_pages: Vec<PageIndex>,
+    /// Whether some page has not been seen to be sound since the start.
+    is_reading_pages: bool,
 }
 
 impl Store {
@@ -228,19 +231,26 @@ impl Store {
         let (standings, keepers) = keepers.map(|keeper| (keeper.standing(), Mutex::new(keeper))).unzip();
         let reread = Mutex::new(Reread::open(&dir)?);
         let evidence = evidence::recover(dir.disk(), &names)?;
+        let page_read_back = if dir.options().reads_back {
+            PageReadBack::begin(&state_file.pages)?
+        } else {
+            PageReadBack::default()
+        };
+        let is_reading_pages = !page_read_back.is_done();
         let store = Self {
             dir,
             log: Mutex::new((log, signing_folder)),
             changes: state_file.changes.clone(),
             pages: state_file.pages.clone(),
             page_scrub: Mutex::default(),
+            page_read_back: Mutex::new(page_read_back),
             background: Mutex::new((state_file, Backfill::default(), None)),
             archiver: Mutex::new(None),
             keepers,
             scrub: Mutex::default(),
             protector: Mutex::default(),
             reread,
-            public: Mutex::new(PublicState { standings, ..PublicState::default() }),
+            public: Mutex::new(PublicState { standings, is_reading_pages, ..PublicState::default() }),
         };
         store.run_background::<u64>(Vec::new(), |_| ())?;
         // Nobody heard those reports.
@@ -328,11 +338,17 @@ impl Store {
         Ok(())
     }
 
-    /// Makes the parity of a few more megabytes of closed segments, and of new checkpoints. Says whether to call again at once;
-    /// otherwise call in a second. It belongs on the scrub's thread, since no lane may wait for it.
+    /// Makes the parity of a few more megabytes of closed segments, and of new checkpoints, and reads back more of what the start
+    /// found. Says whether to call again at once; otherwise call in a second. It belongs on the scrub's thread, since no lane may wait for it.
     pub fn protect(&self) -> Result<bool, StoreError> {
         let is_within_reach = self.public.lock().is_own_within_reach;
-        self.protector.lock().step(&self.dir, is_within_reach)
+        let is_busy = self.protector.lock().step(&self.dir, is_within_reach)?;
+        let mut read_back = self.page_read_back.lock();
+        let suspects = read_back.step(&self.pages)?;
+        let mut public = self.public.lock();
+        public.suspect_pages.extend(suspects);
+        public.is_reading_pages = !read_back.is_done();
+        Ok(is_busy || read_back.has_unread())
     }
 
     /// Reads a few more megabytes for a [`Task::Reread`], and says whether to call again at once; otherwise call in a second.
@@ -389,7 +405,7 @@ impl Store {
             && catalog.unmeasured().is_empty()
             && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
-        let is_reading_back = !catalog.unread().is_empty();
+        let is_reading_back = !catalog.unread().is_empty() || public.is_reading_pages;
         let (archives, gaps) =
             (ArchiveReport { exempt, is_readable, is_reading_back, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;

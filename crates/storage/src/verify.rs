@@ -17,9 +17,10 @@ use crate::backup::LIST;
 use crate::completeness::merge;
 use crate::data_dir::SegmentFile;
 use crate::disk::frame;
-use crate::disk::parity::{self, Parity};
+use crate::disk::parity::{self, Growing, Parity};
 use crate::error::Result;
-use crate::file_names::{INDEX, Kind, MANIFEST, SegmentName};
+use crate::file_names::{INDEX, Kind, MANIFEST, SegmentName, SenderRanges};
+use crate::log::bridge_file;
 use crate::log::record::Head;
 use crate::log::scan::scan_segment;
 use crate::state::effects::LogSegment;
@@ -95,6 +96,15 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
             audit.verdict.problems.push(format!("{name} is damaged"));
         }
     }
+    for name in names.iter().filter(|name| SegmentName::parse(name).is_some()) {
+        let problem = damaged(name, false);
+        if !audit.verdict.problems.iter().any(|known| known.starts_with(&problem))
+            && Growing::shows_damage(data, name)?
+        {
+            audit.verdict.problems.push(problem);
+        }
+    }
+    audit.verdict.problems.extend(damaged_aids(data, &names)?);
     let held = merge(audit.runs.iter().map(|run| run.leaves.clone()));
     for (segment, leaves) in names.iter().filter_map(|name| SegmentName::parse_beside(name, INDEX)) {
         let has = |name| names.binary_search(&name).is_ok();
@@ -109,6 +119,29 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
         None => audit.verdict.problems.push(StoreError::NoState.to_string()),
     }
     Ok(audit.verdict)
+}
+
+/// The damage in the files that help to find and to prove entries, which a node works out from its segments.
+fn damaged_aids(data: &dyn Disk, names: &[String]) -> Result<Vec<String>> {
+    let mut problems = Vec::new();
+    for name in names.iter().filter(|name| SenderRanges::parse(name).is_some()) {
+        if !frame::is_whole(&*disk::existing(data, name)?)? {
+            problems.push(format!("{name} is damaged; a node makes it again once it is deleted"));
+        }
+    }
+    // A segment gets its bridge before its parity.
+    let bridged = names.iter().filter_map(|name| {
+        let has_parity = |(segment, _): &(SegmentName, _)| {
+            names.binary_search(&parity::name_for(&segment.to_string())).is_ok()
+        };
+        SegmentName::parse_beside(name, INDEX)
+            .filter(has_parity)
+            .or(SegmentName::parse_beside(name, MANIFEST))
+    });
+    if bridge_file::has_lost_any(data, bridged.map(|(_, leaves)| leaves))? {
+        problems.push(format!("{} is damaged; a node mends it after its next start", bridge_file::FILE));
+    }
+    Ok(problems)
 }
 
 /// Checks a backup as [`verify_data`] does, and that it has the list without which it cannot be restored.

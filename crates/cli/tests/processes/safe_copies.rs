@@ -152,8 +152,8 @@ fn a_backup_refuses_a_folder_that_another_has_taken_and_not_yet_written_to() {
     cluster.succeeds("backup --home node-0 --to taken");
 }
 
-#[test]
-fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_two_public_archives() {
+/// A stopped validator that leaves its first segment to the public archives `first` and `second`.
+fn relying_on_public_archives() -> Cluster {
     let mut cluster = Cluster::found(&[1000], "");
     let mut config = cluster.home(0).config().unwrap();
     let archives = vec!["../first".to_owned(), "../second".to_owned()];
@@ -179,6 +179,30 @@ fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_tw
 
     remove(&sealed(&cluster, "node-0/data")[0]);
     cluster.succeeds("backup --home node-0 --to relying");
+    cluster
+}
+
+#[test]
+#[epochal_known_bug::known_bug("D415", fails_with = "it passes with entries that no archive gives")]
+fn a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup() {
+    let cluster = relying_on_public_archives();
+    for archive in ["first", "second"].map(|name| cluster.path().join(name)) {
+        remove(&archive.join("parity-volume-4-000000000000"));
+        let volume = archive.join("volume-4-000000000000");
+        let mut bytes = fs::read(&volume).unwrap();
+        // The first entry follows a header of this size.
+        bytes[2216..][..50].fill(7);
+        fs::write(volume, bytes).unwrap();
+    }
+    let (status, ..) = crate::command::run(cluster.path(), "backup --home node-0 --to rotten");
+    assert_eq!(status, 1, "it passes with entries that no archive gives");
+}
+
+#[test]
+fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_two_public_archives() {
+    let mut cluster = relying_on_public_archives();
+    let mut config = cluster.home(0).config().unwrap();
+    let archives = config.history.public_archives.clone();
     fs::rename(cluster.path().join("second"), cluster.path().join("away")).unwrap();
     cluster.fails("backup --home node-0 --to one-away", 1, "the node lacks positions 1 to");
     fs::rename(cluster.path().join("away"), cluster.path().join("second")).unwrap();
@@ -198,6 +222,15 @@ fn a_gap_below_the_archived_position_is_excused_only_while_the_node_can_reach_tw
         fs::write(volume("second", 1), &whole[..length]).unwrap();
         cluster.fails(&format!("backup --home node-0 --to cut-{length}"), 1, "the node lacks positions 1 to");
     }
+    let parity = volume("second", 1).with_file_name("parity-volume-4-000000000001");
+    fs::rename(&parity, cluster.path().join("parity")).unwrap();
+    fs::write(volume("second", 1), [&whole[..whole.len() - 100], &[0; 100]].concat()).unwrap();
+    cluster.fails("backup --home node-0 --to broken-off", 1, "the node lacks positions 1 to");
+    fs::rename(cluster.path().join("parity"), parity).unwrap();
+    let mut mendable = whole;
+    mendable[2] ^= 1;
+    fs::write(volume("second", 1), mendable).unwrap();
+    cluster.succeeds("backup --home node-0 --to mendable");
     fs::rename(cluster.path().join("away"), volume("second", 1)).unwrap();
 
     cluster.start(0);

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use epochal_ledger::Change;
-use epochal_protocol::Stake;
+use epochal_ledger::{Change, MemberStatus, RollCall};
+use epochal_protocol::{MemberId, Stake};
 use epochal_replica::Role;
 use rustix::process::Signal;
 use tokio::net::TcpListener;
@@ -82,6 +82,20 @@ fn a_seat_that_may_shrink_or_go_at_the_next_close_makes_another_spare_only_if_it
     }
     (status.members[3].asked, status.members[3].being_removed) = (Some(Change::Restake(Stake(3))), false);
     assert_eq!(status.spare_stake(), Some(0));
+}
+
+#[test]
+fn a_newcomer_that_the_open_roll_call_may_seat_counts_as_failed() {
+    let cluster = Cluster::running(&[1000; 4], "");
+    let mut status =
+        eventually("all four count", || Some(cluster.status(0)).filter(|it| it.spare_stake().is_some()));
+    let (id, asked) = (MemberId(4), Some(Change::Join(Stake(1000))));
+    status.members.push(MemberStatus { id, asked, stake: None, ..status.members[3].clone() });
+    assert_eq!(status.spare_stake(), Some(333));
+    let (called, answered) = ((0..5).map(MemberId).collect(), [id].into());
+    status.roll_call =
+        Some(RollCall { epoch: status.epoch, called, answered, said_close: [].into(), rekeys_only: false });
+    assert_eq!(status.spare_stake(), None);
 }
 
 #[test]

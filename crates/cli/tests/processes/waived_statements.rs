@@ -1,5 +1,6 @@
 //! The index of statements of a node that has lost it, after the governors have waived some history.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use epochal_node::{Config, Statements};
@@ -10,25 +11,34 @@ use crate::command::{eventually, run};
 
 /// A lone validator whose first segment is lost and waived, and whose index has been moved to `kept/`.
 fn without_its_index() -> Cluster {
+    after_losing(1, None)
+}
+
+/// The same after the loss of so many segments, with the index of the folder `taken` in its place, if there is one. `index-0` is as
+/// the first segment left it.
+fn after_losing(segments: usize, taken: Option<&str>) -> Cluster {
     let mut cluster = Cluster::found(&[1000], "");
     let statements = Some(Statements { genesis: "../genesis.json".into(), accounts_csv: None });
     let home = cluster.home(0);
     home.set_config(&Config { statements, ..home.config().unwrap() }).unwrap();
-    for _ in 0..3 {
+    for nth in 0..3 {
         cluster.start(0);
         cluster.await_role(0, Role::Voting);
         cluster.succeeds("transfer --from 0 --to 1 --amount 5");
         cluster.succeeds("statement 1");
         cluster.terminate(0);
+        cluster.copy_folder("node-0/statements", &format!("index-{nth}"));
     }
     let files = fs::read_dir(home.path().join("data"))
         .unwrap()
         .map(|file| file.unwrap().file_name().into_string().unwrap());
-    let first = files
-        .filter(|name| name.starts_with("log-"))
-        .find_map(|name| Some(name.split_once(".1-")?.0.to_owned()));
-    fs::remove_file(home.path().join("data").join(first.unwrap())).unwrap();
+    let indexes =
+        BTreeSet::from_iter(files.filter(|name| name.starts_with("log-") && name.ends_with(".index")));
+    for index in indexes.iter().take(segments) {
+        fs::remove_file(home.data().join(index.split('.').next().unwrap())).unwrap();
+    }
     fs::rename(home.path().join("statements"), home.path().join("kept")).unwrap();
+    taken.inspect(|taken| cluster.copy_folder(taken, "node-0/statements"));
     cluster.start(0);
     cluster.await_role(0, Role::Rebuilding);
     let gap = eventually("it shows its gap", || cluster.status(0).history_gap);
@@ -70,4 +80,19 @@ fn an_index_refuses_only_what_needs_a_waived_entry_and_a_copy_of_another_serves(
 fn an_index_is_built_again_for_the_accounts_that_no_waived_entry_names() {
     let (status, _, why) = run(without_its_index().path(), "statement 2 --timeout 3s");
     assert_eq!(status, 0, "no statement after the waiver: {why}");
+}
+
+#[test]
+fn an_index_that_ends_among_waived_entries_is_built_again() {
+    after_losing(2, Some("index-0")).succeeds("statement 2 --timeout 20s");
+}
+
+#[test]
+#[epochal_known_bug::known_bug("D211", fails_with = "no feed from after the waived entries")]
+fn a_feed_that_waived_entries_name_is_served_from_after_them_by_an_index_that_was_built_again() {
+    let cluster = without_its_index();
+    cluster.succeeds("statement 2");
+    let (status, _, why) = run(cluster.path(), "feed --from 2 --timeout 2s");
+    assert!(!why.contains("does not hold that part"), "no feed from after the waived entries: {why}");
+    assert_eq!(status, 0, "{why}");
 }

@@ -71,3 +71,14 @@ fn the_log_is_exported_and_audited_across_a_waived_checkpoint_if_a_later_digest_
             .contains("sound from position 1 ")
     );
 }
+
+#[test]
+fn a_rotten_trust_file_is_renewed_from_the_homes_own_data_after_a_waiver() {
+    let mut cluster = after_a_waiver();
+    cluster.terminate(0);
+    fs::write(cluster.home(0).path().join("trusted.checkpoint"), [7; 200]).unwrap();
+    cluster.succeeds(&format!("trust renew {} --home node-0 --timeout 1s", cluster.genesis));
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+}

@@ -16,6 +16,9 @@ pub enum IndexError {
     /// Executing the log again gave another result.
     #[error("the index and the log differ at position {0} or later")]
     Diverges(Position),
+    /// The entries on both sides of its tip are lost and waived.
+    #[error("the index ends at position {0}, among waived entries, so nothing shows that it is of this log")]
+    InGap(Position),
     /// The store holds something that cannot be decoded.
     #[error("the index is damaged, or of another version")]
     Unreadable,
@@ -45,7 +48,9 @@ impl IndexError {
     pub fn may_be_damage(&self) -> bool {
         use rustix::io::Errno;
         match self {
-            Self::Diverges(_) | Self::Unreadable | Self::Damage(_) | Self::NodesState(_) => true,
+            Self::Diverges(_) | Self::InGap(_) | Self::Unreadable | Self::Damage(_) | Self::NodesState(_) => {
+                true
+            }
             Self::Disk(fjall::Error::Locked | fjall::Error::Poisoned) => false,
             Self::Disk(error) => {
                 std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochal_ledger::Ledger;
 use epochal_protocol::{NetworkId, Position};
@@ -40,6 +41,7 @@ impl Index {
             // Closing it blocks.
             _ = spawn_blocking(move || drop(old)).await;
             if !is_damage && !matches!(error, IndexError::Disk(_)) {
+                self.has_given_up.store(true, Ordering::Relaxed);
                 return tracing::error!(%folder, %error, "no more account statements until a restart");
             } else if stops {
                 tracing::error!(%folder, %error, "no account statements for {pause:?}");
@@ -98,6 +100,11 @@ impl Index {
             } else if let Ok(Response::Log(page)) = ask(indexer.wanted()).await {
                 indexer = spawn_blocking(move || indexer.take(page).map(|()| indexer)).await??;
                 break;
+            } else if last_lost(indexer.wanted(), caller).await.is_some()
+                && matches!(ask(indexer.position()).await, Err(CallError::HistoryMissing))
+                && matches!(ask(indexer.wanted()).await, Err(CallError::HistoryMissing))
+            {
+                return Err(IndexError::InGap(indexer.position()));
             }
             tokio::time::sleep(limits::STATEMENT_POLL_PERIOD).await;
         }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochal_ledger::Genesis;
 use epochal_protocol::{Position, SlotProof};
@@ -30,6 +31,8 @@ pub struct Index {
     pub(super) reached: watch::Sender<Option<Position>>,
     /// Why it last failed, until it works again.
     pub(super) trouble: Mutex<Option<String>>,
+    /// Whether that failure lasts until a restart.
+    pub(super) has_given_up: AtomicBool,
     /// Proofs of lists that it had not reached in time.
     pub(super) held_proofs: Mutex<HeldProofs<SlotProof>>,
     /// Bounds the threads that read the store.
@@ -66,9 +69,15 @@ impl Index {
             damaged: Notify::new(),
             reached: watch::Sender::new(Some(Position(0))),
             trouble: Mutex::default(),
+            has_given_up: AtomicBool::default(),
             held_proofs: Mutex::default(),
             readers: Arc::new(Semaphore::new(limits::STATEMENT_READERS)),
         }))
+    }
+
+    /// Whether it will not try again before a restart, as when its genesis is another network's.
+    pub fn has_given_up(&self) -> bool {
+        self.has_given_up.load(Ordering::Relaxed)
     }
 
     /// Why it has failed, if it has and does not work again yet.

@@ -108,6 +108,9 @@ pub fn from_index<T, R: ApiResponse>(
     match answer {
         Some(Ok(found)) => respond(epoch, found),
         Some(Err(problem)) => refused(caller, problem),
+        None if caller.dispatcher.statements.as_ref().is_some_and(|index| !index.has_given_up()) => {
+            refused(caller, epochal_replica::CallError::NotYet)
+        }
         None => {
             let message = "this node keeps no account statements; ask one that has founded-from/ in its home, or `[statements]` in its config";
             let problem =

@@ -63,8 +63,10 @@ impl Home {
         }
         let (config, _lock) = (self.config()?, self.lock()?);
         let (data, keys) = self.disks()?;
-        let (store, _) = Store::open(data, keys, self.store_options(&config)?)?;
-        let chain = chain::read(&store, Epoch(0), usize::MAX)?;
+        let (store, recovered) = Store::open(data, keys, self.store_options(&config)?)?;
+        // Only the latest unbroken run leads to where the node is. Earlier checkpoints may be lost and waived.
+        let Some((_, earliest)) = recovered.checkpoints else { return Ok(None) };
+        let chain = chain::read(&store, earliest.checkpoint.epoch(), usize::MAX)?;
         let Some(nth) = chain.iter().position(|held| held.checkpoint.digest() == digest) else {
             return Ok(None);
         };

@@ -89,6 +89,8 @@ fn an_index_that_fails_for_a_while_says_so_and_comes_back() {
         std::thread::sleep(Duration::from_millis(100));
         is_troubled()
     });
+    let (status, answer) = solo.post("get_statement", &json!({"account": 1}).to_string());
+    assert_eq!(answer["problem"]["code"], "NOT_YET", "{status}: {answer}");
     drop(lock);
     assert_eq!(lines_through(&solo, 1), lines);
     assert!(has_said && !is_troubled());

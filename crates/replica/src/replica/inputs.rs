@@ -342,10 +342,14 @@ impl Replica {
     fn on_state_sync_stored(&mut self, result: StateSyncResult) {
         let (now, server) = (self.cx.now, self.serving.state_server());
         match result {
-            StateSyncResult::Served(chunk, delivery) => match server.served(chunk, delivery) {
-                Ok(answer) => answer.emit(&mut self.out),
-                Err(damage) => self.repair(&damage),
-            },
+            StateSyncResult::Served(chunk, delivery) => {
+                // Only the peer needs the page, so it is mended as the scrub's suspects are, while the ledger stays open.
+                if let Err(damage) = &chunk {
+                    tracing::warn!(%damage, "cannot serve a chunk of the state");
+                    self.out.command(Command::Query(Query::Suspects(Vec::from_iter(damage.page()))));
+                }
+                server.served(chunk.ok(), delivery).emit(&mut self.out);
+            }
             StateSyncResult::Effects { requester, run, bytes_read } => {
                 let payer = self.budgets.payer(&self.peers, &requester.peer);
                 server.on_effects_read(now, run, bytes_read, requester).emit(&mut self.out);

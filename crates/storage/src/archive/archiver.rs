@@ -7,6 +7,7 @@ use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
 
 use super::cache::Renewal;
 use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest, READ_ATTEMPTS};
+use super::orphans::Orphans;
 use super::renewal::recover_manifest;
 use super::{Mending, Remote, check_network, is_protected, renew, upload_parity};
 use crate::data_dir::DataDir;
@@ -37,6 +38,7 @@ pub struct Archiver {
     given_up: BTreeSet<String>,
     /// Segments that an earlier run uploaded, and that the archive still lists, each with whether it lacks parity there.
     uploaded: BTreeMap<SegmentName, bool>,
+    orphans: Orphans,
     /// The scrub goes on from this leaf and from this checkpoint.
     next_leaf: u64,
     next_epoch: Epoch,
@@ -73,6 +75,7 @@ impl Archiver {
             checkpoints: listed.keys().filter_map(|name| checkpoints::epoch_of(name)).collect(),
             given_up: listed.keys().filter(|name| name.starts_with(GIVEN_UP)).cloned().collect(),
             uploaded,
+            orphans: Orphans::among(dir, &listed, &local),
             next_leaf: 0,
             next_epoch: Epoch(0),
             next_read: dir.options().salt % dir.catalog().written().0.max(1),
@@ -124,8 +127,9 @@ impl Archiver {
 
     /// Looks for one lost segment, which a restore or a mended configuration may have brought back. False if none
     /// is due.
-    pub fn search(&self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
-        let Some(segment) = dir.catalog().lost().next_to_search() else { return Ok(false) };
+    pub fn search(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
+        let due = dir.catalog().lost().next_to_search();
+        let Some(segment) = due else { return self.orphans.try_next(dir, archive) };
         if Manifest::load(dir.disk(), &segment.lost_name())?.is_none()
             && let Some(manifest) = recover_manifest(archive, &segment)?
         {

@@ -13,6 +13,7 @@ mod archiver;
 pub mod cache;
 mod manifest;
 mod mending;
+mod orphans;
 mod ownership;
 mod remote;
 mod renewal;

@@ -182,11 +182,17 @@ pub fn load<T: BorshDeserialize>(file: &dyn DiskFile, offset: u64) -> Result<Opt
 
 /// Whether a file consists of intact frames from end to end, and is not empty.
 pub fn is_whole(file: &dyn DiskFile) -> Result<bool> {
+    let length = intact_length(file)?;
+    Ok(length > 0 && length == file.size()?)
+}
+
+/// Where the unbroken run of intact frames ends with which a file begins.
+pub fn intact_length(file: &dyn DiskFile) -> Result<u64> {
     let mut offset = 0;
     while let Some(frame) = Frame::read(file, offset)? {
         offset = frame.end();
     }
-    Ok(offset > 0 && offset == file.size()?)
+    Ok(offset)
 }
 
 /// Visits a file's frames in order, and says whether any that had been synced were lost.

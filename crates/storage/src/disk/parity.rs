@@ -317,6 +317,16 @@ impl Growing {
         parity.sync()
     }
 
+    /// Whether a frame is damaged in the part of a file that was protected. That had been synced, so it is no torn tail, even if no
+    /// later frame is left to say so.
+    pub fn shows_damage(disk: &dyn Disk, protected: &str) -> Result<bool> {
+        let Some(file) = disk.open(protected)? else { return Ok(false) };
+        match Self::of(disk, protected, file.size()?)?.iter().map(|parity| parity.size).max() {
+            Some(covered) => Ok(frame::intact_length(&*file)? < covered),
+            None => Ok(false),
+        }
+    }
+
     /// The parities that were made of a file while it grew to this size. Each counts for its last stripe only.
     fn of(disk: &dyn Disk, protected: &str, size: u64) -> Result<Vec<Parity>> {
         let mut found = Vec::new();

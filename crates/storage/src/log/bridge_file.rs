@@ -13,7 +13,8 @@ use crate::error::Result;
 use crate::log::index::leaves_of;
 use crate::{Disk, DiskFile, StoreError, disk};
 
-const FILE: &str = "bridges";
+/// Its name.
+pub const FILE: &str = "bridges";
 
 /// One frame of the file, or of one of [seams](super::seams).
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -58,6 +59,19 @@ pub struct BridgeFile {
 /// Refuses a file in a later format, to which nothing may be appended.
 pub fn check_format(disk: &dyn Disk) -> Result<()> {
     disk.open(FILE)?.map_or(Ok(()), |file| Frame::read(&*file, 0).map(drop))
+}
+
+/// Whether damage has taken the nodes that span any of the segments with these leaves. A bad frame alone does not show that, since
+/// it stays in the file after its nodes have been added again.
+pub fn has_lost_any(disk: &dyn Disk, segments: impl Iterator<Item = Range<u64>>) -> Result<bool> {
+    let Some(file) = disk.open(FILE)? else { return Ok(false) };
+    if frame::intact_length(&*file)? == file.size()? {
+        return Ok(false);
+    }
+    let known = BridgeFile::default();
+    segments
+        .filter(|leaves| leaves.start > 0)
+        .try_fold(false, |any, leaves| Ok(any || !known.spans(disk, &leaves)?))
 }
 
 impl BridgeFile {

@@ -147,6 +147,8 @@ impl LostSegments {
 pub struct Catalog {
     /// By first leaf. Two may overlap, after a copy of an older state, but none lies within another.
     segments: BTreeMap<u64, Segment>,
+    /// The segment that is being logged to, while it has no entries. It may be all that knows the peaks of the log tree.
+    empty_end: Option<Segment>,
     /// The first leaves of the segments that follow a hole.
     after_holes: BTreeSet<u64>,
     /// The leaves below this one are left to the public archives, so a hole among them is not a gap.
@@ -211,6 +213,9 @@ impl Catalog {
     /// discarded.
     pub fn insert(&mut self, segment: Segment) {
         let Range { start, end } = segment.leaves;
+        if segment.is_growing() && segment.name.kind == Kind::Log {
+            self.empty_end = (start == end).then(|| segment.clone());
+        }
         let covers = |other: &Segment| other.name != segment.name && other.leaves.end >= end;
         if start == end || self.at_or_before(start).is_some_and(covers) {
             return self.discard(segment);
@@ -465,6 +470,11 @@ impl Catalog {
     /// The first segment that begins at or after a leaf.
     pub fn at_or_after(&self, leaf: u64) -> Option<&Segment> {
         self.segments.range(leaf..).next().map(|(_, segment)| segment)
+    }
+
+    /// The same, or else the one that is being logged to, though it has no entries yet. It has the peaks of the tree before it.
+    pub fn next_start(&self, leaf: u64) -> Option<&Segment> {
+        self.at_or_after(leaf).or(self.empty_end.as_ref().filter(|empty| leaf <= empty.leaves.start))
     }
 
     /// The segments that hold leaves from this one on, ascending.

@@ -46,7 +46,9 @@ impl OpenSegment {
             let frame = parity::read_or_mend(dir.disk(), &name, || Frame::read(&*file, next))?;
             (last, next) = (next, frame.ok_or_else(|| StoreError::Damaged(name.clone()))?.end());
         }
-        self.parity.write(dir.disk(), &name, &Sectors::read_within(&*file, stripe, end)?)?;
+        // Nor of the wrong bytes that stand for a sector which cannot be read just now.
+        let sectors = Sectors::read_within(&*dir.open_strictly(&name)?, stripe, end)?;
+        self.parity.write(dir.disk(), &name, &sectors)?;
         self.seams = seams::save_from(dir, segment, self.seams)?;
         self.bytes = end;
         if end.is_multiple_of(STRIPE_BYTES) {

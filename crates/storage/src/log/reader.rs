@@ -111,9 +111,14 @@ impl<'a> Reader<'a> {
 
     /// The same, if it follows from those and from the bridges, which nothing has verified.
     pub fn known_node(&mut self, subtree: Subtree, len: u64) -> Result<Option<Hash>> {
-        let Some(last) = self.holding(len - 1) else { return Ok(None) };
+        let Some(last) = self.touching(len) else { return Ok(None) };
         self.bridged = false;
         or_none(self.open(last).and_then(|last| self.node(subtree, &last)))
+    }
+
+    /// The root of the log of length `len`, if this node holds the entry on either side of that.
+    pub fn held_root(&mut self, len: u64) -> Result<Option<Hash>> {
+        or_none(self.root(len))
     }
 
     /// Finds and proves a batch of receipts, and calls `answer` for each.
@@ -247,14 +252,27 @@ impl<'a> Reader<'a> {
         let proof = RangeProof::build(leaves.clone(), len, |subtree| self.node(subtree, &home))?;
         if self.bridged {
             // The bridge may come from a proof under too short a log, and then it is wrong.
-            let last = self.open(self.holding(len - 1).ok_or(Unreadable::Missing)?)?;
-            let peaks = cover(0..len).map(|peak| self.node(peak, &last)).collect::<Result<_, _>>()?;
-            let root = Frontier::new(len, peaks).ok_or(Unreadable::Missing)?.root();
+            let root = self.root(len)?;
             proof
                 .verify(leaves.start, entries.iter().map(Entry::hash), len, &root)
                 .or(Err(Unreadable::Missing))?;
         }
         Ok(proof)
+    }
+
+    /// The root of the log at a length, from a segment that reaches it or begins there. So it rests on no bridge.
+    fn root(&mut self, len: u64) -> Result<Hash, Unreadable> {
+        let last = self.open(self.touching(len).ok_or(Unreadable::Missing)?)?;
+        let peaks = cover(0..len).map(|peak| self.node(peak, &last)).collect::<Result<_, _>>()?;
+        Ok(Frontier::new(len, peaks).ok_or(Unreadable::Missing)?.root())
+    }
+
+    fn touching(&self, len: u64) -> Option<Segment> {
+        let catalog = self.dir.catalog();
+        catalog
+            .holding(len - 1)
+            .or_else(|| catalog.next_start(len).filter(|next| next.leaves.start == len))
+            .cloned()
     }
 
     /// Hashes a whole group at once, if all of it has been read. That is several times as fast as a node at a time.
@@ -312,7 +330,7 @@ impl<'a> Reader<'a> {
             Some(segment) if subtree.level >= LOWEST_KEPT_LEVEL => return self.kept_node(subtree, segment),
             Some(segment) => self.open(segment)?,
             None => {
-                let next = self.dir.catalog().at_or_after(last).cloned();
+                let next = self.dir.catalog().next_start(last).cloned();
                 if let Some(hash) =
                     next.map(|next| self.open(next)).transpose()?.and_then(|next| peak_before(&next))
                 {

@@ -202,18 +202,38 @@ fn is_signed_for(
 ) -> Result<Option<bool>, Fault> {
     let (contents, size) = (contents_of(reader, archive, layout, volume)?, layout.group_entries());
     for start in layout.leaves(volume).step_by(size as usize) {
-        let (entries, tree) = match read_groups(reader, archive, layout, &contents, start..start + size, 0) {
+        let entries = match intact_group(reader, archive, layout, &contents, start) {
             Err(Fault::Lost(_)) => continue,
             group => group?,
         };
-        let group = Subtree { level: size.ilog2(), index: start / size };
-        if tree.get(group) == contents.node(group)
-            && let Some((request, _)) = entries.iter().find_map(Entry::request)
-        {
+        if let Some((request, _)) = entries.iter().find_map(Entry::request) {
             return Ok(Some(request.is_signed(network)));
         }
     }
     Ok(None)
+}
+
+/// The entries of the group that begins at this leaf, if they match its root in the header.
+fn intact_group(
+    reader: &Reader,
+    archive: &dyn Archive,
+    layout: Layout,
+    contents: &Contents,
+    start: u64,
+) -> Result<Vec<Entry>, Fault> {
+    let size = layout.group_entries();
+    let (entries, tree) = read_groups(reader, archive, layout, contents, start..start + size, 0)?;
+    let group = Subtree { level: size.ilog2(), index: start / size };
+    (tree.get(group) == contents.node(group)).then_some(entries).ok_or(Fault::Lost(start / layout.entries()))
+}
+
+/// Whether a volume has its header and its last group, if need be from its parity. A copy that was broken off does not.
+pub fn has_both_ends(dir: &DataDir, archive: &Arc<dyn Archive>, layout: Layout, volume: u64) -> bool {
+    let (reader, last) = (Reader::new(dir), layout.leaves(volume).end - layout.group_entries());
+    [&**archive, &Mending(archive.clone())].into_iter().any(|archive| {
+        let contents = contents_of(&reader, archive, layout, volume);
+        contents.and_then(|contents| intact_group(&reader, archive, layout, &contents, last)).is_ok()
+    })
 }
 
 fn local_node(reader: &mut Reader, subtree: Subtree, under: u64) -> Result<Option<Hash>, Fault> {

@@ -8,7 +8,7 @@ use crate::chain::{BLOCKS, CHAIN};
 use crate::node::{Node, finished};
 
 /// A disk whose state needs no segment, and whose segments have all been protected. Also their names, oldest first.
-fn settled() -> (FaultyDisk, Vec<String>) {
+pub fn settled() -> (FaultyDisk, Vec<String>) {
     let disk = finished();
     let node = Node::open(&disk).unwrap();
     while node.store.protect().unwrap() {}
@@ -17,7 +17,7 @@ fn settled() -> (FaultyDisk, Vec<String>) {
 }
 
 /// The positions outside the node's gaps for which it gives no proof under the head.
-fn unproved(node: &mut Node) -> Vec<u64> {
+pub fn unproved(node: &mut Node) -> Vec<u64> {
     let (head, gaps) = (CHAIN.ledger_head(BLOCKS), node.store.gaps());
     let held = (1..=head.position.0).filter(|&at| !gaps.iter().any(|gap| gap.contains(&Position(at))));
     held.filter(|&at| node.read(at, head.position, 1).is_none_or(|page| page.verify(&head).is_err()))
@@ -200,4 +200,15 @@ fn bridges_that_could_not_be_read_for_a_while_are_read_again() {
     (0..600).for_each(|_| node.store.scrub().unwrap());
     node.run(Lane::Background, Vec::new()).unwrap();
     assert_eq!(unproved(&mut node), [0; 0]);
+}
+
+#[test]
+fn a_gap_that_reaches_the_end_of_the_log_takes_no_earlier_proof() {
+    let (disk, segments) = settled();
+    for name in segments.iter().rev().take(3) {
+        disk.remove(name).unwrap();
+        let mut node = Node::open(&disk).unwrap();
+        assert_eq!(node.gap.as_ref().unwrap().end, CHAIN.ledger_head(BLOCKS).position.next());
+        assert_eq!(unproved(&mut node), [0; 0], "without {:?}", node.gap);
+    }
 }

@@ -19,6 +19,7 @@ pub struct Node {
     pub ledger: Option<Ledger>,
     pub gap: Option<Range<Position>>,
     pub is_readable: bool,
+    pub is_done_reading: bool,
     pub committed: usize,
     pub appended: usize,
     pub checkpoints: Option<(Epoch, Epoch)>,
@@ -74,6 +75,7 @@ impl Node {
             ledger: recovered.state.map(|state| state.ledger),
             gap: recovered.gaps.first().cloned(),
             is_readable: false,
+            is_done_reading: false,
             committed,
             appended,
             checkpoints: recovered.checkpoints.map(|(a, b)| (a.checkpoint.epoch(), b.checkpoint.epoch())),
@@ -89,7 +91,7 @@ impl Node {
             TaskResult::Archives(report)
                 if report == ArchiveReport { is_readable: true, ..Default::default() } =>
             {
-                self.is_readable = true;
+                (self.is_readable, self.is_done_reading) = (true, true);
             }
             TaskResult::Archives(report) => {
                 self.is_readable = report.is_readable;

@@ -40,3 +40,32 @@ fn segments_that_were_pruned_without_bridges_get_them_after_a_start() {
         node.read(position, head.position, 1).expect("it has no proof").verify(&head).unwrap();
     }
 }
+
+/// Runs a node that has lost its manifests, until it has tried all that its archive lists.
+fn without_manifests(disk: &FaultyDisk, archive: &FaultyDisk) -> Node {
+    let manifests = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".manifest"));
+    manifests.for_each(|name| disk.remove(&name).unwrap());
+    let mut node = Node::open_with(disk, pruning(archive)).unwrap();
+    for _ in 0..100 {
+        node.store.archive().unwrap();
+        node.run(Lane::Background, Vec::new()).unwrap();
+    }
+    node
+}
+
+#[test]
+fn segments_whose_manifests_are_gone_are_taken_back_from_the_archive_only_if_they_are_true() {
+    let (disk, archive) = (finished(), FaultyDisk::new(0));
+    archived(&disk, pruning(&archive)).unwrap();
+    let mut node = without_manifests(&disk, &archive);
+    assert!(node.gap.is_none() && node.serves_all(BLOCKS), "a gap that the archive holds");
+
+    let index = &indexes(&archive)[2];
+    for object in [index, index.split('.').next().unwrap()] {
+        let rotten = archive.copy(0);
+        rotten.remove(&format!("parity-{}", object.replace('.', "-"))).unwrap();
+        assert!(rotten.corrupt(object, 100));
+        let gap = without_manifests(&disk.copy(0), &rotten).gap.unwrap();
+        assert!(index.ends_with(&format!("-{}.index", gap.end.0 - 1)), "{gap:?}");
+    }
+}

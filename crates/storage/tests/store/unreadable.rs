@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use epochal_protocol::Position;
-use epochal_storage::{Advice, Disk, DiskFile, FaultyDisk, Lane, Options};
+use epochal_storage::{Advice, Committed, Disk, DiskFile, FaultyDisk, Lane, Options, Task};
 
 use crate::archive::{archived, pruning};
 use crate::chain::BLOCKS;
@@ -236,4 +236,38 @@ fn an_outage_that_ends_as_it_is_looked_into_loses_no_checkpoint() {
     node.store.scrub().unwrap();
     assert!(!is_out.load(Relaxed));
     assert_eq!(disk.list().unwrap(), files);
+}
+
+#[test]
+fn a_sector_that_fails_while_the_open_segments_parity_is_made_is_never_mended_into_wrong_bytes() {
+    let (disk, options) = (founded(0), Options { segment_bytes: 1 << 20, ..options() });
+    let is_failing = Arc::new(AtomicBool::new(false));
+    let bad = failing(&disk, {
+        let is_failing = is_failing.clone();
+        move |name, bytes| {
+            // Its frames are checked one by one, and then the stripe is read whole.
+            is_failing.fetch_or(
+                name.starts_with("log-") && bytes.start == 0 && bytes.end > 16 * SECTOR + 8,
+                Relaxed,
+            );
+            is_failing.load(Relaxed)
+                && name.starts_with("log-")
+                && bytes.start < 2 * SECTOR
+                && bytes.end > SECTOR
+        }
+    });
+    let mut node = Node::open_on(bad, options.clone()).unwrap();
+    node.run_to(BLOCKS - 2).unwrap();
+    let empty = |_| Task::Commit(Committed { executions: Vec::new(), commit_proof: None });
+    node.run(Lane::Log, (0..300).map(empty).collect()).unwrap();
+    for height in [BLOCKS - 1, BLOCKS] {
+        node.run_to(height).unwrap();
+        while node.store.protect().unwrap() {}
+        assert!(is_failing.swap(false, Relaxed));
+    }
+    drop(node);
+    let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    let (size, log) = logs.map(|name| (contents(&disk, &name).len() as u64, name)).max().unwrap();
+    disk.open(&log).unwrap().unwrap().write_at(size, &[0; 100]).unwrap();
+    assert!(Node::open_with(&disk, options).unwrap().serves_all(BLOCKS));
 }

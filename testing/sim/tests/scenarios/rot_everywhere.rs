@@ -162,6 +162,19 @@ fn rot_in_a_page_that_nobody_needs_stops_no_node_even_if_none_can_mend_it() -> V
     after_a_dormant_page_rots(&[25; 4], &ALL).map(drop)
 }
 
+#[test]
+fn a_peer_that_asks_for_a_rotten_page_does_not_cost_the_only_holder_its_ledger() -> Verdict {
+    let mut world = after_a_dormant_page_rots(&[50; 2], &[0, 1])?;
+    world.crash(1, Crash::Kill);
+    world.wipe(1);
+    world.start(1)?;
+    for _ in 0..100 {
+        world.run_for(ms(100))?;
+        assert_ne!(world.status(0).unwrap().role, Role::StateSync);
+    }
+    serves_every_receipt(&mut world, 0)
+}
+
 /// A wrong saved hash has a start read every page.
 #[test]
 fn a_dormant_page_is_mended_from_a_peer_before_that_copy_rots_too() -> Verdict {

@@ -2,7 +2,7 @@
 //!
 //! The server keeps nothing for its clients. Chunks come from the committed state, and effects from the log.
 
-use epochal_ledger::{Chunk, Damage, DraftChunk, Tip};
+use epochal_ledger::{Chunk, DraftChunk, Tip};
 use epochal_protocol::{CommitProof, Position, PublicKey, Time};
 use epochal_storage::{EffectsRun, SalvageOffer};
 
@@ -152,14 +152,22 @@ impl StateSyncServer {
         StateSyncAction::Store(StateSyncTask::Serve(draft, delivery))
     }
 
-    /// Sends a chunk that has come back from the disk. Any damage is this node's own, and must be repaired.
+    /// Sends a chunk that has come back from the disk. If it could not be read, the peer must ask again or elsewhere.
     pub fn served(
         &mut self,
-        chunk: Result<Chunk, Damage>,
+        chunk: Option<Chunk>,
         Delivery { peer, id, commit_proof, state_bytes, .. }: Delivery,
-    ) -> Result<StateSyncAction, Damage> {
+    ) -> StateSyncAction {
         self.queue.end_read(CHUNKS);
-        Ok(answer(peer, id, StateSyncAnswer::Chunk { chunk: chunk?, commit_proof, state_bytes }))
+        answer(
+            peer,
+            id,
+            chunk.map_or(StateSyncAnswer::NotNow, |chunk| StateSyncAnswer::Chunk {
+                chunk,
+                commit_proof,
+                state_bytes,
+            }),
+        )
     }
 
     /// Sends effects that have come back from the log, and charges their member for all that was read to find them.

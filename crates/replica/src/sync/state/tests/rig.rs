@@ -376,7 +376,7 @@ impl Server {
                 Some((self.key, id, (self.tamper)(answer)?))
             }
             StateSyncAction::Store(StateSyncTask::Serve(draft, delivery)) => {
-                let answer = self.serving.served(draft.finish(), delivery).unwrap();
+                let answer = self.serving.served(Some(draft.finish().unwrap()), delivery);
                 self.carry_out(answer)
             }
             StateSyncAction::Store(StateSyncTask::ReadEffects { requester, after, until, max_bytes }) => {
