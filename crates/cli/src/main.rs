@@ -50,6 +50,7 @@ mod standby;
 mod statement;
 mod status;
 mod trust;
+mod turn;
 mod values;
 mod waivers;
 

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use epochal_client::GetStatusRequest;
 use epochal_ledger::{Governance, KeyChange, MemberStatus};
 use epochal_replica::{Activity, CosignerState, Role, SeatStatus, Status};
 use serde_json::Value;
@@ -10,6 +11,7 @@ use serde_json::Value;
 use crate::exit::NoStatus;
 use crate::output::{self, Output, date};
 use crate::profile::NetworkArgs;
+use crate::turn::Node;
 
 /// A vote that the node sees so soon after a wait began may have been cast before it.
 const VOTE_IN_FLIGHT: Duration = Duration::from_millis(500);
@@ -17,6 +19,7 @@ const VOTE_IN_FLIGHT: Duration = Duration::from_millis(500);
 const NEWS_OF_LINKS: Duration = Duration::from_secs(4);
 /// A wait that lasts longer says why.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
+const ANOTHERS_TURN: &str = "too few of the others say that they stay. A bank that has its turn must restart its node, or run `epochal status --end-turn`";
 
 #[derive(clap::Args)]
 #[command(
@@ -28,6 +31,9 @@ pub struct Args {
     /// Ask again every second, for as long as it takes, and print the status once this holds
     #[arg(long, value_name = "CONDITION")]
     wait_until: Option<Condition>,
+    /// Give back the turn that `--wait-until spare` took, if you will not stop the node after all
+    #[arg(long, conflicts_with = "wait_until")]
+    end_turn: bool,
 }
 
 /// What an operator waits for between two steps of a runbook.
@@ -35,7 +41,7 @@ pub struct Args {
 enum Condition {
     /// The node is ready, has read back its disk, can serve the whole history, and votes if it has a seat
     Whole,
-    /// A quorum of the other validators votes, is whole and is linked, so this node can be stopped or its disk replaced
+    /// A quorum of the other validators votes, is whole, is linked and stays, so this node has its turn to stop
     Spare,
 }
 
@@ -97,11 +103,21 @@ impl Args {
                 said = why;
             }
         };
+        // The last status, if the node was spare by it and has yet to take its turn.
+        let mut spare: Option<Status> = None;
         loop {
             let waited = began.elapsed().saturating_sub(VOTE_IN_FLIGHT);
-            match epochal_client::status(vec![endpoint.clone()], profile.options()?, self.network.timeout)
-                .await
-            {
+            let node = Node {
+                endpoint: endpoint.clone(),
+                options: profile.options()?,
+                timeout: self.network.timeout,
+            };
+            let (attempt, is_attempt) = (rand::random_range(1..=u32::MAX), spare.is_some());
+            let answer = match spare.take() {
+                Some(status) => node.try_turn(attempt, &status, waited).await,
+                None => node.ask(GetStatusRequest { end_turn: self.end_turn, ..Default::default() }).await,
+            };
+            match answer {
                 Ok(answer) => {
                     let understood = serde_json::from_str::<Value>(&answer.detail)
                         .and_then(|detail| Ok((serde_json::from_str::<Status>(&answer.detail)?, detail)));
@@ -111,11 +127,25 @@ impl Args {
                         own_key.is_none_or(|own| own == status.node_key),
                         "{endpoint} is not the node of this profile's home; name the one to wait for with --endpoint"
                     );
-                    if self.wait_until.is_none_or(|condition| condition.holds(&status, waited)) {
-                        let text = describe(&status, &detail, &endpoint);
-                        return output.show(detail, text);
+                    // A node of the last release knows no turns, and must still be stopped for its upgrade.
+                    let lacks_turn = matches!(self.wait_until, Some(Condition::Spare))
+                        && is_seated(&status)
+                        && detail.get("turn").is_some()
+                        && status.turn != Some(attempt);
+                    match self.wait_until {
+                        Some(condition) if !condition.holds(&status, waited) => {
+                            explain(condition.obstacle(&status))
+                        }
+                        _ if lacks_turn && is_attempt => explain(ANOTHERS_TURN.into()),
+                        _ if lacks_turn => {
+                            spare = Some(status);
+                            continue;
+                        }
+                        _ => {
+                            let text = describe(&status, &detail, &endpoint);
+                            return output.show(detail, text);
+                        }
                     }
-                    self.wait_until.into_iter().for_each(|condition| explain(condition.obstacle(&status)));
                 }
                 Err(epochal_client::Error::Unknown { .. }) if self.wait_until.is_some() => {
                     explain(format!("{endpoint} gives no status"))
@@ -152,6 +182,9 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
         format!("margin      {}", margin(status)),
         format!("cosigner    {}", cosigner(status.cosigner)),
     ];
+    lines.extend(
+        status.turn.map(|_| "turn        this node's, until it stops; other banks may be waiting".into()),
+    );
     lines.extend(status.roll_call.iter().map(|roll_call| {
         let awaited: Vec<_> =
             roll_call.called.difference(&roll_call.answered).map(|member| member.0).collect();

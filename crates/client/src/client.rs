@@ -531,12 +531,13 @@ impl Client {
         is_recent: impl Fn(&StatusResponse) -> bool,
         deadline: Duration,
     ) -> Result<StatusResponse, Error> {
-        ask_status(&self.0.pool, false, is_recent, deadline).await
+        ask_status(&self.0.pool, GetStatusRequest::default(), is_recent, deadline).await
     }
 
     /// A status without its `detail`, which grows with the members.
     pub async fn brief_status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
-        ask_status(&self.0.pool, true, |_| true, deadline).await
+        ask_status(&self.0.pool, GetStatusRequest { brief: true, ..Default::default() }, |_| true, deadline)
+            .await
     }
 
     /// Brings trust up to date from every endpoint. A client in use does this by itself, with a few at a time.
@@ -662,21 +663,31 @@ pub async fn status(
     options: Options,
     deadline: Duration,
 ) -> Result<StatusResponse, Error> {
+    status_with(endpoints, options, GetStatusRequest::default(), deadline).await
+}
+
+/// The same as [`status`], for any request, such as an operator's for a turn to stop.
+pub async fn status_with(
+    endpoints: Vec<String>,
+    options: Options,
+    request: GetStatusRequest,
+    deadline: Duration,
+) -> Result<StatusResponse, Error> {
     let pool = Pool::new(options);
     pool.set_endpoints(endpoints.into_iter().map(|url| Arc::new(Endpoint::new(url))).collect());
-    ask_status(&pool, false, |_| true, deadline).await
+    ask_status(&pool, request, |_| true, deadline).await
 }
 
 async fn ask_status(
     pool: &Pool,
-    brief: bool,
+    request: GetStatusRequest,
     is_recent: impl Fn(&StatusResponse) -> bool,
     deadline: Duration,
 ) -> Result<StatusResponse, Error> {
     let is_recent = &is_recent;
     let attempt = |connection: Arc<Connection>| async move {
         let mut api = connection.api()?.max_decoding_message_size(limits::MAX_STATUS_BYTES);
-        let status = api.get_status(GetStatusRequest { brief }).await?.into_inner();
+        let status = api.get_status(request).await?.into_inner();
         if is_recent(&status) { Ok(status) } else { Err(AttemptError::not_yet()) }
     };
     Ok(unary::call(pool, deadline, attempt).await?.0)

@@ -85,9 +85,9 @@ mod verified;
 pub use {
     books::{Listing, StatementError},
     bundler::{Bundle, BundleError, Bundled, BundledReceipt, Bundler, StoreError},
-    client::{Client, Lines, status},
-    epochal_api::StatusResponse,
+    client::{Client, Lines, status, status_with},
     epochal_api::problem::Code,
+    epochal_api::{GetStatusRequest, StatusResponse},
     epochal_protocol::Sequences,
     error::{Error, Rejection, Stage},
     feed::{Feed, FeedItem},

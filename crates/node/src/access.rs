@@ -24,7 +24,7 @@ const MAX_LOGGED: usize = 256;
 pub enum Scope {
     /// It may submit these clients' requests, and read their receipts and sequences.
     Pay(BTreeSet<ClientId>),
-    /// It may make any call.
+    /// It may make any call but the operator's.
     All,
 }
 
@@ -68,6 +68,8 @@ pub enum Need {
     /// The right to act for this sender.
     Sender(Sender),
     Read(Read),
+    /// To be the node's operator, since the call can hold up other banks' maintenance.
+    Operator,
 }
 
 impl Need {
@@ -84,6 +86,7 @@ impl Need {
             Call::Slot { slot: Slot::List(_), .. } | Call::Records { .. } | Call::Snapshot => {
                 Self::Read(Read::Records)
             }
+            Call::Turn(_) => Self::Operator,
             Call::Checkpoints { .. }
             | Call::Directory { .. }
             | Call::Status
@@ -191,7 +194,8 @@ impl Access {
                 Need::Sender(Sender::Client(client))
                 | Need::Read(Read::Receipt { sender: Sender::Client(client) }),
             ) if clients.contains(&client) => {}
-            (Scope::Pay(_), _) => return Err(CallError::Forbidden),
+            (Scope::All, Need::Operator) if *self.name == *crate::Credential::OWN => {}
+            (Scope::Pay(_), _) | (_, Need::Operator) => return Err(CallError::Forbidden),
         }
         Ok(())
     }
@@ -200,6 +204,17 @@ impl Access {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_operators_credential_takes_or_ends_a_turn() {
+        let may = |name, scope| {
+            let access = Access::new(name, ReadLog::new(tokio::sync::mpsc::unbounded_channel().0));
+            access.grant(scope, None);
+            access.check(Need::of(&Call::Turn(epochal_replica::TurnStep::End.into()))).is_ok()
+        };
+        assert!(may("own", Scope::All));
+        assert!(!may("auditor", Scope::All) && !may("own", Scope::Pay([ClientId(0)].into())));
+    }
 
     #[test]
     fn a_read_is_logged_once_a_period_and_a_flood_is_logged_as_one() {

@@ -116,6 +116,26 @@ pub enum Call {
     Floor,
     /// The committed ledger without its accounts, however old, for the node's own use.
     Snapshot,
+    /// Takes a step towards this node's turn to stop, and then gives the status.
+    Turn(Box<TurnStep>),
+}
+
+/// How an operator gets a turn to stop a validator. No other validator's turn counts on one that has a turn.
+#[derive(Clone, Debug)]
+pub enum TurnStep {
+    /// Begins the attempt with this number, by asking the peers who stays.
+    Ask(u32),
+    /// Ends an attempt, and takes the turn if the node is spare by the seats that stay.
+    Take {
+        /// The attempt's number.
+        attempt: u32,
+        /// Only seats that have voted within this time count.
+        voted_within: Duration,
+        /// The peers whose wire version lacks the question. They count as staying, or no upgrade from it could go on.
+        unasked: Vec<epochal_protocol::PublicKey>,
+    },
+    /// Gives the turn back.
+    End,
 }
 
 /// The one reply to a [`Call`].

@@ -188,6 +188,10 @@ pub enum Message {
     },
     /// The seated members whose validators the sender cannot reach. It replaces the sender's last such list on this link.
     OutOfReach(Vec<MemberId>),
+    /// The sender's operator wants to stop it, and asks who stays. The number names the attempt.
+    WhoStays(u32),
+    /// The answer of a node that has no turn to stop, and is not trying for one.
+    Staying(u32),
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or

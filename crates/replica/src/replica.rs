@@ -34,7 +34,7 @@ use crate::limits::fraction;
 use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
-use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Sweep};
+use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Sweep, Turn};
 use crate::queries::{Balances, GateKeeper, Inquiry, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
@@ -102,6 +102,7 @@ pub struct Replica {
     stand_ins: StandIns,
     prober: Prober,
     reach: Reach,
+    turn: Turn,
     sweep: Sweep,
     participation: Participation,
 
@@ -163,6 +164,7 @@ impl Replica {
             stand_ins: StandIns::default(),
             prober: Prober::default(),
             reach: Reach::default(),
+            turn: Turn::default(),
             sweep: Sweep::default(),
             participation: Participation::default(),
             limited: LimitedTime::default(),

@@ -80,6 +80,8 @@ pub struct Status {
     pub history_gap: Option<Range<Position>>,
     /// Who vouches for the history.
     pub history: HistoryStatus,
+    /// The attempt by which this node has [its turn to stop](crate::TurnStep), if it has one.
+    pub turn: Option<u32>,
     /// The number of requests in the mempool.
     pub held_requests: usize,
     /// For how many microseconds each limit has held requests back since the node started.

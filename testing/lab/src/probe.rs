@@ -35,7 +35,7 @@ pub struct Probes {
 
 impl Probe {
     pub async fn status(&self) -> Option<StatusResponse> {
-        self.ask_status(GetStatusRequest { brief: true }).await
+        self.ask_status(GetStatusRequest { brief: true, ..Default::default() }).await
     }
 
     pub async fn detailed_status(&self) -> Option<StatusResponse> {

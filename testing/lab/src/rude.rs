@@ -183,7 +183,13 @@ impl Flood {
     async fn await_quiet(&self) {
         let position = async |founder| {
             let mut api = LedgerClient::connect(self.plan.layout.endpoint(founder)).await.ok()?;
-            Some(api.get_status(GetStatusRequest { brief: true }).await.ok()?.into_inner().position)
+            Some(
+                api.get_status(GetStatusRequest { brief: true, ..Default::default() })
+                    .await
+                    .ok()?
+                    .into_inner()
+                    .position,
+            )
         };
         let mut before = None;
         loop {

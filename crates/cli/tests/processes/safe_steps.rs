@@ -47,7 +47,6 @@ fn the_wait_for_spare_outlasts_the_news_of_links_that_went_silent_just_before() 
 }
 
 #[test]
-#[epochal_known_bug::known_bug("R319", fails_with = "two of four were told that they are spare")]
 fn of_two_banks_that_wait_at_once_only_one_is_told_that_it_is_spare() {
     let cluster = Cluster::running(&[1000; 4], "");
     let mut waits = [0, 1].map(|node| wait_for_spare(&cluster, node));
@@ -58,6 +57,22 @@ fn of_two_banks_that_wait_at_once_only_one_is_told_that_it_is_spare() {
         assert!(released() < 2, "two of four were told that they are spare");
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
+}
+
+#[test]
+fn a_turn_passes_on_when_its_node_has_restarted_or_has_given_it_back() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    let take = |cluster: &Cluster, node| {
+        let mut wait = wait_for_spare(cluster, node);
+        assert!(eventually("the wait ends", || wait.0.try_wait().unwrap()).success());
+        assert_eq!(Vec::from_iter((0..4).filter(|&it| cluster.status(it).turn.is_some())), [node]);
+    };
+    take(&cluster, 0);
+    cluster.succeeds(&format!("status --end-turn --endpoint {}", cluster.endpoint(0)));
+    take(&cluster, 1);
+    cluster.kill(1);
+    cluster.start(1);
+    take(&cluster, 2);
 }
 
 #[test]

@@ -75,13 +75,16 @@ impl Connection {
     pub async fn check_health(self) {
         let Ok(api) = self.api else { return };
         let mut api = api.max_decoding_message_size(limits::MAX_STATUS_BYTES);
-        let is_up =
-            match timeout(limits::BACKGROUND_TIMEOUT, api.get_status(GetStatusRequest { brief: true })).await
-            {
-                Ok(Ok(status)) => status.get_ref().serving,
-                Ok(Err(status)) => matches!(status.into(), AttemptError::Rejected(Rejection::Token, _)),
-                Err(_) => false,
-            };
+        let is_up = match timeout(
+            limits::BACKGROUND_TIMEOUT,
+            api.get_status(GetStatusRequest { brief: true, ..Default::default() }),
+        )
+        .await
+        {
+            Ok(Ok(status)) => status.get_ref().serving,
+            Ok(Err(status)) => matches!(status.into(), AttemptError::Rejected(Rejection::Token, _)),
+            Err(_) => false,
+        };
         if is_up {
             self.endpoint.health().reinstate();
         }

@@ -110,7 +110,10 @@ async fn names_our_checkpoint(network: &Network, connection: &Connection) -> Res
         return Ok(false);
     }
     let mut api = connection.api()?.max_decoding_message_size(limits::MAX_STATUS_BYTES);
-    let call = timeout(limits::BACKGROUND_TIMEOUT, api.get_status(GetStatusRequest { brief: true }));
+    let call = timeout(
+        limits::BACKGROUND_TIMEOUT,
+        api.get_status(GetStatusRequest { brief: true, ..Default::default() }),
+    );
     let status = call.await.map_err(|_| AttemptError::Broken("it does not answer".into()))??.into_inner();
     Ok(status.serving && status.checkpoint == committee.checkpoint().to_string())
 }

@@ -6,6 +6,7 @@ use axum::Router;
 use epochal_api::ledger_server::{Ledger, LedgerServer, SERVICE_NAME};
 use epochal_api::problem::Code;
 use epochal_api::*;
+use epochal_replica::CallError;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use tonic::{Request, Status, Streaming};
@@ -20,6 +21,8 @@ use crate::runtime::dispatcher::Caller;
 
 type Answer<T> = Result<tonic::Response<T>, Status>;
 type Pages = BoxStream<'static, Result<LogResponse, Status>>;
+
+const NOT_THE_OPERATOR: &str = "a turn to stop takes the credential that this node's config.toml names `own`; use `--token-file` with its home's own.token";
 
 struct Grpc;
 
@@ -136,11 +139,15 @@ impl Ledger for Grpc {
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<StatusResponse> {
-        let status = call(request, async |caller, call: GetStatusRequest| {
-            methods::get_status(caller, call.brief).await
-        })
-        .await?;
-        status.into_inner().map(Into::into).ok_or_else(|| Status::unavailable("too many calls at once"))
+        let status = call(request, async |caller, request: GetStatusRequest| {
+            let call = methods::status_call(&caller, request);
+            if matches!(caller.check(&call), Err(CallError::Forbidden)) {
+                return Err(Status::unauthenticated(NOT_THE_OPERATOR));
+            }
+            let status = methods::get_status(caller, call, request.brief).await;
+            status.ok_or_else(|| Status::unavailable("too many calls at once"))
+        });
+        status.await?.into_inner().map(Into::into)
     }
 }
 

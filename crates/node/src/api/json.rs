@@ -54,7 +54,7 @@ where
 
 async fn status(Extension(caller): Extension<Caller>, body: Body) -> Response {
     let is_brief = parse(body).await.is_ok_and(|call: epochal_api::GetStatusRequest| call.brief);
-    match methods::get_status(caller, is_brief).await {
+    match methods::get_status(caller, epochal_replica::Call::Status, is_brief).await {
         Some(status) => Json(status).into_response(),
         None => error(StatusCode::TOO_MANY_REQUESTS, "too many calls at once"),
     }

@@ -1,12 +1,14 @@
 //! The API's methods, shared by gRPC and JSON. Each validates its arguments, calls the replica and builds the response.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochal_api::problem::Code;
 use epochal_api::*;
 use epochal_protocol::{
     AccountId, Epoch, MemberId, Position, RecordRange, Request, RequestId, Sequence, Slot, state_tree,
 };
-use epochal_replica::Call;
+use epochal_replica::{Call, TurnStep};
 
 use super::responses::{self, ApiResponse};
 use crate::access::Read;
@@ -153,9 +155,24 @@ pub async fn get_records(caller: Caller, call: GetRecordsRequest) -> RecordsResp
     }
 }
 
-/// Reads the node's status. Returns `None` if the replica is stuck or the connection has no credit.
-pub async fn get_status(caller: Caller, is_brief: bool) -> Option<StatusResponse> {
-    let status = caller.status().await?;
+/// What a request for the status asks of the replica.
+pub fn status_call(caller: &Caller, request: GetStatusRequest) -> Call {
+    let step = match request {
+        GetStatusRequest { end_turn: true, .. } => TurnStep::End,
+        GetStatusRequest { ask_turn: attempt @ 1.., .. } => TurnStep::Ask(attempt),
+        GetStatusRequest { take_turn: attempt @ 1.., voted_within_ms, .. } => {
+            let builds = caller.dispatcher.peers.builds().into_iter();
+            let unasked = builds.filter(|(_, build)| !build.knows_turns()).map(|(peer, _)| peer).collect();
+            TurnStep::Take { attempt, voted_within: Duration::from_millis(voted_within_ms), unasked }
+        }
+        _ => return Call::Status,
+    };
+    Call::Turn(step.into())
+}
+
+/// Reads the node's status by this call. Returns `None` if the replica is stuck or the connection has no credit.
+pub async fn get_status(caller: Caller, call: Call, is_brief: bool) -> Option<StatusResponse> {
+    let status = caller.status_by(call).await?;
     Some(StatusResponse {
         epoch: status.epoch.0,
         position: status.position.0,

@@ -44,7 +44,9 @@ impl Class {
             Call::Slot { .. } => (Self::Reads, 2),
             Call::Records { .. } => (Self::Reads, 16),
             Call::Directory { .. } => (Self::Reads, limits::PAGE_BYTES.div_ceil(limits::READ_UNIT_BYTES)),
-            Call::Checkpoints { .. } | Call::Status | Call::OwnStatus | Call::Snapshot => (Self::Control, 1),
+            Call::Checkpoints { .. } | Call::Status | Call::OwnStatus | Call::Snapshot | Call::Turn(_) => {
+                (Self::Control, 1)
+            }
         }
     }
 }

@@ -237,7 +237,8 @@ impl Caller {
         self.status_by(Call::OwnStatus).await
     }
 
-    async fn status_by(&self, call: Call) -> Option<Box<Status>> {
+    /// The status with which the replica answers this call.
+    pub async fn status_by(&self, call: Call) -> Option<Box<Status>> {
         match self.ask(call).await.answer {
             Ok(Response::Status(mut status)) => {
                 self.dispatcher.stalls.amend(&mut status);

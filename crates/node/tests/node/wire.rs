@@ -156,6 +156,8 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("roll_call", Message::RollCall { epoch, position: Position(9) }),
         ("lagging", Message::Lagging),
         ("out-of-reach", Message::OutOfReach(vec![epochal_protocol::MemberId(92)])),
+        ("who-stays", Message::WhoStays(93)),
+        ("staying", Message::Staying(94)),
         ("relayers", Message::Relayers { epoch, seats: vec![seat] }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),

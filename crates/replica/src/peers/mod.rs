@@ -10,6 +10,7 @@ pub(crate) mod sites;
 mod stand_ins;
 mod sweep;
 mod table;
+mod turn;
 mod weights;
 
 pub(crate) use budgets::{Budgets, Payer};
@@ -21,6 +22,7 @@ pub(crate) use sites::Site;
 pub(crate) use stand_ins::{LinkChange, StandIns};
 pub(crate) use sweep::Sweep;
 pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, PING_PERIOD, Peers, RELAY_MEMORY, Service, Suspicion};
+pub(crate) use turn::Turn;
 #[cfg(test)]
 pub(crate) use weights::member;
 pub(crate) use weights::{Flow, FlowKey, MEAN_WEIGHT};

@@ -58,6 +58,11 @@ pub(crate) enum Routed {
     Status {
         is_fresh: bool,
     },
+    /// A status that follows this step.
+    Turn {
+        step: Box<crate::TurnStep>,
+        is_fresh: bool,
+    },
     /// For the mempool.
     Submit(Request, ConnectionId),
     Balance(BalanceQuery),
@@ -154,6 +159,7 @@ impl Reads {
         let (call_id, connection) = (open.id, open.connection);
         let min_position = match open.call {
             Call::Status => return Routed::Status { is_fresh: gate.is_open() },
+            Call::Turn(step) => return Routed::Turn { step, is_fresh: gate.is_open() },
             Call::OwnStatus => return Routed::Status { is_fresh: !gate.is_shut() },
             Call::Snapshot => {
                 let snapshot =

@@ -5,7 +5,7 @@ use epochal_protocol::{Receipt, View};
 use super::Replica;
 use crate::mempool::Refusal;
 use crate::queries::{Gate, OpenCall, Routed};
-use crate::{CallError, CallId, Response};
+use crate::{CallError, CallId, Message, Response, TurnStep};
 
 impl Replica {
     pub(super) fn keep_gate(&mut self) {
@@ -49,6 +49,10 @@ impl Replica {
             Routed::Status { is_fresh } => {
                 self.reply(call_id, Ok(Response::Status(Box::new(self.status_if(is_fresh)))))
             }
+            Routed::Turn { step, is_fresh } => {
+                self.step_turn(*step, is_fresh);
+                self.finish_call(call_id, Routed::Status { is_fresh })
+            }
             Routed::Submit(request, connection) => {
                 if let Err(refusal) =
                     self.requests.submit(call_id, connection, request, self.catch_up.executor_mut())
@@ -57,6 +61,26 @@ impl Replica {
                 }
             }
             Routed::Balance(query) => self.balances.push(query),
+        }
+    }
+
+    fn step_turn(&mut self, step: TurnStep, is_fresh: bool) {
+        match step {
+            TurnStep::Ask(attempt) => {
+                self.turn.begin(attempt, self.cx.now);
+                self.out.send_all(self.peers.connected(), Message::WhoStays(attempt));
+            }
+            TurnStep::Take { attempt, voted_within, unasked } => {
+                let mut status = self.status_if(is_fresh);
+                self.turn.decide(attempt, |staying| {
+                    for (shown, seat) in status.committee.iter_mut().zip(self.cx.committee.seats()) {
+                        shown.unreliable |=
+                            !staying.contains(&seat.node_key) && !unasked.contains(&seat.node_key);
+                    }
+                    status.spare_stake_within(voted_within).is_some()
+                });
+            }
+            TurnStep::End => self.turn = Default::default(),
         }
     }
 

@@ -166,6 +166,12 @@ impl Replica {
             }
             Message::Wake => self.ordering.on_woken(),
             Message::OutOfReach(members) => self.reach.on_out_of_reach(from, members),
+            Message::WhoStays(attempt) => {
+                if self.turn.on_asked(now) {
+                    self.out.send(from, Message::Staying(attempt));
+                }
+            }
+            Message::Staying(attempt) => self.turn.on_staying(from, attempt),
 
             // The end of an epoch.
             Message::Answer(answer) => self.on_answer(from, answer)?,

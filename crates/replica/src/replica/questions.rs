@@ -205,6 +205,7 @@ impl Replica {
                 policy: ledger.map(|ledger| ledger.history_policy().clone()).unwrap_or_default(),
                 archives: self.catch_up.archives(),
             },
+            turn: self.turn.taken(),
             held_requests: self.requests.held(),
             limited_us: self.limited.by_name(),
         }

@@ -16,6 +16,8 @@ pub const V7: WireVersion = WireVersion {
     encode: |message| match message {
         Message::OutOfReach(_)
         | Message::Timeout { timeout: Timeout { share: Some(_), .. }, .. }
+        | Message::WhoStays(_)
+        | Message::Staying(_)
         | Message::StateSync(
             StateSyncMessage::Ask { want: Want::Salvage(_), .. }
             | StateSyncMessage::Answer { answer: StateSyncAnswer::Salvage(_), .. },

@@ -168,7 +168,9 @@ fn probes(solo: &Solo, method: &str) -> (Vec<(Vec<u8>, String)>, bool) {
         "GetSequence" => (both(senders.map(|sender| GetSequenceRequest { sender, min_position: 0 })), false),
         "GetCheckpoints" => (both([GetCheckpointsRequest::default()]), false),
         "GetDirectory" => (both([GetDirectoryRequest::default()]), false),
-        "GetStatus" => (both([false, true].map(|brief| GetStatusRequest { brief })), false),
+        "GetStatus" => {
+            (both([false, true].map(|brief| GetStatusRequest { brief, ..Default::default() })), false)
+        }
         _ => panic!("decide what a credential that may only pay gets from {method}, and add its probes"),
     }
 }
