@@ -216,6 +216,7 @@ pub fn end_log(outcome: epochal_node::Result<()>, format: LogFormat) -> Result<(
 
 impl NodeArgs {
     pub fn run(self) -> Result<()> {
+        crate::hangups::accept()?;
         if self.stop_with_stdin {
             stop_with_stdin();
         }
@@ -224,7 +225,8 @@ impl NodeArgs {
                 let mut node = std::process::Command::new(std::env::current_exe()?);
                 node.arg("node").arg("--home").arg(&self.home);
                 node.args(self.stop_with_stdin.then_some("--stop-with-stdin"));
-                Err(anyhow::Error::new(std::os::unix::process::CommandExt::exec(&mut node)).context(error))
+                crate::hangups::held_back(|| Err(std::os::unix::process::CommandExt::exec(&mut node)))
+                    .context(error)
             }
             outcome => end_log(
                 outcome,

@@ -20,6 +20,7 @@ mod files;
 mod founding;
 mod gateway;
 mod governing;
+mod hangups;
 mod heap;
 mod holding;
 mod home;

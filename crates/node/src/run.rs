@@ -35,7 +35,7 @@ use crate::telemetry::succession::{self, Lookout};
 use crate::telemetry::{access_log, admin, health, logging};
 use crate::{Error, Home, Result, Statements, api, limits};
 
-/// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
+/// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP or SIGURG reloads the client API's
 /// credentials and certificate. A validator that has no peer uses `lookout` to learn whether it was replaced.
 ///
 /// [`Error::ClockSetBack`] means that it must start again, and can do so only in a new process.
@@ -105,7 +105,8 @@ fn run_once<M: Machine>(
     if is_told_to_stop.load(SeqCst) {
         return Ok(());
     }
-    let hangups = within(&peer_runtime, || signal(SignalKind::hangup())).map_err(Error::System)?;
+    let hear = |number| within(&peer_runtime, || signal(SignalKind::from_raw(number))).map_err(Error::System);
+    let reloads = [hear(libc::SIGHUP)?, hear(libc::SIGURG)?];
     let (mut disks, (data, keys)) = (DiskMetrics::new(home), home.folders()?);
     let (data, keys) = (disks.timed("data", data), disks.timed("keys", keys));
     let (store, recovered) = Store::open(data, keys, home.store_options(&config)?)?;
@@ -188,7 +189,7 @@ fn run_once<M: Machine>(
     client_runtime.spawn(succession::watch(dispatcher.caller(), key, lookout));
     client_runtime.spawn(health::watch(dispatcher.caller()));
     client_runtime.spawn(auth.clone().follow_members(dispatcher.caller()));
-    client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));
+    client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(reloads));
     client_runtime.spawn(api::serve(
         within(client_runtime, || api_port.open())?,
         client_threads,

@@ -316,6 +316,10 @@ impl Cluster {
         fs::read_to_string(process.join("maps")).unwrap().lines().filter_map(read).collect()
     }
 
+    pub fn pid(&self, node: usize) -> u32 {
+        self.nodes[&node].0.id()
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) {
         kill_process(Pid::from_child(&self.nodes[&node].0), signal).unwrap();
     }

@@ -30,3 +30,20 @@ fn a_reload_that_comes_as_a_node_starts_does_not_kill_it() {
     let status = command::epochal(cluster.path(), "node --home none").env("LD_PRELOAD", early).status();
     assert_eq!(status.unwrap().code(), Some(1), "SIGHUP killed it");
 }
+
+#[test]
+fn the_units_reload_spares_a_node_that_is_being_loaded_and_is_heard_by_one_that_runs() {
+    let unit = include_str!("../../../../deploy/epochal.service");
+    let (name, _) = unit.split_once("ExecReload=/bin/kill -").unwrap().1.split_once(' ').unwrap();
+    let cluster = Cluster::running(&[1000], "");
+    let early = cluster.compile(&format!(
+        "#include <signal.h>\n__attribute__((constructor)) void early(void) {{ signal(SIG{name}, SIG_DFL); raise(SIG{name}); }}"
+    ));
+    let status = command::epochal(cluster.path(), "node --home none").env("LD_PRELOAD", early).status();
+    assert_eq!(status.unwrap().code(), Some(1), "the reload killed it");
+
+    let signal: nix::sys::signal::Signal = format!("SIG{name}").parse().unwrap();
+    let shown = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
+    let caught = shown.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+    assert_eq!(u64::from_str_radix(caught.trim(), 16).unwrap() >> (signal as u32 - 1) & 1, 1);
+}

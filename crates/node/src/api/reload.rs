@@ -2,6 +2,7 @@
 //!
 //! The files are looked at every second, so that whatever renews a certificate need not know how to signal the node.
 //! A change is applied once it has stood for one more look, in case a file was half written. SIGHUP applies it at once.
+//! So does SIGURG, which the unit sends, since it does nothing to a process that has yet to set its handlers.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -40,9 +41,13 @@ impl Reloader {
     }
 
     /// Runs for as long as the node does.
-    pub async fn run(mut self, mut hangups: Signal) {
+    pub async fn run(mut self, [mut hangups, mut urgings]: [Signal; 2]) {
         loop {
-            let is_forced = tokio::time::timeout(limits::RELOAD_PERIOD, hangups.recv()).await.is_ok();
+            let is_forced = tokio::select! {
+                _ = hangups.recv() => true,
+                _ = urgings.recv() => true,
+                () = tokio::time::sleep(limits::RELOAD_PERIOD) => false,
+            };
             let look = move || {
                 self.look(is_forced);
                 self
