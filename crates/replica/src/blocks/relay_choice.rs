@@ -276,12 +276,19 @@ mod tests {
     }
 
     #[test]
-    #[epochal_known_bug::known_bug("K229", fails_with = "a shard reaches only")]
     fn a_relay_may_send_a_shard_of_the_largest_payload_to_all_of_a_site_of_hundreds() {
         let bytes = epochal_protocol::limits::MAX_PAYLOAD_BYTES;
-        let shards = choose(&mut in_sites(&[360]), bytes).shards_for(bytes).unwrap();
-        let reached = MAX_RELAY_BYTES / ErasureCoding::shard_len(bytes, shards * 2 / 3);
+        let mut fixture = in_sites(&[360]);
+        let relays = choose(&mut fixture, bytes);
+        let length = ErasureCoding::shard_len(bytes, relays.shards_for(bytes).unwrap() * 2 / 3);
+        let reach = |audience: &Audience| {
+            let mut duty = crate::blocks::relay_duty::RelayDuty::default();
+            duty.take(&fixture.cx, &fixture.peers, (node(1), 1), (0, length), audience).len()
+        };
+        let reached = reach(&relays.audiences[0].0);
         assert!(reached >= 358, "a shard reaches only {reached} of the relay's 358 listeners");
+        let everyone = Audience::EVERYONE;
+        assert!(reach(&everyone) * length <= MAX_RELAY_BYTES);
     }
 
     #[test]

@@ -1,14 +1,24 @@
 //! What a relay does for whoever sends it shards, and the most that a Byzantine sender can make it do.
 
-use epochal_protocol::PublicKey;
-use epochal_protocol::limits::MAX_RELAY_BYTES;
+use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RELAY_BYTES, MAX_SHARDS};
+use epochal_protocol::{ErasureCoding, PublicKey};
 
 use crate::Audience;
 use crate::context::Context;
-use crate::peers::Peers;
+use crate::peers::{Peers, Site};
 
 /// Enough for a site with a tenth of the seats to pass on the largest payload.
 pub(super) const MAX_SHARDS_PER_RELAY: usize = 8;
+
+/// The most that a relay sends of one payload. The largest cannot be cut finely enough for a site of hundreds, so within its own
+/// site, where links are fast, a relay may always send one of those shards to every seat.
+fn most_bytes(cx: &Context, peers: &Peers, audience: &Audience) -> usize {
+    let seats = match *audience {
+        Audience::Site(name) if cx.site == Some(name) => peers.sites().seats_in(Site::Named(name)).len(),
+        _ => 0,
+    };
+    MAX_RELAY_BYTES.max(seats * ErasureCoding::shard_len(MAX_PAYLOAD_BYTES, MAX_SHARDS * 2 / 3))
+}
 
 /// What has been relayed of one stream of payloads, whose serial numbers rise. Only the latest payload is served.
 #[derive(Debug, Default)]
@@ -42,7 +52,7 @@ impl<Serial: Ord> RelayDuty<Serial> {
         }
         let mut others = peers.connected();
         others.retain(|peer| *peer != origin && peers.is_in(audience, peer));
-        let most = (MAX_RELAY_BYTES - self.bytes.min(MAX_RELAY_BYTES)) / length;
+        let most = most_bytes(cx, peers, audience).saturating_sub(self.bytes) / length;
         if others.len() > most {
             others.sort_by_key(|peer| cx.committee.seat_of(peer).is_none());
             others.truncate(most);

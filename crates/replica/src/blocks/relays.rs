@@ -31,7 +31,7 @@ impl Relays {
     /// Into how many shards a payload of this length is coded, if it is.
     pub fn shards_for(&self, bytes: usize) -> Option<usize> {
         let relays = self.audiences.iter().map(|(_, relays)| relays.len()).min()?;
-        // More would make the block invalid. Relays then stop short of a vast audience, and the rest of it fetches the block.
+        // More would make the block invalid. Relays then stop short of a vast audience outside their site, and the rest of it fetches the block.
         let fewest = fewest_shards(bytes, self.widest).min(MAX_SHARDS);
         Some(relays.max(fewest))
     }
