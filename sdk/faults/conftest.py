@@ -12,8 +12,18 @@ from network import Net, running
 @pytest.fixture
 def protocol(request: pytest.FixtureRequest) -> list[str]:
     """The localnet's option for the version that the scenario asks for."""
-    version = request.node.get_closest_marker("protocol")
-    return [f"--protocol-version={version.args[0]}"] if version else []
+    return [f"--protocol-version={request.param}"] if hasattr(request, "param") else []
+
+
+@pytest.fixture
+def has_tags(protocol: list[str]) -> bool:
+    """If so, an outbox keeps no note of its own requests, and a repeat takes a sequence."""
+    return protocol != ["--protocol-version=2"]
+
+
+def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
+    if versions := metafunc.definition.get_closest_marker("protocol"):
+        metafunc.parametrize("protocol", versions.args, indirect=True)
 
 
 @pytest.fixture

@@ -97,9 +97,11 @@ class Net:
         return int(self.run(f"balance {PAYEE}")["balance"]) - OPENING_BALANCE
 
     def move_to_version_3(self) -> None:
+        """It uses no sequence of the client's."""
+        before = self.run("balance 0")["epoch"]
         for motion in "allow-version 3", "close":
             self.run(f"governor {motion} --as 0 --key governor.key")
-        wait_until(lambda: self.run("transfer --from 8 --to 9 --amount 1minor")["epoch"] > 1, "the close")
+        wait_until(lambda: self.run("balance 0")["epoch"] > before, "the close")
 
     def losing_answers_after(self, sent: bytes) -> contextlib.AbstractContextManager[None]:
         return self._mute_after(sent, holds=False)

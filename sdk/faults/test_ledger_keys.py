@@ -4,6 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
+import epochal
 import pytest
 
 from clients import Client, Command
@@ -158,8 +159,13 @@ def test_each_kind_of_order_gets_its_first_receipt_in_a_new_folder(net: Net, com
         f"accept {net.run(place)['outcome']['held']['hold']}",
         "account open USD",
     ]
+    # A new folder finds a key by its search. One that has ended its search gets it from the ledger.
+    position_of(second := Command(net.profile("second")), "rent")
     for nth, line in enumerate(lines):
-        first = command.run(f"{line} --idempotency-key {nth}")
+        first = command.run(keyed := f"{line} --idempotency-key {nth}")
         shutil.rmtree(command.outbox)
-        assert (first.verdict, command.run(f"{line} --idempotency-key {nth}")) == ("done", first), line
+        assert (first.verdict, command.run(keyed), second.run(keyed)) == ("done", first, first), line
+        with epochal.Client(epochal.Profile.read(command.profile)) as client:
+            last = client.receipt(sender := epochal.Sender.client(0), client.sequences(sender).next - 1)
+        assert isinstance(last and last.entry.outcome, epochal.Repeated), line
     net.run("audit genesis.json")

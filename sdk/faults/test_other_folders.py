@@ -44,9 +44,9 @@ def test_a_like_payment_with_the_keys_reference_from_before_the_folder_is_in_dou
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
 
 
-@pytest.mark.protocol(2)
+@pytest.mark.protocol(2, 3)
 def test_an_earlier_releases_folder_reads_only_what_followed_its_last_signing(
-    net: Net, payer: Client, command: Command
+    net: Net, payer: Client, command: Command, has_tags: bool
 ) -> None:
     """S318 and S319. The folder is a backup, and lacks the key "rent"."""
     net.run(TRANSFER)
@@ -58,7 +58,7 @@ def test_an_earlier_releases_folder_reads_only_what_followed_its_last_signing(
     position_of(payer, "wages")
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 400)
     read = file_of(payer, "old").with_name("used").read_text().splitlines()
-    assert sorted(line.split()[0] for line in read) == ["2", "3", "4"]
+    assert sorted(line.split()[0] for line in read) == (["2", "3"] if has_tags else ["2", "3", "4"])
 
 
 def test_a_random_nonce_does_not_hide_an_earlier_releases_reference(net: Net, payer: Client) -> None:
@@ -72,8 +72,8 @@ def test_a_random_nonce_does_not_hide_an_earlier_releases_reference(net: Net, pa
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
 
 
-@pytest.mark.protocol(2)
-def test_python_reads_a_backlog_in_batches(command: Command) -> None:
+@pytest.mark.protocol(2, 3)
+def test_python_reads_a_backlog_in_batches(command: Command, has_tags: bool) -> None:
     """S318."""
     profile, sender = epochal.Profile.read(command.profile), epochal.Sender.client(0)
     with epochal.Client(profile) as client:
@@ -84,7 +84,7 @@ def test_python_reads_a_backlog_in_batches(command: Command) -> None:
         read = epochal.AsyncClient.receipt
         with mock.patch.object(epochal.AsyncClient, "receipt", autospec=True, side_effect=read) as single:
             client.submit_once(outbox, "rent", epochal.Void())
-    assert (single.call_count, outbox.used.unknown(range(102), 1)) == (0, [])
+    assert (single.call_count, outbox.used.unknown(range(101 if has_tags else 102), 1)) == (0, [])
 
 
 def test_a_key_that_another_folder_has_paid_is_not_called_off(

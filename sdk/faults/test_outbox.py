@@ -114,8 +114,10 @@ def test_a_lost_outbox_that_cannot_read_the_log_does_not_call_its_key_failed(net
         assert payer.pay("rent", timeout=2).verdict == "unknown"
 
 
-@pytest.mark.protocol(2)
-def test_a_copy_that_lacks_one_request_finds_it_in_the_log(net: Net, payer: Client, command: Command) -> None:
+@pytest.mark.protocol(2, 3)
+def test_a_copy_that_lacks_one_request_finds_it_in_the_log(
+    net: Net, payer: Client, command: Command, has_tags: bool
+) -> None:
     """A backup that is taken file by file can be so. Damage to the file `used` changes nothing."""
     first = position_of(command, "rent")
     position_of(command, "wages")
@@ -123,14 +125,14 @@ def test_a_copy_that_lacks_one_request_finds_it_in_the_log(net: Net, payer: Clie
         file_of(payer, "rent").unlink()
         if is_damaged:
             used = file_of(payer, "rent").with_name("used")
-            flip_a_bit(used, used.read_text().index(reference_of("rent")[:8].hex()))
+            flip_a_bit(used, 0 if has_tags else used.read_text().index(reference_of("rent")[:8].hex()))
         assert position_of(payer, "rent") == first
     assert net.paid() == 200
 
 
-@pytest.mark.protocol(2)
+@pytest.mark.protocol(2, 3)
 def test_a_key_that_another_host_has_paid_is_not_sent_from_the_first(
-    net: Net, payer: Client, command: Command
+    net: Net, payer: Client, command: Command, has_tags: bool
 ) -> None:
     """K209. The first host had signed two requests, and crashed before it sent them."""
     for key in "wages", "rent":
@@ -138,7 +140,7 @@ def test_a_key_that_another_host_has_paid_is_not_sent_from_the_first(
     first = position_of(replace(payer, profile=net.profile("second")), "rent")
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
     # The sequence that it gave up is no gap.
-    assert position_of(payer, "wages") == net.run("receipt get client:0 2")["position"]
+    assert position_of(payer, "wages") == net.run(f"receipt get client:0 {3 if has_tags else 2}")["position"]
 
 
 def test_a_key_that_is_in_flight_above_a_gap_is_not_paid_by_another_host(
@@ -169,16 +171,17 @@ def test_a_key_is_found_below_a_fence(net: Net, payer: Client, command: Command)
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
 
 
-@pytest.mark.protocol(2)
+@pytest.mark.protocol(2, 3)
 def test_the_log_is_not_searched_below_the_sequence_in_since(
-    net: Net, payer: Client, command: Command
+    net: Net, payer: Client, command: Command, has_tags: bool
 ) -> None:
     position_of(command, "rent")
     used = file_of(payer, "rent").with_name("used")
     used.unlink()
+    used.with_name("ended").unlink(missing_ok=not has_tags)
     used.with_name("since").write_text("1\n")
     position_of(payer, "wages")
-    assert [line.split()[0] for line in used.read_text().splitlines()] == ["1", "2"]
+    assert [line.split()[0] for line in used.read_text().splitlines()] == (["1"] if has_tags else ["1", "2"])
 
 
 @pytest.mark.usefixtures("sealing")

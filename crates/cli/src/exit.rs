@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use epochal_client::{Error, OutboxError, Rejection, SignError, StatementError};
-use epochal_protocol::TrustError;
+use epochal_protocol::{Position, TrustError};
 
 /// The exit status of a command line that cannot be parsed.
 pub const BAD_USAGE: u8 = 2;
@@ -52,6 +52,12 @@ pub enum Unsettled {
          pay anew, but run the command that made it again, with that key and without --sign-to"
     )]
     KeyIsLive,
+    /// A file's request has an idempotency key that the ledger would not see.
+    #[error(
+        "nothing was sent: this request has no tag, so the ledger could not tell whether its idempotency key has paid; run \
+         the command that made it again, with this release and that key"
+    )]
+    Untagged,
     /// The command has an idempotency key or a batch, and no profile with one outbox in which to look for it.
     #[error("there is no profile with an outbox, so what an earlier run sent is not known")]
     NoOutbox,
@@ -88,6 +94,11 @@ pub enum Repeated {
 #[error("{0}")]
 pub struct NoStatus(pub String);
 
+/// A void lost its sequence to this. The SDK's own words for that say to sign again.
+#[derive(Debug, thiserror::Error)]
+#[error("nothing was called off: the sequence went to {0}, at position {1}")]
+pub struct NotVoided(pub &'static str, pub Position);
+
 /// The exit status of a command that failed so, and its name in `--json` output.
 pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
     match error.downcast_ref() {
@@ -102,7 +113,8 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
             | Unsettled::KeyIsLive
             | Unsettled::LikePayroll
             | Unsettled::NoOutbox
-            | Unsettled::Unfinished,
+            | Unsettled::Unfinished
+            | Unsettled::Untagged,
         ) => (4, "unknown"),
         Some(Unsettled::PartlyPaid { .. }) => (5, "partly_paid"),
     }
@@ -144,6 +156,7 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
                 .or_else(|| cause.downcast_ref().map(reason_of_signing))
                 .or_else(|| cause.downcast_ref().map(reason_of_key))
                 .or_else(|| cause.is::<NoStatus>().then_some("timed_out"))
+                .or_else(|| cause.is::<NotVoided>().then_some("sequence_taken"))
                 .or_else(|| cause.is::<io::Error>().then_some("file"));
             reason.map(String::from)
         }

@@ -54,7 +54,7 @@ impl LogArgs {
             } else {
                 client.log(next, 0, *timeout).await?
             };
-            session.save_progress()?;
+            session.save_page(self.follow)?;
             for entry in entries.iter().take_while(|entry| entry.position <= last) {
                 output.show(entry, entry_line(entry))?;
             }

@@ -174,6 +174,20 @@ impl Session {
         self.unread_position.clone().map_or(Ok(()), |why| Err(std::io::Error::other(why).into()))
     }
 
+    /// The same. A command that follows the log has no deadline, so it waits for a lock as long as it has a reader.
+    pub fn save_page(&self, follows: bool) -> Result<()> {
+        let is_locked = |error: &std::io::Error| error.kind() == std::io::ErrorKind::TimedOut;
+        loop {
+            match self.save_progress() {
+                Err(error)
+                    if follows
+                        && error.downcast_ref().is_some_and(is_locked)
+                        && crate::output::has_reader() => {}
+                result => return result,
+            }
+        }
+    }
+
     /// For when [`Self::save_progress`] has failed, and yet something must be shown.
     pub fn leave_note_of_position(&self) -> Result<()> {
         let (seen, trust) = (self.client.verified(), self.client.network().light_client());

@@ -268,7 +268,7 @@ impl FeedArgs {
         let (mut end, mut currencies) = (None, Currencies::default());
         let (epoch, head) = loop {
             let items = if self.follow { feed.next().await? } else { feed.poll(*timeout).await? };
-            session.save_progress()?;
+            session.save_page(self.follow)?;
             for item in &items {
                 let text = if output.json {
                     String::new()

@@ -26,7 +26,7 @@ impl Client {
     }
 
     /// The same, with whether the ledger kept tags at that moment.
-    pub(crate) async fn sequences_and_tags(
+    pub async fn sequences_and_tags(
         &self,
         sender: Sender,
         deadline: Duration,

@@ -3,6 +3,7 @@
 //! Each part has an idempotency key that follows from the payroll's name, so the outbox pays it once however often the
 //! command runs. The [register] ties that name to one list of transfers.
 
+mod end;
 mod register;
 mod results;
 
@@ -16,6 +17,7 @@ use epochal_protocol::{AccountId, ClientId, Operation, Sender, Transfer};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
+use self::end::End;
 use self::register::{Name, Record, Register};
 use self::results::Results;
 use crate::batch::{self, Batch, Payers, Totals};
@@ -79,30 +81,36 @@ impl Payroll {
         let is_signed =
             |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
         let mut new = Record::new(name.clone(), (network, client), batch, &transfers);
+        let (end, mut is_begun) = (End::of(&name, &outbox), false);
         if !register.has(&name, (network, client))? {
             // The outbox may have been lost, or be another host's.
             let Session { client: calls, timeout, .. } = session;
             outbox.catch_up(calls, *timeout).await?;
-            // Any of the first parts may be the only one that was paid, which matters if it has left too little for all.
-            let doubted = if check_payers(&transfers, &payers, client).is_ok() { 1 } else { PARTS_AT_ONCE };
-            let mut is_begun = false;
             for (nth, part @ (key, operation)) in parts.iter().enumerate() {
                 outbox.recall(calls, key, operation, *timeout).await?;
-                if (is_begun || nth < doubted) && !is_signed(part)? {
-                    is_begun |= outbox.ask_ledger(calls, key, *timeout).await?;
+                if (is_begun || nth == 0) && !is_signed(part)? {
+                    is_begun |= outbox.ask_ledger(calls, key, *timeout).await?.is_some();
                 }
                 is_begun |= is_signed(part)?;
             }
             // It gets no record, or next month's like file could resume it. An overlapping run may have written one.
-            if signing.idempotency_key.is_none()
-                && parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))?
-                && !register.has(&name, (network, client))?
-            {
-                let read = read_results(session, &outbox, &parts, &mut results).await;
-                ensure!(read.context(Unsettled::KeyInDoubt)?, Unsettled::KeyInDoubt);
-                results.write(&mut new).context(Unsettled::KeyInDoubt)?;
-                return Err(self.like_one_in_log(&results));
+            if is_begun && signing.idempotency_key.is_none() && !register.has(&name, (network, client))? {
+                if parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))? {
+                    let read = read_results(session, &outbox, &parts, &mut results).await;
+                    ensure!(read.context(Unsettled::KeyInDoubt)?, Unsettled::KeyInDoubt);
+                    results.write(&mut new).context(Unsettled::KeyInDoubt)?;
+                    end.claim(session, &new).await.context(Unsettled::KeyInDoubt)?;
+                    return Err(self.like_one_in_log(&results));
+                }
+                if end.is_claimed(session).await.context(Unsettled::KeyInDoubt)? {
+                    let found =
+                        "the log has some of these rows from a file of this name, as a finished payroll";
+                    return Err(Repeated::Payroll(found.into())).context(Unsettled::LikePayroll);
+                }
             }
+        }
+        if is_begun {
+            sent::record(Some(Unsettled::Unfinished));
         }
         let check_new = || {
             let mut unsigned = Vec::new();
@@ -117,15 +125,19 @@ impl Payroll {
         // Other options make other parts, and a finished payroll stays finished when they are refused.
         is_signed(&parts[0])?;
         sent::record(Some(Unsettled::Unfinished));
-        if signing.idempotency_key.is_none()
-            && !record.is_sure_of_end
-            && read_results(session, &outbox, &parts, &mut results).await?
-        {
+        let finish_as_earlier = |results: &Results| {
             register.update(&record, |record| {
                 record.is_finished = true;
                 results.write(record)
             })?;
-            return Err(self.like_one_in_log(&results));
+            Err(self.like_one_in_log(results))
+        };
+        if signing.idempotency_key.is_none()
+            && !record.is_sure_of_end
+            && read_results(session, &outbox, &parts, &mut results).await?
+        {
+            end.claim(session, &record).await?;
+            return finish_as_earlier(&results);
         }
 
         // Requests that are in flight together commit in any order, which matters if one brings what another pays out.
@@ -135,6 +147,9 @@ impl Payroll {
         session.stop_on_conflict()?;
         register.update(&record, |record| results.write(record))?;
         ended?;
+        if signing.idempotency_key.is_none() && !end.claim(session, &record).await? {
+            return finish_as_earlier(&results);
+        }
 
         let (paid, count, file) = (results.paid(), totals.count, self.results.display());
         let mut value = totals_json(&totals);
@@ -177,7 +192,9 @@ impl Payroll {
         output: Output,
     ) -> Result<()> {
         let until = self.signing.deadline;
-        for (first, group) in (0..).step_by(at_once).zip(parts.chunks(at_once)) {
+        // The first part goes alone, so that its key tells any host whether the payroll was begun.
+        let rest = (1..).step_by(at_once).zip(parts[1..].chunks(at_once));
+        for (first, group) in std::iter::once((0, &parts[..1])).chain(rest) {
             let used = outbox.catch_up(client, *timeout).await?;
             for (key, operation) in group {
                 outbox.recall(client, key, operation, *timeout).await?;
@@ -195,7 +212,7 @@ impl Payroll {
             }
             failure.map_or(Ok(()), Err)?;
             let done = first + group.len();
-            if done % PARTS_AT_ONCE == 0 && done < parts.len() {
+            if done / PARTS_AT_ONCE > first / PARTS_AT_ONCE && done < parts.len() {
                 output.remark(format_args!(
                     "{} of {} rows are settled",
                     done * MAX_TRANSFERS,

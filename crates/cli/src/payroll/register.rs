@@ -60,7 +60,7 @@ pub struct Record {
     pub payer: (NetworkId, ClientId),
     /// Of the transfers and not of the file's bytes, so saving it in another way changes nothing.
     digest: String,
-    begun: Time,
+    pub begun: Time,
     /// Whether a run has reported every row's result.
     pub is_finished: bool,
     /// Releases up to 02233261 could exit with 0 and leave it unfinished.

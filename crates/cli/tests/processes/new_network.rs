@@ -156,6 +156,16 @@ fn an_export_lists_each_payment_that_was_still_queued() {
     assert!(first_row(&new, "queued.csv").starts_with(&format!("{position},0,0,")));
 }
 
+#[test]
+#[epochal_known_bug::known_bug("S450", fails_with = "the key paid again")]
+fn a_key_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
+    let rent = "transfer --from 0 --to 1 --amount 5.00 --idempotency-key rent";
+    let new = refounded(|old| _ = old.succeeds(rent));
+    let before = new.json("balance 1")["balance"].take();
+    run(new.path(), rent);
+    assert_eq!(new.json("balance 1")["balance"], before, "the key paid again");
+}
+
 /// Opens accounts 6 to 11. Account 8 is a revoked client's, those after it are a frozen member's, and 10 is closed.
 fn use_every_kind_of_money(old: &mut Cluster) {
     let other = "--as 1 --key client-1.key";

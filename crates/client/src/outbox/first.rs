@@ -9,7 +9,7 @@ use std::{fs, io};
 use epochal_protocol::{Operation, Outcome, Request, RequestId, Sequence, Time};
 
 use super::tag::Tag;
-use super::{MAX_RACES, Outbox, OutboxError, is_absent, likeness, lost_every_race, unknown};
+use super::{MAX_RACES, Outbox, OutboxError, is_absent, key_of, likeness, lost_every_race, unknown};
 use crate::durable::{read_if_any, replace_privately};
 use crate::signer::{KeyMark, sign_marked};
 use crate::{Client, Error, VerifiedReceipt};
@@ -33,7 +33,7 @@ impl Client {
 }
 
 impl Outbox {
-    /// Stores the request that the ledger has under this key, and says whether the key is used. Call [`Self::catch_up`] first.
+    /// Stores the request that the ledger has under this key, and returns its receipt. Call [`Self::catch_up`] first.
     ///
     /// To ask takes a sequence and an entry, so it is only for a caller that may not simply send its order.
     pub async fn ask_ledger(
@@ -41,40 +41,77 @@ impl Outbox {
         client: &Client,
         idempotency_key: &str,
         timeout: Duration,
-    ) -> Result<bool, OutboxError> {
+    ) -> Result<Option<VerifiedReceipt>, OutboxError> {
         if !self.ledger_keeps_keys()? {
-            return Ok(false);
+            return Ok(None);
         }
         // No two questions are alike, so none is answered with an earlier one's receipt.
         let long_ago = Time(getrandom::u64().expect("the operating system has randomness") >> 16);
-        let first = self.void_key(client, idempotency_key, Some(long_ago), timeout).await?;
+        let first = match self.void_key(client, idempotency_key, Some(long_ago), timeout).await {
+            Err(error @ (OutboxError::Call(Error::Declined { .. }) | OutboxError::Sign(_))) => {
+                return Err(OutboxError::InDoubt(format!("the ledger could not be asked: {error}")));
+            }
+            first => first?,
+        };
         if first.request().operation() != Operation::Void {
             self.adopt(idempotency_key, first.request(), timeout)?;
         }
-        Ok(first.request().deadline() != Some(long_ago))
+        Ok((first.request().deadline() != Some(long_ago)).then_some(first))
     }
 
-    /// A void that calls off the idempotency key too, if the folder has a tagged request that waits for this sequence.
-    pub fn void_of(&self, sequence: Sequence) -> Result<Option<Request>, OutboxError> {
-        if !self.reserved()?.contains(&sequence) {
+    /// The stored order that was signed under this sequence, and its idempotency key.
+    pub fn signed_under(&self, sequence: Sequence) -> io::Result<Option<(String, Request)>> {
+        if is_absent(&self.folder) {
             return Ok(None);
         }
-        let stored = self.find_stored(|stored| stored.id().sequence == sequence)?;
-        let Some((id, tag)) = stored.and_then(|stored| Some((stored.id(), stored.tag()?))) else {
-            return Ok(None);
-        };
-        Ok(Some(sign_marked(&self.key, self.network, id, &Operation::Void, None, KeyMark::Tag(tag))?))
+        self.find_stored(|stored| stored.id().sequence == sequence && stored.operation() != Operation::Void)
     }
 
-    /// Reads the whole folder, so it is only for what is rare.
-    pub(super) fn find_stored(&self, is_sought: impl Fn(&Request) -> bool) -> io::Result<Option<Request>> {
+    /// A void that is meant only for this request's key, if the request has a tag.
+    pub fn void_of(&self, stored: &Request) -> Result<Option<Request>, OutboxError> {
+        let Some(tag) = stored.tag() else { return Ok(None) };
+        Ok(Some(sign_marked(
+            &self.key,
+            self.network,
+            stored.id(),
+            &Operation::Void,
+            None,
+            KeyMark::Tag(tag),
+        )?))
+    }
+
+    /// Ends a key whose stored request this void has [called off](Request::calls_off), unless another request has used it.
+    ///
+    /// Returns the receipt of the key's first request. The key is called off if that is a void.
+    pub async fn end_key(
+        &self,
+        client: &Client,
+        idempotency_key: &str,
+        void: VerifiedReceipt,
+        timeout: Duration,
+    ) -> Result<VerifiedReceipt, OutboxError> {
+        self.catch_up(client, timeout).await?;
+        if let Some(first) = self.with_nonce(client, idempotency_key, timeout).await? {
+            Ok(first)
+        } else if void.request().tag().is_none() && self.ledger_keeps_keys()? {
+            self.void_key(client, idempotency_key, None, timeout).await
+        } else {
+            Ok(client.first_receipt(void, timeout).await?)
+        }
+    }
+
+    /// Returns a request with its key. It reads the whole folder, so it is only for what is rare.
+    pub(super) fn find_stored(
+        &self,
+        is_sought: impl Fn(&Request) -> bool,
+    ) -> io::Result<Option<(String, Request)>> {
         for file in fs::read_dir(&self.folder)? {
             let path = file?.path();
-            if path.extension().is_some_and(|it| it == "request")
+            if let Some(key) = key_of(&path)
                 && let Some(Ok(stored)) = read_if_any(&path)?.map(|bytes| Request::parse(bytes.into()))
                 && is_sought(&stored)
             {
-                return Ok(Some(stored));
+                return Ok(Some((key, stored)));
             }
         }
         Ok(None)
@@ -97,19 +134,7 @@ impl Outbox {
             Err(Error::SequenceTaken(taker)) if is_of_key(taker.request()) => {
                 client.first_receipt(*taker, timeout).await?
             }
-            Err(Error::CalledOff(void)) if void.request().tag().is_some() => {
-                client.first_receipt(*void, timeout).await?
-            }
-            // A plain void ends one request. The key ends only if no other has used it, and once none can.
-            Err(Error::CalledOff(void)) => {
-                if self.is_logged(client, idempotency_key, timeout).await? {
-                    return Err(Error::SequenceTaken(void).into());
-                }
-                if !self.ledger_keeps_keys()? {
-                    return Err(Error::CalledOff(void).into());
-                }
-                self.void_key(client, idempotency_key, None, timeout).await?
-            }
+            Err(Error::CalledOff(void)) => self.end_key(client, idempotency_key, *void, timeout).await?,
             Err(error) => return Err(error.into()),
         };
         if first.request() == sent {

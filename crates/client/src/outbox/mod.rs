@@ -46,8 +46,8 @@ pub enum OutboxError {
     Call(#[from] Error),
     /// The key was used before, for this other request. This one was not carried out.
     #[error(
-        "the idempotency key was already used for another operation, as {0:?}; this one was not carried out, but that request \
-         stands, so use a new key only for another payment"
+        "the idempotency key was already used for another operation, as {0:?}; this one was not carried out, but that one may \
+         have settled or may yet, so use a new key only for another payment, or once this key has been called off"
     )]
     KeyReused(Request),
     /// The outbox cannot tell what became of the key, for this reason. Nothing was signed, and a new key could pay twice.
@@ -76,10 +76,18 @@ impl OutboxError {
 
     fn untagged(logged: &Request, folder: &Path) -> Self {
         Self::InDoubt(format!(
-            "{logged:?} is the same payment, is older than the folder, and does not show its key; only if your books show \
+            "{logged:?} is the same payment, is not in the folder, and does not show its key; only if your books show \
              that it was another payment, and the folder has lost no key up to there, write {} into {}",
             logged.id().sequence.next(),
             folder.join("since").display()
+        ))
+    }
+
+    fn elsewhere(file: &Path) -> Self {
+        Self::InDoubt(format!(
+            "{} shows that it was used on another network, whose payments an export may have brought here; only if that \
+             one was not, move that file away, or its whole folder if the networks are unrelated",
+            file.display()
         ))
     }
 
@@ -256,8 +264,12 @@ impl Outbox {
         let mut stored = match live() {
             // Another folder may have used the key first, for this very operation.
             Err(OutboxError::KeyReused(other)) if !self.is_first(client, &other, timeout).await? => {
-                self.ask_ledger(client, idempotency_key, timeout).await?;
-                live()?
+                match self.ask_ledger(client, idempotency_key, timeout).await? {
+                    Some(void) if void.request().operation() == Operation::Void => {
+                        return Err(Error::CalledOff(void.into()).into());
+                    }
+                    _ => live()?,
+                }
             }
             stored => stored?,
         };
@@ -483,6 +495,13 @@ fn file_name(idempotency_key: &str) -> Result<String, Malformed> {
         return Err(Malformed(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
     }
     Ok(idempotency_key.bytes().map(|byte| format!("{byte:02x}")).collect::<String>() + ".request")
+}
+
+/// The inverse of [`file_name`].
+fn key_of(path: &Path) -> Option<String> {
+    let digits = path.file_name()?.to_str()?.strip_suffix(".request")?;
+    let byte = |at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
+    String::from_utf8((0..digits.len()).step_by(2).map(byte).collect::<Option<_>>()?).ok()
 }
 
 /// The floor, so that gaps are filled, unless it is reserved. Of the sequences above it, only those from `next` on are

@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::time::Duration;
 use std::{fs, io};
 
-use epochal_protocol::{Operation, Request, RequestId, Sequence, TagsKept};
+use epochal_protocol::limits::SEQUENCE_WINDOW;
+use epochal_protocol::{Operation, Request, RequestId, Sequence, TagsKept, codec};
 use futures_util::future::join_all;
 
-use super::tag::{Place, Tag};
-use super::{Likeness, Outbox, OutboxError, unknown};
+use super::tag::{Place, Tag, reference_of};
+use super::{Likeness, Outbox, OutboxError, file_name, is_absent, unknown};
 use crate::durable::{read_if_any, replace_privately};
 use crate::{Client, Code, Error, Sequences, VerifiedReceipt};
 
@@ -36,18 +37,18 @@ impl Outbox {
             self.locked(timeout, || Ok(self.begin(used)?))?;
         }
         if kept != TagsKept::NotYet && !self.ledger_keeps_keys()? {
-            self.locked(timeout, || Ok(self.write_sequence("ended", next)?))?;
+            self.locked(timeout, || Ok(self.end_search(next, kept)?))?;
         }
         let end = self.sequence_in("ended")?.unwrap_or(next).min(next);
         let since = self.sequence_in("since")?.unwrap_or_default().0;
         let reading =
             tokio::time::timeout(timeout, self.read_receipts(client, since..end.0, used.floor, timeout));
         let (why, is_gone) = match reading.await {
-            Ok(Err(error @ Error::Unknown { code, .. })) => {
+            Ok(Err(OutboxError::Call(error @ Error::Unknown { code, .. }))) => {
                 (error.to_string(), code == Some(Code::HistoryMissing))
             }
-            Ok(Err(error @ Error::Declined { .. })) => (error.to_string(), false),
-            Ok(result) => return Ok(result?),
+            Ok(Err(OutboxError::Call(error @ Error::Declined { .. }))) => (error.to_string(), false),
+            Ok(result) => return result,
             Err(_) => ("time ran out".into(), false),
         };
         let unread = self.used.lock().unknown(since..end.min(used.floor).0).next();
@@ -73,6 +74,17 @@ impl Outbox {
     /// Whether the folder has seen that it does.
     pub(super) fn ledger_keeps_keys(&self) -> io::Result<bool> {
         Ok(self.sequence_in("ended")?.is_some())
+    }
+
+    /// Fixes how far the log is read, now that the ledger keeps keys.
+    ///
+    /// What was signed before a move may have settled in any gap, and may yet get any sequence of the window.
+    fn end_search(&self, next: Sequence, kept: TagsKept) -> io::Result<()> {
+        if kept == TagsKept::Always {
+            return self.write_sequence("ended", next);
+        }
+        self.write_sequence("unswept", next)?;
+        self.write_sequence("ended", Sequence(next.0 + SEQUENCE_WINDOW))
     }
 
     /// Records the sequence from which this folder's requests have tags.
@@ -116,8 +128,9 @@ impl Outbox {
         Range { start, mut end }: Range<u64>,
         floor: Sequence,
         timeout: Duration,
-    ) -> Result<(), Error> {
+    ) -> Result<(), OutboxError> {
         let _alone = self.catching_up.lock().await;
+        let unswept = self.sequence_in("unswept")?.unwrap_or_default().max(floor);
         loop {
             let batch = Vec::from_iter(self.used.lock().load().unknown(start..end).take(RECEIPTS_AT_ONCE));
             let Some(&lowest) = batch.last() else { return Ok(()) };
@@ -126,8 +139,11 @@ impl Outbox {
                 batch.iter().map(|sequence| self.receipt(client, *sequence, *sequence < floor, timeout / 2));
             join_all(reads).await.into_iter().try_for_each(|read| read.map(drop))?;
             let has_found = batch.iter().any(|sequence| self.used.lock().knows(*sequence));
+            if lowest < unswept && floor < batch[0].min(unswept) {
+                self.locked(timeout, || Ok(self.write_sequence("unswept", lowest)?))?;
+            }
             // A gap may be half a million sequences wide, and no proof says where it ends.
-            end = if has_found { lowest } else { floor.min(lowest) }.0;
+            end = if has_found { lowest } else { unswept.min(lowest) }.0;
         }
     }
 
@@ -152,13 +168,16 @@ impl Outbox {
         timeout: Duration,
     ) -> Result<(), OutboxError> {
         let path = self.path_of(idempotency_key)?;
+        if is_absent(&path) {
+            self.check_other_networks(idempotency_key)?;
+        }
         let by_nonce = self.with_nonce(client, idempotency_key, timeout).await?;
         let is_certain = by_nonce.is_some();
         let logged = match by_nonce {
-            None => self.like_payment(client, operation, timeout).await?,
+            None => self.like_payment(client, idempotency_key, operation, timeout).await?,
             found => found,
         };
-        let Some(logged) = &logged else { return Ok(()) };
+        let Some(logged) = logged.as_ref().map(VerifiedReceipt::request) else { return Ok(()) };
         self.locked(timeout, || {
             let own = self.read_request(&path, operation)?;
             let live = own.as_ref().filter(|own| Some(*own) != lost).map(|own| own.id().sequence);
@@ -179,43 +198,57 @@ impl Outbox {
         })
     }
 
-    /// Whether some request under this key has an entry.
-    pub(super) async fn is_logged(
-        &self,
-        client: &Client,
-        idempotency_key: &str,
-        timeout: Duration,
-    ) -> Result<bool, OutboxError> {
-        self.catch_up(client, timeout).await?;
-        Ok(self.with_nonce(client, idempotency_key, timeout).await?.is_some())
+    /// An export carries balances and no keys, so only the sender's folder for the old network knows those.
+    fn check_other_networks(&self, idempotency_key: &str) -> Result<(), OutboxError> {
+        let (sender, name) = (format!("-{}", self.sender).replace(':', "-"), file_name(idempotency_key)?);
+        for folder in fs::read_dir(self.folder.with_file_name("."))? {
+            let folder = self.folder.with_file_name(folder?.file_name());
+            if folder != self.folder
+                && folder.to_string_lossy().ends_with(&sender)
+                && folder.join(&name).exists()
+            {
+                return Err(OutboxError::elsewhere(&folder.join(name)));
+            }
+        }
+        Ok(())
     }
 
     /// The first request that has the key's nonce.
-    async fn with_nonce(
+    pub(super) async fn with_nonce(
         &self,
         client: &Client,
         idempotency_key: &str,
         timeout: Duration,
-    ) -> Result<Option<Request>, Error> {
+    ) -> Result<Option<VerifiedReceipt>, Error> {
         let tag = Tag::of_key(idempotency_key);
         let sequence = self.used.lock().find(Place::Nonce, tag).next();
         // The tag may have come from a history that a renewal of trust has given up.
-        Ok(self.logged(client, sequence, timeout).await?.filter(|logged| logged.nonce() == Some(tag.0)))
+        Ok(self
+            .logged(client, sequence, timeout)
+            .await?
+            .filter(|logged| logged.request().nonce() == Some(tag.0)))
     }
 
-    /// The last request for this payment from before the folder began, unless the folder has it under some key.
+    /// The last request for this payment that shows no key, unless the folder has it under some key.
+    ///
+    /// One that is newer than the folder counts only if it has the key's reference.
     async fn like_payment(
         &self,
         client: &Client,
+        idempotency_key: &str,
         operation: &Operation,
         timeout: Duration,
-    ) -> Result<Option<Request>, OutboxError> {
+    ) -> Result<Option<VerifiedReceipt>, OutboxError> {
         let Some(tag) = Tag::of_payment(operation) else { return Ok(None) };
-        let past =
-            self.sequence_in("since")?.unwrap_or_default()..self.sequence_in("began")?.unwrap_or_default();
+        let reference = reference_of(idempotency_key).0;
+        let end = match codec::encode(operation).windows(reference.len()).any(|it| it == reference) {
+            true => Sequence(u64::MAX),
+            false => self.sequence_in("began")?.unwrap_or_default(),
+        };
+        let past = self.sequence_in("since")?.unwrap_or_default()..end;
         let sequence = self.used.lock().find(Place::Payment, tag).rfind(|sequence| past.contains(sequence));
         let Some(logged) = self.logged(client, sequence, timeout).await? else { return Ok(None) };
-        Ok(self.find_stored(|stored| *stored == logged)?.is_none().then_some(logged))
+        Ok(self.find_stored(|stored| stored == logged.request())?.is_none().then_some(logged))
     }
 
     async fn logged(
@@ -223,13 +256,13 @@ impl Outbox {
         client: &Client,
         sequence: Option<Sequence>,
         timeout: Duration,
-    ) -> Result<Option<Request>, Error> {
+    ) -> Result<Option<VerifiedReceipt>, Error> {
         let Some(sequence) = sequence else { return Ok(None) };
         let saved = self.receipt(client, sequence, true, timeout).await.map_err(|error| match error {
             Error::Declined { .. } => unknown(error),
             error => error,
         });
-        Ok(Some(saved?.ok_or_else(|| lacks_receipt(sequence))?.request().clone()))
+        Ok(Some(saved?.ok_or_else(|| lacks_receipt(sequence))?))
     }
 
     /// Tells the outbox of a receipt that it would otherwise have to fetch. The ledger remembers those with a tag.

@@ -39,7 +39,7 @@ class Renewed(TrustError):
 
 
 class KeyReused(EpochalError):
-    """An idempotency key was used before, for another operation. That one stands, and this is not done."""
+    """An idempotency key was used before, for another operation. That may settle, and this is not done."""
 
     def __init__(self, request: Request) -> None:
         super().__init__(request)
@@ -48,7 +48,8 @@ class KeyReused(EpochalError):
     def __str__(self) -> str:
         return (
             f"the idempotency key was already used, for {self.request}; this one was not carried out, "
-            "but that request stands, so use a new key only for another payment"
+            "but that one may have settled or may yet, "
+            "so use a new key only for another payment, or once this key has been called off"
         )
 
 

@@ -8,12 +8,14 @@ import asyncio
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from .codec import encode
 from .errors import Declined, OutcomeUnknown
+from .limits import SEQUENCE_WINDOW
 from .operations import Operation
 from .outbox import Outbox
 from .request import Request
 from .slots import Sequences, TagsKept
-from .used import Place, tag_of_key, tag_of_payment
+from .used import Place, reference_of, tag_of_key, tag_of_payment
 
 if TYPE_CHECKING:
     from .client import AsyncClient
@@ -39,7 +41,7 @@ class KeySearch:
         began = await asyncio.to_thread(outbox.began, end, self.deadline)
         since, ended = outbox.since(), outbox.ended()
         if ended is None and kept is not TagsKept.NOT_YET:
-            await asyncio.to_thread(outbox.bound_search, "ended", end, self.deadline)
+            await asyncio.to_thread(self._end_search, end, kept)
         if ended is not None:
             end = min(end, ended)
         try:
@@ -54,6 +56,13 @@ class KeySearch:
             await asyncio.to_thread(outbox.bound_search, "since", unread[0] + 1, self.deadline)
         return range(outbox.since(), began)
 
+    def _end_search(self, end: int, kept: TagsKept) -> None:
+        """What was signed before a move may have settled in any gap, and may yet anywhere in the window."""
+        if kept is TagsKept.SINCE_UPGRADE:
+            self.outbox.bound_search("unswept", end, self.deadline)
+            end += SEQUENCE_WINDOW
+        self.outbox.bound_search("ended", end, self.deadline)
+
     async def with_nonce(self, key: str) -> Request | None:
         """The first request that has the key's nonce."""
         tag = tag_of_key(key)
@@ -62,9 +71,14 @@ class KeySearch:
         # The tag may have come from a history that a renewal of trust has given up.
         return logged if logged and Place.NONCE.tag_of(logged) == tag else None
 
-    async def like_payment(self, operation: Operation, past: range) -> Request | None:
-        """The last request for this payment in that range, unless the folder has it under some key."""
+    async def like_payment(self, key: str, operation: Operation, past: range) -> Request | None:
+        """The last request for this payment that shows no key, unless the folder has it under some key.
+
+        One that follows `past` counts only if it has the key's reference.
+        """
         tag = tag_of_payment(operation)
+        if reference_of(key) in encode(operation, Operation):
+            past = range(past.start, 2**64)
         found = [each for each in self.outbox.used.find(Place.PAYMENT, tag) if each in past] if tag else []
         logged = await self._logged(found[-1], is_used=True) if found else None
         if logged is None or await asyncio.to_thread(self.outbox.holds, logged):
@@ -74,13 +88,16 @@ class KeySearch:
     async def _read_receipts(self, since: int, end: int, floor: int) -> None:
         async with self.catching_up:
             await self._read_backlog(since, min(end, floor))
+            unswept = max(floor, self.outbox.unswept())
             while batch := self.outbox.used.unknown(range(since, end), _RECEIPTS_AT_ONCE):
                 reads = [self._has_entry(each, floor) for each in batch]
                 found = await asyncio.gather(*reads, return_exceptions=True)
                 for failure in (each for each in found if isinstance(each, BaseException)):
                     raise failure
+                if batch[-1] < unswept and floor < min(batch[0], unswept):
+                    await asyncio.to_thread(self.outbox.bound_search, "unswept", batch[-1], self.deadline)
                 # A gap may be half a million sequences wide, and no proof says where it ends.
-                end = batch[-1] if any(found) else min(floor, batch[-1])
+                end = batch[-1] if any(found) else min(unswept, batch[-1])
 
     async def _read_backlog(self, since: int, end: int) -> None:
         """Reads most of the used sequences in batches, since single calls are slower than a busy signer."""

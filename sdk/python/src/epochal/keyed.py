@@ -59,14 +59,15 @@ class KeyedCall:
             is_of_key = Place.NONCE.tag_of(taker) == tag_of_key(self.key) and taker.operation != Void()
             return await self._first_of(taken.receipt) if is_of_key else None
         except CalledOff as voided:
-            if _request_of(self._note(voided.receipt)).tag:
-                return await self._first_of(voided.receipt)
-            # A plain void ends one request. The key ends only if no other has used it, and once none can.
+            # A void ends one request. The key ends only if no other has used it, and once none can.
+            void = _request_of(self._note(voided.receipt))
             window = await self.client._sequences_and_tags(self.outbox.sender, self.deadline)
             await self.search.catch_up(*window)
             if await self.search.with_nonce(self.key):
                 return None
-            return voided.receipt if self.outbox.ended() is None else await self._void_key(None)
+            if void.tag is None and self.outbox.ended() is not None:
+                return await self._void_key(None)
+            return await self._first_of(voided.receipt)
 
     async def _send(self, request: Request) -> Receipt:
         try:
@@ -94,8 +95,10 @@ class KeyedCall:
         if live and live.sequence < used.floor:
             return live
         past = await self.search.catch_up(used, kept)
+        if stored is None:
+            await asyncio.to_thread(outbox.check_other_networks, self.key)
         logged = await self.search.with_nonce(self.key)
-        if logged := logged or await self.search.like_payment(self.operation, past):
+        if logged := logged or await self.search.like_payment(self.key, self.operation, past):
             await asyncio.to_thread(outbox.recall, self.key, self.operation, logged, lost, self.deadline)
         window = used.floor, used.next
         request = await asyncio.to_thread(
@@ -113,9 +116,12 @@ class KeyedCall:
             if await self._is_first(reused.request):
                 raise
         # Another folder may have used the key first, for this very operation. No two questions are alike.
-        first = _request_of(await self._void_key(secrets.randbits(48)))
+        long_ago = secrets.randbits(48)
+        first = _request_of(receipt := await self._void_key(long_ago))
         if first.operation != Void():
             await asyncio.to_thread(self.outbox.adopt, self.key, first, self.deadline)
+        elif first.deadline != long_ago:
+            raise CalledOff(receipt)
         return await asyncio.to_thread(self.outbox.stored, self.key, self.operation, self.deadline)
 
     async def _is_first(self, stored: Request) -> bool:

@@ -62,6 +62,8 @@ POLL_STALE = 30.0
 
 SECOND_OPINIONS = 2
 """Validators beyond the first that are asked which sequences are used."""
+SEQUENCE_WINDOW = 1 << 19
+"""How far a sender can run ahead of its lowest unused sequence."""
 MAX_RACES = 16
 """How often a request may lose its sequence to others of the same sender before `submit_once` gives up."""
 READS_AT_ONCE = 8

@@ -39,7 +39,8 @@ class Outbox:
     """
 
     def __init__(self, folder: str | PathLike[str], network: bytes, key: SigningKey, sender: Sender) -> None:
-        own = Path(folder).absolute() / f"{network.hex()[:16]}-{sender.role}-{sender.number}"
+        self._root = Path(folder).absolute()
+        own = self._root / f"{network.hex()[:16]}-{sender.role}-{sender.number}"
         # This comes first, so that it fails on a link to a volume that is not mounted.
         own.mkdir(parents=True, exist_ok=True)
         self._folder, self._network, self._key, self.sender = own.resolve(), network, key, sender
@@ -119,7 +120,7 @@ class Outbox:
                 if is_same is False:
                     return
                 raise in_doubt(
-                    f"{logged} is the same payment, is older than the folder, and does not show its key; "
+                    f"{logged} is the same payment, is not in the folder, and does not show its key; "
                     "only if your books show that it was another payment, "
                     f"{self._advice_to_skip(logged.sequence)}"
                 )
@@ -162,10 +163,27 @@ class Outbox:
             return end
 
     def ended(self) -> int | None:
-        """The window's `next` when the folder first saw that the ledger keeps keys, if it has."""
+        """Where the search for keys ends, once the folder has seen that the ledger keeps them."""
         return min(self._numbers_in("ended"), default=None)
 
-    def bound_search(self, bound: Literal["since", "ended"], sequence: int, timeout: float) -> None:
+    def unswept(self) -> int:
+        """The sequence below which the search may skip no gap."""
+        return min(self._numbers_in("unswept"), default=0)
+
+    def check_other_networks(self, idempotency_key: str) -> None:
+        """An export carries balances and no keys, so only the folder for the old network knows those."""
+        own = self._path_of(idempotency_key)
+        for folder in self._root.glob(f"*-{self.sender.role}-{self.sender.number}"):
+            if (file := folder / own.name).exists() and folder.resolve() != self._folder:
+                raise in_doubt(
+                    f"{file} shows that it was used on another network, whose payments an export may have "
+                    "brought here; only if that one was not, move that file away, "
+                    "or its whole folder if the networks are unrelated"
+                )
+
+    def bound_search(
+        self, bound: Literal["since", "ended", "unswept"], sequence: int, timeout: float
+    ) -> None:
         with self._locked(timeout):
             self._write(self._folder / bound, b"%d\n" % sequence)
 

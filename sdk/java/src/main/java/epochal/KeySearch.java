@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,8 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 final class KeySearch {
     private static final int RECEIPTS_AT_ONCE = 64;
+    /** How far a sender can run ahead of its lowest unused sequence. */
+    private static final long SEQUENCE_WINDOW = 1 << 19;
 
     private final Client client;
     private final Sender sender;
@@ -50,7 +53,7 @@ final class KeySearch {
         long end = folder.locked(() -> {
             begin(window);
             if (standing.tags() != TagsKept.NOT_YET && !folder.ledgerKeepsKeys()) {
-                folder.writeNumbers("ended", List.of(next));
+                endSearch(next, standing.tags());
             }
             return Math.min(next, folder.numberIn("ended").orElse(next));
         });
@@ -77,8 +80,22 @@ final class KeySearch {
             throw behind(why, unread);
         }
         // Only a release that is older than the network itself could have left a key there.
+        bound("since", unread.get(0) + 1);
+    }
+
+    /** What was signed before a move may have settled in any gap, and may yet get any sequence of the window. */
+    private void endSearch(long next, TagsKept kept) throws IOException {
+        if (kept == TagsKept.ALWAYS) {
+            folder.writeNumbers("ended", List.of(next));
+        } else {
+            folder.writeNumbers("unswept", List.of(next));
+            folder.writeNumbers("ended", List.of(next + SEQUENCE_WINDOW));
+        }
+    }
+
+    private void bound(String name, long sequence) throws IOException {
         folder.locked(() -> {
-            folder.writeNumbers("since", List.of(unread.get(0) + 1));
+            folder.writeNumbers(name, List.of(sequence));
             return null;
         });
     }
@@ -92,10 +109,14 @@ final class KeySearch {
                 .filter(request -> Place.NONCE.tagIn(request).equals(tag));
     }
 
-    /** Returns the last request for this payment from before the folder began, unless the folder has it under some key. */
-    Optional<Request> likePayment(Operation operation) throws IOException {
+    /**
+     * Returns the last request for this payment that shows no key, unless the folder has it under some key. One that is
+     * newer than the folder counts only if it has the key's reference.
+     */
+    Optional<Request> likePayment(UUID reference, Operation operation) throws IOException {
+        long began = folder.numberIn("began").orElse(0L);
         Long sequence = used.find(Place.PAYMENT, UsedSequences.tagOf(operation))
-                .lower(folder.numberIn("began").orElse(0L));
+                .lower(UsedSequences.hasReference(operation, reference) ? Long.MAX_VALUE : began);
         if (sequence == null || sequence < folder.numberIn("since").orElse(0L)) {
             return Optional.empty();
         }
@@ -129,12 +150,13 @@ final class KeySearch {
     }
 
     private void readReceipts(long since, long end, long floor)
-            throws ExecutionException, InterruptedException, TimeoutException {
+            throws ExecutionException, InterruptedException, IOException, TimeoutException {
         long due = System.nanoTime() + client.timeout.toNanos();
         if (!turn.tryLock(client.timeout.toNanos(), TimeUnit.NANOSECONDS)) {
             throw new TimeoutException();
         }
         try {
+            long unswept = Math.max(floor, folder.numberIn("unswept").orElse(0L));
             List<Long> batch = used.unknown(since, end, RECEIPTS_AT_ONCE);
             while (!batch.isEmpty()) {
                 var reads = batch.stream()
@@ -146,9 +168,12 @@ final class KeySearch {
                     read.get();
                 }
                 boolean hasFound = batch.stream().anyMatch(used::knows);
-                // A gap may be half a million sequences wide, and no proof says where it ends.
                 long lowest = batch.get(batch.size() - 1);
-                batch = used.unknown(since, hasFound ? lowest : Math.min(floor, lowest), RECEIPTS_AT_ONCE);
+                if (lowest < unswept && floor < Math.min(batch.get(0), unswept)) {
+                    bound("unswept", lowest);
+                }
+                // A gap may be half a million sequences wide, and no proof says where it ends.
+                batch = used.unknown(since, hasFound ? lowest : Math.min(unswept, lowest), RECEIPTS_AT_ONCE);
                 if (!batch.isEmpty() && System.nanoTime() - due > 0) {
                     throw new TimeoutException();
                 }

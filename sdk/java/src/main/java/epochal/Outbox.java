@@ -47,12 +47,14 @@ public final class Outbox {
     private final Client client;
     private final SigningKey key;
     private final Sender sender;
+    private final Path root;
     private final OutboxFolder folder;
     private final UsedSequences used;
     private final KeySearch search;
 
     Outbox(Client client, Path root, SigningKey key, Sender sender) throws IOException {
         this.client = client;
+        this.root = root;
         this.key = key;
         this.sender = sender;
         String name = client.network().toString().substring(0, 16) + "-"
@@ -128,15 +130,14 @@ public final class Outbox {
             boolean isOfKey = Place.NONCE.tagIn(taker).equals(call.nonce()) && !taker.isVoid();
             return isOfKey ? Optional.of(firstOf(e.receipt())) : Optional.empty();
         } catch (CalledOffException e) {
-            if (note(e.receipt()).request().tag().isPresent()) {
-                return Optional.of(firstOf(e.receipt()));
-            }
-            // A plain void ends one request. The key ends only if no other has used it, and once none can.
+            // A void ends one request. The key ends only if no other has used it, and once none can.
+            boolean isPlain = note(e.receipt()).request().tag().isEmpty();
             search.catchUp(client.standing(sender));
             if (search.withNonce(call.nonce()).isPresent()) {
                 return Optional.empty();
             }
-            return Optional.of(folder.ledgerKeepsKeys() ? voidKey(call, Optional.empty()) : e.receipt());
+            return Optional.of(
+                    isPlain && folder.ledgerKeepsKeys() ? voidKey(call, Optional.empty()) : firstOf(e.receipt()));
         }
     }
 
@@ -216,8 +217,12 @@ public final class Outbox {
             return stored.get();
         }
         search.catchUp(standing);
+        if (stored.isEmpty()) {
+            checkOtherNetworks(call);
+        }
         Optional<Request> logged = search.withNonce(call.nonce());
-        Optional<Request> untagged = logged.isPresent() ? Optional.empty() : search.likePayment(call.operation);
+        Optional<Request> untagged =
+                logged.isPresent() ? Optional.empty() : search.likePayment(call.tag, call.operation);
         return folder.locked(() -> {
             Optional<Request> own = read(call);
             Optional<Request> live = own.equals(lost) ? Optional.empty() : own;
@@ -225,16 +230,30 @@ public final class Outbox {
                 return live.get();
             }
             if (untagged.isPresent() && Likeness.of(untagged.get(), call.operation, call.digests) != Likeness.OTHER) {
-                throw inDoubt(
-                        untagged.get() + " is the same payment, is older than the folder, and does not show its key;"
-                                + " only if your books show that it was another payment, "
-                                + search.adviceToSkip(untagged.get().sequence()));
+                throw inDoubt(untagged.get() + " is the same payment, is not in the folder, and does not show its key;"
+                        + " only if your books show that it was another payment, "
+                        + search.adviceToSkip(untagged.get().sequence()));
             }
             if (logged.isPresent()) {
                 return recall(call, logged.get(), own, live);
             }
             return live.isPresent() ? guarded(call, live.get()) : signAndReserve(call, deadline, standing.window());
         });
+    }
+
+    /** An export carries balances and no keys, so only the sender's folder for the old network knows those. */
+    private void checkOtherNetworks(Call call) throws IOException {
+        try (var folders =
+                Files.newDirectoryStream(root, "*-" + sender.toString().replace(':', '-'))) {
+            for (Path other : folders) {
+                Path file = other.resolve(call.file.getFileName());
+                if (Files.exists(file) && !Files.isSameFile(other, folder.path())) {
+                    throw inDoubt(file + " shows that it was used on another network, whose payments an export may have"
+                            + " brought here; only if that one was not, move that file away,"
+                            + " or its whole folder if the networks are unrelated");
+                }
+            }
+        }
     }
 
     /** A request that was stored with no tag is sent as a twin that has one, if the ledger takes that. */
@@ -259,9 +278,10 @@ public final class Outbox {
             }
             // Another folder may have used the key first, for this very operation. No two questions are alike.
             Instant longAgo = Instant.EPOCH.plus(RANDOM.nextLong(1L << 48), ChronoUnit.MICROS);
-            Request first = voidKey(call, Optional.of(longAgo)).request();
+            Receipt receipt = voidKey(call, Optional.of(longAgo));
+            Request first = receipt.request();
             if (first.isVoid()) {
-                throw e;
+                throw first.deadline().equals(Optional.of(longAgo)) ? e : new CalledOffException(receipt);
             }
             return folder.locked(() -> {
                 adopt(call, first, Optional.of(e.stored));

@@ -57,6 +57,8 @@ final class UsedSequences {
         }
     }
 
+    private record Whole(Operation operation) {}
+
     private record Shown(Place place, String tag) {}
 
     private final Path file;
@@ -77,7 +79,6 @@ final class UsedSequences {
 
     /** Only an operation that pays anew has one. */
     static String tagOf(Operation operation) {
-        record Whole(Operation operation) {}
         Operation bare = operation.bare();
         boolean pays = bare instanceof Operation.Transfers
                 || bare instanceof Operation.Hold
@@ -85,6 +86,12 @@ final class UsedSequences {
                 || bare instanceof Operation.Issue
                 || bare instanceof Operation.Redeem;
         return pays ? HexFormat.of().formatHex(SecretKey.sha512(Borsh.encode(new Whole(bare))), 0, Long.BYTES) : NO_TAG;
+    }
+
+    static boolean hasReference(Operation operation, UUID reference) {
+        return HexFormat.of()
+                .formatHex(Borsh.encode(new Whole(operation)))
+                .contains(reference.toString().replace("-", ""));
     }
 
     /** Takes in what has been appended to the file. */

@@ -1,5 +1,7 @@
 //! From an operation to a receipt: sign, keep, send, and say what came of it.
 
+mod void;
+
 use std::cell::{Cell, OnceCell};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -9,11 +11,12 @@ use anyhow::{Context, Result, bail, ensure};
 use epochal_client::{Error, Outbox, OutboxError, Pick, Sequences, Signer, SigningKey, VerifiedReceipt};
 use epochal_keys::Location;
 use epochal_protocol::{
-    ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, Sender, Sequence, Time,
+    ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, Sender, Sequence, TagsKept, Time,
 };
 use rand::Rng;
 use serde_json::{Value, json};
 
+pub use self::void::VoidArgs;
 use crate::exit::{self, Unsettled};
 use crate::output::{self, Output};
 use crate::profile::{self, NetworkArgs};
@@ -505,6 +508,9 @@ impl SubmitArgs {
         // It may have been sent before, so a failure even to connect leaves it in doubt.
         sent::record(Some(Unsettled::Unknown(self.file.clone())));
         let resend = async |session: &Session| {
+            if is_keyed && request.tag().is_none() {
+                check_needs_no_tag(session, request.id()).await?;
+            }
             let saved = first_outcome(session, &request).await?;
             Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false, before: None })
         };
@@ -527,6 +533,13 @@ impl SubmitArgs {
     }
 }
 
+/// Once the ledger keeps keys, a keyed request with no tag may only fetch a receipt.
+async fn check_needs_no_tag(Session { client, timeout, .. }: &Session, id: RequestId) -> Result<()> {
+    let (_, kept) = client.sequences_and_tags(id.sender, *timeout).await?;
+    ensure!(kept == TagsKept::NotYet || client.receipt(id, *timeout).await?.is_some(), Unsettled::Untagged);
+    Ok(())
+}
+
 /// Submits a request from a file. If another has used its idempotency key, the outcome is that one's.
 async fn first_outcome(
     Session { client, timeout, .. }: &Session,
@@ -543,39 +556,5 @@ async fn first_outcome(
         same if same == request.operation() => bail!(Unsettled::KeyIsLive),
         Operation::Void => bail!(Error::CalledOff(first.into())),
         _ => bail!(OutboxError::KeyReused(first.request().clone())),
-    }
-}
-
-#[derive(clap::Args)]
-pub struct VoidArgs {
-    /// client:7, operator:2 or governor:0
-    sender: Sender,
-    sequence: Sequence,
-    /// The sender's secret key: a file, or a pkcs11: URI
-    #[arg(long)]
-    key: Location,
-    #[command(flatten)]
-    network: NetworkArgs,
-}
-
-impl VoidArgs {
-    pub async fn run(self, output: Output) -> Result<()> {
-        let draft = Draft::new(self.sender, keygen::open(&self.key)?, Operation::Void);
-        let void = async |session: &Session| {
-            let of_key = draft.outbox(session)?.void_of(self.sequence).unwrap_or_else(|error| {
-                output
-                    .remark(format_args!("This voids only the sequence, and no idempotency key ({error})."));
-                None
-            });
-            if let Some(of_key) = of_key {
-                match keep_and_submit(session, &of_key, None).await {
-                    // A plain void may have the sequence, and the one below then gets its receipt.
-                    Err(error) if matches!(error.downcast_ref(), Some(Error::SequenceTaken(_))) => {}
-                    result => return result,
-                }
-            }
-            keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?, None).await
-        };
-        self.network.settle(output, void).await
     }
 }

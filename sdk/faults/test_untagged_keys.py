@@ -1,0 +1,89 @@
+"""A key pays once although the ledger has no tag for it."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from clients import Client, Command
+from network import Net, running
+from test_other_folders import pay_untagged, sign_for_later
+from test_outbox import OWN_REFERENCE, TRANSFER, file_of, position_of
+
+pytestmark = pytest.mark.protocol(2)
+
+
+def test_a_file_that_settled_after_the_move_is_found_by_another_folder(net: Net, payer: Client) -> None:
+    """S441. An SDK's `submit` sends any bytes, and stands for a request that was in flight."""
+    sign_for_later(signer := Command(net.profile("second")), "wages", "rent")
+    net.move_to_version_3()
+    position_of(payer, "tax")
+    payer.submit(signer.profile.with_name("rent.json"))
+    position_of(payer, "rent")
+    assert net.paid() == 200
+
+
+@pytest.mark.known_bug("S441", "python", "java")
+def test_a_file_from_before_the_move_does_not_pay_its_key_again(
+    net: Net, payer: Client, command: Command
+) -> None:
+    sign_for_later(command, "wages", "rent")
+    net.move_to_version_3()
+    first = position_of(Command(net.profile("second")), "rent")
+    payer.submit(payer.profile.with_name("rent.json"))
+    assert (net.paid(), position_of(payer, "rent")) == (100, first)
+
+
+def test_a_file_from_before_the_move_gives_its_receipt_or_can_be_written_anew(
+    net: Net, command: Command
+) -> None:
+    sign_for_later(command, "wages", "rent")
+    first = command.run("submit wages.json")
+    net.move_to_version_3()
+    assert (command.run("submit wages.json"), command.run("submit rent.json").verdict) == (first, "unknown")
+    sign_for_later(command, "rent")
+    assert (command.run("submit rent.json").verdict, net.paid()) == ("done", 200)
+
+
+def test_a_key_that_an_earlier_release_pays_after_the_folder_began_is_in_doubt(
+    net: Net, payer: Client
+) -> None:
+    """S447."""
+    position_of(payer, "wages")
+    pay_untagged(net, "rent")
+    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 200)
+
+
+@pytest.mark.known_bug("S447")
+def test_a_key_that_an_earlier_release_pays_later_with_its_own_reference_pays_once(
+    net: Net, command: Command
+) -> None:
+    command.pay("wages")
+    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
+    command.pay("rent", reference=OWN_REFERENCE)
+    assert net.paid() == 200
+
+
+def test_a_key_below_a_wide_gap_is_found_after_the_move(net: Net, payer: Client, command: Command) -> None:
+    """S449."""
+    sign_for_later(command, "wages")
+    first = position_of(command, "rent")
+    net.run("void client:0 300 --key client.key")
+    net.move_to_version_3()
+    shutil.rmtree(payer.outbox)
+    assert (position_of(payer, "rent"), net.paid()) == (first, 100)
+    assert int(file_of(payer, "rent").with_name("unswept").read_text()) <= 1
+
+
+@pytest.mark.protocol(3)
+def test_a_key_that_the_outbox_has_for_another_network_is_in_doubt(payer: Client, tmp_path: Path) -> None:
+    """S450."""
+    (tmp_path / "old").mkdir()
+    with running(tmp_path / "old", 1) as old:
+        position_of(before := Command(old.profile("office")), "rent")
+    before.outbox.rename(payer.outbox)
+    file = file_of(payer, "rent")
+    answer = payer.pay("rent")
+    assert (answer.verdict, f"{file.parent.name}/{file.name}" in answer.said) == ("unknown", True)
+    file.unlink()
+    position_of(payer, "rent")

@@ -1,0 +1,69 @@
+"""`void` ends a key as its outbox would, and gives the same answer however often it runs."""
+
+import epochal
+import pytest
+
+from clients import Client, Command
+from network import Net
+from test_ledger_keys import is_called_off
+from test_other_folders import sign_for_later
+from test_outbox import position_of
+
+VOID = "void client:0 1 --key client.key"
+
+
+@pytest.mark.protocol(2, 3)
+def test_a_void_that_is_run_again_gives_its_first_receipt(net: Net, command: Command) -> None:
+    """S443."""
+    sign_for_later(command, "rent")
+    first = command.run(VOID)
+    position_of(command, "wages")
+    assert (first.verdict, command.run(VOID), Command(net.profile("second")).run(VOID)) == (
+        "done",
+        first,
+        first,
+    )
+
+
+@pytest.mark.protocol(2)
+def test_a_void_calls_off_a_key_that_was_signed_before_the_move(net: Net, payer: Client) -> None:
+    """S442."""
+    sign_for_later(signer := Command(net.profile("second")), "rent")
+    net.move_to_version_3()
+    assert (signer.run(VOID).verdict, is_called_off(payer, "rent"), net.paid()) == ("done", True, 0)
+
+
+def test_a_void_calls_off_its_key_after_a_plain_one(net: Net, payer: Client) -> None:
+    """S445."""
+    sign_for_later(signer := Command(net.profile("second")), "rent")
+    net.run(VOID)
+    position_of(signer, "wages")
+    assert (signer.run(VOID).verdict, is_called_off(payer, "rent"), net.paid()) == ("done", True, 100)
+
+
+@pytest.mark.protocol(2, 3)
+def test_no_void_succeeds_for_a_key_that_has_paid(net: Net, command: Command) -> None:
+    """S445."""
+    sign_for_later(command, "wages", "rent")
+    position_of(Command(net.profile("second")), "rent")
+    net.run(void := "void client:0 2 --key client.key")
+    assert [command.run(void).reason for _ in range(2)] == ["repeated"] * 2
+
+
+def test_another_order_under_a_key_that_was_called_off_is_told_so(payer: Client, command: Command) -> None:
+    """S448."""
+    sign_for_later(command, "rent")
+    assert "may yet" in payer.pay("rent", 90).said
+    assert command.run(VOID).verdict == "done"
+    assert payer.pay("rent", 90).reason in ("called_off", "CalledOff")
+
+
+def test_a_void_that_a_fence_has_passed_does_not_advise_to_sign_again(net: Net, command: Command) -> None:
+    """S407."""
+    profile, sender = epochal.Profile.read(command.profile), epochal.Sender.client(0)
+    key = epochal.SecretKey.read(net.home / "client.key")
+    with epochal.Client(profile) as client:
+        client.submit(key.sign(client.light_client.network, sender, 2**17, epochal.Fence()))
+    answer = command.run(VOID)
+    assert (answer.verdict, answer.reason) == ("failed", "sequence_taken")
+    assert ("nothing was called off" in answer.said, "sign" in answer.said) == (True, False)
