@@ -19,4 +19,5 @@ The long waits come from overload, with or without the freeze, so a test of them
 **A long wait, traced.** Two of 21 later runs waited over 7 s, and the others under 4 s. In the one that we traced, the next leader's single core is busy, and its pong leaves 0.36 s after the ping.
 Eight seats of one region time out before its first block. With 28% frozen the view then has no quorum, and the eight are too few for the others to follow, so those wait 2.6 s for their own timers. The next view fails too.
 
-A node could give up once the seats that are present and have not timed out are no quorum. That has not been measured.
+We let a node give up once some seat has timed out, and the others that are present are no quorum. The worst p99 fell from 2.8 to 2.3 s with seed 1, and from 7.8 to 3.8 s with seed 5.
+That is still over the limit. It was not kept, since the scenarios of liars and slow networks have not been run with it.
