@@ -1,4 +1,4 @@
-# 1803. What testers tried on 02233261 and on the first fixes, and their leads
+# 1803. What testers tried on 02233261 and on the fixes, and their leads
 
 Each find has its file in [bugs/](bugs). This entry keeps what held, and what nobody has followed up. A lead was seen once, or only read in the code.
 The machine was crowded throughout, so few limits of time were judged.
@@ -11,7 +11,7 @@ The machine was crowded throughout, so few limits of time were judged.
 | The clients and connectors | Q301 to Q310 | 12,721 payments with TLS, SoftHSM and 55 faults. 1,839 orders through six failovers of PostgreSQL. The treasurer's page in Chromium |
 | The operator's tools | U301 to U309 | 53 rounds of full file systems, S3 with 1,315 faults, and a disaster with open holds and queues |
 
-That record did not exercise the gateway, upgrades, disasters, power loss, wrong clocks, raw streams or heavy load. No run has lasted an hour.
+That record did not exercise the gateway, upgrades, disasters, power loss, wrong clocks, raw streams or heavy load.
 
 ## On the fixes
 
@@ -27,55 +27,65 @@ Every tester of a fix broke it, and about half of the finds were faults that the
 | Netting and protocol version 3 | L311 to L314 | 4,900 random requests through mixed releases, the move from version 2, restarts and state syncs |
 | The later fixes, to clients, archives and the gateway's database | V311 to V314 | 8,479 keys through 13 failovers of PostgreSQL under load, five of them behind PgBouncer |
 
+## On 2d573863, which had those fixes
+
+| Tester | Found | What held |
+|---|---|---|
+| The core, with a record held against the promises | A401, A402 | 61 minutes with a rolling upgrade, the move to version 3, two gateways and 489 rounds of faults. 34 runs of handovers with rot, power loss and wrong clocks, and 14 disasters. No fork, lost receipt, double payment or wrong read. The checkers caught 21 of 21 planted faults |
+| The gateway and the SDKs | Q401 to Q417 | 4,320 keys and 360 UETRs through 65 faults behind PgBouncer |
+| The operator's tools | U401 to U408 | Both upgrades, a rollback, a disaster across two releases, and 65 variants of a file of accounts |
+
+That record found 97 promises held, 36 held in part and 6 broken. It did not exercise 26, and could not judge P61.
+
+## On the fixes after that
+
+| Tester | Found | What held |
+|---|---|---|
+| Timeouts | N421 | Seven runs of the lab with 12 lies, and six upgrades through the move to version 3 |
+| N421's fix, evidence, and the tests that changed | N431 to N433 | Evidence through a restart, a state sync, a new node key, a full disk and a rollback |
+| Keys on the ledger | S441 to S450 | 3,478 random calls in three clients, and 24 payrolls with kills |
+| The gateway | G401 to G407 | 2,082 keys through 36 faults at two sites |
+| The ledger, and leaps of the clock | L421 to L423 | 4,900 random requests replayed to the same roots across releases |
+| Storage and seating | C421 to C427 | 38 kills with upgrades and rollbacks, and ten full disks |
+
 ## Leads
 
 **The gateway**
-- After a lost store, a look-up by key gives 404 for a paid order of 02233261 that had its caller's reference. One that 02233261 called off is paid if it is repeated, and a payment that it rejected can settle. The log has no trace of these.
 - An order that waits for its caller's word after a 409 does not count as overdue.
-- An idle gateway whose key was replaced is healthy until its first order. A dump of format 1 under a running gateway gives 503 until a restart.
-- A key that had its outcome got 202 again once, in an upgrade with kills.
-- A site of 02233261 can still number events after the other has migrated a store that had none.
-- An answer to a hold may get 503 for ever if the store is lost and no caller has its account. Events wait if the `Queue` entry of a netted payment was waived.
-- A rollback of PostgreSQL's memory and disk that breaks no connection would pass unseen at an idle site.
-- Behind PgBouncer in transaction mode, every order got 503 while the load lasted.
-- Behind Pgpool-II's balancing, reads go to the standby. With signatures of 0.25 s, a group of 32 orders outlasts the limit on an idle transaction.
-- The page's limits leave out the treasury, which may sweep every account.
+- An idle gateway whose key was replaced is healthy until its first order. A dump of format 1 under a running gateway gives 503 until a restart. SIGHUP ends a gateway.
+- Events wait if the `Queue` entry of a netted payment was waived.
+- Behind PgBouncer 1.18 in transaction mode, every order gets 503. With signatures of 0.25 s, a group of 32 orders outlasts the limit on an idle transaction.
+- A return that gets 400 has sent its proof. One lasting error keeps all later old call-offs from the log.
 
 **ISO 20022**
-- A caller without the account can still end a UETR with a message that has another flaw. A stranger's valid pacs.008 still answers an enquiry that gives only its UETR.
-- A recall with one `CxlId` is delivered twice if its assignee is spelled with 8 and then with 11 characters.
-- After an upgrade and a lost store, a new partial return for the amount of an old one gets `RJCT`.
+- An acceptance that was called off cannot be given again by that caller, since its key is the hold's.
+- A caller may end another's return once any stranger has put a sealed hold with that UETR on its own account. Its return that was rejected with no such hold could be paid after one has come.
+- A pacs.008 may get a final `RC01` just after its own bank's BIC has changed.
 
 **The clients**
-- A payroll that 02233261 left unfinished through E201 still makes the next like file exit 0 with nobody paid.
 - A sealed request that 02233261 stored gets its receipt for another text of the same length.
-- The check of a payroll's funds counts a credit in another currency, and is skipped if its first 1,024 rows were paid as a short batch under the key.
-- On a new folder, a finished payroll that has grown is not refused, and a paid key exits 1 if the profile has a wrong scheme.
-- Python's `refusal_of` and Java's `Bundled.Result` say "made" of the receipt of a void or a fence.
-- A fast enough signer can outrun an outbox's reading. A key is unknown if the very same payment, with that key's reference, is older than the folder.
-- Three listed members can decline a call that the client's own endpoints have failed. Restarting a PKCS#11 module ends the host program's other sessions.
-- An outbox passes over a sequence on the last decliner's word that it is forbidden, so a liar might hide a paid key. A bundle that is declined for good is sent for ever.
-- With a lapsed credential, the one validator that still takes it is believed alone. Python was declined once after all four certificates had changed.
+- A payroll that ended at a multiple of 1,024 rows, and has grown, is not refused in a new folder.
+- A refusal for the quota of tags records nothing, and a void beyond that quota is reported as a call-off. An outbox takes the nodes' word that history is gone.
+- The lock of a trust file is unfair, and Python goes on without it.
+- An endpoint that has never answered, or runs 02233261, can still be made to count as departed. One endpoint can vouch alone for a credential that lapsed before its first use.
+- `queue resolve` exits 1 after a set, and a batch that is wholly refused says `partly_refused`.
 
 **The ledger and access**
-- Refusals still tell whether a hold's number is open, which bank an account is at, and whether two accounts share an owner.
-- No resolver knows `MAX_NETTED_CREDIT`, and a `Queue` of 2^63 or more is taken and can never settle. A flooder whose key is rotated, and not revoked, keeps its slots. One client may fill 62% of the queue, and not a third.
-- One client can fill its bank's table of pins with false `ProvePayment`s, and so stop its returns.
-- Within another bank's share, a credential is sure of 160 KiB and not P110's 2 MiB. Many members with 256 credentials each could pass a node's limit of open files.
-- A home that is restored whole from a snapshot takes a revoked token until it has caught up. A node that lags gives a final 401 to a newly listed token. `credential --out --home` for another bank counts as the node's own.
+- No resolver knows `MAX_NETTED_CREDIT`, and a `Queue` of 2^63 or more is taken and can never settle. A flooder whose key is rotated, and not revoked, keeps its slots.
+- Many members with 256 credentials each could pass a node's limit of open files.
+- Under protocol version 2, a joiner that answered before a long outage is still seated.
+- `BalanceBatches` ends a read with `NOT_YET` after 0.5 s, though such a stream should time no call out.
 
 **The log and the operator's tools**
-- A page that nobody can mend shows in the log and not in the status, and serving it to a peer closes the ledger. Mending a page from peers has run only in the simulator.
-- An unread sector of `bridges` is remembered as read. `whole` does not find rot that nothing has read yet. Members do not check that public volumes have parity.
-- Replacing a public archive never ends if the old one is dead. A publisher finds rot only by its own samples.
-- Validators report a gap that nobody can fill while their own archive holds it, if the manifests are gone.
-- After `waive-checkpoints`, an export of the log and an audit from genesis fail for good.
-- On a full disk, several commands leave an empty file that blocks their rerun. `disaster sign` says "Approved" with a retired operator key.
-- `join` with a plain token writes a profile whose status is the sponsor's. `migrate` may refuse a joiner that has never voted.
-- Two networks that start on one empty archive at once can both take it. Neither `verify` nor `backup` checks `senders-*`.
-- Three runs with a whispering liar ended with a leave still waiting.
+- Members do not check that public volumes have parity or bridges. Replacing a public archive never ends if the old one is dead.
+- A start, and so a disaster's report, takes an end of the log that has rotted beyond its parity for a torn one.
+- `receipt get` of a waived entry says to ask another node. `disaster sign` says "Approved" with a retired operator key. `migrate` may refuse a joiner that has never voted.
+- A node that restarts by itself after `spare` said yes has lost its turn.
+- An honest sender of a rival's certificate of timeouts stays marked as a liar for the epoch.
+- Over 339 seats that no site's own relays serve may have to fetch the largest blocks.
 
 **The tests**
 - The outside checker's client changed its route after K236, whose 31 s were never reproduced. `bench/day` no longer sends recalls with no id.
-- The upgrade's tests pass `migrate --moved`, since their homes come from an archive. No test runs the runbook's own command on an original.
-- `slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call` went from 1.97 s to 2.69 s with the fix of A204, against its limit of 2.5. It has 2.28 s under protocol version 3, whose genesis draws other leaders. Three other seeds moved by under 0.2 s.
+- `slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call` keeps its limit of 2.5 s with its own seed, but not with 6 seeds of 16. Before the fix of A204 those were 3.
+- The expected failures of K226, K228, K230 and K235 rest on one seed each.
+- Python's `test_no_single_endpoint_is_taken_at_its_word…` failed once on a very crowded machine.

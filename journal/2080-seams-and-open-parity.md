@@ -1,4 +1,4 @@
-# The scrub's thread protects the open segment, and keeps each record's seams
+# 2080. The scrub's thread protects the open segment, and keeps each record's seams
 
 ## The problem
 

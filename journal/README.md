@@ -622,7 +622,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 802 | [Y12: attackers that are heard but sign nothing prolong a restart (narrowed, and open)](802-a-timeout-held-in-the-second-view.md) | A known issue |
 | 815 | [T1: the node keys of a third led a validator away from another third (narrowed, and open)](815-a-third-against-a-third.md) | |
 | 816 | [N1: a validator that resumed from a snapshot of its memory signed again at once (narrowed, and open)](816-a-snapshot-of-the-memory.md) | |
-| 817 | [T50: a doubt lasted until a close, although a quorum had vouched for the validator (narrowed, and open)](817-a-quorum-ends-a-doubt.md) | A known issue |
+| 817 | [T50: a doubt lasted until a close, although a quorum had vouched for the validator (narrowed)](817-a-quorum-ends-a-doubt.md) | [T50](bugs/T50-a-wary-validator-cannot-return.md) |
 | 818 | [T60: a checkpoint that was named long ago let a false next epoch in without a hearing](818-an-old-word-of-a-checkpoint.md) | |
 | 819 | [T61: a hearing that began before a long pause vouched for the time after it](819-a-pause-within-a-hearing.md) | |
 | 820 | [T62: votes in a forged epoch proved a false commit under the true checkpoint](820-votes-that-name-no-checkpoint.md) | |
@@ -717,6 +717,19 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 1880 | [An archive's objects say whose it is](1880-whose-archive.md) | |
 | 1900 | [Only a nonce is a tag, and an old folder skips its past](1900-only-a-nonce-is-a-tag.md) | |
 | 1930 | [A caller without the paying account ends no UETR](1930-a-caller-without-the-account-ends-no-uetr.md) | |
+| 1950 | [Where the gateway's added time went](1950-where-the-gateways-time-went.md) | |
+| 1951 | [Payments are the bank's, and a caller only reaches some](1951-payments-are-the-banks.md) | |
+| 2000 | [The ledger keeps idempotency keys](2000-the-ledger-keeps-keys.md) | |
+| 2001 | [What the ledger did not know of a key](2001-what-the-ledger-did-not-know-of-a-key.md) | |
+| 2020 | [Timeouts need the cosigner](2020-timeouts-need-the-cosigner.md) | |
+| 2040 | [A second reading of what retired keys can do](2040-a-second-reading-of-what-retired-keys-can-do.md) | |
+| 2060 | [Each queued payment is in one line, and lines are served by round robin](2060-one-line-for-each-payment.md) | |
+| 2061 | [An epoch that overruns counts toward no delay](2061-a-leap-of-the-clocks.md) | |
+| 2062 | [Keeping a leap of the clock out of block time (failed)](2062-a-running-node-doubts-a-leap.md) | |
+| 2063 | [Each client has a leaf to itself](2063-a-leaf-for-each-client.md) | |
+| 2080 | [The scrub's thread protects the open segment, and keeps each record's seams](2080-seams-and-open-parity.md) | |
+| 2100 | [An endpoint says whose it is, and two thirds of the committee stand in](2100-who-may-vouch.md) | |
+| 2120 | [Turns to stop](2120-turns-to-stop.md) | |
 
 ## Where the replaced designs are
 
