@@ -291,6 +291,11 @@ impl Tc {
     fn check_shape(&self, committee: &Committee) -> Result<(), Invalid> {
         require(self.high_qc.vote_data.epoch == committee.epoch(), Invalid::Epoch)?;
         require(matches!(self.timeouts, TcTimeouts::Summed(_)) == committee.sums_timeouts(), OTHER_VERSION)?;
+        if let TcTimeouts::Summed(sums) = &self.timeouts {
+            // The checks below take time for each signer, and a liar can list far more than there are seats.
+            let listed: usize = sums.iter().map(|(_, seats, _)| seats.len()).sum();
+            require(listed <= committee.seats().len(), Invalid::Shape("a TC with more signers than seats"))?;
+        }
         require(self.timeouts.is_canonical(), Invalid::Signers)?;
         require(self.signers().all(|seat| committee.get(seat).is_some()), Invalid::Signers)?;
         let stake = committee.weigh(self.signers());

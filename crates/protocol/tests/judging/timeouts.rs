@@ -78,6 +78,21 @@ fn the_sums_cover_the_view_and_what_each_seat_reported() {
     assert_eq!(Tc { view: VIEW.next(), ..whole.clone() }.verify(&office.committee), Err(Invalid::Signature));
 }
 
+/// Looking at the signers one by one would give [`Invalid::Signers`].
+#[test]
+fn a_tc_with_more_signers_than_seats_is_refused_before_any_is_looked_at() {
+    let office = office_with(|_| ());
+    let everyone = Vec::from_iter(office.committee.indices().map(|seat| timeout(&office, seat.0, 1)));
+    let whole = tc(&office, &everyone);
+    assert!(whole.clone().verify(&office.committee).is_ok());
+    for count in [everyone.len() + 1, 1 << 16] {
+        let signers = (0..=u16::MAX).take(count).map(SeatIndex).collect();
+        let timeouts = TcTimeouts::Summed(vec![(rank(1), signers, BlsSignature::ZERO)]);
+        let verdict = Tc { timeouts, ..whole.clone() }.verify(&office.committee).err();
+        assert_eq!(verdict, Some(Invalid::Shape("a TC with more signers than seats")));
+    }
+}
+
 #[test]
 fn a_seat_that_has_timed_out_under_a_rival_checkpoint_is_not_taken_for_a_forger() {
     let (office, rival) = (office_with(|_| ()), office_with(|checkpoint| checkpoint.trusting_seconds += 1));
