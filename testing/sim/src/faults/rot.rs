@@ -51,6 +51,11 @@ impl World {
         self.corrupt_at(id, file, *offset);
     }
 
+    /// How many commit records that hold entries a machine has.
+    pub fn count_commits(&self, id: MachineId) -> usize {
+        self.commits_of(id).len()
+    }
+
     /// A machine's commit records that hold entries, oldest first.
     pub(super) fn commits_of(&self, id: MachineId) -> Vec<Commit> {
         let mut commits = Vec::new();

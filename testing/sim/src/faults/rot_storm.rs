@@ -85,6 +85,8 @@ impl RotStorm {
         let commits = world.commits_of(id);
         let Some([before, commit, next]) = self.rng.pick(commits.windows(3)) else { return };
         // A machine that synced the state has not logged it, and one that has not gone on since may lose it with its power.
+        // This also spares a commit that others hold only as blocks. The network ought to heal from that, and does not always:
+        // see journal/bugs/N432-a-commit-left-only-as-blocks.md.
         let has_logged = |other| {
             let theirs = world.commits_of(other);
             let run = [before.until, commit.until, next.until];

@@ -142,6 +142,44 @@ fn a_node_without_a_state_tells_a_bare_quorum_of_the_commit_that_it_alone_has_lo
     heals(&mut world, &ALL[..3])
 }
 
+/// Two stopped validators. A transfer has its receipt, but m0's record of its commit has rotted, and m1 has only its block.
+fn with_a_commit_left_only_as_a_block() -> Verdict<World> {
+    let mut world = with_history(0, &[50; 2])?;
+    let position = |world: &World, id| world.status(id).expect("running").position;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
+    let before = position(&world, 0);
+    world.lose_messages(Box::new(move |_, to, message: &Message| {
+        let commit = qc_in(message).and_then(|qc| qc.vote_data.commits);
+        to == 1 && commit.is_some_and(|commit| commit.ledger_head.position > before)
+    }));
+    settle(&mut world, Some(0))?;
+    assert_eq!(position(&world, 1), before);
+    world.crash(1, Crash::Kill);
+    world.run_for(ms(500))?;
+    // A restart begins a new segment, so that the rot cannot pass for a torn tail.
+    world.crash(0, Crash::Kill);
+    world.start(0)?;
+    world.run_for(ms(500))?;
+    world.crash(0, Crash::Kill);
+    world.rot_commit(0, world.count_commits(0) - 1);
+    world.lose_parity(0);
+    world.heal_network();
+    Ok(world)
+}
+
+#[test]
+fn a_rotten_commit_is_redone_from_the_blocks_of_a_peer() -> Verdict {
+    heals(&mut with_a_commit_left_only_as_a_block()?, &ALL[..2])
+}
+
+#[test]
+#[epochal_known_bug::known_bug("N432", fails_with = "in vain until all are whole")]
+fn a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted() -> Verdict {
+    let mut world = with_a_commit_left_only_as_a_block()?;
+    world.rot_pages(&[1]);
+    heals(&mut world, &ALL[..2])
+}
+
 /// A network whose state is far larger than its caches, some passes of the scrub after the same dormant page rotted at `ids`.
 fn after_a_dormant_page_rots(stakes: &[u64], ids: &[MachineId]) -> Verdict<World> {
     let mut plan = Plan { load: None, audit: 0, accounts: 100_000, ..Plan::calm(stakes) };
