@@ -729,8 +729,11 @@ components:
           description: A `ListProof`. It proves that they are the client's, and that none is left out.
     CheckpointsResponse:
       type: object
-      required: [epoch, position, checkpoints, caught_up]
+      required: [epoch, position, checkpoints, caught_up, owner]
       properties:
+        owner:
+          type: string
+          description: Whose node this is, as `member N of NETWORK` or `nobody`. It is empty until the node knows.
         caught_up:
           type: boolean
           description: Whether the node is caught up. If it is not, later epochs may have closed than `epoch` suggests.
