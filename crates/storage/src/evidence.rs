@@ -2,6 +2,7 @@
 
 use epochal_protocol::{Evidence, VotingKey};
 
+use crate::data_dir::DataDir;
 use crate::disk::frame::{Frame, Frames};
 use crate::error::Result;
 use crate::{Disk, StoreError, disk};
@@ -28,17 +29,26 @@ pub fn discard(disk: &dyn Disk, key: &VotingKey) -> Result<()> {
     Ok(())
 }
 
-/// Reads the evidence in these files and makes it durable. It deletes what was torn or has rotted.
-pub fn recover(disk: &dyn Disk, names: &[String]) -> Result<Vec<Evidence>> {
+/// Reads the evidence in these files and makes it durable. It deletes what was torn or has rotted. A file that cannot be
+/// read may yet be sound, so it is left for the next start.
+pub fn recover(dir: &DataDir, names: &[String]) -> Result<Vec<Evidence>> {
     let mut all = Vec::new();
     for name in names.iter().filter(|name| name.starts_with(PREFIX)) {
-        let file = disk::existing(disk, name)?;
-        if let Some(frame) = Frame::read(&*file, 0)? {
-            all.push(frame.decode().ok_or_else(|| StoreError::Foreign(name.clone()))?);
-            disk::write_again(&*file, 0)?;
-            file.sync()?;
-        } else {
-            disk.remove(name)?;
+        let file = dir.open_strictly(name)?;
+        match Frame::read(&*file, 0) {
+            Ok(Some(frame)) => {
+                all.push(frame.decode().ok_or_else(|| StoreError::Foreign(name.clone()))?);
+                disk::write_again(&*file, 0)?;
+                file.sync()?;
+            }
+            Ok(None) => {
+                tracing::warn!(file = name, "deleting evidence that was torn or has rotted; check the disk");
+                dir.disk().remove(name)?;
+            }
+            Err(StoreError::Io(error)) if disk::is_eio(&error) => {
+                tracing::warn!(%error, file = name, "evidence cannot be read; check the disk, then restart");
+            }
+            Err(error) => return Err(error),
         }
     }
     Ok(all)

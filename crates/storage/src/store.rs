@@ -230,7 +230,7 @@ impl Store {
         let keepers = (0..dir.options().public_archives.len()).map(|nth| Keeper::new(&dir, nth, &names));
         let (standings, keepers) = keepers.map(|keeper| (keeper.standing(), Mutex::new(keeper))).unzip();
         let reread = Mutex::new(Reread::open(&dir)?);
-        let evidence = evidence::recover(dir.disk(), &names)?;
+        let evidence = evidence::recover(&dir, &names)?;
         let page_read_back = if dir.options().reads_back {
             PageReadBack::begin(&state_file.pages)?
         } else {
