@@ -14,6 +14,6 @@ The simulator's storm of rot then showed that this is too little (seed 29). For 
 **What no search can do.** If a page and its saved hash are both rotten, only the root tells two versions apart, and *n* such places take 2^*n* tries. About 16 of those remain the limit, at the node that has fewest.
 
 **Tests.** `salvage::two_holders_mend_each_others_rot_in_a_hundred_places_however_often_they_have_restarted`, and the tests of `versions`.
-`two_holders_mend_each_others_scattered_pages` gave the search nothing but the root, so only a million tries could have passed it. It now also gives the saved hashes, with the same pages rotten.
+`two_holders_mend_each_others_scattered_pages` gave the search nothing but the root, so only a million tries could have passed it. It now also gives the saved hashes, with the same pages rotten. Its old input still fails, and is marked as [N433](N433-scattered-rot-without-saved-hashes.md).
 
 **Cost.** A search that fails takes up to four seconds. A start whose saved hashes are damaged reads the state twice.

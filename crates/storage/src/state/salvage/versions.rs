@@ -232,6 +232,13 @@ mod tests {
     }
 
     #[test]
+    #[epochal_known_bug::known_bug("N433", fails_with = "the search gave up")]
+    fn two_holders_mend_each_others_scattered_pages_without_their_saved_hashes() {
+        let found = is_found(&[&rotten(|page| page % 20 == 0), &rotten(|page| page % 20 == 10)]);
+        assert!(found, "the search gave up");
+    }
+
+    #[test]
     fn saved_hashes_that_are_lost_do_not_mislead_the_search_for_good() {
         assert!(is_found_with(&[&rotten(|page| page == 1), &rotten(|page| page % 4 == 0)], Some(0)));
     }
