@@ -47,6 +47,7 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 | The gateway | G401 to G407 | 2,082 keys through 36 faults at two sites |
 | The ledger, and leaps of the clock | L421 to L423 | 4,900 random requests replayed to the same roots across releases |
 | Storage and seating | C421 to C427 | 38 kills with upgrades and rollbacks, and ten full disks |
+| Trust, turns and payrolls | V401 to V407 | Four banks that waited at once to replace disks or move homes |
 
 ## Leads
 

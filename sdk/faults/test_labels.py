@@ -24,4 +24,6 @@ def test_a_misspelt_label_is_refused_at_once(net: Net, payer: Client) -> None:
     for host in "lcoalhost", "localhot", "locallhost":
         assert f"a label for {host}" in said_under(f"endpoint: {spare.replace('localhost', host)}")
     assert net.paid() == 0
-    assert said_under(f"endpoint: {spare.replace('localhost', 'localhost2')}") == "" and net.paid() == 100
+    remarks = "# End date: 2031-12-31\n# ends on 31.12.2031\n# Endeavour Ltd.\n# Westpoint N.A."
+    assert said_under(f"{remarks}\nendpoint: {spare.replace('localhost', 'localhost2')}") == ""
+    assert net.paid() == 100

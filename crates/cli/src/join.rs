@@ -18,7 +18,7 @@ use crate::profile::{FILE_NAME, NetworkArgs};
 use crate::{files, keygen, trust};
 
 /// The file in a home with a copy of the token that was given as `--token-file`.
-const GIVEN_TOKEN: &str = "joining.token";
+pub const GIVEN_TOKEN: &str = "joining.token";
 
 #[derive(clap::Args)]
 #[group(skip)]

@@ -9,6 +9,8 @@ use epochal_replica::{Activity, CosignerState, Role, SeatStatus, Status};
 use serde_json::Value;
 
 use crate::exit::NoStatus;
+use crate::home::OWN_TOKEN;
+use crate::join::GIVEN_TOKEN;
 use crate::output::{self, Output, date};
 use crate::profile::NetworkArgs;
 use crate::turn::Node;
@@ -89,7 +91,14 @@ fn trouble(status: &Status) -> Option<String> {
 
 impl Args {
     pub async fn run(self, output: Output) -> Result<()> {
-        let profile = self.network.profile()?;
+        let mut profile = self.network.profile()?;
+        // The profile of a home that joined with a given token names that one, which takes no turn.
+        if (self.end_turn || matches!(self.wait_until, Some(Condition::Spare)))
+            && let Some(token) = profile.token_file.as_mut().filter(|token| token.ends_with(GIVEN_TOKEN))
+            && token.with_file_name(OWN_TOKEN).exists()
+        {
+            token.set_file_name(OWN_TOKEN);
+        }
         // Failing over would show another node's health as if it were this one's.
         let endpoint = profile.endpoints()?.swap_remove(0);
         let own_key = self

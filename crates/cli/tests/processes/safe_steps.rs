@@ -240,3 +240,13 @@ fn a_rebuilt_home_takes_its_url_from_its_seat_and_any_other_must_be_given_one() 
     assert!(fs::read_to_string(cluster.home(1).path().join("epochal.toml")).unwrap().contains(&own));
     assert_eq!(cluster.home(1).config().unwrap().api_url, Some(own));
 }
+
+#[test]
+fn a_home_that_joined_with_a_given_token_uses_its_own_for_a_turn() {
+    let cluster = crate::access::secured();
+    cluster.succeeds("credential own --out own.token --read-all --home node-0");
+    fs::copy(cluster.path().join("first.token"), cluster.path().join("joining.token")).unwrap();
+    cluster.fails("status --end-turn --token-file first.token", 1, "`own`");
+    until("the node lists it", || command::run(cluster.path(), "status --token-file own.token").0 == 0);
+    cluster.succeeds("status --end-turn --token-file joining.token");
+}

@@ -168,12 +168,13 @@ fn may_be_label(line: &str) -> bool {
         || (line.contains("://") && (line.contains("endpoint") || !is_remark))
 }
 
-/// Whether the line is two words, of which the first is like `endpoint`. One slip leaves its beginning or its end.
+/// Whether the line is two words, of which the first is at most one slip from `endpoint`.
 fn has_misspelt_word(line: &str) -> bool {
     let line = line.trim_start_matches(['#', ' ', '\t']);
     (7..=9).filter_map(|length| line.split_at_checked(length)).any(|(word, rest)| {
         let last = rest.trim_start_matches([':', ' ', '\t']);
-        (word.starts_with("end") || word.ends_with("oint"))
+        let right = word.bytes().zip(*b"endpoint").filter(|(a, b)| a == b).count();
+        (is_one_slip(word, "endpoint") || word.len() == 8 && right >= 7)
             && (1..rest.len()).contains(&last.len())
             && !last.contains([' ', '\t'])
     })

@@ -16,8 +16,13 @@ from .errors import Malformed
 
 _CREDENTIAL = "epochal-credential-"
 _LABEL = re.compile(r"endpoint\s*:\s*(.*)", re.IGNORECASE)
-# One slip in the word leaves its beginning or its end.
-_MISSPELT_LABEL = re.compile(r"[#\s]*(end.{4,6}|.{3,5}oint)[:\s]+[^:\s]\S*")
+_WORD = "endpoint"
+# One character is added, left out or wrong, or two have changed places.
+_SLIPS = "|".join(
+    f"{_WORD[:at]}(\\D{_WORD[at:]}|.?{_WORD[at + 1 :]}|{_WORD[at : at + 2][::-1]}{_WORD[at + 2 :]})"
+    for at in range(len(_WORD) + 1)
+)
+_MISSPELT_LABEL = re.compile(rf"[#\s]*({_SLIPS})[:\s]+[^:\s]\S*")
 _URL = re.compile(r"(https?)://([a-z0-9._-]+|\[[0-9a-f:.]*\])(?::([0-9]+))?(?:/[!-~]*)?")
 
 

@@ -22,13 +22,24 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 final class Access {
     private static final String CREDENTIAL = "epochal-credential-";
     private static final Pattern LABEL = Pattern.compile("(?i)endpoint\\s*:\\s*(.*)");
-    /** One slip in the word leaves its beginning or its end. */
-    private static final Pattern MISSPELT_LABEL = Pattern.compile("[#\\s]*(end.{4,6}|.{3,5}oint)[:\\s]+[^:\\s]\\S*");
+    private static final Pattern MISSPELT_LABEL =
+            Pattern.compile("[#\\s]*" + slipsOf("endpoint") + "[:\\s]+[^:\\s]\\S*");
 
     private static final Pattern URL =
             Pattern.compile("(?i)(https?)://([a-z0-9._-]+|\\[[0-9a-f:.]*])(?::0*([0-9]{1,5}))?(?:/[!-~]*)?");
 
     private Access() {}
+
+    /** A pattern for the word with one character added, left out or wrong, or two that have changed places. */
+    private static String slipsOf(String word) {
+        if (word.isEmpty()) {
+            return "\\D";
+        }
+        String first = word.substring(0, 1);
+        String rest = word.substring(1);
+        String swapped = rest.isEmpty() ? first : rest.charAt(0) + first + rest.substring(1);
+        return "(\\D" + word + "|.?" + rest + "|" + swapped + "|" + first + slipsOf(rest) + ")";
+    }
 
     /** Returns the token that a credential signs for this endpoint. A plain token goes to the first endpoint only. */
     static String tokenFor(String url, String secret, boolean isFirst) {
