@@ -75,6 +75,13 @@ def test_a_key_below_a_wide_gap_is_found_after_the_move(net: Net, payer: Client,
     assert int(file_of(payer, "rent").with_name("unswept").read_text()) <= 1
 
 
+@pytest.mark.known_bug("V404")
+def test_a_wide_gap_does_not_hold_up_a_new_key_after_the_move(net: Net, payer: Client) -> None:
+    net.run("void client:0 500000 --key client.key")
+    net.move_to_version_3()
+    assert payer.pay("rent", timeout=3).verdict == "done"
+
+
 @pytest.mark.protocol(3)
 def test_a_key_that_the_outbox_has_for_another_network_is_in_doubt(payer: Client, tmp_path: Path) -> None:
     """S450."""

@@ -82,19 +82,27 @@ impl Payroll {
             |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
         let mut new = Record::new(name.clone(), (network, client), batch, &transfers);
         let (end, mut is_begun) = (End::of(&name, &outbox), false);
-        if !register.has(&name, (network, client))? {
+        let is_recorded = || register.has(&name, (network, client));
+        if !is_recorded()? {
             // The outbox may have been lost, or be another host's.
             let Session { client: calls, timeout, .. } = session;
             outbox.catch_up(calls, *timeout).await?;
             for (nth, part @ (key, operation)) in parts.iter().enumerate() {
                 outbox.recall(calls, key, operation, *timeout).await?;
                 if (is_begun || nth == 0) && !is_signed(part)? {
-                    is_begun |= outbox.ask_ledger(calls, key, *timeout).await?.is_some();
+                    // A question would race an overlapping run's parts for a sequence, so this run resumes that one.
+                    if is_recorded()? {
+                        break;
+                    }
+                    match outbox.ask_ledger(calls, key, *timeout).await {
+                        Err(OutboxError::Call(Error::Unknown { .. })) if is_recorded()? => break,
+                        first => is_begun |= first?.is_some(),
+                    }
                 }
                 is_begun |= is_signed(part)?;
             }
             // It gets no record, or next month's like file could resume it. An overlapping run may have written one.
-            if is_begun && signing.idempotency_key.is_none() && !register.has(&name, (network, client))? {
+            if is_begun && signing.idempotency_key.is_none() && !is_recorded()? {
                 if parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))? {
                     let read = read_results(session, &outbox, &parts, &mut results).await;
                     ensure!(read.context(Unsettled::KeyInDoubt)?, Unsettled::KeyInDoubt);
