@@ -39,6 +39,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// The least silence for which a leader is given up: two round trips, with a floor for the delays of a busy machine.
+    pub fn least_silence(&self) -> Duration {
+        (Duration::from_millis(self.tuning.timeout_ms) / 2).max(2 * self.round_trip)
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.committee.epoch()
     }

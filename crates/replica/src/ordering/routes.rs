@@ -20,6 +20,8 @@ use crate::context::Context;
 use crate::peers::{Peers, Site};
 
 const COLLECTORS: usize = 2;
+/// The leaders of so many views before one collect in it only while they answer.
+const RECENT_VIEWS: u64 = 4;
 /// Each time that a timeout is repeated in a large committee, it goes to this many times as many of the coming leaders.
 const WIDENING: u64 = 6;
 /// A site passes a TC round in so many groups. It is about the square root of a large site, and a prime, so that seats which
@@ -43,7 +45,13 @@ fn collectors_of(cx: &Context, peers: &Peers, site: Site, view: View) -> Vec<Pub
     };
     let mut order = BinaryHeap::from_iter(peers.sites().seats_in(site).iter().copied().map(place));
     let others = std::iter::from_fn(|| order.pop()).map(|Reverse((_, seat))| cx.committee[seat].node_key);
-    let others = others.filter(|key| *key != leader && (*key == cx.me || peers.is_fit(cx, key)));
+    // Its view was given up for that silence, long before it counts as away.
+    let has_just_failed = |key: &PublicKey| {
+        peers.owes_a_pong(cx, key)
+            && (view.0.saturating_sub(RECENT_VIEWS)..view.0).any(|led| cx.leader(View(led)) == *key)
+    };
+    let others = others
+        .filter(|key| *key != leader && (*key == cx.me || peers.is_fit(cx, key) && !has_just_failed(key)));
     let is_leader_one = peers.sites().of(&leader) == site;
     let leader = is_leader_one.then_some(leader).into_iter();
     match sums_votes(cx, peers) {

@@ -160,11 +160,10 @@ impl ViewTimer {
     }
 
     /// How long a leader may be silent, pings and all. A pong needs no disk, no quorum and no block, so this can be far
-    /// shorter than the wait for a QC: two round trips, with a floor for the delays of a busy machine.
+    /// shorter than the wait for a QC.
     fn silence(&self, cx: &Context, timing: &Timing) -> Duration {
         let timeouts = self.timeouts(cx, timing);
-        let floor = Duration::from_millis(cx.tuning.timeout_ms) / 2;
-        let expected = floor.max(2 * cx.round_trip).max(2 * timing.qc_latency());
+        let expected = cx.least_silence().max(2 * timing.qc_latency());
         self.pacemaker
             .back_off(expected)
             .max(timeouts.least)

@@ -601,6 +601,12 @@ impl Peers {
         self.answering(cx, peer).is_some()
     }
 
+    /// Whether it has left a ping unanswered for as long as any leader may.
+    pub fn owes_a_pong(&self, cx: &Context, peer: &PublicKey) -> bool {
+        let since = self.known.get(peer).and_then(|known| known.silent_since);
+        since.is_some_and(|since| cx.now - since >= cx.least_silence())
+    }
+
     /// Whether it is answering, and last said that it could vote.
     pub fn is_present(&self, cx: &Context, peer: &PublicKey) -> bool {
         self.present(cx, peer).is_some()
