@@ -87,11 +87,8 @@ fn run_once<M: Machine>(
     let lock = Arc::new(home.lock()?);
     let descriptors = Descriptors::claim(config.max_clients);
     let (note_read, noted_reads) = tokio::sync::mpsc::unbounded_channel();
-    let (node_key, saved, auth) = (
-        home.node_key()?,
-        home.saved_trust()?,
-        Arc::new(Auth::new(home, &config, descriptors.clients, note_read)?),
-    );
+    let (node_key, saved, auth) =
+        (home.node_key()?, home.saved_trust()?, Arc::new(Auth::new(home, &config, descriptors, note_read)?));
     let paired = home.paired()?;
     let statements = Statements::of(home, &config).map(|settings| Index::new(home, &settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;

@@ -1,7 +1,7 @@
 //! How a node stops, when it is told to and when it must, and what does not stop it.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -68,15 +68,46 @@ fn a_log_that_is_full_or_closed_does_not_stop_a_node() {
     }
 }
 
-#[test]
-fn strangers_cannot_take_the_descriptors_that_the_store_needs() {
-    const LIMIT: usize = 400;
+/// How many files the node of [`with_few_descriptors`] may open.
+const LIMIT: usize = 400;
+
+fn with_few_descriptors() -> (Cluster, Child) {
     let cluster = Cluster::found(&[1000], "");
     let limited =
         format!("ulimit -n {LIMIT}; exec {} node --home node-0 2> node-0.log", env!("CARGO_BIN_EXE_epochal"));
-    let mut node =
-        Child(Command::new("sh").args(["-c", &limited]).current_dir(cluster.path()).spawn().unwrap());
+    let node = Child(Command::new("sh").args(["-c", &limited]).current_dir(cluster.path()).spawn().unwrap());
     cluster.await_role(0, Role::Voting);
+    (cluster, node)
+}
+
+#[test]
+fn many_credentials_cannot_take_the_descriptors_that_the_store_needs() {
+    let (cluster, mut node) = with_few_descriptors();
+    let mut config = cluster.home(0).config().unwrap();
+    let tokens = Vec::from_iter((0..LIMIT * 3 / 8).map(|nth| format!("token{nth}")));
+    config
+        .credentials
+        .extend(tokens.iter().map(|it| (it.clone(), epochal_node::Credential::digest(it).into())));
+    cluster.home(0).set_config(&config).unwrap();
+    let connect = |token: &str| {
+        let (mut stream, mut status) = (TcpStream::connect(cluster.api_address(0)).unwrap(), [0; 12]);
+        let head = format!("host: a\r\nauthorization: Bearer {token}\r\ncontent-length: 2");
+        stream
+            .write_all(format!("POST /v1/get_checkpoints HTTP/1.1\r\n{head}\r\n\r\n{{}}").as_bytes())
+            .unwrap();
+        (stream.read_exact(&mut status).is_ok() && status.ends_with(b"200")).then_some(stream)
+    };
+    until("it asks for a token", || connect("unlisted").is_none());
+
+    let held = Vec::from_iter(tokens.iter().chain(&tokens).filter_map(|token| connect(token)));
+    assert!(held.len() > LIMIT / 4, "it took only {} connections", held.len());
+    let open = fs::read_dir(format!("/proc/{}/fd", node.0.id())).unwrap().count();
+    assert!(open < LIMIT * 3 / 4 && node.0.try_wait().unwrap().is_none(), "it holds {open} descriptors");
+}
+
+#[test]
+fn strangers_cannot_take_the_descriptors_that_the_store_needs() {
+    let (cluster, mut node) = with_few_descriptors();
 
     let _idle = Vec::from_iter((0..LIMIT).map(|_| TcpStream::connect(cluster.address(0)).unwrap()));
     // A close writes new files.

@@ -34,6 +34,7 @@ use super::start::Start;
 use crate::access::{Access, Noted, ReadLog};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
+use crate::runtime::descriptors::Descriptors;
 use crate::runtime::dispatcher::Caller;
 use crate::{ApiTls, Config, Credential, Error, Grant, Home, Result, limits};
 
@@ -60,6 +61,8 @@ pub struct Auth {
     /// A signed token must name one of these.
     audiences: Vec<Audience>,
     connections: Resource,
+    /// How many connections the credentials of all shares together may be sure of, beyond those.
+    assured_connections: usize,
     memory: Resource,
     access_log: UnboundedSender<Noted>,
     /// What the home said at the start.
@@ -190,8 +193,8 @@ impl Drop for ConnectionGuard {
 impl Budgets {
     /// The same budgets for another credential, which ends by itself.
     fn shared(&self, name: &str) -> Arc<Self> {
-        let connections = self.connections.shared(limits::LEAST_CREDENTIAL_CONNECTIONS);
-        let (memory, credit) = (self.memory.shared(0), self.credit.clone());
+        let (connections, memory, credit) =
+            (self.connections.shared(), self.memory.shared(), self.credit.clone());
         let access = self.access.as_ref().map(|access| Access::new(name, access.log.clone()));
         Arc::new(Self { connections, memory, credit, access, ended: SetOnce::new() })
     }
@@ -209,7 +212,7 @@ impl Auth {
     pub fn new(
         home: &Home,
         config: &Config,
-        max_clients: usize,
+        most: Descriptors,
         access_log: UnboundedSender<Noted>,
     ) -> Result<Self> {
         if config.api_tls.is_none() && !config.localnet {
@@ -217,14 +220,15 @@ impl Auth {
                 "the client API needs `api_tls`; or, if all who can reach it are trusted, `localnet = true`";
             return Err(Error::bad_file(&home.config_file(), flaw));
         }
-        let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(max_clients);
+        let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(most.clients);
         let revocations = Revocations::read(home.revocations_file())?;
         let mut current = Current::default();
         current.members.revoked = revocations.revoked();
         let auth = Self {
             started_open: config.localnet && config.credentials.is_empty(),
             audiences: config.audiences(),
-            connections: Resource::new(max_clients, least_connections),
+            connections: Resource::new(most.clients, least_connections),
+            assured_connections: most.assured,
             memory: Resource::new(config.call_memory_mib << 20, limits::LEAST_CREDENTIAL_BYTES),
             access_log,
             revocations,
@@ -448,10 +452,21 @@ impl Auth {
         });
         let mut shares = BTreeMap::<_, Vec<_>>::new();
         for (_, listing) in on_ledger {
-            shares.entry(&listing.share).or_default().extend(listing.budgets.as_ref().map(|it| &it.memory));
+            shares.entry(&listing.share).or_default().extend(listing.budgets.as_deref());
         }
-        for sharers in shares.values() {
-            Budget::assure(sharers, limits::LEAST_CREDENTIAL_BYTES, LEAST_BYTES_OF_A_SHARE);
+        // This is max-min fairness. The smallest share comes first, so listing many takes nothing from a member that lists few.
+        let mut shares = Vec::from_iter(shares.into_values());
+        shares.sort_by_key(Vec::len);
+        let mut left = self.assured_connections;
+        for (nth, sharers) in shares.iter().enumerate() {
+            let connections =
+                limits::LEAST_CREDENTIAL_CONNECTIONS.min(left / (shares.len() - nth) / sharers.len());
+            let bytes = limits::LEAST_CREDENTIAL_BYTES.min(LEAST_BYTES_OF_A_SHARE / sharers.len());
+            left -= connections * sharers.len();
+            for budgets in sharers {
+                budgets.connections.assure(connections);
+                budgets.memory.assure(bytes);
+            }
         }
         let holders =
             (current.credentials.values().filter(|listing| is_valid(listing)).count() + shares.len()).max(1);
@@ -555,33 +570,52 @@ fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<RangeInc
     Ok((Arc::new(config).into(), validity))
 }
 
-/// The least memory that any of another bank's credentials gets, if each in turn takes all that it can.
+/// Other banks list so many credentials at a node with 1,024 descriptors, and each credential in turn takes all that it can.
+/// Returns the fewest charges that any of each bank's gets.
 #[cfg(test)]
-fn least_memory(last_key: u8) -> Option<usize> {
-    use epochal_protocol::{AccessRole, ListedCredential, PublicKey};
+fn least_taken(listed: &[u32], take: impl Fn(&Budgets) -> Option<Charge>) -> Vec<Option<usize>> {
+    use epochal_protocol::{AccessRole, Domain, ListedCredential, PublicKey};
 
-    let address = ([127, 0, 0, 1], 1).into();
+    let (address, most) = (([127, 0, 0, 1], 1).into(), Descriptors::divide(1024, 8));
     let config = Config { localnet: true, call_memory_mib: 8, ..Config::new(address, address) };
-    let auth = Auth::new(&Home::at("unused"), &config, 8, tokio::sync::mpsc::unbounded_channel().0).unwrap();
+    let auth =
+        Auth::new(&Home::at("unused"), &config, most, tokio::sync::mpsc::unbounded_channel().0).unwrap();
     auth.set_credentials(&[("own".into(), Hash::ZERO.into())].into());
-    let list = |key| ListedCredential { key: PublicKey([key; 32]), role: AccessRole::Member, expires: None };
-    let mut members = Members::default();
-    members.credentials = Some((0..=last_key).map(|key| (Some(MemberId(1)), list(key))).collect());
+    let list = |bank: MemberId, nth: u32| {
+        let key = PublicKey(Domain::NETWORK.digest(&(bank, nth)).0);
+        (Some(bank), ListedCredential { key, role: AccessRole::Member, expires: None })
+    };
+    let (banks, mut members) = ((1..).map(MemberId).zip(listed), Members::default());
+    members.credentials =
+        Some(banks.clone().flat_map(|(bank, &count)| (0..count).map(move |nth| list(bank, nth))).collect());
     auth.set_members(&members);
     let current = auth.current.read();
     let held = Vec::from_iter(current.on_ledger.values().map(|listing| {
-        Vec::from_iter(std::iter::from_fn(|| listing.budgets.as_ref()?.memory.charge(1 << 10)))
+        (listing.grants[0].member, Vec::from_iter(std::iter::from_fn(|| take(listing.budgets.as_ref()?))))
     }));
-    held.iter().map(|charges| charges.len() << 10).min()
+    let least = |(bank, _)| held.iter().filter(|it| it.0 == Some(bank)).map(|it| it.1.len()).min();
+    banks.map(least).collect()
+}
+
+/// The least memory that any of another bank's credentials gets.
+#[cfg(test)]
+fn least_memory(listed: u32) -> Option<usize> {
+    least_taken(&[listed], |budgets| budgets.memory.charge(1 << 10))[0].map(|charges| charges << 10)
+}
+
+#[test]
+fn where_descriptors_are_short_only_the_bank_that_lists_most_goes_without_assured_connections() {
+    let least = least_taken(&[256, 5, 4], |budgets| budgets.connections.charge(1));
+    assert_eq!(least, [Some(0), Some(2), Some(2)]);
 }
 
 #[test]
 fn each_of_another_banks_credentials_has_its_own_memory_whatever_the_others_hold() {
-    assert_eq!([19, 255].map(least_memory), [Some(2 << 20), Some(160 << 10)]);
+    assert_eq!([20, 256].map(least_memory), [Some(2 << 20), Some(160 << 10)]);
 }
 
 #[test]
 #[epochal_known_bug::known_bug("L210", fails_with = "it has less than was promised")]
 fn each_of_another_banks_256_credentials_has_2_mib() {
-    assert!(least_memory(255) >= Some(2 << 20), "it has less than was promised");
+    assert!(least_memory(256) >= Some(2 << 20), "it has less than was promised");
 }

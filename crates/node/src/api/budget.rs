@@ -68,14 +68,14 @@ impl Budget {
         (0..holders).map(|_| resource.budget()).collect()
     }
 
-    /// The same budget for another credential, which is sure of `least` even if the others have used it all.
-    pub fn shared(&self, least: usize) -> Self {
-        Self { own: Part::of(least), ..self.clone() }
+    /// The same budget for another credential, which has nothing of its own until it is [assured](Self::assure) of some.
+    pub fn shared(&self) -> Self {
+        Self { own: Part::of(0), ..self.clone() }
     }
 
-    /// Makes these [sharers](Self::shared) sure of `each`, or of equal parts of `in_all` if those are less.
-    pub fn assure(sharers: &[&Self], each: usize, in_all: usize) {
-        sharers.iter().for_each(|budget| budget.own.size.store(each.min(in_all / sharers.len()), Relaxed));
+    /// Makes this credential sure of `least`, even if those with which it shares have used it all.
+    pub fn assure(&self, least: usize) {
+        self.own.size.store(least, Relaxed);
     }
 
     /// Takes `amount`, from the reserved part if it has room. It never waits.
@@ -144,7 +144,9 @@ mod tests {
     #[test]
     fn a_greedy_credential_leaves_the_others_of_its_share_their_least() {
         let share = Budget::divide(100, 2, 2).remove(0);
-        let held = [(); 3].map(|()| exhaust(&share.shared(2)));
+        let sharers = [(); 3].map(|()| share.shared());
+        sharers.iter().for_each(|budget| budget.assure(2));
+        let held = sharers.each_ref().map(exhaust);
         assert_eq!(held.each_ref().map(Vec::len), [77, 2, 2]);
     }
 

@@ -64,6 +64,8 @@ struct Api {
     dispatcher: Arc<Dispatcher>,
     routes: Router,
     guests: Guests,
+    /// No budget takes the sessions beyond this, since members decide how many budgets there are.
+    most_sessions: usize,
 }
 
 /// One credential's use of a connection. A gateway may show several on one.
@@ -94,7 +96,8 @@ pub async fn serve(
     dispatcher: Arc<Dispatcher>,
 ) {
     let routes = json::routes().merge(grpc::routes()).with_state(());
-    let api = Arc::new(Api { auth, dispatcher, routes, guests: Guests::default() });
+    let most_sessions = most.clients.saturating_add(most.assured);
+    let api = Arc::new(Api { auth, dispatcher, routes, guests: Guests::default(), most_sessions });
     let mut pending = PendingConnections::new(most.pending, limits::HANDSHAKE);
     let mut lobby = Lobby::new(listener, threads.clone());
     for (thread, runtime) in threads.iter().enumerate().cycle() {
@@ -135,6 +138,12 @@ async fn any_ends(mut credentials: UnboundedReceiver<Arc<Budgets>>) {
 
 impl Api {
     fn open_session(&self, budgets: Arc<Budgets>, connection: &Connection) -> Result<Session, Status> {
+        if self.dispatcher.metrics.clients.get() as usize >= self.most_sessions {
+            self.dispatcher.metrics.over_quota.inc();
+            return Err(Status::unavailable(
+                "this node has all the connections that its limit on open files allows; use another",
+            ));
+        }
         let free = budgets.guard(&self.dispatcher.metrics.clients);
         let place = match self.auth.anyone() {
             None => free.map(Either::Left),

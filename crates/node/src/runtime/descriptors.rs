@@ -11,6 +11,8 @@ pub struct Descriptors {
     pub admin: usize,
     /// Those that have shown a credential.
     pub clients: usize,
+    /// Those that credentials may have beyond that, since each is sure of a few however many are listed.
+    pub assured: usize,
 }
 
 impl Descriptors {
@@ -33,26 +35,34 @@ impl Descriptors {
         descriptors
     }
 
-    fn divide(limit: usize, max_clients: usize) -> Self {
-        let sockets = limit - (limit / 2).min(limits::RESERVED_DESCRIPTORS);
+    /// Divides a given limit.
+    pub fn divide(limit: usize, max_clients: usize) -> Self {
+        let reserved = (limit / 2).min(limits::RESERVED_DESCRIPTORS);
+        let sockets = limit - reserved;
         let pending = (sockets / 12).clamp(1, limits::PENDING_CONNECTIONS);
         let admin = pending.min(limits::ADMIN_CONNECTIONS);
         // A quarter more covers the sockets that are being closed.
-        let clients =
-            sockets.saturating_sub((2 * pending + admin) * 5 / 4 + 2 * pending).clamp(1, max_clients);
-        Self { pending, admin, clients }
+        let room = sockets.saturating_sub((2 * pending + admin) * 5 / 4 + 2 * pending);
+        let clients = room.clamp(1, max_clients);
+        // Where no room is left, the store can spare a sixteenth of its own.
+        Self { pending, admin, clients, assured: room.saturating_sub(clients).max(reserved / 16) }
     }
 }
 
 #[test]
 fn a_low_limit_costs_connections_and_leaves_the_store_its_half() {
-    let usual =
-        Descriptors { pending: limits::PENDING_CONNECTIONS, admin: limits::ADMIN_CONNECTIONS, clients: 8192 };
-    assert_eq!([20_000, 65_536].map(|limit| Descriptors::divide(limit, 8192)), [usual; 2]);
+    let usual = |assured| Descriptors {
+        pending: limits::PENDING_CONNECTIONS,
+        admin: limits::ADMIN_CONNECTIONS,
+        clients: 8192,
+        assured,
+    };
+    assert_eq!([20_000, 65_536].map(|limit| Descriptors::divide(limit, 8192)), [896, 46_432].map(usual));
     for limit in [256, 1024, 4096] {
-        let Descriptors { pending, admin, clients } = Descriptors::divide(limit, 8192);
+        let Descriptors { pending, admin, clients, assured } = Descriptors::divide(limit, 8192);
         assert!(
             (2 * pending + admin) * 9 / 8 + 2 * pending + 3 + clients <= limit / 2 && clients > limit / 4
         );
+        assert_eq!(assured, limit / 32);
     }
 }

@@ -146,7 +146,9 @@ fn no_token_is_asked_for_or_taken_from_another_machine() {
     let address = ([127, 0, 0, 1], 1).into();
     let mut config = Config { localnet: true, ..Config::new(address, address) };
     config.credentials.insert(Credential::OWN.into(), Credential::digest("secret").into());
-    let auth = Auth::new(&Home::at("unused"), &config, 8, tokio::sync::mpsc::unbounded_channel().0).unwrap();
+    let most = crate::runtime::descriptors::Descriptors::divide(1024, 8);
+    let auth =
+        Auth::new(&Home::at("unused"), &config, most, tokio::sync::mpsc::unbounded_channel().0).unwrap();
     let token = HeaderMap::from_iter([(axum::http::header::AUTHORIZATION, "Bearer secret".parse().unwrap())]);
     let statuses = |from: &str| {
         let origin = Origin::of(from.parse().unwrap(), Some([10, 0, 0, 5].into()));
