@@ -69,13 +69,6 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 - A refusal for the quota of tags records nothing, and a void beyond that quota is reported as a call-off. An outbox takes the nodes' word that history is gone.
 - The lock of a trust file is unfair, and Python goes on without it.
 - An endpoint that has never answered, or runs 02233261, can still be made to count as departed. One endpoint can vouch alone for a credential that lapsed before its first use.
-- `queue resolve` exits 1 after a set, and a batch that is wholly refused says `partly_refused`.
-
-**The ledger and access**
-- No resolver knows `MAX_NETTED_CREDIT`, and a `Queue` of 2^63 or more is taken and can never settle. A flooder whose key is rotated, and not revoked, keeps its slots.
-- Many members with 256 credentials each could pass a node's limit of open files.
-- Under protocol version 2, a joiner that answered before a long outage is still seated.
-- `BalanceBatches` ends a read with `NOT_YET` after 0.5 s, though such a stream should time no call out.
 
 **The log and the operator's tools**
 - Members do not check that public volumes have parity or bridges. Replacing a public archive never ends if the old one is dead.

@@ -162,13 +162,25 @@ func (l *ledger) forBanks(sender uint32, q proof.Body) (why string) {
 			deal = new(proof.Deal(slices.Concat(q.Transfers, q.Others)))
 		}
 		put(l, &l.queue, l.position, queued{sender, l.clients[sender], q.Transfers[0], deal, ends})
-		return l.mayOwe(sender, q.Transfers[0])
+		return cmp.Or(l.mayOwe(sender, q.Transfers[0]), unless(l.version < 3 || fitsOneSet(slices.Concat(q.Transfers, q.Others)), "overflow"))
 	case proof.OpUnqueue:
 		p := l.queue[q.Number]
 		put(l, &l.queue, q.Number, queued{})
-		return cmp.Or(unless(l.time < p.ends && l.memberOf(sender) == l.memberOf(p.sender), "not_queued"), unless(p.sender == sender || l.owns(sender, p.transfer.From) == "", "not_owner"))
+		return cmp.Or(unless(l.time < p.ends && l.memberOf(sender) == l.memberOf(p.sender), "not_queued"), unless(p.sender == sender || l.owns(sender, p.transfer.From) == "", l.fromVersion3("not_queued", "not_owner")))
 	}
 	return ""
+}
+
+// fitsOneSet reports whether the transfers pay each account less than 2^63 in all.
+func fitsOneSet(transfers []proof.Transfer) bool {
+	credits := map[uint64]uint64{}
+	for _, t := range transfers {
+		if t.Amount >= 1<<63-credits[t.To] {
+			return false
+		}
+		credits[t.To] += t.Amount
+	}
+	return true
 }
 
 func (l *ledger) settleNet(q proof.Body) (o proof.Outcome, why string) {
@@ -232,7 +244,7 @@ func (l *ledger) returnPayment(sender uint32, q proof.Body) string {
 	}
 	paid, _ := l.log[id.position-1].Payment(id.index)
 	if why := cmp.Or(unless(paid.From == t.To && paid.To == t.From && l.banks(l.clients[sender].member, paid.To) == "", "unknown_payment"),
-		unless(l.owns(sender, t.From) == "", "not_payee"), unless(t.Amount <= left, "return_too_large")); why != "" {
+		unless(l.owns(sender, t.From) == "", l.fromVersion3("unknown_payment", "not_payee")), unless(t.Amount <= left, "return_too_large")); why != "" {
 		return why
 	}
 	put(l, &l.left, id, left-t.Amount)

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochal_protocol::limits::MAX_NETTED;
+use epochal_protocol::limits::{MAX_NETTED, MAX_NETTED_CREDIT};
 use epochal_protocol::{
     Account, AccountId, Entry, Hash, Operation, Outcome, Position, PublicKey, QueuedPayment, Refusal, Sender,
     Time, Transfer, deal_of, set_digest,
@@ -238,7 +238,9 @@ impl Resolver {
         for (unit, is_covered) in units.iter().zip(covered(&units, balances)) {
             if is_covered { &mut netted } else { &mut others }.push(unit[0]);
         }
-        if netted.len() <= MAX_NETTED {
+        let mut positions = Positions::new(netted.iter(), balances);
+        positions.apply(&netted, 1);
+        if netted.len() <= MAX_NETTED && !positions.overpays(&netted) {
             return netted;
         }
         part_of(&netted, [self.in_turns(&netted), self.in_turns(&others)].concat(), balances)
@@ -305,7 +307,8 @@ impl Resolver {
 }
 
 /// A set that fits one request, when all that are `netted` do not. It takes each seed together with those of the netted
-/// payments that fund it, if there is room for them.
+/// payments that fund it, if there is room for them, and if they credit no account too much. A first payment that needs no other may
+/// be of any amount, since protocol version 2 settles it, and version 3 would not have queued it.
 fn part_of(
     netted: &[QueuedPayment],
     seeds: Vec<QueuedPayment>,
@@ -316,8 +319,11 @@ fn part_of(
     let mut positions = Positions::new(seeds.iter(), balances);
     // For each payer, the smallest seed that failed. No larger one is tried, which bounds the work.
     let (mut set, mut failed) = (BTreeMap::new(), BTreeMap::new());
-    for seed @ QueuedPayment { position, transfer: Transfer { from, amount, .. } } in seeds {
-        if set.contains_key(&position) || failed.get(&from).is_some_and(|&least| amount >= least) {
+    for seed @ QueuedPayment { position, transfer: Transfer { from, to, amount, .. } } in seeds {
+        // A payee that has no room must not hold up the payer's larger payments to others.
+        let must_wait = !set.is_empty() && positions.room(to) < amount.into();
+        if must_wait || set.contains_key(&position) || failed.get(&from).is_some_and(|&least| amount >= least)
+        {
             continue;
         }
         let (mut group, is_netted) = (vec![seed], credits.remove(&key(&seed)).is_some());
@@ -333,7 +339,7 @@ fn part_of(
             positions.apply(&[credit], 1);
             group.push(credit);
         }
-        if positions.short.is_empty() {
+        if positions.short.is_empty() && (group.len() == 1 || !positions.overpays(&group)) {
             set.extend(group.iter().map(|payment| (payment.position, *payment)));
         } else {
             positions.apply(&group, -1);
@@ -383,6 +389,8 @@ fn covered(units: &[Unit], balances: &BTreeMap<AccountId, u64>) -> Vec<bool> {
 struct Positions {
     after: BTreeMap<AccountId, i128>,
     short: BTreeSet<AccountId>,
+    /// What those units pay to each account.
+    credited: BTreeMap<AccountId, i128>,
 }
 
 impl Positions {
@@ -393,12 +401,23 @@ impl Positions {
     ) -> Self {
         let payers = payments.filter_map(|payment| balances.get_key_value(&payment.transfer.from));
         let after = payers.map(|(&account, &balance)| (account, balance.into())).collect();
-        Self { after, short: BTreeSet::new() }
+        Self { after, short: BTreeSet::new(), credited: BTreeMap::new() }
+    }
+
+    /// How much more one set may pay to the account.
+    fn room(&self, account: AccountId) -> i128 {
+        i128::from(MAX_NETTED_CREDIT) - self.credited.get(&account).unwrap_or(&0)
+    }
+
+    /// Whether any payee of these payments gets more than one set may pay it.
+    fn overpays(&self, payments: &[QueuedPayment]) -> bool {
+        payments.iter().any(|payment| self.room(payment.transfer.to) < 0)
     }
 
     /// Adds a unit with a `sign` of 1, and takes it back with −1.
     fn apply(&mut self, unit: &[QueuedPayment], sign: i128) {
         for QueuedPayment { transfer, .. } in unit {
+            *self.credited.entry(transfer.to).or_default() += sign * i128::from(transfer.amount);
             for (account, sign) in [(transfer.from, -sign), (transfer.to, sign)] {
                 let balance = self.after.entry(account).or_default();
                 *balance += sign * i128::from(transfer.amount);

@@ -5,11 +5,13 @@
 //! ever moved or rehashed, so a request reads at most one bucket of each segment. A slot whose note has expired is free.
 //!
 //! A member's clients share its tables of returns, queued payments and approvals. Each such note names its sender, which
-//! may take only half of the room that the others leave in a bucket of the last segment.
+//! may take only half of the room that the others leave in a bucket of the last segment. The slot ends with a [`KeyMark`], so
+//! that what a stolen key has left there gives way once that key is replaced.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epochal_protocol::notes::Key;
 use epochal_protocol::notes::{BUCKET_SLOTS, LIMITS_TABLE, SLOT_RECORDS, WAITING_TABLE, buckets_in};
+use epochal_protocol::state_tree::Record;
 use epochal_protocol::{AccountId, ClientId, Domain, Hash, MemberId, Refusal, Time, codec};
 
 use crate::context::{ExecutionContext, Failure, require};
@@ -21,6 +23,23 @@ use crate::state::Damage;
 pub const NEVER: Time = Time(u64::MAX);
 
 const APPROVALS_TABLE: usize = 3;
+
+/// The first bytes of the key that signed for a note. A thief cannot choose the key that replaces its own, so a few are enough.
+type KeyMark = [u8; 4];
+/// The mark of a note that has no sender, or is from before protocol version 3.
+const UNMARKED: KeyMark = [0; _];
+
+/// The mark of a client's key, unless it is revoked.
+fn present_mark(context: &mut ExecutionContext, client: ClientId) -> Result<Option<KeyMark>, Failure> {
+    Ok(clients::key(context, client)?.map(|key| key.0.as_chunks().0[0]))
+}
+
+/// Where the mark is in the last record of a slot.
+const MARK_AT: usize = size_of::<Record>() - size_of::<KeyMark>();
+
+fn mark_at(records: &mut impl Records, address: u64) -> Result<KeyMark, Damage> {
+    Ok(records.record(address + SLOT_RECORDS - 1)?[MARK_AT..].as_chunks().0[0])
+}
 
 /// A peak that the log tree once had above an entry. Peaks merge as the log grows, so the proof of a recent entry could
 /// otherwise be out of date every time that it arrives.
@@ -64,15 +83,18 @@ fn slots_of(key: Key, segments: &[u64]) -> impl Iterator<Item = u64> {
 pub struct Note<T> {
     address: u64,
     key: Key,
+    mark: KeyMark,
     pub expires: Time,
     pub value: T,
 }
 
 impl<T: BorshSerialize> Note<T> {
     pub fn save(&self, context: &mut ExecutionContext) -> Result<(), Damage> {
-        for (address, record) in
-            (self.address..).zip(spread(&(self.expires, self.key, &self.value), SLOT_RECORDS))
-        {
+        let mut records = spread(&(self.expires, self.key, &self.value), SLOT_RECORDS);
+        let end = &mut records[SLOT_RECORDS as usize - 1][MARK_AT..];
+        assert_eq!(end, UNMARKED, "no value reaches the end of its slot");
+        end.copy_from_slice(&self.mark);
+        for (address, record) in (self.address..).zip(records) {
             context.replaced_notes.push((address, context.state.get(address)?));
             context.state.put(address, record)?;
         }
@@ -118,7 +140,13 @@ pub fn get<T: BorshDeserialize>(
         if context.time < expiry_in(&record) && record[8..].iter().zip(&encoded).all(|(a, b)| a == b) {
             let (expires, found, value): (Time, Key, T) = context.state.gather(address, SLOT_RECORDS)?;
             if found == key {
-                return Ok(Some(Note { address, key, expires, value }));
+                return Ok(Some(Note {
+                    address,
+                    key,
+                    mark: mark_at(context.state, address)?,
+                    expires,
+                    value,
+                }));
             }
         }
     }
@@ -147,6 +175,10 @@ pub fn add_for(
 ) -> Result<(), Failure> {
     let version = context.registry.header.version;
     let (table, most_segments) = table_of(key, version);
+    let (sender, mark) = match sender {
+        Some(client) if version >= 3 => (sender, present_mark(context, client)?.unwrap_or(UNMARKED)),
+        _ => (None, UNMARKED),
+    };
     loop {
         let segments = context
             .registry
@@ -156,14 +188,14 @@ pub fn add_for(
             .unwrap_or_default();
         let slots = Vec::from_iter(slots_of(key, &segments));
         for (nth, &address) in slots.iter().enumerate() {
-            if let (3.., Some(sender)) = (version, sender)
+            if let Some(sender) = sender
                 && nth == (most_segments - 1) * BUCKET_SLOTS as usize
             {
                 let address = slot_within_share(context, sender, table, &slots[nth..])?;
-                return Ok(Note { address, key, expires, value }.save(context)?);
+                return Ok(Note { address, key, mark, expires, value }.save(context)?);
             }
             if expiry_in(&context.state.get(address)?) <= context.time {
-                return Ok(Note { address, key, expires, value }.save(context)?);
+                return Ok(Note { address, key, mark, expires, value }.save(context)?);
             }
         }
         let count = segments.len();
@@ -176,8 +208,8 @@ pub fn add_for(
     }
 }
 
-/// A free slot of the bucket, if more are free than the sender holds there. A revoked client's are free too, and are taken last,
-/// but for those that count a payment's returns.
+/// A free slot of the bucket, if more are free than the sender holds there. Those of a revoked or replaced key are free too, and are
+/// taken last, but for those that count a payment's returns.
 fn slot_within_share(
     context: &mut ExecutionContext,
     sender: ClientId,
@@ -199,10 +231,13 @@ fn slot_within_share(
             _ => Some(value_at(context, address)?),
         };
         let Some(holder) = holder else { continue };
-        if holder == sender {
-            own += 1;
-        } else if !matches!(key, Key::Payment(_)) && clients::key(context, holder)?.is_none() {
+        let mark = mark_at(context.state, address)?;
+        let has_its_key =
+            present_mark(context, holder)?.is_some_and(|present| [present, UNMARKED].contains(&mark));
+        if !has_its_key && !matches!(key, Key::Payment(_)) {
             revoked.push(address);
+        } else if holder == sender {
+            own += 1;
         }
     }
     free.extend(revoked);
@@ -283,6 +318,24 @@ mod tests {
             let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
             let taken = [0, 1, 2].map(ClientId).map(|client| {
                 assert!(client.0 < 2 || clients::revoke(context, MemberId(0), ClientId(0)).is_ok());
+                keys.iter()
+                    .filter(|&&key| add_for(context, MemberId(0), Some(client), key, NEVER, client).is_ok())
+                    .count()
+            });
+            assert_eq!(taken, expected, "under version {version}");
+        }
+    }
+
+    #[test]
+    fn a_flood_gives_way_once_the_key_that_signed_it_is_replaced() {
+        let (keys, client) = (colliding_keys(), ClientId(0));
+        for (version, expected) in [(2, [112, 0, 0]), (3, [104, 0, 8])] {
+            let (mut state, mut registry) = empty_ledger();
+            registry.header.version = version;
+            clients::enrol(&mut registry.header, MemberId(0), PublicKey::ZERO);
+            let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
+            let taken = [1, 1, 2].map(|byte| {
+                assert!(clients::rotate(context, MemberId(0), client, PublicKey([byte; 32])).is_ok());
                 keys.iter()
                     .filter(|&&key| add_for(context, MemberId(0), Some(client), key, NEVER, client).is_ok())
                     .count()

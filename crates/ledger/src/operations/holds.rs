@@ -30,7 +30,9 @@ pub fn place(
     let [payer, payee] = accounts::parties(context, client, &transfer)?;
     let debited = accounts::debit(payer, transfer.amount)?;
     if let Some(counter) = counter {
-        let from = accounts::read_own(context, payee.owner, counter.from)?;
+        // A refusal here would tell the payer whether two accounts share an owner, so from version 3 only `accept` tests that.
+        let from = accounts::read(context, counter.from)?;
+        require(from.owner == payee.owner || context.registry.header.version >= 3, Refusal::NotOwner)?;
         require(from.currency == accounts::read(context, counter.to)?.currency, Refusal::CurrencyMismatch)?;
     }
     let member = clients::member(context, client)?;
@@ -63,6 +65,9 @@ pub fn accept(
     let Transfer { from, to, amount, .. } = hold.transfer;
     let terms = hold.counter.map(|counter| Exchange { to, amount, counter });
     require(exchange == terms, Refusal::TermsDiffer)?;
+    if let Some(counter) = hold.counter {
+        accounts::read_own(context, client, counter.from)?;
+    }
     require(!payee.closed, Refusal::AccountClosed)?;
     let payer = accounts::read(context, from)?;
     let released = Account { held: payer.held - amount, ..payer };

@@ -34,6 +34,8 @@ pub fn queue(
     deadline: Option<Time>,
 ) -> Verdict {
     let [payer, _] = accounts::parties(context, client, transfer)?;
+    let can_settle = first_too_large(others.iter().chain([transfer])).is_none();
+    require(can_settle || context.registry.header.version < 3, Refusal::Overflow)?;
     let queued = Queued {
         sender: client,
         owner: payer.owner,
@@ -53,7 +55,9 @@ pub fn queue(
 pub fn unqueue(context: &mut ExecutionContext, client: ClientId, position: Position) -> Verdict {
     let member = clients::member(context, client)?;
     let note = notes::get::<Queued>(context, member, Key::Queued(position))?.ok_or(Refusal::NotQueued)?;
-    require([note.value.sender, note.value.owner].contains(&client), Refusal::NotOwner)?;
+    // Another client of the bank must not learn that the payment waits.
+    let refusal = if context.registry.header.version >= 3 { Refusal::NotQueued } else { Refusal::NotOwner };
+    require([note.value.sender, note.value.owner].contains(&client), refusal)?;
     note.remove(context)?;
     Ok(Outcome::Done)
 }
@@ -99,7 +103,7 @@ fn net(
     // Anyone can queue any amount to any account, at no cost. If the refusal of a set depended on balances in any
     // way, its sender could find another's by bisection. So all that do depend on them get the same one.
     let hides_balances = context.registry.header.version >= 3;
-    if hides_balances && let Some(index) = first_too_large(payments) {
+    if hides_balances && let Some(index) = first_too_large(payments.iter().map(|it| &it.transfer)) {
         return Err((Some(index), Refusal::Overflow.into()));
     }
     if !is_covered(&after, payments) {
@@ -119,9 +123,9 @@ fn net(
 }
 
 /// The index of the payment with which the set pays one account too much.
-fn first_too_large(payments: &[QueuedPayment]) -> Option<u32> {
+fn first_too_large<'a>(set: impl Iterator<Item = &'a Transfer>) -> Option<u32> {
     let mut credits = BTreeMap::<_, u64>::new();
-    (0..).zip(payments).find_map(|(index, QueuedPayment { transfer, .. })| {
+    (0..).zip(set).find_map(|(index, transfer)| {
         let sum = credits.entry(transfer.to).or_default();
         *sum = sum.saturating_add(transfer.amount);
         (*sum > MAX_NETTED_CREDIT).then_some(index)

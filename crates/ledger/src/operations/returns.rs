@@ -93,7 +93,10 @@ pub fn pay_back(
     let mut note = note.ok_or(Refusal::UnknownPayment)?;
     let Returnable { payer, payee, left, .. } = note.value;
     require((transfer.from, transfer.to) == (payee, payer), Refusal::UnknownPayment)?;
-    require(accounts::read(context, payee)?.owner == client, Refusal::NotPayee)?;
+    // Another client of the bank must not learn that it has guessed the payment's accounts.
+    let refusal =
+        if context.registry.header.version >= 3 { Refusal::UnknownPayment } else { Refusal::NotPayee };
+    require(accounts::read(context, payee)?.owner == client, refusal)?;
     note.value.left = left.checked_sub(transfer.amount).ok_or(Refusal::ReturnTooLarge)?;
     accounts::pay(context, client, transfer)?;
     note.save(context)?;

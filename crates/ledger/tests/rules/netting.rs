@@ -122,7 +122,7 @@ fn a_payment_leaves_the_queue_at_its_deadline_or_when_its_own_side_cancels_it() 
     let [cancelled, lapsed] = [(); 2].map(|()| queue(&mut net, 0, 1, 5));
     let cancel = Unqueue { position: cancelled.position };
     net.refuses(client(1), cancel.clone(), NotQueued);
-    net.refuses(client(CLERK), cancel.clone(), NotOwner);
+    net.refuses(client(CLERK), cancel.clone(), NotQueued);
     net.does(client(0), cancel);
     assert_eq!(settle(&mut net, &[cancelled]), BatchRefused(0, NotQueued));
     net.wait(9);
@@ -132,8 +132,8 @@ fn a_payment_leaves_the_queue_at_its_deadline_or_when_its_own_side_cancels_it() 
 #[test]
 fn sums_beyond_64_bits_are_refused_and_a_netted_payment_can_be_returned() {
     let mut net = Net::newest();
-    let huge = [queue(&mut net, 0, 1, u64::MAX), queue(&mut net, 1, 0, u64::MAX)];
-    assert_eq!(settle(&mut net, &huge), BatchRefused(0, Overflow));
+    let huge = [0, 1, 0, 1, 0, 1].map(|from| queue(&mut net, from, 1 - from, limits::MAX_NETTED_CREDIT));
+    assert_eq!(settle(&mut net, &huge), BatchRefused(2, Overflow));
     let payments = [queue(&mut net, 0, 0, 7), queue(&mut net, 0, 1, 5)];
     assert_eq!(settle(&mut net, &payments), Done);
     let original = PaymentId { position: net.position(), index: 1 };
@@ -146,8 +146,8 @@ fn sums_beyond_64_bits_are_refused_and_a_netted_payment_can_be_returned() {
 fn a_set_that_its_sender_cannot_cover_tells_it_nothing_of_the_payees_balance() {
     let mut net = Net::newest();
     let [fits, overflows] = [0, 1].map(|more| {
-        let probe = queue(&mut net, 0, 1, u64::MAX - BALANCE + more);
-        settle(&mut net, &[probe])
+        let probe = [0, 0, BALANCE - more].map(|less| queue(&mut net, 0, 1, u64::MAX / 3 - less));
+        settle(&mut net, &probe)
     });
     assert_eq!(fits, overflows);
 }

@@ -67,3 +67,19 @@ fn a_recovery_key_waits_its_whole_delay_through_a_leap() {
         waits_out_a_leap(&mut net, RECOVERY_SECONDS, |net| net.send(recovery(0), recover()) == Outcome::Done)
     });
 }
+
+/// The leap is as long as an epoch, so the log is that of an epoch in which nobody sent anything.
+#[test]
+#[epochal_known_bug::known_bug("K211", fails_with = "the stake was free an epoch early")]
+fn stake_stays_bonded_through_a_leap_that_ends_at_the_scheduled_close() {
+    let ([epoch, _, unbonding], mut net) = (RULES_SECONDS, Net::newest());
+    net.does(operator(3), Operation::Leave);
+    net.hand_over_without(&[]);
+    net.wait(epoch);
+    net.block(&[]);
+    net.close_without(&[]);
+    // Only from here on does time truly pass.
+    (1..unbonding / epoch).for_each(|_| net.hand_over_without(&[]));
+    let outcome = net.send(operator(3), Operation::Withdraw { account: AccountId(3) });
+    assert_ne!(outcome, Outcome::Moved(10), "the stake was free an epoch early");
+}

@@ -40,7 +40,7 @@ fn only_the_payee_returns_a_payment_and_only_the_way_it_came() {
     let original = paid(&mut net);
     [0, 2, 4].into_iter().for_each(|other| net.refuses(client(other), net.proof_of(original), NotPayee));
     net.does(client(1), net.proof_of(original));
-    net.refuses(client(4), back(original, 1), NotPayee);
+    net.refuses(client(4), back(original, 1), UnknownPayment);
     for (sender, from, to) in [(2, 1, 0), (2, 2, 0), (1, 5, 0), (1, 1, 2)] {
         net.refuses(client(sender), Return { transfer: transfer(from, to, 1), original }, UnknownPayment);
     }

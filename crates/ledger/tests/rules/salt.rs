@@ -235,3 +235,35 @@ fn a_service_cannot_read_a_supply() {
     };
     assert_eq!(leaf_after(1), leaf_after(2), "it sees what another client has issued");
 }
+
+#[test]
+#[epochal_known_bug::known_bug("K224", fails_with = "whether another client's hold is open")]
+fn a_service_cannot_tell_whether_a_hold_is_open() {
+    let place = |from, to| Operation::Hold { transfer: transfer(from, to, 5), counter: None, seconds: 9 };
+    let reject = Operation::Reject { hold: HoldId(0) };
+    let [open, resolved] = [Operation::Void, reject.clone()].map(|secret| {
+        let mut net = Net::newest();
+        net.send(client(2), place(2, 3));
+        net.does(client(3), secret);
+        [reject.clone(), place(1, 5)].map(|probe| net.send(client(1), probe))
+    });
+    assert_eq!(open[0], resolved[0], "a refusal tells whether another client's hold is open");
+    assert_eq!(open[1], resolved[1], "its own hold's number tells whether another client's hold is open");
+}
+
+/// The payer has queued 10 more than it opened with, and the payee pays it 10.
+#[test]
+#[epochal_known_bug::known_bug("K224", fails_with = "it can tell what its payer lacks")]
+fn a_payee_cannot_tell_what_its_payer_lacks() {
+    let [lacks_10, lacks_11] = [0, 1].map(|spent| {
+        let (mut net, transfer) = (Net::newest(), transfer(2, 1, BALANCE + 10));
+        net.does(client(2), pay(2, 3, spent));
+        net.does(client(2), Operation::Queue { transfer, seconds: 9, others: Vec::new() });
+        let payments = vec![QueuedPayment { position: net.position(), transfer }];
+        net.does(client(1), pay(1, 2, 10));
+        // Another client names the set, so the payee sees only whether it can spend the money.
+        net.send(client(0), Operation::SettleNet { payments });
+        net.send(client(1), pay(1, 5, 2 * BALANCE))
+    });
+    assert_eq!(lacks_10, lacks_11, "it can tell what its payer lacks");
+}

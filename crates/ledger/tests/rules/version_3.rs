@@ -39,12 +39,13 @@ fn with_keys(mut net: Net) -> Net {
 
 #[test]
 fn the_refusal_of_a_set_is_the_same_whatever_anothers_balance_is() {
-    for stopper in [transfer(1, 1, u64::MAX), transfer(1, FULL, 1)] {
+    for stopper in [transfer(1, 1, u64::MAX / 3), transfer(1, FULL, 1)] {
         holds_from_version_3(|new| {
             let [rich, poor] = [0, 1].map(|spent| {
                 let mut net = new();
                 net.does(client(2), pay(2, 3, spent));
-                let payments = [transfer(2, 1, BALANCE), stopper].map(|it| queue(&mut net, it)).into();
+                let payments =
+                    [transfer(2, 1, BALANCE), stopper, stopper, stopper].map(|it| queue(&mut net, it)).into();
                 net.send(client(1), SettleNet { payments })
             });
             rich == poor
@@ -64,6 +65,83 @@ fn a_stranger_to_a_hold_gets_the_same_refusal_whichever_banks_it_is_between() {
         });
         guessed == other
     });
+}
+
+/// Client 1 offers client 2 an exchange whose counter-transfer debits this account.
+fn offer_against(net: &mut Net, from: u64) -> (Outcome, Exchange) {
+    let counter = CounterTransfer { from: AccountId(from), to: AccountId(1), amount: 1 };
+    let place = Operation::Hold { transfer: transfer(1, 2, 5), counter: Some(counter), seconds: 9 };
+    (net.send(client(1), place), Exchange { to: AccountId(2), amount: 5, counter })
+}
+
+#[test]
+fn a_hold_has_the_same_outcome_whoever_owns_the_account_of_its_counter_transfer() {
+    holds_from_version_3(|new| {
+        let [payees, anothers] = [2, 3].map(|owner| {
+            let mut net = new();
+            net.send(client(owner), OpenAccount { currency: currency("EUR") });
+            offer_against(&mut net, FULL + 1).0
+        });
+        assert!(matches!(payees, Outcome::Held { .. }));
+        payees == anothers
+    });
+}
+
+#[test]
+fn a_counter_transfer_never_draws_on_the_payees_allowance() {
+    let mut net = Net::newest();
+    net.send(operator(2), RegisterClient { key: key(client(4)).public() });
+    net.send(client(4), OpenAccount { currency: currency("EUR") });
+    net.does(client(0), pay(0, FULL + 1, 9));
+    net.does(client(4), allow(FULL + 1, 2, 9, 9));
+    let (Outcome::Held { hold, .. }, exchange) = offer_against(&mut net, FULL + 1) else {
+        panic!("it was not placed")
+    };
+    net.refuses(client(2), Accept { hold, exchange: Some(exchange) }, NotOwner);
+    net.does(client(2), Reject { hold });
+    assert_eq!([1, 2, FULL + 1].map(|account| net.balance(account)), [BALANCE, BALANCE, 9]);
+}
+
+#[test]
+fn a_client_cannot_tell_whether_another_of_its_bank_has_a_payment_in_the_queue() {
+    holds_from_version_3(|new| {
+        let waits = Queue { transfer: transfer(0, 1, 5), seconds: 9, others: Vec::new() };
+        let [queued, paid] = [waits, pay(0, 1, 5)].map(|secret| {
+            let mut net = new();
+            net.send(operator(0), RegisterClient { key: key(client(4)).public() });
+            net.does(client(0), secret);
+            net.send(client(4), Unqueue { position: net.position() })
+        });
+        queued == paid
+    });
+}
+
+#[test]
+fn a_client_cannot_test_a_guess_at_who_paid_another_of_its_bank() {
+    holds_from_version_3(|new| {
+        let [guessed, other] = [1, 2].map(|payer| {
+            let mut net = new();
+            net.send(operator(0), RegisterClient { key: key(client(4)).public() });
+            net.does(client(payer), pay(payer.into(), 0, 5));
+            let original = PaymentId { position: net.position(), index: 0 };
+            net.does(client(0), net.proof_of(original));
+            net.send(client(4), Return { transfer: transfer(0, 1, 1), original })
+        });
+        guessed == other
+    });
+}
+
+#[test]
+fn a_payment_or_a_deal_that_no_set_can_hold_is_not_queued() {
+    let half = transfer(0, 1, 1 << 62);
+    for (transfer, others) in [(transfer(0, 1, 1 << 63), vec![]), (half, vec![half])] {
+        holds_from_version_3(|new| {
+            let mut net = new();
+            queue(&mut net, Transfer { amount: limits::MAX_NETTED_CREDIT, ..transfer });
+            let too_large = Queue { transfer, seconds: 9, others: others.clone() };
+            net.send(client(0), too_large) == Outcome::Refused(Overflow)
+        });
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ MAX_HOLD_SECONDS = 7 * 24 * 60 * 60
 MAX_DECIMALS = 18
 MAX_DETAILS_BYTES = 4096
 MAX_NETTED = 512
+MAX_NETTED_CREDIT = 2**63 - 1
 
 Possession = Annotated[bytes, fixed(64)]
 """A key's proof of possession, which `epochal keygen` prints after the key and a full stop."""

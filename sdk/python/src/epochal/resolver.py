@@ -20,6 +20,7 @@ from .domains import hash_as
 from .entry import BatchRefused, Done, Entry, Outcome, Refusal
 from .operations import (
     MAX_NETTED,
+    MAX_NETTED_CREDIT,
     Queue,
     QueuedPayment,
     RevokeClient,
@@ -202,7 +203,8 @@ class Resolver:
     def _find_among(self, queue: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
         lone = [each.payment for each in queue]
         netted = [payment for (payment,) in _covered([[payment] for payment in lone], balances)]
-        if len(netted) <= MAX_NETTED:
+        (positions := _Positions(netted, balances)).apply(netted, 1)
+        if len(netted) <= MAX_NETTED and not positions.overpays(netted):
             return netted
         return _part_of(netted, self._in_turns(netted) + self._in_turns(set(lone) - set(netted)), balances)
 
@@ -241,10 +243,17 @@ class _Positions:
         payers = {payment.transfer.payer for payment in payments}
         self.after = defaultdict(int, {payer: balances.get(payer, 0) for payer in payers})
         self.short = set[int]()
+        self.room = defaultdict[int, int](lambda: MAX_NETTED_CREDIT)
+        """How much more one set may pay to each account."""
+
+    def overpays(self, payments: Iterable[QueuedPayment]) -> bool:
+        """Whether any payee of these payments gets more than one set may pay it."""
+        return any(self.room[payment.transfer.payee] < 0 for payment in payments)
 
     def apply(self, unit: _Unit, sign: int) -> None:
         """Adds a unit with a sign of 1, and takes it back with -1."""
         for transfer in (payment.transfer for payment in unit):
+            self.room[transfer.payee] -= sign * transfer.amount
             for account, direction in ((transfer.payer, -sign), (transfer.payee, sign)):
                 self.after[account] += direction * transfer.amount
                 (self.short.add if self.after[account] < 0 else self.short.discard)(account)
@@ -272,7 +281,11 @@ def _size(payment: QueuedPayment) -> tuple[int, int]:
 def _part_of(
     netted: list[QueuedPayment], seeds: list[QueuedPayment], balances: Mapping[int, int]
 ) -> list[QueuedPayment]:
-    """A set that fits one request: each seed with the netted payments that fund it, if there is room."""
+    """A set that fits one request: each seed with the netted payments that fund it, if there is room.
+
+    They must credit no account too much. A first payment that needs no other may be of any amount, since
+    protocol version 2 settles it, and version 3 would not have queued it.
+    """
     positions, unused = _Positions(seeds, balances), defaultdict[int, list[QueuedPayment]](list)
     for payment in sorted(netted, key=_size):
         unused[payment.transfer.payee].append(payment)
@@ -281,6 +294,9 @@ def _part_of(
     found, funding = set[QueuedPayment](), set(netted)
     for seed in seeds:
         if seed in found or seed.transfer.amount >= failed.get(seed.transfer.payer, 2**64):
+            continue
+        # A payee that has no room must not hold up the payer's larger payments to others.
+        if found and positions.room[seed.transfer.payee] < seed.transfer.amount:
             continue
         if seed in funding:
             own = unused[seed.transfer.payee]
@@ -292,7 +308,7 @@ def _part_of(
             enough = bisect.bisect_left(own, (-positions.after[account], 0), key=_size)
             group.append(own.pop(min(enough, len(own) - 1)))
             positions.apply(group[-1:], 1)
-        if positions.short:
+        if positions.short or (len(group) > 1 and positions.overpays(group)):
             positions.apply(group, -1)
             for payment in funding.intersection(group):
                 bisect.insort(unused[payment.transfer.payee], payment, key=_size)

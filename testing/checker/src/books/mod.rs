@@ -258,6 +258,8 @@ impl Books {
                 }
                 Operation::Queue { transfer, seconds, others } => {
                     Payments::over(&self.state).allow(client, &transfer, None)?;
+                    let too_large = payments.first_too_large(&[&others[..], &[transfer]].concat());
+                    payments::unless(too_large.is_some(), Refusal::Overflow)?;
                     self.queue.add(entry, client, transfer, seconds, &others, self.state.version);
                     Outcome::Done
                 }

@@ -172,7 +172,8 @@ impl<'a> Payments<'a> {
         let amount = i128::from(transfer.amount);
         self.post(&[(transfer.from, -amount, amount), (transfer.to, 0, 0)])?;
         let Some(counter) = counter else { return Ok(()) };
-        let source = self.own(self.get(transfer.to)?.owner, counter.from)?;
+        let source = self.get(counter.from)?;
+        unless(self.state.version < 3 && source.owner != self.get(transfer.to)?.owner, NotOwner)?;
         unless(source.currency != self.get(counter.to)?.currency, CurrencyMismatch)
     }
 
@@ -188,6 +189,7 @@ impl<'a> Payments<'a> {
         let counter = exchange.map(|exchange| exchange.counter);
         unless(counter != hold.counter, TermsDiffer)?;
         unless(exchange.is_some_and(|paid| (paid.to, paid.amount) != (to, amount)), TermsDiffer)?;
+        counter.map(|counter| self.own(client, counter.from)).transpose()?;
         unless(self.get(to)?.closed, AccountClosed)?;
         self.post(&[(from, 0, -i128::from(amount)), (to, amount.into(), 0)])?;
         counter.map_or(Ok(()), |CounterTransfer { from, to, amount }| {
@@ -204,14 +206,19 @@ impl<'a> Payments<'a> {
         self.post(&[(from, 0, 0), (to, 0, 0)]).map(|()| Outcome::Done)
     }
 
+    /// The index of the transfer with which a set pays one account too much.
+    pub fn first_too_large(&self, set: &[Transfer]) -> Option<usize> {
+        (0..set.len()).find(|&index| {
+            let so_far = set[..=index].iter().filter(|it| it.to == set[index].to);
+            self.state.version >= 3 && so_far.map(|it| u128::from(it.amount)).sum::<u128>() >= 1 << 63
+        })
+    }
+
     /// If no payer would be short, it credits all the transfers, and then debits them.
     pub fn net(&mut self, transfers: &[Transfer]) -> Result<(), Outcome> {
         let version = self.state.version;
-        for (index, transfer) in (0..).zip(transfers) {
-            let so_far = transfers[..=index as usize].iter().filter(|it| it.to == transfer.to);
-            if version >= 3 && so_far.map(|it| u128::from(it.amount)).sum::<u128>() >= 1 << 63 {
-                return Err(Outcome::BatchRefused(index, Overflow));
-            }
+        if let Some(index) = self.first_too_large(transfers) {
+            return Err(Outcome::BatchRefused(index as u32, Overflow));
         }
         for payer in transfers.iter().map(|transfer| transfer.from) {
             let share = |it: &Transfer| {

@@ -53,7 +53,7 @@ impl Queue {
             NotQueued,
         )?;
         let is_owner = state.account(waiting.transfer.from).is_some_and(|payer| payer.owner == by);
-        unless(by != waiting.sender && !is_owner, NotOwner)?;
+        unless(by != waiting.sender && !is_owner, if state.version >= 3 { NotQueued } else { NotOwner })?;
         self.waiting.remove(&position);
         Ok(Outcome::Done)
     }

@@ -81,7 +81,8 @@ impl Returns {
         unless(back.from != paid.to || back.to != paid.from, UnknownPayment)?;
         // A client finds only what its own bank has proved.
         unless(state.bank_of(paid.to) != state.member_of(client), UnknownPayment)?;
-        unless(state.account(paid.to).is_none_or(|payee| payee.owner != client), NotPayee)?;
+        let to_another = if state.version >= 3 { UnknownPayment } else { NotPayee };
+        unless(state.account(paid.to).is_none_or(|payee| payee.owner != client), to_another)?;
         unless(back.amount > paid.amount - *returned, ReturnTooLarge)?;
         pay().inspect(|_| *returned += back.amount)
     }

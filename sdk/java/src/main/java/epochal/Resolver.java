@@ -322,7 +322,9 @@ public final class Resolver {
     private List<QueuedPayment> findAmong(List<Waiting> ahead, Map<Long, BigInteger> balances) {
         var lone = ahead.stream().map(waiting -> List.of(waiting.payment)).toList();
         var netted = covered(lone, balances).stream().flatMap(List::stream).toList();
-        if (netted.size() <= Operation.SettleNet.MAX_PAYMENTS) {
+        var positions = Positions.of(netted, balances);
+        positions.apply(netted, 1);
+        if (netted.size() <= Operation.SettleNet.MAX_PAYMENTS && !positions.overpays(netted)) {
             return netted;
         }
         var others = new HashSet<>(lone.stream().flatMap(List::stream).toList());
@@ -344,7 +346,11 @@ public final class Resolver {
         return payments.stream().sorted(byRank.thenComparing(BY_POSITION)).toList();
     }
 
-    /** Returns a set that fits one request: each seed with the netted payments that fund it, if there is room. */
+    /**
+     * Returns a set that fits one request: each seed with the netted payments that fund it, if there is room. They must
+     * credit no account too much. A first payment that needs no other may be of any amount, since protocol version 2
+     * settles it, and version 3 would not have queued it.
+     */
     private static List<QueuedPayment> partOf(
             List<QueuedPayment> netted, List<QueuedPayment> seeds, Map<Long, BigInteger> balances) {
         var positions = Positions.of(seeds, balances);
@@ -356,7 +362,9 @@ public final class Resolver {
         for (QueuedPayment seed : seeds) {
             BigInteger least = failed.get(seed.transfer().from());
             int room = Operation.SettleNet.MAX_PAYMENTS - set.size();
+            // A payee that has no room must not hold up the payer's larger payments to others.
             if (room == 0
+                    || !set.isEmpty() && !positions.hasRoomFor(seed.transfer())
                     || set.contains(seed)
                     || least != null && seed.transfer().amount().compareTo(least) >= 0) {
                 continue;
@@ -392,7 +400,7 @@ public final class Resolver {
                 positions.apply(List.of(credit), 1);
                 group.add(credit);
             }
-            if (positions.lacking.isEmpty()) {
+            if (positions.lacking.isEmpty() && (group.size() == 1 || !positions.overpays(group))) {
                 return group;
             }
             positions.apply(group, -1);
@@ -447,12 +455,25 @@ public final class Resolver {
     }
 
     /** Each account's balance after some units, and the accounts for which that is below zero. */
-    private record Positions(Map<Long, BigInteger> after, NavigableSet<Long> lacking) {
+    private record Positions(Map<Long, BigInteger> after, NavigableSet<Long> lacking, Map<Long, BigInteger> credited) {
         /** Returns the balances of these payments' payers, before any of them. */
         static Positions of(List<QueuedPayment> payments, Map<Long, BigInteger> balances) {
             var after = new HashMap<Long, BigInteger>();
             payments.forEach(payment -> after.computeIfAbsent(payment.transfer().from(), balances::get));
-            return new Positions(after, new TreeSet<>(Long::compareUnsigned));
+            return new Positions(after, new TreeSet<>(Long::compareUnsigned), new HashMap<>());
+        }
+
+        boolean hasRoomFor(Transfer transfer) {
+            return room(transfer.to()).compareTo(transfer.amount()) >= 0;
+        }
+
+        /** Returns whether any payee of these payments gets more than one set may pay it. */
+        boolean overpays(List<QueuedPayment> payments) {
+            return payments.stream().anyMatch(each -> room(each.transfer().to()).signum() < 0);
+        }
+
+        private BigInteger room(long account) {
+            return Operation.SettleNet.MAX_CREDIT.subtract(credited.getOrDefault(account, BigInteger.ZERO));
         }
 
         /** Adds a unit with a sign of 1, and takes it back with -1. */
@@ -461,6 +482,7 @@ public final class Resolver {
                 BigInteger amount = payment.transfer().amount().multiply(BigInteger.valueOf(sign));
                 change(payment.transfer().from(), amount.negate());
                 change(payment.transfer().to(), amount);
+                credited.merge(payment.transfer().to(), amount, BigInteger::add);
             }
         }
 

@@ -327,6 +327,9 @@ public sealed interface Operation {
         /** The most payments in one set. */
         public static final int MAX_PAYMENTS = 512;
 
+        /** The most that one set may pay to one account. */
+        public static final BigInteger MAX_CREDIT = BigInteger.valueOf(Long.MAX_VALUE);
+
         /** Checks the number of payments. */
         public SettleNet {
             payments = List.copyOf(payments);
