@@ -22,8 +22,14 @@ fn a_misspelt_host_does_not_leave_its_endpoint_to_the_systems_authorities() {
 }
 
 #[test]
-#[known_bug("K223", fails_with = "any public authority can vouch for it")]
 fn a_wrong_port_does_not_leave_its_endpoint_to_the_systems_authorities() {
     let accepted = accepted("endpoint: https://bank:2", "https://bank:1");
+    assert!(accepted.is_some(), "any public authority can vouch for it");
+}
+
+#[test]
+#[known_bug("K223", fails_with = "any public authority can vouch for it")]
+fn a_wrong_letter_does_not_leave_its_endpoint_to_the_systems_authorities() {
+    let accepted = accepted("endpoint: https://bank-b:1", "https://bank-a:1");
     assert!(accepted.is_some(), "any public authority can vouch for it");
 }

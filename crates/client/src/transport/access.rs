@@ -120,7 +120,7 @@ impl Sections {
         if has_tls(url)
             && let Some(meant) = Audience::of(url).filter(|it| !sections.own.contains_key(it))
             && let Some(near) =
-                sections.own.keys().find(|it| is_one_slip(&it.to_string(), &meant.to_string()))
+                sections.own.keys().find(|it| may_be_meant_as(&it.to_string(), &meant.to_string()))
         {
             return Err(format!(
                 "it has a label for {near}, and none for {meant}; correct that label, or add one"
@@ -178,6 +178,12 @@ fn has_misspelt_word(line: &str) -> bool {
             && (1..rest.len()).contains(&last.len())
             && !last.contains([' ', '\t'])
     })
+}
+
+/// Whether a label has an endpoint's host with another port, or is one slip from it. Both are like `host:port`.
+fn may_be_meant_as(label: &str, endpoint: &str) -> bool {
+    let [a, b] = [label, endpoint].map(|it| it.rsplit_once(':').map(|(host, _)| host));
+    a == b || is_one_slip(label, endpoint)
 }
 
 /// Whether they differ by one character more or less, or by two that have changed places. Digits do not count, since they tell

@@ -104,7 +104,8 @@ def certificates_for(url: str, content: bytes) -> str | None:
     if url.lower().startswith("https:") and (meant := audience(url)) and meant not in own:
         for near in filter(None, own):
             slip = f"it has a label for {near}, and none for {meant}; correct that label, or add one"
-            require(not _is_one_slip(near, meant), slip)
+            is_same_host = near.rpartition(":")[0] == meant.rpartition(":")[0]
+            require(not is_same_host and not _is_one_slip(near, meant), slip)
     is_for_others = not own or any("-----BEGIN" in line for line in common)
     lines = own.get(audience(url), common if is_for_others else None)
     return None if lines is None else "".join(lines)

@@ -107,7 +107,7 @@ final class Access {
         if (url.toLowerCase(Locale.ROOT).startsWith("https:") && meant != null && !own.containsKey(meant)) {
             own.keySet()
                     .forEach(near -> require(
-                            !isOneSlip(near, meant),
+                            !hostOf(near).equals(hostOf(meant)) && !isOneSlip(near, meant),
                             "the file of certificates has a label for " + near + ", and none for " + meant
                                     + "; correct that label, or add one"));
         }
@@ -121,6 +121,10 @@ final class Access {
         return ((line.startsWith("endpoint") || MISSPELT_LABEL.matcher(line).matches())
                         && (line.contains(":") || line.contains(".")))
                 || (line.contains("://") && (line.contains("endpoint") || !isRemark));
+    }
+
+    private static String hostOf(String audience) {
+        return audience.substring(0, audience.lastIndexOf(':'));
     }
 
     /** One character more or less, or two that have changed places. Digits tell sibling hosts apart. */
