@@ -457,6 +457,9 @@ components:
         tag:
           $ref: "#/components/schemas/Uint64"
           description: The caller's own. It comes back with the answer.
+        linearizable:
+          type: boolean
+          description: The node first asks a quorum, so the answer has all that was final when the call began.
     GetLogRequest:
       type: object
       additionalProperties: false

@@ -101,10 +101,18 @@ impl Client {
         }
     }
 
-    /// Raises [`Self::seen`] to the newest ledger head that any of these proves in time. Returns those that proved one.
-    async fn see_heads(&self, connections: Vec<Arc<Connection>>, patience: Duration) -> Vec<Arc<Endpoint>> {
+    /// Raises [`Self::seen`] to the newest ledger head that any of these proves in time. Returns those that proved one. The `linearizable` ones
+    /// must first ask a quorum.
+    async fn see_heads(
+        &self,
+        connections: Vec<Arc<Connection>>,
+        linearizable: &[Arc<Endpoint>],
+        patience: Duration,
+    ) -> Vec<Arc<Endpoint>> {
         let see = |connection: Arc<Connection>| async move {
-            let answer = connection.api()?.get_balance(GetBalanceRequest::default()).await?.into_inner();
+            let linearizable = linearizable.iter().any(|each| Arc::ptr_eq(each, &connection.endpoint));
+            let call = GetBalanceRequest { linearizable, ..Default::default() };
+            let answer = connection.api()?.get_balance(call).await?.into_inner();
             let Balance { commit_proof, .. } = codec::decode(&answer.proof)?;
             self.has_verified(self.verify_fresh(&commit_proof, Position(0), &connection).await?.position);
             Ok::<_, AttemptError>(connection.endpoint.clone())
@@ -152,7 +160,7 @@ impl Feed {
             self.connect_to_all();
             let others = self.witnesses.iter().filter(|each| !Arc::ptr_eq(&each.endpoint, &page.source));
             let patience = limits::BACKGROUND_TIMEOUT.min(left() / 2);
-            self.client.see_heads(others.cloned().collect(), patience).await;
+            self.client.see_heads(others.cloned().collect(), &[], patience).await;
             self.client.network().check_trust()?;
             if self.client.seen() > page.head.position {
                 match self.fetch(left()).await {
@@ -177,8 +185,19 @@ impl Feed {
     ///
     /// It says whether half of the endpoints that the client was given have answered. Fewer may be cut off from a log that has gone on.
     pub async fn ask_all(&mut self) -> bool {
+        self.ask_all_with(&[]).await
+    }
+
+    /// The same, but each endpoint that the client was given first asks a quorum. So if enough have answered, no later page lacks
+    /// anything that was final when this began.
+    pub async fn ask_quorum(&mut self) -> bool {
+        self.ask_all_with(&self.client.pool().given()).await
+    }
+
+    async fn ask_all_with(&mut self, linearizable: &[Arc<Endpoint>]) -> bool {
         self.connect_to_all();
-        let heard = self.client.see_heads(self.witnesses.clone(), limits::BACKGROUND_TIMEOUT).await;
+        let heard =
+            self.client.see_heads(self.witnesses.clone(), linearizable, limits::BACKGROUND_TIMEOUT).await;
         self.client.verifier().are_enough(&heard)
     }
 

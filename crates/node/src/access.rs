@@ -91,6 +91,7 @@ impl Need {
             | Call::Directory { .. }
             | Call::Status
             | Call::OwnStatus
+            | Call::ReadIndex { .. }
             | Call::Floor => Self::Nothing,
         }
     }

@@ -114,6 +114,11 @@ pub enum Call {
     OwnStatus,
     /// The oldest position as of which this node may answer, for the account index. It is refused whenever a balance would be.
     Floor,
+    /// A position that is no earlier than anything that was final when the call came. The replica asks a quorum for it.
+    ReadIndex {
+        /// The peers whose release does not know the question.
+        unasked: Vec<epochal_protocol::PublicKey>,
+    },
     /// The committed ledger without its accounts, however old, for the node's own use.
     Snapshot,
     /// Takes a step towards this node's turn to stop, and then gives the status.
@@ -175,7 +180,7 @@ pub enum Response {
     Records(Box<Records>),
     /// For [`Call::Status`]. It has no proof.
     Status(Box<Status>),
-    /// For [`Call::Floor`].
+    /// For [`Call::Floor`] and [`Call::ReadIndex`].
     Floor(Position),
     /// For [`Call::Snapshot`].
     Snapshot(Box<Snapshot>),

@@ -7,8 +7,8 @@ use epochal_consensus::ViewCertificate;
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, MemberId, Payload, Position,
-    Proposal, ProvedEntries, Qc, QuorumSignature, Request, SeatIndex, SignatureShare, StandIn, Time, Timeout,
-    View, Vote, VoteData,
+    Proposal, ProvedEntries, Qc, QuorumSignature, Rank, Request, SeatIndex, SignatureShare, StandIn, Time,
+    Timeout, View, Vote, VoteData,
 };
 
 use crate::lanes::{BatchName, BatchShard, MAX_NAMES};
@@ -192,6 +192,17 @@ pub enum Message {
     WhoStays(u32),
     /// The answer of a node that has no turn to stop, and is not trying for one.
     Staying(u32),
+    /// Asks for the recipient's high QC, for a read that must miss nothing final. The number is a nonce.
+    AskHighQc(u64),
+    /// The answer. It is not verified, since a false one can only keep its sender out of a quorum, or be a liar's part of one.
+    HighQc {
+        /// That of the question.
+        nonce: u64,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// The rank of its high QC.
+        rank: Rank,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or

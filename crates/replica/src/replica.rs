@@ -35,7 +35,7 @@ use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
 use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Sweep, Turn};
-use crate::queries::{Balances, GateKeeper, Inquiry, Reads};
+use crate::queries::{Balances, GateKeeper, Inquiry, ReadIndex, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
 use crate::trust::{self, TrustKeeper};
@@ -93,6 +93,7 @@ pub struct Replica {
     // Clients' reads.
     gate_keeper: GateKeeper,
     inquiry: Inquiry,
+    read_index: ReadIndex,
     reads: Reads,
     balances: Balances,
 
@@ -157,6 +158,7 @@ impl Replica {
             laggards: Laggards::default(),
             gate_keeper: GateKeeper::default(),
             inquiry: Inquiry::default(),
+            read_index: ReadIndex::default(),
             reads: Reads::default(),
             balances: Balances::default(),
             cosigner: CosignerLink::default(),
@@ -310,6 +312,7 @@ impl Replica {
         self.check_proposal_queue();
         self.exchange_overdue();
         self.serve_postponed_calls();
+        self.serve_read_index();
         self.serve_balances();
         // Background work.
         self.probe_peers();
@@ -339,6 +342,7 @@ impl Replica {
         self.serve_new_calls();
         self.requests.announce_credit(&self.cx, true, &mut self.out);
         self.serve_postponed_calls();
+        self.serve_read_index();
         self.serve_balances();
         self.probe_peers();
         self.serving.serve_state(self.cx.now, self.catch_up.executor(), &mut self.out);

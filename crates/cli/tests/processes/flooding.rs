@@ -91,7 +91,7 @@ fn one_clients_flood_at_every_node_does_not_starve_another() {
 async fn flood_with_reads(endpoint: String) {
     let api = LedgerClient::connect(endpoint).await.unwrap();
     let read_on = |mut api: LedgerClient<_>| async move {
-        let calls = (0..).map(|tag| GetBalanceRequest { account: tag % 100, min_position: 0, tag });
+        let calls = (0..).map(|tag| GetBalanceRequest { account: tag % 100, tag, ..Default::default() });
         let mut answers = api.balance_stream(stream::iter(calls)).await.unwrap().into_inner();
         while let Ok(Some(_)) = answers.message().await {}
     };

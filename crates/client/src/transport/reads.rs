@@ -76,7 +76,12 @@ impl Method for Read {
     }
 
     fn append(self, tag: Tag, message: &mut GetBalanceBatch) -> usize {
-        message.calls.push(GetBalanceRequest { account: self.account.0, min_position: self.seen.0, tag });
+        message.calls.push(GetBalanceRequest {
+            account: self.account.0,
+            min_position: self.seen.0,
+            tag,
+            linearizable: false,
+        });
         READ_BYTES
     }
 

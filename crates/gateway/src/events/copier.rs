@@ -65,14 +65,19 @@ impl Copier {
             (self.stream.clone(), self.ledger.client().feed(ClientId(0), Position(0)));
         // This takes seconds while any endpoint is silent, so the copying does not wait for it.
         let ask_all = async {
+            // A quorum is asked only for a caller's sake, so idle gateways cost the validators no messages.
+            let mut is_wanted = false;
             loop {
                 let began = Instant::now();
-                let is_enough = any_feed.ask_all().await;
+                let is_enough =
+                    if is_wanted { any_feed.ask_quorum().await } else { any_feed.ask_all().await };
                 stream.asked.send_modify(|asked| {
                     asked.has_failed = !is_enough;
                     asked.last = if is_enough { Some(began) } else { asked.last };
+                    asked.confirmed = if is_enough && is_wanted { Some(began) } else { asked.confirmed };
                 });
-                _ = timeout(ASK_ALL_GAP, stream.hurry.notified()).await;
+                is_wanted &= !is_enough;
+                is_wanted |= timeout(ASK_ALL_GAP, stream.hurry.notified()).await.is_ok();
                 sleep_until(began + MIN_GAP).await;
             }
         };
@@ -83,7 +88,7 @@ impl Copier {
         let (mut sources, mut busy_until) = (BTreeMap::new(), Instant::now());
         let (mut asked, mut grown) = (self.stream.asked.subscribe(), self.stream.grown.subscribe());
         loop {
-            let Asked { last: as_of, has_failed } = *asked.borrow_and_update();
+            let Asked { last: as_of, confirmed, has_failed } = *asked.borrow_and_update();
             if let Err(error) = self.round(&mut sources).await {
                 tracing::warn!(%error, "cannot read new events");
                 self.stream.progress.send_modify(|progress| progress.failure = Some(error));
@@ -92,7 +97,11 @@ impl Copier {
                 sleep(FAILURE_GAP).await;
                 continue;
             }
-            self.stream.progress.send_replace(Progress { as_of, failure: has_failed.then(too_few_answers) });
+            self.stream.progress.send_replace(Progress {
+                as_of,
+                confirmed,
+                failure: has_failed.then(too_few_answers),
+            });
             if let Some(as_of) = as_of {
                 let clock = Duration::from_micros(epochal_client::now().0);
                 self.metrics.events_as_of.set(clock.saturating_sub(as_of.elapsed()).as_secs() as i64);

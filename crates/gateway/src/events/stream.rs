@@ -51,13 +51,17 @@ pub struct Owners {
 pub struct Asked {
     /// When the last question began that enough of them answered.
     pub last: Option<Instant>,
+    /// The same, of the questions for which they asked a quorum.
+    pub confirmed: Option<Instant>,
     pub has_failed: bool,
 }
 
 #[derive(Default)]
 pub struct Progress {
-    /// The store has every event that was final by then.
+    /// The store has every event that the endpoints knew of by then.
     pub as_of: Option<Instant>,
+    /// It has every event that was final by then.
+    pub confirmed: Option<Instant>,
     /// Why the copier's last round failed.
     pub failure: Option<Error>,
 }
@@ -73,7 +77,7 @@ impl Stream {
         if self.store.is_shared() {
             let (now, mut asked) = (Some(Instant::now()), self.asked.subscribe());
             self.hurry.notify_one();
-            _ = timeout(TIMEOUT, asked.wait_for(|asked| asked.last >= now))
+            _ = timeout(TIMEOUT, asked.wait_for(|asked| asked.confirmed >= now))
                 .await
                 .map_err(|_| too_few_answers())?;
         }
@@ -84,7 +88,7 @@ impl Stream {
     pub async fn catch_up(&self) -> Result<(), Error> {
         let (now, mut progress) = (Some(Instant::now()), self.progress.subscribe());
         self.hurry.notify_one();
-        if timeout(TIMEOUT, progress.wait_for(|progress| progress.as_of >= now)).await.is_ok() {
+        if timeout(TIMEOUT, progress.wait_for(|progress| progress.confirmed >= now)).await.is_ok() {
             return Ok(());
         }
         let failure = self.progress.borrow().failure.clone();

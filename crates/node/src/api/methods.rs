@@ -42,7 +42,14 @@ pub async fn get_receipt(caller: Caller, call: GetReceiptRequest) -> ReceiptResp
 }
 
 /// Reads an account, with its proof.
-pub async fn get_balance(caller: Caller, call: GetBalanceRequest) -> BalanceResponse {
+pub async fn get_balance(caller: Caller, mut call: GetBalanceRequest) -> BalanceResponse {
+    if std::mem::take(&mut call.linearizable) {
+        let index = caller.ask(Call::ReadIndex { unasked: peers_of_the_last_release(&caller) }).await;
+        let Ok(epochal_replica::Response::Floor(floor)) = index.answer else {
+            return BalanceResponse { tag: call.tag, ..responses::balance(AccountId(call.account), index) };
+        };
+        call.min_position = call.min_position.max(floor.0);
+    }
     let response = match reading(&call) {
         Ok(reading) => responses::balance(AccountId(call.account), caller.ask(reading).await),
         Err(flaw) => malformed(&caller, flaw),
@@ -52,6 +59,9 @@ pub async fn get_balance(caller: Caller, call: GetBalanceRequest) -> BalanceResp
 
 /// Parses a balance read into a call on the replica, or says why it is malformed.
 pub fn reading(call: &GetBalanceRequest) -> Result<Call, String> {
+    if call.linearizable {
+        return Err("a read in a stream cannot be `linearizable`; call GetBalance".into());
+    }
     let (account, min_position) = (AccountId(call.account), Position(call.min_position));
     state_tree::address_of(account)
         .ok_or_else(|| format!("account numbers are below {}", state_tree::FIRST_ACCOUNT))?;
@@ -60,7 +70,8 @@ pub fn reading(call: &GetBalanceRequest) -> Result<Call, String> {
 
 /// Says an account's currency. The proof stays here, since its leaf has balances.
 pub async fn get_currency(caller: Caller, call: GetCurrencyRequest) -> CurrencyResponse {
-    let read = GetBalanceRequest { account: call.account, min_position: call.min_position, tag: 0 };
+    let read =
+        GetBalanceRequest { account: call.account, min_position: call.min_position, ..Default::default() };
     let BalanceResponse { epoch, position, problem, currency, .. } =
         get_balance(caller.with_access(None), read).await;
     CurrencyResponse { epoch, position, problem, currency }
@@ -155,14 +166,19 @@ pub async fn get_records(caller: Caller, call: GetRecordsRequest) -> RecordsResp
     }
 }
 
+/// They know neither turns nor the read index.
+fn peers_of_the_last_release(caller: &Caller) -> Vec<epochal_protocol::PublicKey> {
+    let builds = caller.dispatcher.peers.builds().into_iter();
+    builds.filter(|(_, build)| !build.knows_turns()).map(|(peer, _)| peer).collect()
+}
+
 /// What a request for the status asks of the replica.
 pub fn status_call(caller: &Caller, request: GetStatusRequest) -> Call {
     let step = match request {
         GetStatusRequest { end_turn: true, .. } => TurnStep::End,
         GetStatusRequest { ask_turn: attempt @ 1.., .. } => TurnStep::Ask(attempt),
         GetStatusRequest { take_turn: attempt @ 1.., voted_within_ms, .. } => {
-            let builds = caller.dispatcher.peers.builds().into_iter();
-            let unasked = builds.filter(|(_, build)| !build.knows_turns()).map(|(peer, _)| peer).collect();
+            let unasked = peers_of_the_last_release(caller);
             TurnStep::Take { attempt, voted_within: Duration::from_millis(voted_within_ms), unasked }
         }
         _ => return Call::Status,

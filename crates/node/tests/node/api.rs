@@ -128,7 +128,8 @@ async fn a_stream_of_balances_answers_as_single_calls_do_and_a_call_that_waits_h
     api.submit(SubmitRequest { request: solo.transfer(0, 7).bytes().clone(), tag: 0, waited_ms: 0 })
         .await
         .unwrap();
-    let call = |tag, account, min_position| GetBalanceRequest { account, min_position, tag };
+    let call =
+        |tag, account, min_position| GetBalanceRequest { account, min_position, tag, linearizable: false };
     let calls = [call(0, 0, 99), call(1, 0, 1), call(2, 1, 1), call(3, u64::MAX, 1)];
     let mut stream = api.balance_stream(futures_util::stream::iter(calls)).await.unwrap().into_inner();
     let mut answers = Vec::new();

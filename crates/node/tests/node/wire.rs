@@ -158,6 +158,15 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("out-of-reach", Message::OutOfReach(vec![epochal_protocol::MemberId(92)])),
         ("who-stays", Message::WhoStays(93)),
         ("staying", Message::Staying(94)),
+        ("ask-high-qc", Message::AskHighQc(95)),
+        (
+            "high-qc",
+            Message::HighQc {
+                nonce: 96,
+                epoch: Epoch(97),
+                rank: Rank { view: View(98), height: Height(99) },
+            },
+        ),
         ("relayers", Message::Relayers { epoch, seats: vec![seat] }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),

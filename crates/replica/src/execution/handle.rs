@@ -121,6 +121,15 @@ impl ExecutorHandle {
         }
     }
 
+    /// The height of the block at which it stands, if that is of this epoch.
+    pub fn committed_height(&self, cx: &Context) -> Option<Height> {
+        match self.commit_proof.as_ref()? {
+            _ if !self.is_in_epoch(cx) => None,
+            CommitProof::Commit(qc) => Some(qc.vote_data.commits?.block.height),
+            CommitProof::Checkpoint(_) => Some(Height(0)),
+        }
+    }
+
     /// If this epoch's close is committed: the checkpoint that follows from it, and the certificate that commits it.
     pub fn committed_close(&self, cx: &Context) -> Option<(Checkpoint, Arc<Qc>)> {
         let Some(CommitProof::Commit(qc)) = &self.commit_proof else { return None };
@@ -150,6 +159,14 @@ impl ExecutorHandle {
     /// Whether the block's result has come, and it has been neither committed nor rolled back.
     pub fn has_executed(&self, block: BlockRef) -> bool {
         self.executed.iter().any(|(at, _)| *at == block)
+    }
+
+    /// Whether the block has been executed, and neither it nor any speculative block before it made an entry.
+    pub fn is_idle_through(&self, block: BlockRef) -> bool {
+        self.executed
+            .iter()
+            .take_while(|(_, execution)| execution.entries.is_empty())
+            .any(|(at, _)| *at == block)
     }
 
     /// The seats' next node keys that only speculative blocks name, as observers.

@@ -3,9 +3,11 @@
 mod balances;
 mod gate;
 mod inquiry;
+mod read_index;
 mod reads;
 
 pub(crate) use balances::Balances;
 pub(crate) use gate::{Gate, GateInputs, GateKeeper};
 pub(crate) use inquiry::Inquiry;
+pub(crate) use read_index::{Coverage, ReadIndex};
 pub(crate) use reads::{OpenCall, Reads, Routed};

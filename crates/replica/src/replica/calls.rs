@@ -1,10 +1,10 @@
 //! Clients' calls: through the read gate, to whoever can answer each, and back as a reply.
 
-use epochal_protocol::{Receipt, View};
+use epochal_protocol::{PublicKey, Receipt, View};
 
 use super::Replica;
 use crate::mempool::Refusal;
-use crate::queries::{Gate, OpenCall, Routed};
+use crate::queries::{Coverage, Gate, OpenCall, Routed};
 use crate::{CallError, CallId, Message, Response, TurnStep};
 
 impl Replica {
@@ -61,6 +61,7 @@ impl Replica {
                 }
             }
             Routed::Balance(query) => self.balances.push(query),
+            Routed::ReadIndex(unasked) => self.read_index.on_call(call_id, unasked),
         }
     }
 
@@ -98,6 +99,38 @@ impl Replica {
         }
         self.reads.feed_disk(&mut self.out);
         self.out.wake_at(self.reads.deadline());
+    }
+
+    pub(super) fn serve_read_index(&mut self) {
+        if self.read_index.is_idle() {
+            return;
+        }
+        self.read_index.ask(&self.cx, self.safety.high_qc().vote_data.rank(), &self.peers, &mut self.out);
+        let (coverage, position) = (self.coverage(), self.catch_up.position());
+        for (call_id, is_level) in self.read_index.take_ended(&self.cx, coverage, &mut self.out) {
+            self.reply(
+                call_id,
+                if is_level { Ok(Response::Floor(position)) } else { Err(CallError::NotYet) },
+            );
+        }
+    }
+
+    /// A ledger that has closed its epoch covers nothing, since the next committee may have gone on.
+    fn coverage(&self) -> Option<Coverage> {
+        let (executor, certified) = (self.catch_up.executor()?, self.safety.high_qc().vote_data);
+        if executor.committed_close(&self.cx).is_some() {
+            return None;
+        }
+        let idle_through = executor.is_idle_through(certified.block).then_some(certified.rank());
+        Some(Coverage { committed: executor.committed_height(&self.cx)?, idle_through })
+    }
+
+    /// A node that has yet to recover may have lost the record of a higher QC.
+    pub(super) fn tell_high_qc(&mut self, peer: PublicKey, nonce: u64) {
+        if self.is_ready() {
+            let rank = self.safety.high_qc().vote_data.rank();
+            self.out.send(peer, Message::HighQc { nonce, epoch: self.cx.epoch(), rank });
+        }
     }
 
     pub(super) fn serve_balances(&mut self) {

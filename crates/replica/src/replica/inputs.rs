@@ -172,6 +172,10 @@ impl Replica {
                 }
             }
             Message::Staying(attempt) => self.turn.on_staying(from, attempt),
+            Message::AskHighQc(nonce) => self.tell_high_qc(from, nonce),
+            Message::HighQc { nonce, epoch, rank } => {
+                self.read_index.on_answer(&self.cx, from, nonce, epoch, rank)
+            }
 
             // The end of an epoch.
             Message::Answer(answer) => self.on_answer(from, answer)?,

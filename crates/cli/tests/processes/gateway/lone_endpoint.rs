@@ -1,23 +1,29 @@
 //! A gateway whose profile has one endpoint.
 
-use epochal_known_bug::known_bug;
+use std::fs;
 
-use super::freshness::gateway_behind;
-use super::harness::Banks;
-use crate::command::succeeds;
+use super::harness::{Gateway, token_of};
+use crate::cluster::Cluster;
+use crate::cut_off::behind_relays;
 
-/// The node stays as one is in the five seconds after it is cut off.
+/// A gateway of client 0 that asks only this node.
+pub fn gateway_at(cluster: &Cluster, node: usize) -> Gateway {
+    cluster.use_nodes([node]);
+    fs::copy(cluster.path().join("epochal.toml"), cluster.path().join("site.toml")).unwrap();
+    fs::write(cluster.path().join("bank.token"), token_of("bank")).unwrap();
+    let settings = "store = 'store'\ncallers = [{ name = 'bank', token_file = 'bank.token', clients = [0] }]";
+    Gateway::new(cluster.path(), "site.toml --trust-file site.trust", settings)
+}
+
 #[test]
-#[known_bug("S425", fails_with = "it says that there is no such payment")]
 fn a_site_whose_only_node_is_cut_off_does_not_say_that_a_payment_does_not_exist() {
-    let banks = Banks::start();
-    let (gateway, [only]) = gateway_behind(&banks, "store = 'store'");
-    gateway.api().events();
-    only.fall_behind();
+    let (cluster, relays) = behind_relays();
+    let (gateway, reference) = (gateway_at(&cluster, 3), "3".repeat(32));
+    let search = format!("/v1/search?reference={reference}");
+    gateway.api().get(200, &search);
 
-    let reference = "3".repeat(32);
-    succeeds(banks.path(), &format!("transfer --from 2 --to 3 --amount 1.00 --reference {reference}"));
-    let found = gateway.api().send(&format!("/v1/search?reference={reference}"), &[], None).unwrap();
-    let says_none = found.0 == 200 && !format!("{:?}", found.1).contains(&reference);
-    assert!(!says_none, "it says that there is no such payment: {found:?}");
+    relays.iter().for_each(|relay| relay.abort());
+    cluster.use_nodes(0..3);
+    cluster.succeeds(&format!("transfer --from 0 --to 1 --amount 70 --reference {reference}"));
+    gateway.api().get(503, &search);
 }

@@ -18,6 +18,8 @@ pub const V7: WireVersion = WireVersion {
         | Message::Timeout { timeout: Timeout { share: Some(_), .. }, .. }
         | Message::WhoStays(_)
         | Message::Staying(_)
+        | Message::AskHighQc(_)
+        | Message::HighQc { .. }
         | Message::StateSync(
             StateSyncMessage::Ask { want: Want::Salvage(_), .. }
             | StateSyncMessage::Answer { answer: StateSyncAnswer::Salvage(_), .. },
