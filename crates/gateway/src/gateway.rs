@@ -215,7 +215,7 @@ impl Gateway {
         let (owner, _) = self.ledger().own_account(caller, account).await?;
         let mut feed = self.ledger().client().feed(owner, position);
         let is_unseen = || position > self.ledger().client().seen();
-        if is_unseen() && !feed.ask_all().await && is_unseen() {
+        if is_unseen() && !feed.ask_quorum().await && is_unseen() {
             return Err(too_few_answers());
         }
         match feed.next_page(TIMEOUT).await?.into_iter().next() {
@@ -278,6 +278,12 @@ impl Gateway {
     /// Waits until the stream has every event that is final now.
     pub async fn catch_up(&self) -> Result<(), Error> {
         self.0.stream.catch_up().await
+    }
+
+    /// Waits until the directory has every change that is final now. No message is rejected on an older copy.
+    pub(crate) async fn refresh_directory(&self) -> Result<(), Error> {
+        self.catch_up().await?;
+        self.ledger().directory_through(self.ledger().client().seen()).await.map(drop)
     }
 
     /// Whether the stream has caught up once, and the ledger has answered since.

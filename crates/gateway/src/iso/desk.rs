@@ -403,6 +403,9 @@ impl Desk {
         }
         message.check_original(&ids, self.unit(payment.placed.currency).await?, transfer.amount)?;
         message.refer_to(&ids);
+        if when == When::Now && !self.fits_agents(message, payment).await? {
+            self.gateway.refresh_directory().await?;
+        }
         self.check_agents(message, payment, when).await
     }
 

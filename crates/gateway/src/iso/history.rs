@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use epochal_iso20022::{Flaw, Ids, Uetr};
-use epochal_protocol::{Hold, MemberId, PaymentId, Position, Reference};
+use epochal_protocol::{Hold, MemberId, MovementKind, PaymentId, Position, Reference};
 use parking_lot::Mutex;
 
 use crate::error::Error;
@@ -54,6 +54,11 @@ impl Payment {
     pub fn concerns(&self, event: &Event) -> bool {
         let own = [self.hold.transfer.from, self.hold.transfer.to];
         event.cursor > self.placed.cursor && event.movement.accounts().all(|named| own.contains(&named))
+    }
+
+    /// The event that settled it, if one has.
+    pub fn acceptance(&self) -> Option<&Event> {
+        self.end.as_ref().filter(|end| end.movement.kind == MovementKind::Accept)
     }
 
     /// Its UETR alone.

@@ -26,6 +26,11 @@ pub fn return_key(uetr: Uetr, id: Option<&str>) -> String {
     format!("{SHARED}iso20022/return/{uetr}/{}", id.unwrap_or_default())
 }
 
+/// The key under which one caller's rejection is kept, if that does not end the shared one.
+pub fn callers_own(key: &str) -> &str {
+    key.trim_start_matches(SHARED)
+}
+
 /// The number with which a flaw ends a key.
 pub fn number_of(code: &str) -> u8 {
     CODES.iter().position(|known| *known == code).unwrap_or(0) as u8

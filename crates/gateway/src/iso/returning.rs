@@ -1,14 +1,13 @@
 //! pacs.004, which is known by its UETR and its `RtrId`.
 
-use epochal_iso20022::{Ids, State, Status, Transaction, Uetr};
-use epochal_protocol::MovementKind;
+use epochal_iso20022::{Flaw, Ids, State, Status, Transaction, Uetr};
 
 use crate::error::Error;
 use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::Side;
-use crate::iso::rejections::return_key;
+use crate::iso::rejections::{callers_own, return_key};
 use crate::iso::saying::carrying;
-use crate::iso::sender::{Sender, named_delivery, status_of};
+use crate::iso::sender::{Fate, Sender, named_delivery, status_of};
 use crate::order::{self, Action, Money};
 
 impl Sender {
@@ -26,7 +25,7 @@ impl Sender {
         }
         let fate = match Stop::verdict(self.order_return(&key, &message).await)? {
             Ok(outcome) => return Ok(status_of(ids, outcome, State::Settled)),
-            Err(flaw) => self.reject(&key, flaw, self.could_return(message.uetr()).await?).await?,
+            Err(flaw) => self.reject_return(message.uetr(), &key, flaw).await?,
         };
         // Another attempt can have settled since the search above.
         match self.settled_return(&message, &ids).await? {
@@ -35,23 +34,41 @@ impl Sender {
         }
     }
 
-    /// Whether a return under this UETR is the caller's to give, as it is unless only other callers have been paid under it.
-    pub async fn could_return(&self, uetr: Uetr) -> Result<bool, Error> {
+    /// Rejects a return for the whole bank, unless only other callers have been paid under its UETR. It is then rejected for this
+    /// caller alone. Anybody can place a hold, so one that has not settled counts only while none has.
+    pub async fn reject_return(&self, uetr: Uetr, key: &str, flaw: Flaw) -> Result<Fate, Stop> {
         self.desk.gateway.catch_up().await?;
-        let payments = self.desk.payments(uetr.reference(), Side::Payee).await?;
-        Ok(payments.is_empty() || payments.iter().any(|payment| self.desk.reaches(payment)))
+        let mut payments = self.desk.payments(uetr.reference(), Side::Payee).await?;
+        if payments.iter().any(|payment| payment.acceptance().is_some()) {
+            payments.retain(|payment| payment.acceptance().is_some());
+        }
+        let is_its_own = payments.is_empty() || payments.iter().any(|payment| self.desk.reaches(payment));
+        if !is_its_own {
+            self.reject(callers_own(key), flaw.clone(), true).await?;
+        }
+        self.reject(key, flaw, is_its_own).await
+    }
+
+    /// Fails if the return was rejected for this caller alone, before it too was paid under that UETR.
+    async fn check_not_rejected_alone(&self, uetr: Uetr, key: &str) -> Result<(), Stop> {
+        let desk = &self.desk;
+        if desk.payments(uetr.reference(), Side::Payee).await?.iter().any(|payment| !desk.reaches(payment)) {
+            desk.gateway.status(&desk.caller, callers_own(key), self.wait()).await.map_err(Stop::of_order)?;
+        }
+        Ok(())
     }
 
     async fn order_return(&self, key: &str, message: &Transaction) -> Result<order::State, Stop> {
         let desk = &self.desk;
         self.check_not_rejected(key).await?;
+        desk.gateway.ledger().directory_through(desk.gateway.ledger().client().seen()).await?;
         let payment = self.choose(message, self.candidates(message, Side::Payee).await?).await?;
-        let Some(settled) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Accept)
-        else {
+        let Some(settled) = payment.acceptance() else {
             return Err(message
                 .flaw("NOOR", "OrgnlUETR", "that payment has not settled, so it cannot be returned")
                 .into());
         };
+        self.check_not_rejected_alone(message.uetr(), key).await?;
         let mut addressed = message.clone();
         desk.check_sequel(&mut addressed, &payment, When::Now).await?;
         let minor_units = message.minor_units(desk.unit(settled.currency).await?)?;

@@ -51,7 +51,9 @@ impl Sender {
                 if !matches!(desk.ids(&payment).await?, Some((_, None))) {
                     return Err(message.flaw("NOOR", "OrgnlUETR", "its hold carries no true payment").into());
                 }
-                (format!("iso20022/accept/{hold}"), Action::Accept { hold }.into(), State::Settled)
+                // An acceptance that failed stays so, and one with another id is a new attempt.
+                let attempt = message.text("StsId").map(|id| format!("/id/{id}")).unwrap_or_default();
+                (format!("iso20022/accept/{hold}{attempt}"), Action::Accept { hold }.into(), State::Settled)
             }
             "RJCT" if is_own => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;

@@ -84,7 +84,13 @@ impl Sender {
         let key = payment_key(uetr);
         let sent = async {
             self.check_not_rejected(&key).await?;
-            let order = self.hold_for(&mut message).await?;
+            let order = match self.hold_for(&mut message).await {
+                Err(Stop::Flaw(_)) => {
+                    desk.gateway.refresh_directory().await?;
+                    Box::pin(self.hold_for(&mut message)).await?
+                }
+                order => order?,
+            };
             self.submit(&key, &order).await.map_err(Stop::of_order)
         };
         let fate = match Stop::verdict(sent.await)? {
@@ -206,7 +212,7 @@ impl Sender {
                 }
             }
             (Some(uetr), id @ Some(_)) if kind == Kind::Return => {
-                self.reject(&return_key(uetr, id), flaw.clone(), self.could_return(uetr).await?).await?;
+                self.reject_return(uetr, &return_key(uetr, id), flaw.clone()).await?;
             }
             _ => {}
         }

@@ -10,7 +10,7 @@ use super::iso20022::{A, B, STRANGER, inbox, one, send, set_bic, to, two_banks};
 use crate::command::succeeds;
 
 /// A bank's gateway on its usual store, with one more caller, `other`.
-fn with_other(banks: &Banks, bank: usize, rights: &str) -> Gateway {
+pub fn with_other(banks: &Banks, bank: usize, rights: &str) -> Gateway {
     banks.gateway_with(bank, &format!("store = 'store-{bank}'\n{}", banks.caller("other", rights)))
 }
 

@@ -9,6 +9,7 @@ mod freshness;
 mod guide;
 pub mod harness;
 mod iso20022;
+mod iso_attempts;
 mod iso_delivery;
 mod iso_doubts;
 mod iso_status;

@@ -1,0 +1,100 @@
+//! Which attempts a rejection ends, and which it must leave open.
+
+use epochal_iso20022::samples::*;
+use serde_json::json;
+
+use super::harness::{Banks, Gateway, payment, with};
+use super::iso_whose::with_other;
+use super::iso20022::{A, B, STRANGER, one, send, set_bic, to, two_banks};
+use crate::command::{json, succeeds};
+
+#[test]
+fn an_acceptance_that_was_called_off_stays_so_and_one_with_a_new_id_settles() {
+    let (banks, [_payer, mut payee], [a, b]) = two_banks();
+    let (accept, run) = (pacs002(&[uetr(1)], None), |line: &str| succeeds(banks.path(), line));
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    let last = b.post(200, "/v1/payments?wait=60", "before", &payment("10", "3", "1.00"))["sequence"].take();
+    run(&format!("member rotate-client 1 {} --as 1 --key localnet/operator-1.key", run("keygen new.key")));
+    assert_eq!(send(&b, &accept), "PDNG NARR");
+    run(&format!("void client:1 {} --key new.key", last.as_u64().unwrap() + 1));
+    payee.kill();
+    std::fs::copy(banks.path().join("new.key"), banks.path().join("client-1.key")).unwrap();
+    payee.start();
+    let anew = accept.replace("<OrgnlUETR>", "<StsId>2</StsId><OrgnlUETR>");
+    assert_eq!(
+        [&accept, &accept, &anew, &accept].map(|it| send(&b, it)),
+        ["ACSP DS02", "ACSP DS02", "ACSC", "ACSC"]
+    );
+    assert_eq!(banks.balance(10), 1_000_400);
+}
+
+/// Bank 0 has been paid at account 2 under the first UETR. Its caller `other` has only account 5.
+fn paid_to_one_of_two_callers() -> (Banks, Gateway) {
+    let (banks, [mut payer, _payee], [_, b]) = two_banks();
+    payer.kill();
+    let gateway = with_other(&banks, 0, "accounts = [5]");
+    assert_eq!(send(&b, &pacs009(&uetr(1), "1.00", B, A)), "ACSP");
+    assert_eq!(send(&gateway.api(), &pacs002(&[uetr(1)], None)), "ACSC");
+    (banks, gateway)
+}
+
+/// A third bank offers account 5 a payment under that UETR.
+fn offer_from_a_third_bank(banks: &Banks) {
+    let run = |line: &str| succeeds(banks.path(), line);
+    set_bic(banks, 2, STRANGER);
+    run(&format!(
+        "member register-client {} --as 2 --key localnet/operator-2.key",
+        run("keygen client-2.key")
+    ));
+    let account = &json(banks.path(), "account open EUR --as 2 --key client-2.key")["outcome"]["created"];
+    run(&format!("issue --to {account} --amount 1.00"));
+    let profile = std::fs::read_to_string(banks.path().join("bank-1.toml")).unwrap();
+    banks.write("bank-2.toml", &profile.replace("client = 1", "client = 2").replace("client-1", "client-2"));
+    let terms =
+        json!({ "reference": uetr(1), "details": pacs009(&uetr(1), "1.00", STRANGER, A), "seconds": 600 });
+    banks.gateway(2).api().post(
+        200,
+        "/v1/holds?wait=60",
+        "offer",
+        &with(payment(&account.to_string(), "5", "1.00"), terms),
+    );
+}
+
+#[test]
+fn a_strangers_hold_does_not_let_one_caller_end_anothers_return() {
+    let (banks, gateway) = paid_to_one_of_two_callers();
+    offer_from_a_third_bank(&banks);
+    let back = to(B, &pacs004("R-1", &uetr(1), "1.00"));
+    assert_eq!(
+        [gateway.as_caller("other"), gateway.api()].map(|api| send(&api, &back)),
+        ["RJCT NOOR", "ACSC"]
+    );
+}
+
+#[test]
+fn a_return_that_was_rejected_for_one_caller_stays_so_once_that_caller_is_paid_too() {
+    let (banks, mut gateway) = paid_to_one_of_two_callers();
+    let (other, back) = (gateway.as_caller("other"), pacs004("R-1", &uetr(1), "1.00"));
+    assert_eq!(send(&other, &back), "RJCT NOOR");
+    gateway.kill();
+    std::fs::remove_dir_all(banks.path().join("store-0")).unwrap();
+    offer_from_a_third_bank(&banks);
+    gateway.start();
+    assert_eq!(send(&other, &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!([send(&other, &back), send(&other, &back.replace("R-1", "R-2"))], ["RJCT NOOR", "ACSC"]);
+}
+
+#[test]
+fn a_message_may_name_its_banks_new_bic_at_once() {
+    let (banks, _gateways, [a, _]) = two_banks();
+    assert_eq!(send(&a, &one(99, "1.00")), "ACSP");
+    for number in 0..12 {
+        let bic = format!("BANKFRPP{number:03}");
+        let sender = format!("</SttlmInf>{}", agent("InstgAgt", &bic));
+        set_bic(&banks, 0, &bic);
+        match number % 2 {
+            0 => assert_eq!(send(&a, &one(number, "1.00").replace("</SttlmInf>", &sender)), "ACSP"),
+            _ => assert_eq!(send(&a, &camt056(&uetr(99), &bic, B)), "ACTC"),
+        }
+    }
+}
