@@ -36,6 +36,7 @@ impl Args {
         if self.openapi {
             return output::print(epochal_gateway::openapi().trim_end());
         }
+        crate::hangups::accept()?;
         let (config, profile) = (Config::read(&self.config)?, self.network.profile()?);
         let open = |path: &PathBuf| Ok(DecryptionKey::new(&keygen::read_file(path)?));
         let identity = Identity {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochal_api::GetSequenceRequest;
 use epochal_protocol::{
-    ClientId, LedgerHead, MemberId, Position, RequestId, Sender, Sequence, Sequences, SlotProof, TagsKept,
-    codec,
+    ClientId, LedgerHead, MemberId, Position, PublicKey, RequestId, Sender, Sequence, Sequences, SlotProof,
+    TagsKept, codec,
 };
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -86,6 +86,16 @@ impl Client {
             let (proof, head) = self.slot(Sender::Client(client), seen, &connection).await?;
             let member = proof.member_of(client, &head.state_root)?;
             member.ok_or_else(|| AttemptError::Invalid("it proves that there is no such client".into()))
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// The key that signs for a client, with proof. It is `None` if the client is revoked or does not exist.
+    pub async fn key_of(&self, client: ClientId, deadline: Duration) -> Result<Option<PublicKey>, Error> {
+        let seen = self.min_position()?;
+        let attempt = |connection: Arc<Connection>| async move {
+            let (proof, head) = self.slot(Sender::Client(client), seen, &connection).await?;
+            Ok(proof.key_of(client, &head.state_root)?)
         };
         Ok(self.ask(deadline, attempt).await?.0)
     }

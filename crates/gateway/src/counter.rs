@@ -7,6 +7,8 @@ use crate::error::Error;
 use crate::store::keys::{Key, Lock, Table, Value, under};
 use crate::store::transactions::{Store, Transaction};
 
+const FORMAT_1_BYTES: usize = size_of::<u64>();
+
 /// It changes only under [`Lock::Signing`]. Each sequence below `next` was signed by this store, is void, is among the strays, or
 /// is unread.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -56,13 +58,17 @@ impl Counter {
         self.past_fence = self.past_fence.max(fence + 1);
     }
 
+    pub async fn is_of_format_1(store: &Store) -> Result<bool, Error> {
+        Ok(store.get(Self::key()).await?.is_some_and(|bytes| bytes.len() == FORMAT_1_BYTES))
+    }
+
     /// Replaces the bare number of format 1. A gateway of that format which still runs cannot read the result, and so signs no more.
     ///
     /// That format kept one stray of each trace, so a store that had any reads them all again.
     pub async fn migrate(store: &Store) -> Result<(), Error> {
         let transaction = store.begin(Lock::Signing).await?;
         let counter = match transaction.get_many(vec![Self::key()]).await?.pop().flatten() {
-            Some(bytes) if bytes.len() == size_of::<u64>() => {
+            Some(bytes) if bytes.len() == FORMAT_1_BYTES => {
                 let next = codec::decode(&bytes)?;
                 let had_strays = !store.scan(under(Table::OldStrays.key(&[]), None), 1).await?.is_empty();
                 let unread_from = had_strays.then_some(0);

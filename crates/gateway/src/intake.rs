@@ -13,6 +13,7 @@ use crate::ledger::TIMEOUT;
 use crate::order::{Ending, Kind, Order, State, Status};
 use crate::signed::{Draft, Signed};
 use crate::store::keys::Key;
+use crate::strays;
 use crate::tag::{Purpose, Tag, default_reference, place_of};
 
 const MAX_KEY_BYTES: usize = 255;
@@ -66,6 +67,17 @@ impl Gateway {
             return Err(Error::Forbidden(why.into()));
         }
         Ok(Some(status))
+    }
+
+    /// The same for a key of the caller's own choice, which is not found only if it was never used.
+    pub async fn look_up(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Status, Error> {
+        match self.status(caller, key, wait).await? {
+            Some(status) => Ok(status),
+            None if strays::has_keyless(self.store()).await? => Err(Error::InDoubt(
+                "the store lacks the keys of some orders from before there were tags, and this may be one; repeat the order itself".into(),
+            )),
+            None => Err(Error::NotFound(format!("the caller `{}` has no order with the key `{key}`", caller.name()))),
+        }
     }
 
     /// Gives the order that a key has, whoever asks, or else ends the key for good with a code. The first code stands.

@@ -2,15 +2,17 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::Client;
+use epochal_client::{Client, Code};
 use epochal_protocol::{
-    AccountId, ClientId, Currency, CurrencyStatus, MemberDirectory, MemberId, MemberListing, PaymentId,
-    Position, Transfer, is_bic, state_tree,
+    AccountId, ClientId, Currency, CurrencyStatus, Entry, MemberDirectory, MemberId, MemberListing,
+    PaymentId, Position, Transfer, is_bic, state_tree,
 };
 use parking_lot::RwLock;
+use serde::Deserialize;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -240,6 +242,21 @@ impl Ledger {
     pub async fn recent_bic_of(&self, account: AccountId) -> Result<Option<String>, Error> {
         let bank = self.bank_of(account).await?;
         Ok(self.directory().await?.member(bank).and_then(|listing| listing.bic.clone()))
+    }
+
+    /// The entry at a position. No proof shows a waiver, so a node's word for one counts only once no endpoint has given the entry.
+    pub(crate) async fn entry_unless_waived(&self, position: Position) -> Result<Option<Entry>, Error> {
+        let missing = match self.client.log(position, 1, TIMEOUT).await {
+            Err(error @ epochal_client::Error::Unknown { code: Some(Code::HistoryMissing), .. }) => error,
+            entries => return Ok(entries?.pop()),
+        };
+        let detail: serde_json::Value = self.client.status(TIMEOUT).await?.detail.parse().unwrap_or_default();
+        let waived = Vec::<Range<Position>>::deserialize(&detail["history"]["policy"]["waived"]);
+        if waived.is_ok_and(|all| all.iter().any(|range| range.contains(&position))) {
+            Ok(None)
+        } else {
+            Err(missing.into())
+        }
     }
 
     /// The payment with this id, if it was made.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_protocol::codec;
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 
 use crate::counter::Counter;
 use crate::error::Error;
@@ -27,6 +27,7 @@ pub async fn log_all(gateway: Gateway) {
     }
 }
 
+/// One that fails holds none of the others back.
 async fn attempt(gateway: &Gateway) -> Result<(), Error> {
     let (store, outbox, records) = (gateway.store(), gateway.outbox(), gateway.records("old outcomes"));
     if records.get(DONE).await?.is_some() {
@@ -36,9 +37,10 @@ async fn attempt(gateway: &Gateway) -> Result<(), Error> {
         let signed = outbox.place(place.clone(), draft).await?;
         outbox.settle(place, signed, false, TIMEOUT).await
     };
+    let mut failure = None;
     for some in Vec::from_iter(rejections::read_all(gateway).await?).chunks(PAGE) {
         let endings = some.iter().map(|(key, code)| log(place_of("", key.as_bytes()), Draft::ending(*code)));
-        try_join_all(endings).await?;
+        failure = join_all(endings).await.into_iter().find_map(Result::err).or(failure);
     }
     let (mut has_more, mut after) = (Counter::read(store).await?.migrated_at > 0, None);
     while has_more {
@@ -46,13 +48,19 @@ async fn attempt(gateway: &Gateway) -> Result<(), Error> {
             (store.scan(under(Table::Orders.key(&[]), after.take()), PAGE).await?, Vec::new());
         has_more = rows.len() == PAGE;
         for (key, stored) in rows {
-            let signed: Signed = codec::decode(&stored)?;
-            if matches!(signed.state, State::CalledOff(_)) {
-                call_offs.push(log(Table::CallOffs.key(&[&key]), signed.draft(Purpose::CallOff)));
+            match codec::decode(&stored) {
+                Ok(signed @ Signed { state: State::CalledOff(_), .. }) => {
+                    call_offs.push(log(Table::CallOffs.key(&[&key]), signed.draft(Purpose::CallOff)));
+                }
+                Ok(_) => {}
+                Err(damaged) => {
+                    tracing::warn!(key = %key.escape_ascii(), %damaged, "a stored order cannot be read")
+                }
             }
             after = Some(key);
         }
-        try_join_all(call_offs).await?;
+        failure = join_all(call_offs).await.into_iter().find_map(Result::err).or(failure);
     }
+    failure.map_or(Ok(()), Err)?;
     records.swap(DONE, None, Some(Vec::new())).await.map(drop)
 }

@@ -12,6 +12,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_client::{Client, Code, SigningKey};
@@ -32,7 +33,7 @@ use crate::owners::Owners;
 use crate::recovery::Recovery;
 use crate::signed::{Draft, Signed, state_of};
 use crate::signer::Signer;
-use crate::store::keys::{Key, Lock, Table, Value, Writes};
+use crate::store::keys::{Key, Lock, Table, Value, Writes, under};
 use crate::store::transactions::{Store, Transaction};
 use crate::tag::{Purpose, Tag, parts_of};
 
@@ -40,6 +41,8 @@ use crate::tag::{Purpose, Tag, parts_of};
 const MAX_BATCH: usize = 1024;
 /// A hardware module takes milliseconds for each signature, and the lock is held meanwhile.
 const MAX_BATCH_IN_MODULE: usize = 32;
+/// How long a group should take in a module. PostgreSQL takes a transaction that is idle for five seconds for a frozen gateway's.
+const GROUP_TIME_IN_MODULE: Duration = Duration::from_secs(2);
 /// The most threads that sign one group, and the fewest signatures that are worth waking one for.
 const SIGNING_THREADS: usize = 4;
 const MIN_SHARE: usize = 12;
@@ -70,8 +73,12 @@ pub struct Outbox {
     placings: mpsc::Sender<(Placing, oneshot::Sender<Found>)>,
     outcomes: mpsc::Sender<(Key, Signed)>,
     recovery: Recovery,
+    /// The most orders in the next group. In a module it follows how long the last signatures took.
+    group_limit: AtomicUsize,
     /// Why no order can be taken. The sweep keeps trying, so this ends even if no caller comes.
     hindrance: Mutex<Option<String>>,
+    /// Whether the ledger last showed another key for the client, or none.
+    has_wrong_key: AtomicBool,
 }
 
 impl Outbox {
@@ -87,7 +94,7 @@ impl Outbox {
         let (owners, hindrance) = (Owners::enrol(&store, callers).await?, Mutex::default());
         let ((placings, unsigned), (outcomes, unwritten)) =
             (mpsc::channel(MAX_BATCH), mpsc::channel(64 * MAX_BATCH));
-        let limit = if matches!(key, SigningKey::Local(_)) { MAX_BATCH } else { MAX_BATCH_IN_MODULE };
+        let group_limit = if matches!(key, SigningKey::Local(_)) { MAX_BATCH } else { 1 }.into();
         let signer = Signer { network: client.network().id(), sender, key };
         let recovery = Recovery::new(store.clone(), client.clone(), signer.clone(), metrics.clone());
         let outbox = Arc::new(Self {
@@ -99,11 +106,14 @@ impl Outbox {
             placings,
             outcomes,
             recovery,
+            group_limit,
             hindrance,
+            has_wrong_key: false.into(),
         });
-        tasks.spawn(outbox.clone().sign_in_groups(unsigned, limit));
+        tasks.spawn(outbox.clone().sign_in_groups(unsigned));
         tasks.spawn(outbox.clone().write_outcomes(unwritten));
         tasks.spawn(outbox.clone().sweep());
+        tasks.spawn(outbox.clone().watch_key());
         Ok(outbox)
     }
 
@@ -112,7 +122,10 @@ impl Outbox {
     }
 
     pub fn hindrance(&self) -> Option<String> {
-        self.hindrance.lock().clone()
+        let wrong_key = || {
+            self.has_wrong_key.load(Relaxed).then(|| "the client's key has been replaced or revoked".into())
+        };
+        self.hindrance.lock().clone().or_else(wrong_key)
     }
 
     pub async fn stored(&self, key: &Key) -> Found {
@@ -202,13 +215,9 @@ impl Outbox {
     }
 
     /// The orders that arrive during one commit share the next.
-    async fn sign_in_groups(
-        self: Arc<Self>,
-        mut queue: mpsc::Receiver<(Placing, oneshot::Sender<Found>)>,
-        limit: usize,
-    ) {
+    async fn sign_in_groups(self: Arc<Self>, mut queue: mpsc::Receiver<(Placing, oneshot::Sender<Found>)>) {
         let mut batch = Vec::new();
-        while queue.recv_many(&mut batch, limit).await > 0 {
+        while queue.recv_many(&mut batch, self.group_limit.load(Relaxed)).await > 0 {
             let (placings, replies): (_, Vec<_>) = batch.drain(..).unzip();
             let placed = self.place_group(placings).await;
             *self.hindrance.lock() = placed.as_ref().err().map(|error| match error {
@@ -274,7 +283,11 @@ impl Outbox {
         let mut unsigned = Vec::new();
         for Placing { key, draft, lost } in open {
             let finding = parts_of(&key).and_then(|_| findings.next()).unwrap_or(Finding::Nothing);
-            writes.extend(lost.iter().map(|lost| (Table::Pending.at(lost.sequence()), None)));
+            if let Some(lost) = &lost {
+                let is_undecided = matches!(finding, Finding::InDoubt(_)) && !writes.contains_key(&key);
+                writes.insert(Table::Pending.at(lost.sequence()), None);
+                writes.insert(Table::Undecided.key(&[&key]), is_undecided.then(Vec::new));
+            }
             match (finding, draft) {
                 // The same key may come several times in one group.
                 _ if writes.contains_key(&key) => {}
@@ -295,11 +308,15 @@ impl Outbox {
                 }
             }
         }
-        let count = unsigned.len() as u64;
+        let (count, began) = (unsigned.len() as u64, Instant::now());
         for (key, signed) in self.sign(unsigned).await? {
             writes.insert(Table::Pending.at(signed.sequence()), Some(key.clone()));
             writes.insert(key.clone(), Some(codec::encode(&signed)));
             placed.insert(key, Ok(signed));
+        }
+        if count > 0 && !matches!(self.signer.key, SigningKey::Local(_)) {
+            let fitting = count as f64 * GROUP_TIME_IN_MODULE.div_duration_f64(began.elapsed());
+            self.group_limit.store((fitting as usize).clamp(1, MAX_BATCH_IN_MODULE), Relaxed);
         }
         counter.next += count;
         if count > 0 {
@@ -362,13 +379,31 @@ impl Outbox {
         }
     }
 
+    /// An idle gateway would otherwise learn that it cannot sign only from its next order.
+    async fn watch_key(self: Arc<Self>) {
+        let Sender::Client(id) = self.sender() else { unreachable!("a gateway signs as a client") };
+        loop {
+            if let Ok(key) = self.client.key_of(id, SWEEP_TIMEOUT).await {
+                self.has_wrong_key.store(key != Some(self.signer.key.public()), Relaxed);
+            }
+            sleep(SWEEP_GAP).await;
+        }
+    }
+
     /// Sends whatever has been pending since the sweep before. Its caller may have gone, or its gateway.
+    ///
+    /// It ends, and so stops the gateway, if the store goes back to format 1, which only a start migrates.
     async fn sweep(self: Arc<Self>) {
         let (mut due, mut past_fence) = (0..0, 0);
         loop {
             match self.send_overdue(&mut due, &mut past_fence).await {
                 Ok(MAX_SWEPT) => continue,
                 Ok(_) => {}
+                Err(_) if Counter::is_of_format_1(&self.store).await == Ok(true) => {
+                    return tracing::error!(
+                        "the store has gone back to format 1, so start the gateway again to migrate it"
+                    );
+                }
                 Err(error) => tracing::warn!(%error, "orders may be pending"),
             }
             sleep(SWEEP_GAP).await;
@@ -390,7 +425,8 @@ impl Outbox {
             self.store.scan(Table::Pending.at(due.start)..Table::Pending.at(due.end), MAX_SWEPT).await?;
         let lowest = rows.first().and_then(|(key, _)| key.last_chunk().copied()).map(u64::from_be_bytes);
         *due = lowest.unwrap_or(due.end).min(next)..next;
-        self.metrics.overdue.set(rows.len() as i64);
+        let undecided = self.store.scan(under(Table::Undecided.key(&[]), None), MAX_SWEPT).await?;
+        self.metrics.overdue.set(MAX_SWEPT.min(rows.len() + undecided.len()) as i64);
 
         let keys = Vec::from_iter(rows.into_iter().map(|(_, key)| key));
         let stored = self.store.get_many(keys.clone()).await?;
@@ -400,7 +436,7 @@ impl Outbox {
         let sending = join_all(keys.into_iter().zip(stored).map(send));
         // If the floor cannot be read, the order that finds no room says so.
         let (sent, _) = tokio::join!(sending, self.recovery.follow_floor(counter));
-        if self.recovery.owes_a_fence(counter) || self.hindrance().is_some() {
+        if self.recovery.owes_a_fence(counter) || self.hindrance.lock().is_some() {
             // Looking up any key takes all the steps that an order would.
             self.enqueue(Placing { key: Table::Proofs.key(&[]), draft: None, lost: None }).await?;
         }

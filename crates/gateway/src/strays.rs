@@ -8,8 +8,8 @@ use epochal_protocol::codec;
 
 use crate::error::Error;
 use crate::signed::Signed;
-use crate::store::keys::{Key, Writes, count};
-use crate::store::transactions::Transaction;
+use crate::store::keys::{Key, Table, Writes, count};
+use crate::store::transactions::{Store, Transaction};
 use crate::trace::Trace;
 
 fn row(trace: &Key, nth: u64) -> Key {
@@ -20,6 +20,9 @@ fn row(trace: &Key, nth: u64) -> Key {
 pub async fn add(transaction: &Transaction, strays: &[(Signed, bool)]) -> Result<Writes, Error> {
     let (mut added, mut writes) = (BTreeMap::<Key, Vec<&Signed>>::new(), Writes::new());
     for (stray, may_be_untagged) in strays {
+        if *may_be_untagged && Trace::likeness(&stray.request.operation()).is_some() {
+            writes.insert(Table::Keyless.key(&[]), Some(Vec::new()));
+        }
         for trace in Trace::all_of(&stray.request, *may_be_untagged) {
             added.entry(trace.key()).or_default().push(stray);
         }
@@ -32,6 +35,11 @@ pub async fn add(transaction: &Transaction, strays: &[(Signed, bool)]) -> Result
         writes.insert(trace, Some(codec::encode(&(first + strays.len() as u64))));
     }
     Ok(writes)
+}
+
+/// Whether any stray may be an order whose key the log does not show.
+pub async fn has_keyless(store: &Store) -> Result<bool, Error> {
+    Ok(store.get(Table::Keyless.key(&[])).await?.is_some())
 }
 
 /// All the strays that have some traces.

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::state_tree::{LeafProof, RECORDS_PER_LEAF, Record};
 use crate::{
-    ClientId, CommitProof, Freeze, Hash, Invalid, Item, LIST_RECORDS, List, MemberId, Previous, Sender,
-    Sequence, Sibling, TAGS_FROM_VERSION,
+    ClientId, CommitProof, Freeze, Hash, Invalid, Item, LIST_RECORDS, List, MemberId, Previous, PublicKey,
+    Sender, Sequence, Sibling, TAGS_FROM_VERSION,
 };
 
 /// The records in a client's slot, unless its segment is [`SPACED`].
@@ -139,6 +139,10 @@ fn member_in(window: &Record) -> MemberId {
     MemberId(u32::from_le_bytes(window.as_chunks().0[6]))
 }
 
+fn is_revoked(window: &Record) -> bool {
+    window[28] != 0
+}
+
 /// A member's record as far as its freeze. It takes at most 178 bytes, and follows the member's two windows. A slot
 /// begins at a multiple of eight records, so all of it is in their leaf.
 #[derive(BorshDeserialize)]
@@ -179,6 +183,12 @@ impl SlotProof {
     /// Verifies, from the proof of a client's window, which member it belongs to. It is `None` if there is no such client.
     pub fn member_of(&self, client: ClientId, root: &Hash) -> Result<Option<MemberId>, Invalid> {
         Ok(self.records(Slot::Window(Sender::Client(client)), root)?.first().map(member_in))
+    }
+
+    /// Verifies, from the same proof, which key signs for a client. It is `None` if the client is revoked or does not exist.
+    pub fn key_of(&self, client: ClientId, root: &Hash) -> Result<Option<PublicKey>, Invalid> {
+        let slot = self.records(Slot::Window(Sender::Client(client)), root)?.first_chunk();
+        Ok(slot.filter(|[window, _]| !is_revoked(window)).map(|[_, key]| PublicKey(*key)))
     }
 
     /// Verifies, from the first leaf of the state, since when the ledger has kept tags.

@@ -17,14 +17,19 @@ fn without_its_index() -> Cluster {
 /// The same after the loss of so many segments, with the index of the folder `taken` in its place, if there is one. `index-0` is as
 /// the first segment left it.
 fn after_losing(segments: usize, taken: Option<&str>) -> Cluster {
+    after_losing_some_of(["transfer --from 0 --to 1 --amount 5"; 3], segments, taken)
+}
+
+/// The same, where each of these commands has a segment.
+pub fn after_losing_some_of(lines: [&str; 3], segments: usize, taken: Option<&str>) -> Cluster {
     let mut cluster = Cluster::found(&[1000], "");
     let statements = Some(Statements { genesis: "../genesis.json".into(), accounts_csv: None });
     let home = cluster.home(0);
     home.set_config(&Config { statements, ..home.config().unwrap() }).unwrap();
-    for nth in 0..3 {
+    for (nth, line) in lines.into_iter().enumerate() {
         cluster.start(0);
         cluster.await_role(0, Role::Voting);
-        cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+        cluster.succeeds(line);
         cluster.succeeds("statement 1");
         cluster.terminate(0);
         cluster.copy_folder("node-0/statements", &format!("index-{nth}"));

@@ -236,12 +236,12 @@ impl Copier {
         Ok(())
     }
 
-    /// The entry that queued a netted payment, and has its details.
+    /// The entry that queued a netted payment, and has its details. If that is lost for good, the event goes without them.
     async fn queuing_of(&self, entry: &Entry, movement: &Movement) -> Result<Option<Entry>, Error> {
         if matches!(movement.kind, MovementKind::NetCredit | MovementKind::NetDebit)
             && let Some(position) = entry.queued_at(movement.index)
         {
-            return Ok(self.ledger.client().log(position, 1, TIMEOUT).await?.pop());
+            return self.ledger.entry_unless_waived(position).await;
         }
         Ok(None)
     }

@@ -409,8 +409,6 @@ pub async fn get_order(
     Options(patience): Options<Patience>,
 ) -> Result<Answer, Error> {
     let (wait, wants_receipt) = patience.read()?;
-    let unknown =
-        || Error::NotFound(format!("the caller `{}` has no order with the key `{key}`", caller.name()));
-    let status = gateway.status(&caller, &key, wait).await?.ok_or_else(unknown)?;
+    let status = gateway.look_up(&caller, &key, wait).await?;
     Answer::new(&gateway, status, wants_receipt).await
 }

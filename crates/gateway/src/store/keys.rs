@@ -32,6 +32,10 @@ pub enum Table {
     OldStrays = b't',
     /// A key in `Orders`, to the hash of the suspects that its caller was last told of.
     Doubts = b'd',
+    /// A key in `Orders` whose request has lost its sequence, and waits for its caller's word.
+    Undecided = b'w',
+    /// One row, once any stray may be an order with no tag. Its key could be any that the store lacks.
+    Keyless = b'K',
     /// A sequence, to the last fence that this store signed under it.
     Fences = b'g',
     /// The hash of a token, to the id of the caller that had it last.

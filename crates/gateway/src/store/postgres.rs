@@ -82,6 +82,18 @@ impl Postgres {
         }
     }
 
+    /// Fails behind a pooler that gives a server's session to several clients in turn. Prepared statements do not work there, and a
+    /// failover breaks no connection, so it could go unnoticed.
+    pub async fn demand_sessions(&self) -> Result<()> {
+        let (first, second) = (self.connect().await?, self.connect().await?);
+        let sessions = [first.session().await?, second.session().await?, first.session().await?];
+        ensure!(
+            sessions[0] == sessions[2] && sessions[0] != sessions[1],
+            "a pooler shares the server's sessions among its clients; connect directly, or set `pool_mode = session`"
+        );
+        Ok(())
+    }
+
     /// Makes the table, unless this login sees one. It fails if another schema has, or may have, this client's store: each site would
     /// then have keys of its own.
     pub async fn make_table(&self) -> Result<()> {
@@ -230,6 +242,14 @@ impl Connection {
         let (scan, limit) = (self.prepare_cached(scan).await?, i64::try_from(limit).unwrap_or(i64::MAX));
         let rows = self.query(&scan, &[&range.start, &range.end, &limit, &others]).await?;
         rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
+    }
+
+    /// The server's process that answers it.
+    async fn session(&self) -> Result<Option<String>> {
+        Ok(self.simple_query("SELECT pg_backend_pid()").await?.iter().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+            _ => None,
+        }))
     }
 
     /// A server that was demoted since the login still answers reads, with rows that grow stale.

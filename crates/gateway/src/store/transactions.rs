@@ -39,6 +39,7 @@ impl Store {
             Place::Postgres(url) => {
                 let open = async {
                     let store = Postgres::reach(url, format!("client {client} of network {network}")).await?;
+                    in_time(store.demand_sessions()).await?;
                     in_time(store.make_table()).await.map(|()| store)
                 };
                 Self::Postgres(open.await.context("cannot open the store in PostgreSQL")?)

@@ -7,7 +7,7 @@ use crate::manual::blocks;
 use crate::shell::{shell, succeeds};
 use crate::{command, localnet};
 
-const STOP_JOBS: &str = "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n";
+pub const STOP_JOBS: &str = "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n";
 
 #[test]
 fn the_guide_works() {

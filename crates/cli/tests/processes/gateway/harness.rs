@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::sync::LazyLock;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -133,8 +133,12 @@ impl Gateway {
     /// Demands that it stops cleanly.
     pub fn stop(&mut self) {
         self.signal(Signal::TERM);
+        assert!(self.await_exit().success());
+    }
+
+    pub fn await_exit(&mut self) -> ExitStatus {
         let mut child = self.process.take().unwrap();
-        assert!(command::eventually("the gateway stops", || child.0.try_wait().unwrap()).success());
+        command::eventually("the gateway stops", || child.0.try_wait().unwrap())
     }
 
     pub fn as_caller(&self, name: &str) -> Api {

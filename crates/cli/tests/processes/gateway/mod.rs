@@ -3,6 +3,7 @@
 mod callers;
 mod cursors;
 mod events;
+mod fitness;
 mod folder_store;
 mod forgetting;
 mod freshness;

@@ -102,10 +102,14 @@ impl Postgres {
 
     /// Starts a PgBouncer that drops the options of a login. Returns it, and the setting of a store behind it.
     pub fn pooler(&self) -> (Child, String) {
+        self.pooler_in_mode("session")
+    }
+
+    pub fn pooler_in_mode(&self, mode: &str) -> (Child, String) {
         let (host, port) = (self.host, 16_432);
         let settings = format!(
             "[databases]\npostgres = host={host} port={PORT} user=bank\n[pgbouncer]\nlisten_addr = {host}\nlisten_port = {port}\n\
-             unix_socket_dir =\nauth_type = any\ndefault_pool_size = 40\nignore_startup_parameters = options\n"
+             unix_socket_dir =\nauth_type = any\ndefault_pool_size = 40\nignore_startup_parameters = options\npool_mode = {mode}\n"
         );
         fs::write(self.folder.path().join("pooler.ini"), settings).unwrap();
         let mut pooler = self.program("/usr/bin/env");

@@ -3,7 +3,6 @@
 use epochal_client::{VerifiedReceipt, reference_of};
 use epochal_gateway::{Action, Kind, Logged, Money, Order, Payee, State};
 use epochal_iso20022::samples::uetr;
-use epochal_known_bug::known_bug;
 use epochal_protocol::limits::FENCE_STEP;
 use epochal_protocol::{AccountId, ClientId, Operation, Reference, Request, Transfer, codec};
 use serde_json::{Value, json};
@@ -136,7 +135,14 @@ fn an_old_pending_order_that_may_have_been_called_off_is_kept_and_waits_for_its_
     assert_doubt_names(&api, "key", &body("3"), &[void]);
     api.get(409, "/v1/orders/key");
     assert_eq!(banks.balance(3), 1_000_000);
+    let admin = Api { url: format!("http://{}:17601", gateway.host), ..gateway.api() };
+    let is_overdue =
+        |count| admin.send("/metrics", &[], None).unwrap().1.contains(&format!("overdue_orders {count}\n"));
+    // A sweep that began before the doubt may still count it as pending.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    until("the order counts as overdue", || is_overdue(1));
     api.post(200, PAY_NEW, "key", &body("3"));
+    until("it no longer does", || is_overdue(0));
     assert_eq!(banks.balance(3), 1_000_100);
 }
 
@@ -155,17 +161,27 @@ fn the_void_of_an_old_pending_order_casts_no_doubt_on_those_before_it() {
 
     gateway.api().post(402, PAY, "voided", &body("4"));
     gateway.api().post(200, PAY, "kept", &body("3"));
+    gateway.api().get(404, "/v1/orders/unused");
     assert_eq!([3, 4].map(|account| banks.balance(account)), [1_000_100, 1_000_000]);
 }
 
 #[test]
 fn a_call_off_and_a_rejection_of_format_1_outlast_the_store_once_it_has_been_migrated() {
+    old_outcomes_reach_the_log(Vec::new());
+}
+
+#[test]
+fn a_damaged_order_of_format_1_keeps_no_later_call_off_from_the_log() {
+    old_outcomes_reach_the_log(vec![(b"kbank\0damaged".into(), b"?".into())]);
+}
+
+fn old_outcomes_reach_the_log(mut rows: Vec<(Vec<u8>, Vec<u8>)>) {
     let banks = Banks::start();
     let old = Outsider::new(&banks);
     old.send(FENCE_STEP, &Operation::Fence);
     let void = old.send(FIRST, &Operation::Void);
     let state = State::CalledOff(Logged { position: void.entry.position, time: void.entry.time, hold: None });
-    let mut rows = old_order("off", 3, old.sign(FIRST, &pay(3, RUN)), state);
+    rows.extend(old_order("off", 3, old.sign(FIRST, &pay(3, RUN)), state));
     // The caller, the UETR, and seven fields that are absent.
     let attempt = codec::encode(&("bank", epochal_input::parse_reference(&uetr(1)).unwrap(), [0_u8; 7]));
     rows.push(([&b"urejections\0"[..], &attempt].concat(), b"CNOR no bank".into()));
@@ -183,12 +199,27 @@ fn a_call_off_and_a_rejection_of_format_1_outlast_the_store_once_it_has_been_mig
 }
 
 #[test]
-#[known_bug("Q407", fails_with = "a paid order was not found")]
 fn an_order_with_no_tag_and_a_reference_of_its_own_is_not_called_unknown_after_the_store_is_lost() {
     let banks = Banks::start();
     let old = Outsider::new(&banks);
     old.send(FENCE_STEP, &Operation::Fence);
     old.send(FIRST, &pay(3, RUN));
-    let (status, _) = banks.gateway(0).api().send("/v1/orders/alice", &[], None).unwrap();
-    assert_ne!(status, 404, "a paid order was not found");
+    let gateway = banks.gateway(0);
+    gateway.api().get(409, "/v1/orders/alice");
+    gateway.api().post(200, PAY, "bob", &payment("2", "4", "2.00"));
+    gateway.api().get(200, "/v1/orders/bob");
+}
+
+#[test]
+fn a_gateway_exits_under_a_dump_of_format_1_and_migrates_that_when_it_starts_again() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let mut gateway = banks.gateway_with(0, &postgres.setting());
+    let paid = gateway.api().post(200, PAY, "key", &body("3"));
+    let identity = hex::encode(codec::encode(&(1_u32, Outsider::new(&banks).network(), ClientId(0))));
+    postgres.sql(&format!(
+        "TRUNCATE epochal_gateway; INSERT INTO epochal_gateway VALUES ('i', '\\x{identity}'), ('s', '\\x0000000000000000')"
+    ));
+    assert!(!gateway.await_exit().success());
+    gateway.start();
+    assert_eq!(gateway.api().post(200, PAY, "key", &body("3"))["id"], paid["id"]);
 }
