@@ -297,6 +297,10 @@ impl Gateway {
         Some(self.open(event.sealed.as_ref()?))
     }
 
+    pub(crate) fn has_lost_keys(&self) -> bool {
+        !self.0.lost_keys.is_empty()
+    }
+
     /// Whether only a key that is lost for good would open an event's details.
     pub(crate) fn is_lost(&self, event: &Event) -> bool {
         let Parts { lost_keys, decryption_keys, .. } = &*self.0;

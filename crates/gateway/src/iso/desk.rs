@@ -158,19 +158,23 @@ impl Desk {
         Ok(events)
     }
 
-    /// The payment that the bank sent under a UETR, as far as the stream has come. Another caller's hold counts only if it may be one.
+    /// The payment that the bank sent to another under a UETR, as far as the stream has come. A hold that carries no ISO 20022 counts
+    /// only if it is the caller's, and there is no other.
     pub async fn sent_so_far(&self, uetr: Uetr) -> Result<Option<Payment>, Error> {
-        let mut payments = self.payments(uetr.reference(), Side::Payer).await?;
+        let (mut payments, mut plain) = (self.payments(uetr.reference(), Side::Payer).await?, None);
         payments.sort_by_key(|payment| !self.reaches(payment));
         for payment in payments {
-            if self.reaches(&payment)
-                || !self.gateway.keeps(payment.hold.transfer.to).await?
-                    && Box::pin(self.told_ids(&payment)).await?.is_some()
-            {
+            if self.gateway.keeps(payment.hold.transfer.to).await? {
+                continue;
+            }
+            if Box::pin(self.told_ids(&payment)).await?.is_some() {
                 return Ok(Some(payment));
             }
+            if self.reaches(&payment) {
+                plain.get_or_insert(payment);
+            }
         }
-        Ok(None)
+        Ok(plain)
     }
 
     /// Whether a payment is of one of the caller's accounts.
@@ -244,7 +248,8 @@ impl Desk {
     pub fn details(&self, event: &Event) -> Result<Option<Result<Vec<u8>, SealError>>, Error> {
         match self.gateway.details(event) {
             _ if self.gateway.is_lost(event) => Err(Error::Unavailable(format!(
-                "{} is sealed to one of the gateway's `lost_keys`, so nothing can be compared with it; use JSON",
+                "{} is sealed to one of the gateway's `lost_keys`, so this may have been carried out already; \
+                 give it in JSON only if the events show that it was not",
                 event.id()
             ))),
             Some(Err(SealError::NotARecipient)) => Err(Error::Unavailable(format!(

@@ -30,14 +30,6 @@ impl Onward {
     }
 }
 
-/// Whether an enquiry goes by ids or an amount alone, which an onward leg that was never placed may or may not have had.
-fn may_mean_either(message: &Transaction, onward: Option<&Onward>) -> bool {
-    matches!(onward, Some(Onward::Rejected(_) | Onward::Ordered(_)))
-        && message.given_id(ORIGINAL_MESSAGE).is_none()
-        && message.next_agent().is_err()
-        && (!message.names_only(&Ids::default()) || message.text("OrgnlTxRef/IntrBkSttlmAmt").is_some())
-}
-
 fn either_leg(message: &Transaction) -> Flaw {
     message.flaw(
         "RC01",
@@ -110,7 +102,7 @@ impl Sender {
                 continue;
             }
             let means_onward = self.means_onward(message, onward, &payment).await?;
-            if (!means_onward || may_mean_either(message, onward))
+            if (!means_onward || self.may_mean_either(message, onward))
                 && desk.fits_agents(message, &payment).await?
                 && desk.has_all_of(message, &payment).await?
             {
@@ -121,6 +113,21 @@ impl Sender {
             }
         }
         desk.meant_by(message, fitting).await
+    }
+
+    /// Whether an enquiry goes by ids or an amount alone, which an onward leg may or may not have had. They are unknown if it was
+    /// never placed, and the ids also if its key is lost.
+    fn may_mean_either(&self, message: &Transaction, onward: Option<&Onward>) -> bool {
+        let has_ids = !message.names_only(&Ids::default());
+        message.given_id(ORIGINAL_MESSAGE).is_none()
+            && match onward {
+                None => false,
+                Some(Onward::Placed(sent)) => has_ids && self.desk.gateway.is_lost(&sent.placed),
+                Some(_) => {
+                    message.next_agent().is_err()
+                        && (has_ids || message.text("OrgnlTxRef/IntrBkSttlmAmt").is_some())
+                }
+            }
     }
 
     /// An enquiry means the onward leg, unless it names a delivery, another bank, or an id which that leg lacks.

@@ -14,10 +14,12 @@ impl Sender {
     pub async fn pay_back(&self, message: Transaction, ids: Ids) -> Result<Status, Stop> {
         let key = return_key(message.uetr(), message.text("RtrId"));
         // This waits for the fence, so a return that another signer had under way is in the log when that is searched.
-        if let Err(error @ Error::Unavailable(_)) =
-            self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await
-        {
-            return Err(error.into());
+        match self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await {
+            Err(error @ Error::Unavailable(_)) => return Err(error.into()),
+            Ok(Some(earlier)) if Box::pin(self.repeats_lost_return(&message, &earlier)).await? => {
+                return Ok(status_of(ids, earlier.state, State::Settled));
+            }
+            _ => {}
         }
         // This comes before the choice of a payment, so that a later one with the same UETR cannot hide a settled return.
         if let Some(status) = self.settled_return(&message, &ids).await? {
@@ -81,6 +83,29 @@ impl Sender {
         let order =
             carrying(Action::Return { payment: settled.id(), money }, addressed, &stamp(&payment.placed))?;
         self.submit(key, &order).await.map_err(Stop::of_order)
+    }
+
+    /// Whether the return with this one's `RtrId` has settled with its amount, and their texts can no longer be compared.
+    async fn repeats_lost_return(
+        &self,
+        message: &Transaction,
+        earlier: &order::Status,
+    ) -> Result<bool, Error> {
+        let (desk, order::State::Done(logged)) = (&self.desk, earlier.state) else { return Ok(false) };
+        if !desk.gateway.has_lost_keys()
+            || message.minor_units(desk.unit(earlier.currency).await?) != Ok(earlier.transfer.amount)
+        {
+            return Ok(false);
+        }
+        desk.gateway.catch_up().await?;
+        for payment in self.candidates(message, Side::Payee).await? {
+            let sent = desk.sent_about(&payment).await?;
+            if sent.iter().any(|event| event.position == logged.position) {
+                let is_lost = sent.iter().chain([&payment.placed]).any(|event| desk.gateway.is_lost(event));
+                return Ok(is_lost && desk.fits_agents(message, &payment).await?);
+            }
+        }
+        Ok(false)
     }
 
     /// The status of a return, if the log now has one of the bank's with its UETR and its `RtrId`.

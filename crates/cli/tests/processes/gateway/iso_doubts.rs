@@ -126,6 +126,40 @@ fn a_payment_under_a_lost_key_stops_the_inbox_once_at_most() {
     assert!(stops_after_a_lost_key() <= 1, "it stopped again");
 }
 
+/// A gateway of bank 0 on a new store.
+fn with_its_key_lost(banks: &Banks) -> Gateway {
+    let mut keyless = payer_with(banks, "");
+    let error = keyless.api().get(503, "/v1/iso20022/accounts/2/camt.054").to_string();
+    let named =
+        error.split_once("the one of ").unwrap().1.split_once(" that").unwrap().0.replace(", ", "', '");
+    keyless.kill();
+    let settings =
+        format!("store = 'lost'\nlost_keys = ['{named}']\n{}", banks.caller("bank", "clients = [0]"));
+    Gateway::new(banks.path(), "bank-0.toml", &settings)
+}
+
+#[test]
+fn a_lost_key_neither_swaps_two_legs_nor_hides_a_settled_return() {
+    let (banks, [mut payer, _payee], [a, b]) = two_banks();
+    let instructed =
+        |id: &str, xml: String| xml.replace("<PmtId>", &format!("<PmtId><InstrId>{id}</InstrId>"));
+    let back = pacs004("R-1", &uetr(1), "1.00");
+    for (api, message, status) in [
+        (&b, instructed("IN", pacs009(&uetr(1), "5.00", B, A)), "ACSP"),
+        (&a, pacs002(&[uetr(1)], None), "ACSC"),
+        (&a, instructed("OUT", one(1, "5.00")), "ACSP"),
+        (&b, pacs002(&[uetr(1)], Some("AC01")), "RJCT AC01"),
+        (&a, back.clone(), "ACSC"),
+    ] {
+        assert_eq!(send(api, &message), status);
+    }
+    payer.kill();
+    let gateway = with_its_key_lost(&banks);
+    let ask = naming("<OrgnlInstrId>IN</OrgnlInstrId>", &pacs028(&uetr(1)));
+    let answers = [&ask, &back, &back.replace("1.00", "2.00")].map(|it| send(&gateway.api(), it));
+    assert_eq!(answers, ["PDNG RC01", "ACSC", "PDNG NARR"]);
+}
+
 #[test]
 fn nothing_waits_for_a_key_that_is_declared_lost() {
     let (banks, [mut payer, _payee], [a, b]) = two_banks();
@@ -135,14 +169,7 @@ fn nothing_waits_for_a_key_that_is_declared_lost() {
         ["ACSC", "ACSP"]
     );
     payer.kill();
-    let mut keyless = payer_with(&banks, "");
-    let error = keyless.api().get(503, "/v1/iso20022/accounts/2/camt.054").to_string();
-    let named =
-        error.split_once("the one of ").unwrap().1.split_once(" that").unwrap().0.replace(", ", "', '");
-    keyless.kill();
-    let settings =
-        format!("store = 'lost'\nlost_keys = ['{named}']\n{}", banks.caller("bank", "clients = [0]"));
-    let gateway = Gateway::new(banks.path(), "bank-0.toml", &settings);
+    let gateway = with_its_key_lost(&banks);
     let a = gateway.api();
     assert_eq!(column(&inbox(&a), "type"), ["pacs.002", "pacs.004", "withheld"]);
     assert_eq!(all(&report(&a, 2, "camt.054"), "Ntry").len(), 2);

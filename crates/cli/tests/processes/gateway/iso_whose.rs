@@ -140,6 +140,7 @@ fn another_callers_hold_with_the_uetr_hides_no_payment() {
     );
     assert_eq!([send(&a, &pacs028(&uetr(1))), send(&a, &paid)], ["ACSC"; 2]);
     assert_eq!(column(&inbox(&a), "type"), ["pacs.002", "pacs.004"]);
+    assert_eq!([pacs028(&uetr(1)), paid].map(|it| send(&gateway.api(), &it)), ["ACSC"; 2]);
 }
 
 #[test]
