@@ -51,18 +51,6 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 
 ## Leads
 
-**The gateway**
-- An order that waits for its caller's word after a 409 does not count as overdue.
-- An idle gateway whose key was replaced is healthy until its first order. A dump of format 1 under a running gateway gives 503 until a restart. SIGHUP ends a gateway.
-- Events wait if the `Queue` entry of a netted payment was waived.
-- Behind PgBouncer 1.18 in transaction mode, every order gets 503. With signatures of 0.25 s, a group of 32 orders outlasts the limit on an idle transaction.
-- A return that gets 400 has sent its proof. One lasting error keeps all later old call-offs from the log.
-
-**ISO 20022**
-- An acceptance that was called off cannot be given again by that caller, since its key is the hold's.
-- A caller may end another's return once any stranger has put a sealed hold with that UETR on its own account. Its return that was rejected with no such hold could be paid after one has come.
-- A pacs.008 may get a final `RC01` just after its own bank's BIC has changed.
-
 **The clients**
 - A sealed request that 02233261 stored gets its receipt for another text of the same length.
 - A payroll that ended at a multiple of 1,024 rows, and has grown, is not refused in a new folder.
