@@ -17,6 +17,9 @@ pub struct Config {
     pub(crate) admin_listen: Option<SocketAddr>,
     pub(crate) tls: Option<Tls>,
     pub(crate) store: Place,
+    /// Its stores in the networks from whose exports this one was founded.
+    #[serde(default)]
+    pub(crate) former_stores: Vec<Place>,
     /// The files of the bank's encryption keys, old ones included.
     #[serde(default)]
     pub decryption_keys: Vec<PathBuf>,
@@ -80,8 +83,10 @@ impl Config {
         config.check()?;
         let mut paths = Vec::from_iter(&mut config.decryption_keys);
         paths.extend(config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
-        if let Place::Folder(store) = &mut config.store {
-            paths.push(store);
+        for place in config.former_stores.iter_mut().chain([&mut config.store]) {
+            if let Place::Folder(store) = place {
+                paths.push(store);
+            }
         }
         for caller in &mut config.callers {
             paths.push(&mut caller.token_file);

@@ -68,13 +68,14 @@ impl Drafter<'_> {
                 sealed.await?
             }
         };
+        let terms = Some(Terms { fingerprint: fingerprint(order), kind, transfer, currency });
+        let draft = Draft { terms, operation, purpose: Purpose::order(order.deadline), is_new: order.is_new };
         if let Action::Return { payment, .. } = order.action
-            && Box::pin(self.outbox.find(self.place)).await?.is_none()
+            && Box::pin(self.outbox.find_for(self.place, Some(draft.clone()))).await?.is_none()
         {
             Box::pin(self.prove(payment)).await?;
         }
-        let terms = Some(Terms { fingerprint: fingerprint(order), kind, transfer, currency });
-        Ok(Draft { terms, operation, purpose: Purpose::order(order.deadline), is_new: order.is_new })
+        Ok(draft)
     }
 
     async fn outgoing(
@@ -144,7 +145,8 @@ impl Drafter<'_> {
             match self.outbox.settle(key, signed, false, TIMEOUT).await?.state {
                 State::Done(_) => return Ok(()),
                 State::Refused(_, why) if why != Refusal::NotProved => {
-                    return Err(Error::Invalid(format!("{id} cannot be returned: {why}")));
+                    tracing::warn!(%id, %why, "the ledger has refused the proof of a payment, and so will refuse its return");
+                    return Ok(());
                 }
                 _ => {}
             }

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use epochal_client::resolver::Waiting;
 use epochal_client::{
     AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
 };
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, EncryptionKey, Mark, MemberId, Position, Receipt,
-    Reference, Request, Sender, Time,
+    Account, AccountId, AccountStatement, ClientId, EncryptionKey, Mark, MemberId, NetworkId, Position,
+    Receipt, Reference, Request, Sender, Time,
 };
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
@@ -23,6 +24,7 @@ use crate::error::Error;
 use crate::events::copier::Copier;
 use crate::events::stream::{Stream, too_few_answers};
 use crate::events::{Cursor, Event, Events};
+use crate::former_store::FormerStore;
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::metrics::Metrics;
 use crate::order::Status;
@@ -79,6 +81,7 @@ struct Parts {
     stream: Arc<Stream>,
     records: Records,
     probe: Probe,
+    former_stores: Vec<FormerStore>,
     metrics: Arc<Metrics>,
     is_stopping: watch::Sender<bool>,
 }
@@ -93,6 +96,9 @@ impl Gateway {
     ) -> anyhow::Result<Self> {
         let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
         let store = Store::open(&config.store, client.network().id(), id).await?;
+        let former =
+            config.former_stores.iter().map(|place| FormerStore::open(place, client.network().id(), id));
+        let former_stores = try_join_all(former).await.context("cannot use one of the `former_stores`")?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
         let outbox =
             Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
@@ -121,6 +127,7 @@ impl Gateway {
             stream,
             records,
             probe,
+            former_stores,
             metrics,
             is_stopping,
         };
@@ -237,14 +244,8 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Events, Error> {
         let (stream, until) = (&self.0.stream, Instant::now() + wait);
-        let (mut grown, is_unseen) =
-            (stream.grown.subscribe(), || after.position() > self.ledger().client().seen());
-        if is_unseen() && after > stream.horizon(caller).await? {
-            self.catch_up().await?;
-            if is_unseen() {
-                return Err(Error::Invalid(format!("the cursor {} lies beyond the end of the log", after.0)));
-            }
-        }
+        let mut grown = stream.grown.subscribe();
+        self.check_cursor(caller, after).await?;
         let mut page = stream.page(caller, None, after, limit).await?;
         while page.events.is_empty() {
             tokio::select! {
@@ -255,6 +256,29 @@ impl Gateway {
             }
         }
         Ok(page)
+    }
+
+    /// Fails if the log has not reached a cursor.
+    pub(crate) async fn check_cursor(&self, caller: &Caller, cursor: Cursor) -> Result<(), Error> {
+        let is_unseen = || cursor.position() > self.ledger().client().seen();
+        if is_unseen() && cursor > self.horizon(caller).await? {
+            self.catch_up().await?;
+            if is_unseen() {
+                let shown = cursor.shown(self.network());
+                return Err(Error::Invalid(format!(
+                    "the cursor {shown} lies beyond the end of the log; if it is another network's, read from 0"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn network(&self) -> NetworkId {
+        self.ledger().client().network().id()
+    }
+
+    pub(crate) fn former_stores(&self) -> &[FormerStore] {
+        &self.0.former_stores
     }
 
     /// The cursor up to which the store has all the caller's events.

@@ -9,6 +9,7 @@ use crate::caller::Caller;
 use crate::drafting::{Drafter, fingerprint};
 use crate::error::Error;
 use crate::gateway::{Gateway, SHARED};
+use crate::history::describe;
 use crate::ledger::TIMEOUT;
 use crate::order::{Ending, Kind, Order, State, Status};
 use crate::signed::{Draft, Signed};
@@ -16,6 +17,8 @@ use crate::store::keys::Key;
 use crate::strays;
 use crate::tag::{Purpose, Tag, default_reference, place_of};
 
+/// Begins the keys that are made from the numbers of holds, which each network counts anew.
+pub(crate) const ACCEPTANCES: &str = "iso20022/accept/";
 const MAX_KEY_BYTES: usize = 255;
 /// How long an order's caller is still kept waiting once the gateway is stopping.
 const LAST_WAIT: Duration = Duration::from_secs(2);
@@ -31,7 +34,7 @@ impl Gateway {
         order: &Order,
         wait: Duration,
     ) -> Result<Status, Error> {
-        let (call, outbox) = (Call::new(self, caller, key, wait)?, self.outbox());
+        let (call, outbox) = (Call::new(self, caller, key, wait).await?, self.outbox());
         let (ledger, stream, place) = (self.ledger(), self.stream(), &call.place);
         let drafter = Drafter { ledger, stream, outbox, sender: outbox.sender(), caller, key, place };
         let draft = async {
@@ -55,7 +58,7 @@ impl Gateway {
 
     /// How the order with this key stands, unless neither the store nor the log has one. It waits as [`Self::submit`] does.
     pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
-        let call = Call::new(self, caller, key, wait)?;
+        let call = Call::new(self, caller, key, wait).await?;
         let Some(signed) = call.find().await? else { return Ok(None) };
         let (signed, delay) = call.await_outcome(signed, false).await?;
         let status = call.status(&signed, delay).await?;
@@ -86,7 +89,7 @@ impl Gateway {
     /// afterwards the others fail as [`Error::Ended`].
     pub async fn end(&self, caller: &Caller, key: &str, code: u8, wait: Duration) -> Result<Ending, Error> {
         caller.check_may_order()?;
-        let call = Call::new(self, caller, key, wait)?;
+        let call = Call::new(self, caller, key, wait).await?;
         let signed = self.outbox().place(call.place.clone(), Draft::ending(code)).await?;
         let (signed, delay) = call.await_outcome(signed, false).await?;
         match call.status(&signed, delay).await {
@@ -111,12 +114,35 @@ struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    fn new(gateway: &'a Gateway, caller: &'a Caller, key: &'a str, wait: Duration) -> Result<Self, Error> {
+    async fn new(
+        gateway: &'a Gateway,
+        caller: &'a Caller,
+        key: &'a str,
+        wait: Duration,
+    ) -> Result<Self, Error> {
         if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
             return Err(Error::Invalid(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
         }
         let owner = if key.starts_with(SHARED) { "" } else { caller.id() };
-        Ok(Self { gateway, caller, key, place: place_of(owner, key.as_bytes()), wait })
+        let call = Self { gateway, caller, key, place: place_of(owner, key.as_bytes()), wait };
+        if !gateway.former_stores().is_empty() && !key.starts_with(ACCEPTANCES) {
+            Box::pin(call.check_former_stores()).await?;
+        }
+        Ok(call)
+    }
+
+    async fn check_former_stores(&self) -> Result<(), Error> {
+        for store in self.gateway.former_stores() {
+            if let Some(earlier) = store.find(&self.place).await?
+                && self.gateway.outbox().find(&self.place).await?.is_none()
+            {
+                return Err(Error::InDoubt(format!(
+                    "this was not sent, since its key had {} in an earlier network; if the export lacks that, use a new key",
+                    describe(&earlier)
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn purpose(&self, signed: &Signed) -> Option<Purpose> {

@@ -22,6 +22,7 @@ mod counter;
 mod drafting;
 mod error;
 mod events;
+mod former_store;
 mod gateway;
 mod history;
 mod http;

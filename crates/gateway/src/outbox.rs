@@ -59,6 +59,8 @@ struct Placing {
     draft: Option<Draft>,
     /// The request that has lost its sequence.
     lost: Option<Box<Signed>>,
+    /// Whether the draft is only held against the history, and not signed.
+    is_trial: bool,
 }
 
 type Placed = Result<Signed, Error>;
@@ -134,11 +136,16 @@ impl Outbox {
 
     /// The key's request, unless neither the store nor the log has one.
     pub async fn find(&self, key: &Key) -> Found {
+        self.find_for(key, None).await
+    }
+
+    /// The same, but it fails if the key has none and the draft would be in doubt.
+    pub async fn find_for(&self, key: &Key, draft: Option<Draft>) -> Found {
         if let Some(signed) = self.stored(key).await? {
             return Ok(Some(signed));
         }
         self.recovery.check_floor().await?;
-        self.enqueue(Placing { key: key.clone(), draft: None, lost: None }).await
+        self.enqueue(Placing { key: key.clone(), draft, lost: None, is_trial: true }).await
     }
 
     /// The key's request. If it has none, the draft is signed and stored first.
@@ -150,7 +157,10 @@ impl Outbox {
     }
 
     async fn place_over(&self, key: Key, draft: Draft, lost: Option<Box<Signed>>) -> Placed {
-        Ok(self.enqueue(Placing { key, draft: Some(draft), lost }).await?.expect("a draft gets a request"))
+        Ok(self
+            .enqueue(Placing { key, draft: Some(draft), lost, is_trial: false })
+            .await?
+            .expect("a draft gets a request"))
     }
 
     async fn enqueue(&self, placing: Placing) -> Found {
@@ -281,14 +291,14 @@ impl Outbox {
 
         let mut findings = self.consult_history(&transaction, counter, &open, &mut writes).await?.into_iter();
         let mut unsigned = Vec::new();
-        for Placing { key, draft, lost } in open {
+        for Placing { key, draft, lost, is_trial } in open {
             let finding = parts_of(&key).and_then(|_| findings.next()).unwrap_or(Finding::Nothing);
             if let Some(lost) = &lost {
                 let is_undecided = matches!(finding, Finding::InDoubt(_)) && !writes.contains_key(&key);
                 writes.insert(Table::Pending.at(lost.sequence()), None);
                 writes.insert(Table::Undecided.key(&[&key]), is_undecided.then(Vec::new));
             }
-            match (finding, draft) {
+            match (finding, if is_trial { None } else { draft }) {
                 // The same key may come several times in one group.
                 _ if writes.contains_key(&key) => {}
                 (Finding::Nothing, None) => {}
@@ -438,7 +448,8 @@ impl Outbox {
         let (sent, _) = tokio::join!(sending, self.recovery.follow_floor(counter));
         if self.recovery.owes_a_fence(counter) || self.hindrance.lock().is_some() {
             // Looking up any key takes all the steps that an order would.
-            self.enqueue(Placing { key: Table::Proofs.key(&[]), draft: None, lost: None }).await?;
+            self.enqueue(Placing { key: Table::Proofs.key(&[]), draft: None, lost: None, is_trial: true })
+                .await?;
         }
         sent.into_iter().try_fold(0, |count, sent| sent.map(|_| count + 1))
     }

@@ -7,6 +7,7 @@ use crate::store::keys::{Lock, Table, Writes, under};
 use crate::store::transactions::Store;
 use crate::tag::{parts_of, place_of};
 
+#[derive(Default)]
 pub struct Owners {
     /// The ids of the configured callers.
     pub present: Vec<String>,

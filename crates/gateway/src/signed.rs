@@ -14,6 +14,7 @@ use crate::trace::Trace;
 const NO_TERMS: [u8; 32] = [0; 32];
 
 /// A request that is ready to be signed.
+#[derive(Clone)]
 pub struct Draft {
     pub terms: Option<Terms>,
     pub operation: Operation,

@@ -80,7 +80,7 @@ impl Webhook {
             let file = config.secret_file.display();
             format!("{file} must hold {MIN_SECRET_BYTES} or more bytes in Base64, as `openssl rand -base64 32` gives")
         })?;
-        let skipped = Cursor(config.after);
+        let skipped = Cursor::read(config.after, gateway.network())?;
         ensure!(
             !numbers::is_lost(gateway.store(), skipped).await?,
             "its `after` is a cursor of an earlier release, which this store does not have; replace it with the `cursor` that \
@@ -214,6 +214,7 @@ impl Webhook {
     /// Says whether the event was taken before it was time to let another gateway try.
     async fn deliver(&self, event: &Event, pause: &mut Duration) -> Result<bool, Error> {
         if Cursor::of(event.position, &event.movement, event.account) <= self.skipped {
+            self.gateway.check_cursor(&self.caller, self.skipped).await?;
             return Ok(true);
         }
         let data = json!(crate::json::events::Event::new(&self.gateway, event).await?);

@@ -104,7 +104,7 @@ fn members_that_wait_for_a_lost_one_without_governors_found_a_new_network_and_lo
 }
 
 /// Banks 0 and 1 found a new network, after `prepare` has used the old one.
-fn refounded(prepare: impl FnOnce(&mut Cluster)) -> Cluster {
+pub fn refounded(prepare: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut drill = Drill::of(Cluster::running(&[1000, 200, 200], ""));
     prepare(&mut drill.old);
     drill.old.close_epoch();

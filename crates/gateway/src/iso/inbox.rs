@@ -56,12 +56,17 @@ enum Content {
 }
 
 impl Delivery {
-    fn new(event: &Event, family: &'static str, content: Content) -> Option<Self> {
-        Some(Self { id: stamp(event).id, cursor: event.cursor.0.to_string(), family, content })
+    fn new(desk: &Desk, event: &Event, family: &'static str, content: Content) -> Option<Self> {
+        Some(Self {
+            id: stamp(event).id,
+            cursor: event.cursor.shown(desk.gateway.network()),
+            family,
+            content,
+        })
     }
 
-    fn withheld(event: &Event, problem: impl ToString) -> Option<Self> {
-        Self::new(event, "withheld", Content::Withheld { problem: problem.to_string() })
+    fn withheld(desk: &Desk, event: &Event, problem: impl ToString) -> Option<Self> {
+        Self::new(desk, event, "withheld", Content::Withheld { problem: problem.to_string() })
     }
 }
 
@@ -85,7 +90,7 @@ pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) 
             match deliver(&desk, &event).await {
                 Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
                     "the inbox stops at the cursor {}: {why}",
-                    event.cursor.0
+                    event.cursor.shown(desk.gateway.network())
                 ))),
                 delivery => Ok((event.cursor, delivery?)),
             }
@@ -111,7 +116,7 @@ pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) 
             goal = Some(gateway.horizon(caller).await?);
         }
     }
-    Ok(Inbox { messages, next: after.0.to_string() })
+    Ok(Inbox { messages, next: after.shown(gateway.network()) })
 }
 
 async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
@@ -123,12 +128,12 @@ async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> 
         _ if !event.is_incoming() => Ok(None),
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
         (Hold | MovementKind::Message, _) if desk.gateway.is_lost(event) => {
-            Ok(Delivery::withheld(event, "it is sealed to one of the gateway's `lost_keys`"))
+            Ok(Delivery::withheld(desk, event, "it is sealed to one of the gateway's `lost_keys`"))
         }
         (kind @ (Hold | MovementKind::Message), _) => {
             match desk.details(event)?.map(|opened| opened.map(|details| Message::unpack(&details))) {
                 None | Some(Ok(None)) => Ok(None),
-                Some(Err(why)) => Ok(Delivery::withheld(event, why)),
+                Some(Err(why)) => Ok(Delivery::withheld(desk, event, why)),
                 Some(Ok(Some(message))) => {
                     let checked = async {
                         if kind == Hold {
@@ -158,7 +163,7 @@ async fn turn_away(desk: &Desk, event: &Event, flaw: Flaw) -> Result<Option<Deli
         // If this fails, the hold expires. That is no reason to keep later messages back.
         _ = Box::pin(desk.gateway.submit(&desk.caller, &key, &order, Duration::ZERO)).await;
     }
-    Ok(Delivery::withheld(event, flaw))
+    Ok(Delivery::withheld(desk, event, flaw))
 }
 
 async fn wrap(
@@ -182,7 +187,7 @@ async fn wrap(
         header: banks.map(|(from, to)| stamp(event).business_header(kind.name(), &from, &to)),
         document,
     };
-    Ok(Delivery::new(event, kind.family(), content))
+    Ok(Delivery::new(desk, event, kind.family(), content))
 }
 
 async fn forward(
@@ -243,7 +248,11 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     let reason =
         Reason::new(event.reason.as_deref().unwrap_or("MS03"), "no true pacs.004 came with this return");
     let Some(mut message) = Transaction::plain_return(&stamp(event), &ids, unit, amount, &reason) else {
-        return Ok(Delivery::withheld(event, "money was returned, and ISO 20022 cannot state the amount"));
+        return Ok(Delivery::withheld(
+            desk,
+            event,
+            "money was returned, and ISO 20022 cannot state the amount",
+        ));
     };
     // This names the banks, if they had BICs.
     _ = Stop::verdict(desk.check_sequel(&mut message, &payment, When::At(event.position)).await)?;

@@ -110,7 +110,7 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
 }
 
 async fn receive(desk: Desk, Options(page): Options<Page>) -> Result<Json<Inbox>, Error> {
-    let (after, limit, wait) = page.read()?;
+    let (after, limit, wait) = page.read(&desk.gateway)?;
     inbox::read(&desk, after, limit, wait).await.map(Json)
 }
 

@@ -5,6 +5,7 @@ use epochal_protocol::{MovementKind, Refusal};
 
 use crate::error::Error;
 use crate::gateway::SHARED;
+use crate::intake::ACCEPTANCES;
 use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::{Payment, Side};
 use crate::iso::sender::{Sender, line, status_of};
@@ -53,7 +54,7 @@ impl Sender {
                 }
                 // An acceptance that failed stays so, and one with another id is a new attempt.
                 let attempt = message.text("StsId").map(|id| format!("/id/{id}")).unwrap_or_default();
-                (format!("iso20022/accept/{hold}{attempt}"), Action::Accept { hold }.into(), State::Settled)
+                (format!("{ACCEPTANCES}{hold}{attempt}"), Action::Accept { hold }.into(), State::Settled)
             }
             "RJCT" if is_own => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;

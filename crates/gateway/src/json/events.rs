@@ -71,7 +71,7 @@ impl Event {
                 Some(Err(why)) => (None, None, Some(why.to_string())),
             };
         Ok(Self {
-            cursor: event.cursor.0.to_string(),
+            cursor: event.cursor.shown(gateway.network()),
             account: event.account.printed(),
             movement: Movement::new(&event.movement, (event.position, event.time), event.account, &currency),
             expires: event.placed.map(|hold| views::time(hold.expires)),
@@ -104,12 +104,15 @@ pub struct Events {
 
 impl Events {
     async fn new(gateway: &Gateway, page: events::Events) -> Result<Json<Self>, Error> {
-        Ok(Json(Self { events: Event::all(gateway, &page.events).await?, next: page.next.0.to_string() }))
+        Ok(Json(Self {
+            events: Event::all(gateway, &page.events).await?,
+            next: page.next.shown(gateway.network()),
+        }))
     }
 }
 
-fn cursor(after: &Option<String>) -> Result<Cursor, Error> {
-    Ok(Cursor(optional("after", after, number)?.unwrap_or(0)))
+fn cursor(gateway: &Gateway, after: &Option<String>) -> Result<Cursor, Error> {
+    Cursor::read(optional("after", after, number)?.unwrap_or(0), gateway.network())
 }
 
 fn limit(limit: Option<usize>) -> Result<usize, Error> {
@@ -132,8 +135,8 @@ pub struct Page {
 }
 
 impl Page {
-    pub fn read(&self) -> Result<(Cursor, usize, Duration), Error> {
-        Ok((cursor(&self.after)?, limit(self.limit)?, input::wait(self.wait.unwrap_or(0))?))
+    pub fn read(&self, gateway: &Gateway) -> Result<(Cursor, usize, Duration), Error> {
+        Ok((cursor(gateway, &self.after)?, limit(self.limit)?, input::wait(self.wait.unwrap_or(0))?))
     }
 }
 
@@ -149,7 +152,7 @@ pub async fn list_events(
     caller: Caller,
     Options(asked): Options<Page>,
 ) -> Result<Json<Events>, Error> {
-    let (after, limit, wait) = asked.read()?;
+    let (after, limit, wait) = asked.read(&gateway)?;
     let mut page = gateway.events(&caller, after, limit, wait).await?;
     if page.events.is_empty() || (wait.is_zero() && page.events.len() < limit) {
         gateway.catch_up().await?;
@@ -181,7 +184,9 @@ pub async fn stream_events(
 ) -> Result<Response, Error> {
     let resumed = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
     // The first page is read now, so that a wrong cursor gets an error.
-    let first = gateway.events(&caller, cursor(&resumed.or(start.after))?, MAX_PAGE, Duration::ZERO).await?;
+    let first = gateway
+        .events(&caller, cursor(&gateway, &resumed.or(start.after))?, MAX_PAGE, Duration::ZERO)
+        .await?;
     let pages =
         stream::try_unfold((gateway.clone(), caller, first), |(gateway, caller, mut page)| async move {
             if page.events.is_empty() {
@@ -223,8 +228,9 @@ pub async fn search(
     Options(asked): Options<Search>,
 ) -> Result<Json<Events>, Error> {
     let reference = field("reference", &asked.reference, parse_reference)?;
-    let (after, limit) = (cursor(&asked.after)?, limit(asked.limit)?);
+    let (after, limit) = (cursor(&gateway, &asked.after)?, limit(asked.limit)?);
     gateway.catch_up().await?;
+    gateway.check_cursor(&caller, after).await?;
     Events::new(&gateway, gateway.search_page(&caller, reference, after, limit).await?).await
 }
 

@@ -88,6 +88,10 @@ pub async fn flows(
         (gateway.records("flows"), blake3::hash(&codec::encode(&(caller.accounts(), caller.clients()))));
     let stored = records.get(key.as_bytes()).await?;
     let mut count: Count = stored.map(|bytes| codec::decode(&bytes)).transpose()?.unwrap_or_default();
+    if count.through.is_number() {
+        // The store may be unable to go on from a number of format 1, and the sums follow from the stream.
+        count = Count::default();
+    }
     gateway.catch_up().await?;
     let (from, goal, began) = (count.through, gateway.horizon(&caller).await?, Instant::now());
     while count.through < goal && began.elapsed() < PATIENCE {

@@ -57,7 +57,8 @@ impl Store {
         ensure!(
             (its_network, its_client) == (network, client),
             "the store belongs to client {its_client} of network {its_network:.16}, and the profile names client {client} \
-             of network {network:.16}; give each its own store"
+             of network {network:.16}; give each its own store, and if this network was founded from an export of that \
+             one, name the old store in `former_stores`, or its keys will pay again"
         );
         // Writing this row changes the incarnation, so that every running gateway fences.
         let change = (stored.as_ref() != Some(&own)).then_some((key, Some(own)));
@@ -65,6 +66,24 @@ impl Store {
         if let Self::Postgres(store) = &store {
             in_time(store.label_table()).await?;
         }
+        Ok(store)
+    }
+
+    /// Opens the store that this client had in another network, only to read it.
+    pub async fn open_former(place: &Place, network: NetworkId, client: ClientId) -> anyhow::Result<Self> {
+        let store = match place {
+            Place::Folder(folder) => {
+                ensure!(folder.is_dir(), "there is no folder {}", folder.display());
+                Self::Embedded(Embedded::open(folder)?)
+            }
+            Place::Postgres(url) => Self::Postgres(Postgres::reach(url, String::new()).await?),
+        };
+        let identity = store.get(Table::Identity.key(&[])).await?.context("it is empty")?;
+        let (format, its_network, its_client): (u32, NetworkId, ClientId) = codec::decode(&identity)?;
+        ensure!(
+            format <= FORMAT && its_network != network && its_client == client,
+            "it is no store of client {client} in another network"
+        );
         Ok(store)
     }
 

@@ -182,3 +182,14 @@ fn a_search_under_which_the_store_goes_back_does_not_say_that_there_is_nothing()
     });
     until("it is found again", || api.send(&search, &[], None).unwrap().1.contains(text(&paid["id"])));
 }
+
+#[test]
+fn flows_that_were_counted_up_to_a_lost_number_are_counted_again() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let gateway = banks.gateway_with(0, &postgres.setting());
+    transfer(&banks, 10, &["1.00"]);
+    let flows = || gateway.api().get(200, "/treasury/flows?since=0")["currencies"].take();
+    let before = flows();
+    postgres.sql(r"UPDATE epochal_gateway SET value = overlay(value PLACING '\x0700000000000000' FROM 1) WHERE key LIKE 'uflows%'");
+    assert!(before.is_object() && flows() == before, "{before}");
+}

@@ -19,6 +19,7 @@ mod kills;
 mod lone_endpoint;
 mod netted;
 mod orders;
+mod other_network;
 mod outside;
 mod page;
 mod postgres;

@@ -172,3 +172,13 @@ fn localnets_line_pays_and_an_order_in_a_halt_is_pending_and_then_settles_unaske
         api.send("/v1/orders/halted", &[], None).ok().filter(|it| it.0 == 200)
     });
 }
+
+#[test]
+fn a_return_whose_proof_the_ledger_refuses_gets_402_since_something_was_sent() {
+    let banks = Banks::start();
+    let gateway =
+        banks.gateway_with(0, &format!("store = 'store'\n{}", banks.caller("watcher", "accounts = [10]")));
+    let paid = gateway.api().post(200, "/v1/payments?wait=60", "key", &payment("2", "10", "1.00"));
+    let path = format!("/v1/payments/{}/return?wait=60", text(&paid["id"]));
+    gateway.as_caller("watcher").post(402, &path, "back", &json!({}));
+}

@@ -223,3 +223,19 @@ fn a_gateway_exits_under_a_dump_of_format_1_and_migrates_that_when_it_starts_aga
     gateway.start();
     assert_eq!(gateway.api().post(200, PAY, "key", &body("3"))["id"], paid["id"]);
 }
+
+#[test]
+fn a_return_that_is_in_doubt_sends_no_proof() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    let paid = id(&old.send(FIRST, &pay(3, RUN)));
+    let transfer = Transfer { from: AccountId(3), ..transfer(2, RUN) };
+    old.send(FIRST + 1, &Operation::Return { transfer, original: paid.parse().unwrap() });
+    let gateway = banks.gateway(0);
+    let sequence =
+        |key| gateway.api().post(200, PAY, key, &payment("4", "5", "1.00"))["sequence"].as_u64().unwrap();
+    let before = sequence("before");
+    gateway.api().post(409, &format!("{PAY}/{paid}/return"), "back", &json!({}));
+    assert_eq!(sequence("after"), before + 1);
+}
