@@ -21,7 +21,7 @@ These are the leads of [1803](1803-what-testers-tried.md), and those that the te
 | A hold is accepted after its `--deadline` | It is. The deadline binds the request that takes the money out of the balance, and `--expires-in` binds the payee. The recipe gives a deadline that is shorter than the hold, so the fix of E205 would break it |
 | A stream outlives a change of role | Two seconds after a credential was confined, its open `FollowLog`, `BalanceStream` and `BalanceBatches` all gave `FORBIDDEN`. The log's stream had ended, and did not show a later payment |
 | A disaster with an open queue and an allowance | Two of four validators carried the log on. Two waiting payments settled once, one that had settled did not settle again, and the allowance kept its count |
-| The gateway's view of netted amounts near 2^64 | Two payments of 2^63 − 1 took a running balance to within 10^8 of 2^64. The events, the account and the statement were exact. ISO 20022 was not tried |
+| The gateway's view of netted amounts near 2^64 | Two payments of 2^63 − 1 took a running balance to within 10^8 minor units of 2^64. The events, the account and the statement were exact. ISO 20022 was not tried |
 | A founder under protocol version 1 cannot revoke its credential | Version 1 has no revocation. After the move, the ledger refuses to revoke a credential that it never listed, and the command exits 3. Once the bank had listed and revoked it, all three other nodes gave 401. The operator's guide now gives that step. To revoke any key with success would hide a slip in its name |
 
 ## Those that were not run again

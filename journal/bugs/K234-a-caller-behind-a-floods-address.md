@@ -16,4 +16,5 @@
 | The newest | 0 | 0 | 0 |
 
 The last keeps a caller that came before the flood, as the test's does, and shuts out everyone after. No rule can do it: the connections look alike, and only 64 of them can stay.
-A fix needs a name that comes before the handshake, such as the PROXY protocol's from a listed proxy, or a ticket from an earlier session. Neither was built.
+A fix needs a name that comes before the handshake, such as the PROXY protocol's from a listed proxy, or a ticket from an earlier session. Neither was built, since neither would end it.
+The first names nobody behind a NAT or on the flood's own host. The second does nothing for a caller's first connection, nor for any connection until its first bytes arrive, and until then the node must hold it like the flood's.

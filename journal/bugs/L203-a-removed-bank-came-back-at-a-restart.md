@@ -9,3 +9,5 @@
 **Fix.** [Such a line is refused](../1802-a-config-line-has-a-member.md).
 
 **Test.** `an_invitation_whose_node_key_is_no_members_is_refused`.
+
+**The script** stops, since `invite` now refuses a bank that has not been admitted. A copy in which the command of 02233261 writes the invitation, on a network of protocol version 2, gets 401 before and after the restart.
