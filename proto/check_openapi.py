@@ -114,7 +114,7 @@ def check_against_nodes(api, other_api, request):
         # Only a request that was signed for this network can be submitted, so that method has no example.
         example = content.get("example", {"request": request})
         schema = resolve(content["schema"])
-        zeros = {"uint64": "0", "uint32": 0}
+        zeros = {"uint64": "0", "uint32": 0, "bool": False}
         complete = {
             name: zeros.get(proto_type(each), "") for name, each in schema["properties"].items()
         } | example
