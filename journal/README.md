@@ -732,6 +732,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2120 | [Turns to stop](2120-turns-to-stop.md) | |
 | 2280 | [The leads about the ledger and access, and what came of each](2280-the-leads-about-the-ledger.md) | |
 | 2260 | [A read index, from the high QCs of a quorum](2260-a-read-index.md) | |
+| 2261 | [The gateway's leads, and what came of each](2261-the-gateways-leads.md) | |
 
 ## Where the replaced designs are
 

@@ -10,6 +10,6 @@
 
 **Still open.** A key pays again if that store is lost, is behind or is not named. The gateway's tags are only in the log, so an export would have to carry each client's whole past. That has not been built.
 
-**Test.** `no_key_of_a_former_store_pays_again`, and the expected failure `a_key_does_not_pay_again_after_an_export_and_the_loss_of_its_store`.
+**Test.** `no_key_of_a_former_store_pays_again`, and the expected failure `a_key_does_not_pay_again_after_an_export_and_the_loss_of_its_store`. The tester's script names no former store, and so still pays twice. A copy that names it passes.
 
 **Cost.** After an export, each order reads the former store too.
