@@ -41,7 +41,7 @@ pub struct Args {
 /// What an operator waits for between two steps of a runbook.
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Condition {
-    /// The node is ready, has read back its disk, can serve the whole history, and votes if it has a seat
+    /// The node is ready, has read back its disk and what it has pruned, can serve the whole history, and votes if it has a seat
     Whole,
     /// A quorum of the other validators votes, is whole, is linked and stays, so this node has its turn to stop
     Spare,
@@ -65,7 +65,7 @@ impl Condition {
     fn obstacle(self, status: &Status) -> String {
         match self {
             Self::Whole if status.ready && status.whole && status.history.archives.is_reading_back => {
-                "the node works, and is reading back its disk, or waits for a peer to mend a page that its log names".into()
+                "the node works, and is reading back its disk or its archive, or waits for a peer to mend a page that its log names".into()
             }
             Self::Whole => trouble(status)
                 .unwrap_or_else(|| format!("the node is {}, and not yet ready and whole", status.role)),
@@ -112,6 +112,7 @@ impl Args {
                 said = why;
             }
         };
+        let read_back = matches!(self.wait_until, Some(Condition::Whole));
         // The last status, if the node was spare by it and has yet to take its turn.
         let mut spare: Option<Status> = None;
         loop {
@@ -124,7 +125,10 @@ impl Args {
             let (attempt, is_attempt) = (rand::random_range(1..=u32::MAX), spare.is_some());
             let answer = match spare.take() {
                 Some(status) => node.try_turn(attempt, &status, waited).await,
-                None => node.ask(GetStatusRequest { end_turn: self.end_turn, ..Default::default() }).await,
+                None => {
+                    node.ask(GetStatusRequest { end_turn: self.end_turn, read_back, ..Default::default() })
+                        .await
+                }
             };
             match answer {
                 Ok(answer) => {

@@ -178,6 +178,7 @@ fn run_once<M: Machine>(
         cosigner.clone(),
         metrics.clone(),
         statements,
+        &store,
     );
     if let Some(index) = dispatcher.statements.clone() {
         client_runtime.spawn(index.run(network, dispatcher.caller()));

@@ -92,7 +92,7 @@ pub fn copy_whole_data(
     progress: impl FnMut(u64),
 ) -> Result<LedgerHead, StoreError> {
     copy_if(from, to, archives, progress, |dir, ledger| {
-        let missing = completeness::missing(dir, ledger)?;
+        let missing = completeness::missing(dir, ledger, crate::public::has_both_ends)?;
         if missing.is_empty() { Ok(()) } else { Err(StoreError::Gaps(missing.join(", "))) }
     })
 }

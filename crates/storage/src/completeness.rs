@@ -19,10 +19,14 @@ use crate::public::{self, Layout, Standing};
 use crate::state::file::StateFile;
 use crate::{Archive, Disk, Options, StoreError, recovery};
 
-/// What the folder of a stopped node, or a backup, lacks of the history that it must hold. It writes nothing.
+/// Says whether a public archive shows the volume of this number.
+type VolumeCheck = fn(&DataDir, &Arc<dyn Archive>, Layout, u64) -> bool;
+
+/// What the folder of a stopped node, or a backup, lacks of the history that it must hold. It writes nothing, and reads
+/// all of each public volume on which the folder relies.
 pub fn missing_history(data: Arc<dyn Disk>, archives: Options) -> Result<Vec<String>, StoreError> {
     let (dir, _, ledger) = recover(data, archives)?;
-    missing(&dir, &ledger)
+    missing(&dir, &ledger, public::is_intact)
 }
 
 /// What the state in a folder says of the history. It writes nothing, and the node may be running.
@@ -60,13 +64,13 @@ fn recover(data: Arc<dyn Disk>, archives: Options) -> Result<(DataDir, StateFile
 }
 
 /// The checkpoints and the entries that are neither in a recovered folder, nor in its archives, nor waived.
-pub(crate) fn missing(dir: &DataDir, ledger: &Ledger) -> Result<Vec<String>> {
+pub(crate) fn missing(dir: &DataDir, ledger: &Ledger, shows: VolumeCheck) -> Result<Vec<String>> {
     let (head, policy) = (ledger.tip().ledger_head, ledger.committed().history_policy());
     dir.catalog().set_written(head.position);
     let (names, mut missing) = (dir.disk().list()?, Vec::new());
     let mut add = |gaps: Vec<Range<Position>>, why: &str| {
         for gap in gaps {
-            let gap = gap.start.max(published_through(dir, &names, policy, &gap).next())..gap.end;
+            let gap = gap.start.max(published_through(dir, &names, policy, &gap, shows).next())..gap.end;
             if !gap.is_empty() && !policy.waives(&gap) {
                 missing.push(format!("positions {} to {}{why}", gap.start, gap.end.0 - 1));
             }
@@ -142,6 +146,7 @@ fn published_through(
     names: &[String],
     policy: &HistoryPolicy,
     gap: &Range<Position>,
+    shows: VolumeCheck,
 ) -> Position {
     let layout = Layout { level: dir.options().volume_level };
     let end = (gap.end.0 - 1).div_ceil(layout.entries()).min(policy.archived().0 / layout.entries());
@@ -153,7 +158,7 @@ fn published_through(
     let standings = dir.options().public_archives.iter().map(|public| {
         Standing::unchecked(
             public::recorded_loss(public, names).is_none()
-                && needed.iter().all(|&volume| public::has_both_ends(dir, &public.archive, layout, volume)),
+                && needed.iter().all(|&volume| shows(dir, &public.archive, layout, volume)),
         )
     });
     public::exempt(dir, policy, &Vec::from_iter(standings))

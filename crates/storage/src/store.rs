@@ -76,6 +76,7 @@ pub struct Store {
     scrub: Mutex<Scrub>,
     protector: Mutex<Protector>,
     reread: Mutex<Reread>,
+    pruned_read_back: Mutex<Reread>,
     public: Mutex<PublicState>,
 }
 
@@ -101,6 +102,17 @@ struct PublicState {
     suspect_pages: Vec<PageIndex>,
     /// Whether some page has not been seen to be sound since the start.
     is_reading_pages: bool,
+    pruned: PrunedReadBack,
+}
+
+/// How far the segments that the start found pruned have been read back. Any later one was read as it was pruned.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum PrunedReadBack {
+    Unwanted,
+    Wanted,
+    Begun,
+    #[default]
+    Done,
 }
 
 impl Store {
@@ -237,6 +249,8 @@ impl Store {
             PageReadBack::default()
         };
         let is_reading_pages = !page_read_back.is_done();
+        let has_pruned = dir.options().reads_back && dir.catalog().pruned().next().is_some();
+        let pruned = if has_pruned { PrunedReadBack::Unwanted } else { PrunedReadBack::Done };
         let store = Self {
             dir,
             log: Mutex::new((log, signing_folder)),
@@ -250,7 +264,8 @@ impl Store {
             scrub: Mutex::default(),
             protector: Mutex::default(),
             reread,
-            public: Mutex::new(PublicState { standings, is_reading_pages, ..PublicState::default() }),
+            pruned_read_back: Mutex::new(Reread::of_pruned()),
+            public: Mutex::new(PublicState { standings, is_reading_pages, pruned, ..PublicState::default() }),
         };
         store.run_background::<u64>(Vec::new(), |_| ())?;
         // Nobody heard those reports.
@@ -351,12 +366,32 @@ impl Store {
         Ok(is_busy || read_back.has_unread())
     }
 
-    /// Reads a few more megabytes for a [`Task::Reread`], and says whether to call again at once; otherwise call in a second.
-    /// It may wait on the archive, so it wants a thread of its own.
+    /// Has what the start found pruned read back, once in this run. That downloads the archive, so it waits to be asked for.
+    pub fn want_pruned_read_back(&self) {
+        let mut public = self.public.lock();
+        if public.pruned == PrunedReadBack::Unwanted {
+            public.pruned = PrunedReadBack::Wanted;
+        }
+    }
+
+    /// Reads a few more megabytes for a [`Task::Reread`] and for [`Self::want_pruned_read_back`], and says whether to call again at
+    /// once; otherwise call in a second. It may wait on the archive, so it wants a thread of its own.
     pub fn reread(&self) -> Result<bool, StoreError> {
         let is_within_reach = self.public.lock().is_own_within_reach;
         let archive = self.dir.options().archive.as_ref().filter(|_| is_within_reach);
-        self.step_reread(&mut self.reread.lock(), archive)
+        Ok(self.step_reread(&mut self.reread.lock(), archive)? | self.step_pruned_read_back(archive)?)
+    }
+
+    fn step_pruned_read_back(&self, archive: Option<&Arc<dyn Archive>>) -> Result<bool> {
+        let mut pass = self.pruned_read_back.lock();
+        if self.public.lock().pruned == PrunedReadBack::Wanted {
+            pass.wanted = Some(self.dir.catalog().written());
+            self.public.lock().pruned = PrunedReadBack::Begun;
+        }
+        if pass.step(&self.dir, archive)?.is_some_and(|left| left.is_empty()) {
+            self.public.lock().pruned = PrunedReadBack::Done;
+        }
+        Ok(pass.is_busy())
     }
 
     fn step_reread(&self, reread: &mut Reread, archive: Option<&Arc<dyn Archive>>) -> Result<bool> {
@@ -405,7 +440,8 @@ impl Store {
             && catalog.unmeasured().is_empty()
             && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
-        let is_reading_back = !catalog.unread().is_empty() || public.is_reading_pages;
+        let is_reading_back =
+            !catalog.unread().is_empty() || public.is_reading_pages || public.pruned != PrunedReadBack::Done;
         let (archives, gaps) =
             (ArchiveReport { exempt, is_readable, is_reading_back, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;

@@ -334,7 +334,7 @@ pub struct ArchiveReport {
     /// Whether the node can read all that it counts as held. It cannot while it has pruned segments that its own archive
     /// has not shown since the start, or while that archive fails.
     pub is_readable: bool,
-    /// Whether the node has yet to read back some of the segments that it found on its disk at its start.
+    /// Whether the node has yet to read back some of what it found at its start. It reads pruned segments only once it is asked to.
     #[serde(default)]
     pub is_reading_back: bool,
     /// How many public archives the node was given.

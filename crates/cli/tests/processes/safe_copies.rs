@@ -62,6 +62,27 @@ fn a_node_whose_archive_is_gone_gives_no_backup_and_its_last_one_no_longer_passe
 }
 
 #[test]
+fn a_node_is_not_whole_until_it_has_replaced_what_rotted_in_its_archive() {
+    let mut cluster = stopped();
+    let segment = &sealed(&cluster, "node-0/archive")[1];
+    let name = segment.file_name().unwrap().to_str().unwrap();
+    for object in [segment.clone(), segment.with_file_name(format!("parity-{name}"))] {
+        fs::write(&object, vec![7; fs::read(&object).unwrap().len()]).unwrap();
+    }
+    let is_relied_on = |cluster: &Cluster| {
+        let (name, _digest) = name.rsplit_once('-').unwrap();
+        let is_manifest = |file: &PathBuf| file.extension().is_some_and(|it| it == "manifest");
+        files(&cluster.home(0).data())
+            .iter()
+            .any(|file| is_manifest(file) && file.to_str().unwrap().contains(name))
+    };
+    assert!(is_relied_on(&cluster));
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.succeeds(&format!("status --wait-until whole --endpoint {}", cluster.endpoint(0)));
+    assert!(!is_relied_on(&cluster));
+}
+
+#[test]
 fn a_backup_does_not_pass_together_with_an_archive_of_zeros() {
     let cluster = stopped();
     cluster.succeeds("backup --home node-0 --to backup");
@@ -182,18 +203,34 @@ fn relying_on_public_archives() -> Cluster {
     cluster
 }
 
-#[test]
-#[epochal_known_bug::known_bug("D415", fails_with = "it passes with entries that no archive gives")]
-fn a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup() {
-    let cluster = relying_on_public_archives();
+/// Rots the first volume of both public archives at this offset, beyond its parity.
+fn rot_first_volume(cluster: &Cluster, offset: usize) {
     for archive in ["first", "second"].map(|name| cluster.path().join(name)) {
         remove(&archive.join("parity-volume-4-000000000000"));
         let volume = archive.join("volume-4-000000000000");
         let mut bytes = fs::read(&volume).unwrap();
-        // The first entry follows a header of this size.
-        bytes[2216..][..50].fill(7);
+        bytes[offset..][..50].fill(7);
         fs::write(volume, bytes).unwrap();
     }
+}
+
+/// The first entry follows a header of this size.
+const FIRST_ENTRY: usize = 2216;
+
+#[test]
+fn verify_finds_rot_in_the_middle_of_a_public_volume() {
+    let cluster = relying_on_public_archives();
+    let checks = ["verify --home node-0", "verify --home node-0 --backup relying"];
+    checks.iter().for_each(|check| _ = cluster.succeeds(check));
+    rot_first_volume(&cluster, FIRST_ENTRY);
+    checks.iter().for_each(|check| cluster.fails(check, 1, "it lacks positions 1 to"));
+}
+
+#[test]
+#[epochal_known_bug::known_bug("D415", fails_with = "it passes with entries that no archive gives")]
+fn a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup() {
+    let cluster = relying_on_public_archives();
+    rot_first_volume(&cluster, FIRST_ENTRY);
     let (status, ..) = crate::command::run(cluster.path(), "backup --home node-0 --to rotten");
     assert_eq!(status, 1, "it passes with entries that no archive gives");
 }

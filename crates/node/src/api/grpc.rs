@@ -144,6 +144,9 @@ impl Ledger for Grpc {
             if matches!(caller.check(&call), Err(CallError::Forbidden)) {
                 return Err(Status::unauthenticated(NOT_THE_OPERATOR));
             }
+            if let Some(store) = caller.dispatcher.store.upgrade().filter(|_| request.read_back) {
+                store.want_pruned_read_back();
+            }
             let status = methods::get_status(caller, call, request.brief).await;
             status.ok_or_else(|| Status::unavailable("too many calls at once"))
         });

@@ -43,6 +43,8 @@ pub struct Dispatcher {
     pub metrics: Arc<Metrics>,
     /// The account index, if the node keeps one.
     pub statements: Option<Arc<Index>>,
+    /// The store, which a handler must not keep open once the node has stopped.
+    pub store: std::sync::Weak<epochal_storage::Store>,
     /// Which lanes of the store are stuck.
     pub stalls: Arc<Stalls>,
     /// The address of the node to which this one's seat has gone, if it has.
@@ -89,6 +91,7 @@ impl Dispatcher {
         cosigner: Arc<Link>,
         metrics: Arc<Metrics>,
         statements: Option<Arc<Index>>,
+        store: &Arc<epochal_storage::Store>,
     ) -> (Arc<Self>, Vec<mpsc::UnboundedSender<Replies>>) {
         let start = |(runtime, thread): (&Handle, u8)| {
             let ((calls, submitted), (replies, replied)) =
@@ -106,6 +109,7 @@ impl Dispatcher {
             owner: parking_lot::Mutex::default(),
             metrics,
             statements,
+            store: Arc::downgrade(store),
             stalls: Arc::default(),
             successor: Default::default(),
             knows_callers: false.into(),

@@ -1,4 +1,5 @@
-//! One quick pass over the whole history, before this node claims to hold it for a member that has left.
+//! One quick pass over the whole history, before this node claims to hold it for a member that has left. Another, over only what
+//! it has pruned, is for an operator who waits until it is whole.
 //!
 //! A segment is read from the disk if it is there, and otherwise from the node's own archive. Its parity is read too, and is made
 //! if it is missing or has rotted, so that later rot mends itself. Damage beyond the parity puts the segment up for repair.
@@ -30,8 +31,6 @@ const STEP_CHECKPOINTS: usize = 64;
 const MAX_FAILURES: u32 = 10;
 /// After so many failures in a row to upload a parity, the pass goes on without it.
 const MAX_RENEWALS: u32 = 3;
-/// The name of the files in which a pass makes parity.
-const SCRATCH: &str = "rereading";
 
 enum Cursor {
     Local(Walk),
@@ -56,6 +55,7 @@ pub struct Reread {
     saved: Option<Range<u64>>,
     /// Where the next pass is to end.
     pub wanted: Option<Position>,
+    is_of_pruned_only: bool,
 }
 
 impl Reread {
@@ -64,6 +64,16 @@ impl Reread {
         let saved = dir.disk().open(FILE)?.map(|file| frame::load(&*file, 0)).transpose()?.flatten();
         let saved = saved.filter(|(_, _, read_at): &(u64, u64, String)| read_at == archive_location(dir));
         Ok(Self { saved: saved.map(|(next, until, _)| next..until), ..Self::default() })
+    }
+
+    /// Passes that leave out the segments on the disk.
+    pub fn of_pruned() -> Self {
+        Self { is_of_pruned_only: true, ..Self::default() }
+    }
+
+    /// The name of the files in which it makes parity. The two kinds of pass can be under way together.
+    fn scratch(&self) -> &'static str {
+        if self.is_of_pruned_only { "reading-pruned" } else { "rereading" }
     }
 
     /// Whether there is more that can be read at once.
@@ -129,6 +139,7 @@ impl Reread {
             && segment.name.kind == Kind::Log
             && (segment.leaves.end < until || dir.catalog().has_close_after(segment.leaves.start));
         let reading = match (is_pruned, archive) {
+            (false, _) if self.is_of_pruned_only => Ok(true),
             (false, _) if !is_ending => self.read_local(dir, segment, until, budget),
             (true, Some(archive)) => self.read_pruned(dir, archive, segment, budget),
             _ => {
@@ -153,8 +164,8 @@ impl Reread {
                 if self.failures.is_power_of_two() {
                     tracing::warn!(
                         %error,
-                        "no leaver is released by this node until {} can be read; if its objects never can, move them aside, and peers \
-                         will replace them",
+                        "this node cannot vouch for its history until {} can be read; if its objects never can, move them aside, and \
+                         peers will replace them",
                         segment.name
                     );
                 }
@@ -179,7 +190,7 @@ impl Reread {
                 if !segment.is_growing() && !seams::are_kept(dir, segment)? {
                     dir.catalog().mark_parity_due(segment.leaves.start);
                 }
-                Walk::begin(dir, segment, SCRATCH)?
+                Walk::begin(dir, segment, self.scratch())?
             }
         };
         let before = walk.bytes_read();
@@ -203,7 +214,7 @@ impl Reread {
         let mut offset = from;
         let is_done = archive::read_back(dir, archive, segment, &mut offset, || has_rotted = true)?;
         if is_done && (has_rotted || !archive::is_protected(dir, archive, segment)?) {
-            match archive::renew(dir, archive, segment, SCRATCH) {
+            match archive::renew(dir, archive, segment, self.scratch()) {
                 // It has been read, so an archive that takes no uploads must not hold up a release for ever.
                 Err(error @ StoreError::Archive(_)) if self.failures >= MAX_RENEWALS => {
                     tracing::warn!(%error, "{} is left in the archive without a sound parity", segment.name);

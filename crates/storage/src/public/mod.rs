@@ -22,6 +22,6 @@ mod volume;
 
 pub use keeper::{Keeper, Standing, exempt, may_forget, recorded_loss, report};
 pub use order::ArchiveOrder;
-pub use reading::{has_both_ends, is_volume_of, proved_entries};
+pub use reading::{has_both_ends, is_intact, is_volume_of, proved_entries};
 pub use requests::find_receipt;
 pub use volume::Layout;

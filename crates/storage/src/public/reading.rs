@@ -236,6 +236,27 @@ pub fn has_both_ends(dir: &DataDir, archive: &Arc<dyn Archive>, layout: Layout, 
     })
 }
 
+/// Whether every group of a volume matches its header, if need be as the parity mends it. That downloads all of it.
+pub fn is_intact(dir: &DataDir, archive: &Arc<dyn Archive>, layout: Layout, volume: u64) -> bool {
+    let (reader, size) = (Reader::new(dir), layout.group_entries());
+    [&**archive, &Mending(archive.clone())].into_iter().any(|archive| {
+        let Ok(contents) = contents_of(&reader, archive, layout, volume) else { return false };
+        let mut left = layout.leaves(volume);
+        while !left.is_empty() {
+            let read = read_groups(&reader, archive, layout, &contents, left.clone(), PART_BYTES as usize);
+            let Ok((_, tree)) = read else { return false };
+            let end = tree.after().leaves();
+            let mut groups =
+                (left.start / size..end / size).map(|index| Subtree { level: size.ilog2(), index });
+            if groups.any(|group| tree.get(group) != contents.node(group)) {
+                return false;
+            }
+            left.start = end;
+        }
+        true
+    })
+}
+
 fn local_node(reader: &mut Reader, subtree: Subtree, under: u64) -> Result<Option<Hash>, Fault> {
     reader.held_node(subtree, under).map_err(Fault::Disk)
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use epochal_known_bug::known_bug;
 use epochal_storage::{
     Disk, FaultyDisk, Lane, Options, StoreError, Task, TaskResult, copy_data, verify_data,
 };
@@ -61,7 +60,6 @@ fn a_rotten_bridge_is_reported_until_the_node_has_made_it_again() {
 }
 
 #[test]
-#[known_bug("D413", fails_with = "proofs are lost, and nothing is said")]
 fn a_rotten_bridge_over_entries_that_are_lost_is_reported() {
     let (start, segments) = settled();
     segments[2..4].iter().for_each(|name| start.remove(name).unwrap());
@@ -76,10 +74,23 @@ fn a_rotten_bridge_over_entries_that_are_lost_is_reported() {
     }
 }
 
+#[test]
+fn a_torn_end_of_the_bridges_is_no_damage_whichever_entries_are_lost() {
+    let (start, segments) = settled();
+    let bridges = start.open("bridges").unwrap().unwrap();
+    bridges.write_at(bridges.size().unwrap(), &[7; 50]).unwrap();
+    for lost in (1..=3).flat_map(|count| segments[..segments.len() - 1].windows(count)) {
+        let disk = start.copy(0);
+        lost.iter().for_each(|name| disk.remove(name).unwrap());
+        assert!(!is_called_damaged(&disk, "bridges"), "without {lost:?}");
+    }
+}
+
 /// Runs a node until a wait for `whole` would no longer wait for it to read. Gives all that it has reported.
 fn read_back(disk: &FaultyDisk, options: Options) -> (Node, Vec<TaskResult<u64>>) {
     let mut node = Node::open_with(disk, Options { reads_back: true, ..options }).unwrap();
-    while node.store.archive().unwrap() | node.store.protect().unwrap() {}
+    node.store.want_pruned_read_back();
+    while node.store.archive().unwrap() | node.store.protect().unwrap() | node.store.reread().unwrap() {}
     let reports = node.run(Lane::Background, Vec::new()).unwrap();
     assert!(!reports.iter().any(|it| matches!(it, TaskResult::Archives(report) if report.is_reading_back)));
     (node, reports)
@@ -113,7 +124,6 @@ fn a_node_reads_back_until_a_rotten_page_is_mended_and_keeps_asking_for_it() {
 }
 
 #[test]
-#[known_bug("R206", fails_with = "whole, with entries that it cannot read")]
 fn a_node_that_has_read_back_knows_of_rot_in_its_archive() {
     let (disk, archive) = (finished(), FaultyDisk::new(0));
     archived(&disk, pruning(&archive)).unwrap();
