@@ -4,10 +4,11 @@
 
 **Cause.** They read only each volume's header and size.
 
-**Fix.** They now also hash its last group of entries against the header, which finds such a copy.
+**Fix.** `verify` now hashes every group of each volume that the node has left to the archives. `backup` hashes the last group, which finds a copy that was broken off.
 
-**Still open.** Rot before the last group still passes, until a running node's samples meet it. To find it, each backup would have to download the whole public history from two archives. That wants a check of its own, which has not been built.
+**Still open** for `backup`, where rot before the last group passes until a running node's samples meet it. The same check there is a change of one argument, which we did not keep. Each backup would then download the whole public history from every archive.
+At 30,000 entries a second of about 240 bytes, that history grows by 600 GB a day, so within weeks a nightly backup could never finish, and the bank would have none. The copy itself is sound either way.
 
-**Tests.** The test of two public archives in `safe_copies`. `a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup` is expected to fail.
+**Tests.** In `safe_copies`, the test of two public archives, and `verify_finds_rot_in_the_middle_of_a_public_volume`. `a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup` is expected to fail.
 
-**Cost.** One more read, of one group, from each archive for each volume that the node has left to them.
+**Cost.** For each such volume and each archive, `backup` reads one more group, and `verify` all of it.

@@ -11,9 +11,9 @@ The node's role, its readiness and `spare` do not, or each restart would count a
 
 A later tester saw `whole` with a rotten page of the state. So the pages are read back too, and the wait lasts until each suspect has been seen to be sound. Peers are asked for a rotten one again and again.
 
-**Still open.** The node's own archive is only listed. To read it all after each start would download the whole history at every restart, and hold each step of a rolling upgrade for that long, so that was not built. `verify` reads it.
-`unseen_rot::a_node_that_has_read_back_knows_of_rot_in_its_archive` is expected to fail.
+That left the node's own archive, which was only listed. To read it after each start would download the whole history at every restart, though nobody may be waiting.
+So the wait itself asks for it, by `read_back` in its call for the status, and the node then makes the pass that it makes for a leaver, over its pruned segments only. Any credential may ask, but the pass is made only once after a start.
 
-**Tests.** `gaps::a_node_with_a_closed_segment_that_was_cut_short_never_takes_its_history_for_whole`, `a_node_reads_back_until_a_rotten_page_is_mended_and_keeps_asking_for_it`, and `a_node_that_has_read_back_its_disk_knows_of_the_rot_that_nothing_else_has_read`.
+**Tests.** `a_node_that_has_read_back_knows_of_rot_in_its_archive`, whose helper now asks as the wait does, `a_node_is_not_whole_until_it_has_replaced_what_rotted_in_its_archive`, `gaps::a_node_with_a_closed_segment_that_was_cut_short_never_takes_its_history_for_whole`, `a_node_reads_back_until_a_rotten_page_is_mended_and_keeps_asking_for_it`, and `a_node_that_has_read_back_its_disk_knows_of_the_rot_that_nothing_else_has_read`.
 
-**Cost.** Three small reads for each segment, 256 segments at a time. With a terabyte on its disk, an idle node is `rebuilding` and not `ready` for about a minute after a start. It votes meanwhile. `--wait-until whole` then takes three and a half hours or more.
+**Cost.** Three small reads for each segment, 256 segments at a time. With a terabyte on its disk, an idle node is `rebuilding` and not `ready` for about a minute after a start. It votes meanwhile. `--wait-until whole` then takes three and a half hours or more, and as long again for each terabyte that was pruned.

@@ -28,8 +28,8 @@ def test_a_run_asks_no_more_once_another_has_begun_its_payroll(net: Net, command
         assert (asking.result().verdict, net.paid()) == ("done", ROWS * 100)
     assert results(command) == ["paid"] * ROWS
     sequences = [epochal.Request(file.read_bytes()).sequence for file in command.outbox.glob("*/*.request")]
-    # Only the question that was held lies between the parts.
-    assert max(sequences) - min(sequences) <= PARTS
+    # Only the question that was held lies among the parts and the rows' digest.
+    assert max(sequences) - min(sequences) <= len(sequences) == PARTS + 1
 
 
 def test_two_runs_that_start_together_both_succeed(net: Net, command: Command) -> None:

@@ -72,6 +72,12 @@ pub enum Unsettled {
          further run, and only if you mean to pay every row once more, give a new --idempotency-key"
     )]
     LikePayroll,
+    /// The log has this payroll's first part, and other rows for the rest.
+    #[error(
+        "only the first part of this file has settled, since another folder went on with this payroll from a file with other \
+         rows; finish it there, and pay no row anew before you have read its results"
+    )]
+    OtherRows,
     /// A receipt shows that some transfers of a batch were made, and others refused.
     #[error(
         "the batch was PARTLY paid: {made} of its {total} transfers; do not run it again, but put the refused \
@@ -113,6 +119,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
             | Unsettled::KeyIsLive
             | Unsettled::LikePayroll
             | Unsettled::NoOutbox
+            | Unsettled::OtherRows
             | Unsettled::Unfinished
             | Unsettled::Untagged,
         ) => (4, "unknown"),

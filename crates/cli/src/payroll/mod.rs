@@ -6,29 +6,28 @@
 mod end;
 mod register;
 mod results;
+mod seal;
+mod sending;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use epochal_client::{Error, Outbox, OutboxError, Pick};
+use epochal_client::{Error, Outbox, OutboxError};
 use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_protocol::{AccountId, ClientId, Operation, Sender, Transfer};
-use futures_util::future::join_all;
 use serde_json::{Value, json};
 
 use self::end::End;
 use self::register::{Name, Record, Register};
 use self::results::Results;
+use self::sending::{PARTS_AT_ONCE, Sending, Sent};
 use crate::batch::{self, Batch, Payers, Totals};
 use crate::exit::{self, Repeated, Unsettled};
 use crate::output::{Output, money};
 use crate::sending::{SigningArgs, nth_reference};
 use crate::session::Session;
 use crate::{profile, sent};
-
-/// How many parts are signed together, and are then in flight together.
-const PARTS_AT_ONCE: usize = 32;
 
 pub struct Payroll {
     pub batch: Batch,
@@ -77,6 +76,7 @@ impl Payroll {
                 if nth == 0 { key.clone() } else { nth_reference(&format!("{key}\0part"), nth).to_string() };
             (key, Operation::Transfers { all_or_nothing: self.all_or_nothing, transfers: transfers.to_vec() })
         }));
+        let seal = (parts.len() > 1).then(|| seal::of(&key, &transfers));
         let register = Register::in_outbox(&folder, session.timeout);
         let is_signed =
             |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
@@ -87,7 +87,7 @@ impl Payroll {
             // The outbox may have been lost, or be another host's.
             let Session { client: calls, timeout, .. } = session;
             outbox.catch_up(calls, *timeout).await?;
-            for (nth, part @ (key, operation)) in parts.iter().enumerate() {
+            for (nth, part @ (key, operation)) in parts.iter().chain(&seal).enumerate() {
                 outbox.recall(calls, key, operation, *timeout).await?;
                 if (is_begun || nth == 0) && !is_signed(part)? {
                     // A question would race an overlapping run's parts for a sequence, so this run resumes that one.
@@ -150,11 +150,16 @@ impl Payroll {
 
         // Requests that are in flight together commit in any order, which matters if one brings what another pays out.
         let at_once = if transfers.iter().any(|it| payers.contains_key(&it.to)) { 1 } else { PARTS_AT_ONCE };
-        let ended = self.send(session, &outbox, &parts, at_once, &mut results, output).await;
+        let sending = Sending { session, outbox: &outbox, parts: &parts, seal: seal.as_ref(), at_once };
+        let ended = sending.send(signing.deadline, &mut results, output).await;
         session.save_progress()?;
         session.stop_on_conflict()?;
-        register.update(&record, |record| results.write(record))?;
-        ended?;
+        register.update(&record, |record| {
+            // No run of this file can go further, and it must not hold up other batches.
+            record.is_finished |= matches!(ended, Ok(Sent::Superseded));
+            results.write(record)
+        })?;
+        ensure!(ended? == Sent::All, Unsettled::OtherRows);
         if signing.idempotency_key.is_none() && !end.claim(session, &record).await? {
             return finish_as_earlier(&results);
         }
@@ -187,48 +192,6 @@ impl Payroll {
             self.results.display()
         );
         anyhow::Error::new(Repeated::Payroll(found)).context(Unsettled::LikePayroll)
-    }
-
-    /// Gets each part its receipt, and stops at the first that has none. A part that an earlier run sent is sent again.
-    async fn send(
-        &self,
-        Session { client, timeout, .. }: &Session,
-        outbox: &Outbox,
-        parts: &[(String, Operation)],
-        at_once: usize,
-        results: &mut Results<'_>,
-        output: Output,
-    ) -> Result<()> {
-        let until = self.signing.deadline;
-        // The first part goes alone, so that its key tells any host whether the payroll was begun.
-        let rest = (1..).step_by(at_once).zip(parts[1..].chunks(at_once));
-        for (first, group) in std::iter::once((0, &parts[..1])).chain(rest) {
-            let used = outbox.catch_up(client, *timeout).await?;
-            for (key, operation) in group {
-                outbox.recall(client, key, operation, *timeout).await?;
-                outbox.request_given(key, operation, until, None, used, Pick::FirstFree)?;
-            }
-            let submits =
-                group.iter().map(|(key, operation)| outbox.submit(client, key, operation, until, *timeout));
-            let mut failure = None;
-            for (nth, answer) in (first..).zip(join_all(submits).await) {
-                match answer {
-                    Ok(saved) => results.settle(nth, &saved),
-                    Err(OutboxError::Call(Error::CalledOff(_))) => results.call_off(nth),
-                    Err(error) => failure = Some(error),
-                }
-            }
-            failure.map_or(Ok(()), Err)?;
-            let done = first + group.len();
-            if done / PARTS_AT_ONCE > first / PARTS_AT_ONCE && done < parts.len() {
-                output.remark(format_args!(
-                    "{} of {} rows are settled",
-                    done * MAX_TRANSFERS,
-                    self.batch.rows.len()
-                ));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -86,6 +86,10 @@ impl<'a> Results<'a> {
         self.fates.chunks_mut(MAX_TRANSFERS).nth(nth).expect("each part has rows")
     }
 
+    pub fn rows(&self) -> usize {
+        self.fates.len()
+    }
+
     pub fn paid(&self) -> usize {
         self.fates.iter().filter(|fate| matches!(fate, Fate::Paid(_))).count()
     }
