@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 
 	"outsider/power"
@@ -38,6 +39,17 @@ func (d *Disk) hear(values ...any) {
 	if _, err := fmt.Fscanln(d.out, values...); err != nil {
 		Must(fmt.Errorf("the disk of %s: %w", d.folder, err))
 	}
+}
+
+// FailReads makes the reads of files with these extensions fail, and all others work. It counts the reads that have failed so far.
+func FailReads(disks []*Disk, extensions ...string) (failed int) {
+	for _, d := range disks {
+		var count int
+		fmt.Fprintln(d.in, power.Unreadable, strings.Join(extensions, " "))
+		d.hear(&count)
+		failed += count
+	}
+	return failed
 }
 
 // PowerOff lets no more syncs end, and has all that use the disks killed. Each folder is then an ordinary one, which holds

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,6 +78,9 @@ type machine struct {
 	syncs   int
 	off     atomic.Bool
 	lying   bool // a sync does nothing
+
+	unreadable  []string // extensions
+	failedReads int
 }
 
 // node is a file or a folder.
@@ -174,6 +178,10 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 func (n *node) Read(_ context.Context, _ fs.FileHandle, into []byte, at int64) (fuse.ReadResult, syscall.Errno) {
 	n.m.Lock()
 	defer n.m.Unlock()
+	if name, _ := n.Parent(); slices.Contains(n.m.unreadable, filepath.Ext(name)) {
+		n.m.failedReads++
+		return nil, syscall.EIO
+	}
 	return fuse.ReadResultData(n.live.read(at, into)), 0
 }
 

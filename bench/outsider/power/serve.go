@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,6 +28,9 @@ const (
 	Torn    Loss = "torn" // each file keeps a drawn part of its sectors, and each folder its first few changes
 	Nothing Loss = "nothing"
 )
+
+// Unreadable begins a line that Serve takes while the power is on. The rest lists the extensions of the files whose reads are to fail.
+const Unreadable = "unreadable"
 
 // Serve mounts over a folder a file system that has its contents, and takes two lines from its input. The first stops
 // all syncs. The second is a Loss, after which the folder itself gets what survives. It is a process of its own, since one that serves its own calls can deadlock.
@@ -50,7 +54,12 @@ func Serve(folder string) error {
 	}
 	in, loss := bufio.NewScanner(os.Stdin), Nothing
 	fmt.Println("on")
-	in.Scan()
+	for in.Scan() && strings.HasPrefix(in.Text(), Unreadable) {
+		root.m.Lock()
+		root.m.unreadable = strings.Fields(in.Text())[1:]
+		fmt.Println(root.m.failedReads)
+		root.m.Unlock()
+	}
 	root.m.off.Store(true)
 	if fmt.Println("off"); in.Scan() {
 		loss = Loss(in.Text())
