@@ -137,6 +137,13 @@ pub fn recorded_loss(public: &PublicArchive, names: &[String]) -> Option<u64> {
     names.iter().find_map(|name| name.strip_prefix(&prefix)?.parse().ok())
 }
 
+/// Whether a volume has its parity and its bridge, if the archive has it at all.
+fn is_protected(layout: Layout, public: &PublicArchive, volume: u64) -> Result<Option<bool>, Fault> {
+    let (archive, name) = (&public.archive, layout.name(volume));
+    let Some(size) = archive.size_of(&name).map_err(Fault::Unreachable)? else { return Ok(None) };
+    Ok(Some(!bridge::read(archive, layout, volume)?.is_empty() && has_parity(archive, &name, size)?))
+}
+
 impl Keeper {
     /// Makes the keeper of one archive, which remembers any loss that `names`, a listing of the folder, records.
     pub fn new(dir: &DataDir, nth: usize, names: &[String]) -> Self {
@@ -234,7 +241,14 @@ impl Keeper {
         }
         // A new volume that is not there yet is no loss: its publisher may be a little behind.
         let next = seen.unchecked;
-        let has_advanced = self.ensure(dir, &mut reader, layout, public, next)?
+        // Members may forget what they vouch for, so they also wait for what lets it outlive rot.
+        let is_full = layout.leaves(next).end <= dir.catalog().synced().0;
+        let is_ready = public.is_published_to
+            || (is_full
+                && (self.is_waived(layout.leaves(next))
+                    || is_protected(layout, public, next)? == Some(true)));
+        let has_advanced = is_ready
+            && self.ensure(dir, &mut reader, layout, public, next)?
             && self.indexer(dir, layout, public).ensure(next, |run| run.end == next + 1)?;
         seen.unchecked += u64::from(has_advanced);
         self.restore_missing(dir, &mut reader, layout, public, &mut seen.unsearched)?;
@@ -309,12 +323,8 @@ impl Keeper {
         let pass = self.unscrubbed.take().unwrap_or(dir.options().salt % volumes..volumes);
         let pass = if pass.is_empty() { 0..volumes } else { pass };
         self.unscrubbed = Some(pass.start + 1..pass.end);
-        let name = layout.name(pass.start);
-        let is_due = match public.archive.size_of(&name).map_err(Fault::Unreachable)? {
-            Some(size) => {
-                !has_parity(&public.archive, &name, size)?
-                    || bridge::read(&public.archive, layout, pass.start)?.is_empty()
-            }
+        let is_due = match is_protected(layout, public, pass.start)? {
+            Some(is_protected) => !is_protected,
             None => self.is_waived(layout.leaves(pass.start)),
         };
         if is_due {

@@ -102,6 +102,22 @@ fn a_node_that_has_forgotten_old_segments_proves_every_entry_from_either_archive
 }
 
 #[test]
+fn a_member_vouches_for_no_volume_that_lacks_its_parity_or_its_bridge() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (.., end) = forgetful(&archives);
+    let second = &volumes(&archives[0])[1];
+    for name in [format!("parity-{second}"), second.replace("volume", "bridge")] {
+        archives[0].rename(&name, "aside").unwrap();
+        let mut member =
+            Node::open_with(&finished(), with_public(&archives, false, crate::node::options())).unwrap();
+        let checked = tend(&mut member, Position(0), 3).unwrap().checked;
+        assert_eq!(checked, Some(Position(2 * VOLUME_ENTRIES - 1)), "{name} is missing");
+        archives[0].rename("aside", &name).unwrap();
+        assert!(tend(&mut member, Position(0), 3).unwrap().checked >= Some(end));
+    }
+}
+
+#[test]
 fn no_corrupt_byte_of_a_volume_is_ever_served() {
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, options, _) = forgetful(&archives);
