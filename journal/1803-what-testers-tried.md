@@ -59,8 +59,7 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 - An endpoint that has never answered, or runs 02233261, can still be made to count as departed. One endpoint can vouch alone for a credential that lapsed before its first use.
 
 **The log and the operator's tools**
-- Members do not check that public volumes have parity or bridges. Replacing a public archive never ends if the old one is dead.
-- A start, and so a disaster's report, takes an end of the log that has rotted beyond its parity for a torn one.
+- Cut down to two seats, the storm of rot [still halts now and then](2200-leads-on-rot.md). A replay of lost entries never gives way to a state sync while epochs last under 10 s.
 - `receipt get` of a waived entry says to ask another node. `disaster sign` says "Approved" with a retired operator key. `migrate` may refuse a joiner that has never voted.
 - A node that restarts by itself after `spare` said yes has lost its turn.
 - An honest sender of a rival's certificate of timeouts stays marked as a liar for the epoch.

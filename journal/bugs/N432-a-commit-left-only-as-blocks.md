@@ -1,6 +1,6 @@
 # N432. A rotten commit is not redone from sound blocks
 
-**Open.** It breaks P2, P24, P94 and P147, beyond the fault bound. 02233261 has it too.
+**Fixed in part.** It breaks P2, P24, P94 and P147, beyond the fault bound. 02233261 has it too.
 
 **Found by** a tester who checked our altered tests, and then showed it on real processes, in 3 of 27 networks of two validators. It takes all of these:
 
@@ -10,10 +10,12 @@
 
 **How it shows.** Either both stay at `copying` and the log halts, or payments go on and both lack entries for which a client has receipts. From the same disks, with the record, the parity or the page left sound, both were whole within 2 s. So the disks hold all that is needed.
 
-**Cause.** Salvage and backfill use only commit records and pages. The validator that is behind does not first mend its own last state and execute its blocks again. It takes the other's later state, or waits for it, although nobody has the entries between. We infer this from the controls, and have not traced it.
+**Cause.** The simulator's trace shows the damaged validator syncing to the other's later state within 30 ms of its start, which drops its blocks. A salvage of its own state could not have used the other's pages either, since effects only bring a page forward. We infer that this explains the halt, in which neither has a state.
 
-**The storm of rot leaves this fault out.** Seed 90 of the simulator's `--family rot` failed with two nodes that both stayed at `copying`. We guessed that the storm had rotted the only copy of a commit, which nothing could heal, and narrowed it: `has_copy` lets a commit rot only if another machine has logged it and gone on. But the record is not the only copy, since every voter holds the blocks, and so the narrowing hides this bug. Seed 90 had the same symptoms, though we cannot prove that it was this: it now passes even without the narrowing. `has_copy` also spares the newest commits, and any that the nodes batch differently. So a storm that passes says nothing of those. The narrowing stays only because the storm would otherwise fail now and then on this bug. A fix must remove it for networks of two or more.
+**Fix.** A damaged node that holds blocks fetches no chunk until it has seen the entries after its log served, and salvages meanwhile. Salvage mends a page that has rotted in part with single words of a newer copy, judged by the saved hash. The storm of rot now spares a commit only at a machine that is a quorum by itself, where no other need have the blocks.
 
-**Test.** `rot_everywhere::a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted` is marked, and shows the halt. The test before it has the same disks without the rotten pages, and passes. No test shows the other outcome, in which the log goes on without the entries.
+**Cost.** A repair first fetches up to 32,768 entries. If nobody has them and salvage fails, it is delayed by four attempts and about 10 s of pauses. No format changes.
 
-**A fix that nobody has built.** While no peer holds the entries after a node's own last commit, the node should salvage the state of that commit, and execute its blocks, before it takes a later state. That is no small change. Salvage can aim only at the end of the node's log, and in the marked test the second node too ends with a gap at that entry, so its log has already moved past the commit to aim at.
+**Tests.** `rot_everywhere::a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted` was marked, and passes. It showed the lost entries, and not the halt as we had thought. `two_validators_without_a_state_redo…` aims at the halt, but it also passed with the wait and the splicing switched off, so no test yet shows that outcome.
+
+**Still open.** If the whole page is lost, and the blocks change a word of it that no earlier effect has, no state file has the old value. After four attempts the node syncs, and the entries are lost. `a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost` is marked.

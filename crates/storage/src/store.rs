@@ -702,7 +702,9 @@ impl Store {
             (StateSyncTask::ReadEffects { .. } | StateSyncTask::Offer(..), _) => return Err(WRONG_LANE),
             (StateSyncTask::Serve(draft, tag), _) => StateSyncResult::Served(draft.finish(), tag),
             (StateSyncTask::Begin(start), _) => {
-                let (sync, begun) = StateSync::begin(self.dir.disk(), state_file, start, self.log_end())?;
+                let has_blocks = self.log_head().is_some_and(|(.., blocks)| !blocks.is_empty());
+                let (sync, begun) =
+                    StateSync::begin(self.dir.disk(), state_file, start, self.log_end(), has_blocks)?;
                 *under_way = Some(sync);
                 StateSyncResult::Begun(begun)
             }

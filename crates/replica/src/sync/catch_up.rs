@@ -195,7 +195,8 @@ impl CatchUp {
     ) {
         peers.on_page_answered(&from);
         let replayed = self.mode.replay_mut().and_then(|replay| replay.range_at(first));
-        if let Some(range) = replayed.or(self.backfill.range_at(first)) {
+        let awaited = self.salvager.as_mut().and_then(Salvager::awaited_entries).filter(|it| it.wants(first));
+        if let Some(range) = replayed.or(awaited).or(self.backfill.range_at(first)) {
             range.on_page(now, from, under, proved, peers, out);
         }
     }
@@ -207,9 +208,11 @@ impl CatchUp {
         page: Option<ProvedEntries>,
         peers: &mut Peers,
     ) {
-        match self.mode.replay_mut().filter(|replay| replay.awaits(from)) {
-            Some(replay) => replay.on_verified(cx, from, page, peers),
-            None => self.backfill.on_verified(cx, from, page, peers),
+        let awaited = self.salvager.as_mut().and_then(Salvager::awaited_entries).filter(|it| it.awaits(from));
+        match (self.mode.replay_mut().filter(|replay| replay.awaits(from)), awaited) {
+            (Some(replay), _) => replay.on_verified(cx, from, page, peers),
+            (None, Some(range)) => _ = range.on_verified(cx, page, peers),
+            (None, None) => self.backfill.on_verified(cx, from, page, peers),
         }
     }
 
@@ -255,6 +258,9 @@ impl CatchUp {
         if self.salvager.as_ref().is_some_and(Salvager::is_adopting) {
             return;
         }
+        let leap = client.leap_over_blocks();
+        client.is_held =
+            self.salvager.as_mut().is_some_and(|salvager| salvager.holds_sync(cx, leap, peers, out));
         let actions = client.advance(cx.now);
         out.wake_at(client.deadline());
         if client.wants_probe(cx.now) {
@@ -266,7 +272,7 @@ impl CatchUp {
         actions.into_iter().for_each(|action| action.emit(out));
         if let Some(salvager) = &mut self.salvager {
             let fetched = client.progress(cx.now).done_bytes;
-            salvager.poll(cx.now, !peers.can_commit_without_us(cx), fetched, peers, out);
+            salvager.poll(cx.now, client.is_held || !peers.can_commit_without_us(cx), fetched, peers, out);
         }
     }
 

@@ -343,11 +343,16 @@ impl Pages {
         Ok(tree)
     }
 
-    /// Whether the file's version of a page, without its dirty words, has the saved hash.
-    pub fn is_filed_as_saved(&self, page: PageIndex) -> Result<bool> {
+    /// The file's version of a page, without its dirty words.
+    pub fn filed(&self, page: PageIndex) -> Result<Page> {
         let ((region, nth), mut filed) = (self.locate(page), [0; PAGE_BYTES]);
         region.pages.read_at(nth * PAGE_BYTES as u64, &mut filed)?;
-        Ok(self.saved_hashes(page..PageIndex(page.0 + 1))? == [page_hash(&filed)])
+        Ok(filed)
+    }
+
+    /// Whether that version has the saved hash.
+    pub fn is_filed_as_saved(&self, page: PageIndex) -> Result<bool> {
+        Ok(self.saved_hashes(page..PageIndex(page.0 + 1))? == [page_hash(&self.filed(page)?)])
     }
 
     /// Replaces the saved hashes with those of the pages as they are.

@@ -58,6 +58,9 @@ impl Redo<'_> {
                 for (page, hash) in changed {
                     if pages.is_filed_as_saved(page)? {
                         pages.write_hashes(&[(page, hash)])?;
+                    } else {
+                        // Its saved hash can judge a repair only while its other words stay as they are.
+                        pages.dirty.forget_page(page);
                     }
                 }
             }

@@ -51,6 +51,19 @@ impl World {
         self.corrupt_at(id, file, *offset);
     }
 
+    /// Overwrites the last bytes of a machine's log, and takes away the parity that could mend them.
+    pub fn rot_end_of_log(&mut self, id: MachineId, bytes: usize) {
+        let disk = self.machines[id].data.clone();
+        let segments = files(&disk, |name| name.starts_with("log-") && !name.contains('.'));
+        let (name, content) =
+            segments.iter().rfind(|(_, content)| !content.is_empty()).expect("it has a log");
+        (content.len().saturating_sub(bytes)..content.len())
+            .for_each(|at| self.corrupt_at(id, name, at as u64));
+        for (parity, _) in files(&disk, |name| name.contains("parity-")) {
+            disk.remove(&parity).expect("it is up");
+        }
+    }
+
     /// How many commit records that hold entries a machine has.
     pub fn count_commits(&self, id: MachineId) -> usize {
         self.commits_of(id).len()

@@ -84,18 +84,22 @@ impl RotStorm {
     fn rot_commit(&mut self, world: &mut World, id: MachineId) {
         let commits = world.commits_of(id);
         let Some([before, commit, next]) = self.rng.pick(commits.windows(3)) else { return };
-        // A machine that synced the state has not logged it, and one that has not gone on since may lose it with its power.
-        // This also spares a commit that others hold only as blocks. The network ought to heal from that, and does not always:
-        // see journal/bugs/N432-a-commit-left-only-as-blocks.md.
+        // Every voter holds the blocks, but a machine that is a quorum by itself needs no other voter. Its record may be the only
+        // copy, unless another has logged the commit, and has gone on so far that it cannot lose it with its power.
+        let needs_voters = 3 * world.plan.stakes[id] <= 2 * world.plan.stakes.iter().sum::<u64>();
         let has_logged = |other| {
             let theirs = world.commits_of(other);
             let run = [before.until, commit.until, next.until];
             theirs.windows(5).any(|five| five[..3].iter().map(|it| it.until).eq(run))
         };
-        let has_copy = world.machines().any(|other| other != id && has_logged(other));
+        let has_copy = needs_voters || world.machines().any(|other| other != id && has_logged(other));
         if has_copy
             && self.rotten.iter().all(|rotten| rotten.end <= before.until || next.until <= rotten.start)
         {
+            world.trace.step(
+                world.now,
+                format_args!("m{id} loses entries {}..={}", before.until.next(), next.until),
+            );
             self.rotten.push(before.until..next.until);
             world.corrupt_at(id, &commit.file, commit.offset);
         }

@@ -1,8 +1,10 @@
 //! Disk faults at every validator at once. While they hold a sound copy of everything between them, they heal with nobody's help.
 
+use epochal_disaster::Error;
 use epochal_replica::{Message, Role, StateSyncMessage, Want};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 
+use crate::disaster::stand_down;
 use crate::script::*;
 
 const ALL: [MachineId; 4] = [0, 1, 2, 3];
@@ -142,16 +144,22 @@ fn a_node_without_a_state_tells_a_bare_quorum_of_the_commit_that_it_alone_has_lo
     heals(&mut world, &ALL[..3])
 }
 
-/// Two stopped validators. A transfer has its receipt, but m0's record of its commit has rotted, and m1 has only its block.
-fn with_a_commit_left_only_as_a_block() -> Verdict<World> {
-    let mut world = with_history(0, &[50; 2])?;
-    let position = |world: &World, id| world.status(id).expect("running").position;
-    wait_for_a_fresh_term_of_m0(&mut world)?;
-    let before = position(&world, 0);
+/// Lets m0 lead, and keeps m1 from hearing of any further commit.
+fn keep_commits_from_m1(world: &mut World) -> Verdict {
+    wait_for_a_fresh_term_of_m0(world)?;
+    let before = world.status(0).expect("running").position;
     world.lose_messages(Box::new(move |_, to, message: &Message| {
         let commit = qc_in(message).and_then(|qc| qc.vote_data.commits);
         to == 1 && commit.is_some_and(|commit| commit.ledger_head.position > before)
     }));
+    Ok(())
+}
+
+/// Two stopped validators. A transfer has its receipt, but m0's record of its commit has rotted, and m1 has only its block.
+fn with_a_commit_left_only_as_a_block(mut world: World) -> Verdict<World> {
+    let position = |world: &World, id| world.status(id).expect("running").position;
+    keep_commits_from_m1(&mut world)?;
+    let before = position(&world, 0);
     settle(&mut world, Some(0))?;
     assert_eq!(position(&world, 1), before);
     world.crash(1, Crash::Kill);
@@ -169,15 +177,82 @@ fn with_a_commit_left_only_as_a_block() -> Verdict<World> {
 
 #[test]
 fn a_rotten_commit_is_redone_from_the_blocks_of_a_peer() -> Verdict {
-    heals(&mut with_a_commit_left_only_as_a_block()?, &ALL[..2])
+    heals(&mut with_a_commit_left_only_as_a_block(with_history(0, &[50; 2])?)?, &ALL[..2])
+}
+
+#[test]
+fn a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted() -> Verdict {
+    let mut world = with_a_commit_left_only_as_a_block(with_history(0, &[50; 2])?)?;
+    world.rot_pages(&[1]);
+    heals(&mut world, &ALL[..2])
+}
+
+/// m0 lacks the effects that would bring m1's pages forward, and m0's pages are too new for m1.
+#[test]
+fn two_validators_without_a_state_redo_a_rotten_commit_from_the_blocks_of_one() -> Verdict {
+    for files in [["ledger.pages", "accounts.pages"], ["accounts.pages", "ledger.pages"]] {
+        let unused = running(Plan { load: None, audit: 0, ..Plan::calm(&[50; 2]) })?;
+        let mut world = with_a_commit_left_only_as_a_block(unused)?;
+        for (id, file) in files.into_iter().enumerate() {
+            (0..256).for_each(|page| world.corrupt_at(id, file, page * 4096 + 4000));
+        }
+        // A wrong saved hash has a start read every page.
+        world.corrupt_at(0, "ledger.hashes", 0);
+        heals(&mut world, &ALL[..2])?;
+    }
+    Ok(())
+}
+
+/// Two validators that have just started. m1 has the only block of a commit, and has lost every word of the pages that it changes.
+fn with_the_page_before_that_commit_lost() -> Verdict<World> {
+    let mut world = with_a_commit_left_only_as_a_block(with_history(0, &[50; 2])?)?;
+    for file in ["ledger.pages", "accounts.pages"] {
+        (0..64 * 4096).step_by(8).for_each(|offset| world.corrupt_at(1, file, offset));
+    }
+    start_everyone(&mut world)?;
+    Ok(world)
 }
 
 #[test]
 #[epochal_known_bug::known_bug("N432", fails_with = "in vain until all are whole")]
-fn a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted() -> Verdict {
-    let mut world = with_a_commit_left_only_as_a_block()?;
-    world.rot_pages(&[1]);
-    heals(&mut world, &ALL[..2])
+fn a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost() -> Verdict {
+    heals(&mut with_the_page_before_that_commit_lost()?, &ALL[..2])
+}
+
+#[test]
+fn the_log_goes_on_if_the_state_before_a_rotten_commit_cannot_be_salvaged() -> Verdict {
+    let mut world = with_the_page_before_that_commit_lost()?;
+    let payment = world.pay(Some(0));
+    world.run_until("a transfer is saved", seconds(20), |world| world.saved(payment).is_some())
+}
+
+/// The rot passes for a torn tail, but the signing records still have the certificates.
+#[test]
+fn a_disaster_loses_no_receipt_unawares_if_the_end_of_every_log_has_rotted() -> Verdict {
+    let mut shortened = 0;
+    for bytes in (8..20).map(|power| 1 << power) {
+        let mut world = with_history(0, &[25; 4])?;
+        let saved = settle(&mut world, None)?.position;
+        stop_everyone(&mut world);
+        [0, 1].into_iter().for_each(|id| world.rot_end_of_log(id, bytes));
+        let reports = stand_down(&mut world, &[0, 1]);
+        for id in [0, 1] {
+            match world.draft_plan(id, &reports) {
+                Ok(plan) => {
+                    world.adopt_plan(id, &plan, &world.approvals(&plan, ALL))?.expect("it drafted the plan")
+                }
+                Err(Error::MissingBlock(..) | Error::Behind(_)) => {
+                    let export = world.export(id, &reports).expect("it has a certified state");
+                    let is_short = export.ledger.tip().ledger_head.position < saved;
+                    assert!(!(is_short && export.is_whole_log));
+                    shortened += usize::from(is_short);
+                }
+                Err(error) => assert!(matches!(error, Error::NoState), "{error}"),
+            }
+        }
+    }
+    assert!(shortened > 0, "the rot never reached a receipt");
+    Ok(())
 }
 
 /// A network whose state is far larger than its caches, some passes of the scrub after the same dormant page rotted at `ids`.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
-use epochal_protocol::{LightClient, Position, PublicKey, Time, TrustError};
+use epochal_protocol::{LedgerHead, LightClient, Position, PublicKey, Time, TrustError};
 use epochal_storage::{SyncBegun, SyncProgress, SyncStart};
 
 use super::check::{Claim, Proved, ProvedRun, StateSyncJob, StateSyncJobResult};
@@ -41,6 +41,8 @@ pub struct StateSyncClient {
     next_report: Time,
     actions: Vec<StateSyncAction>,
     deadline: Time,
+    /// While this is set it asks for no chunk, so the file stays as it is.
+    pub is_held: bool,
 }
 
 struct Pass {
@@ -48,6 +50,8 @@ struct Pass {
     began: (Time, u64),
     /// The log never moves back, so the tail must start at this position or later.
     floor: Position,
+    /// Whether the log holds blocks above that.
+    has_blocks: bool,
     plan: Plan,
     tail: EffectsTail,
     /// When effects were last asked for, and whether that request is still open.
@@ -84,6 +88,7 @@ impl StateSyncClient {
             next_report: now + REPORT,
             actions: Vec::new(),
             deadline: now,
+            is_held: false,
         };
         client.begin(start);
         client
@@ -257,6 +262,12 @@ impl StateSyncClient {
         self.progress.passes > 1 || self.pass.as_ref().is_some_and(|pass| pass.tail.is_outrun(head))
     }
 
+    /// Where the log ends and the head that the sync would take it to, if the log holds blocks that it has not executed.
+    pub fn leap_over_blocks(&self) -> Option<(Position, LedgerHead)> {
+        let pass = self.pass.as_ref().filter(|pass| pass.has_blocks)?;
+        Some((pass.floor, pass.tail.head()?.0.ledger_head))
+    }
+
     pub fn progress(&self, now: Time) -> StateSyncProgress {
         let StateSyncProgress { done_bytes, total_bytes, .. } = self.progress;
         let done_bytes = done_bytes.min(total_bytes);
@@ -352,7 +363,9 @@ impl StateSyncClient {
     }
 
     fn ask_for_chunks(&mut self, now: Time) {
-        let Some(pass) = self.pass.as_mut().filter(|pass| pass.tail.end().is_some()) else { return };
+        let Some(pass) = self.pass.as_mut().filter(|pass| pass.tail.end().is_some() && !self.is_held) else {
+            return;
+        };
         if pass.unwritten_chunks < MAX_UNWRITTEN_CHUNKS {
             let unhashed = pass.plan.take(self.pace.window(self.sources.mean_latency()));
             let hash = |chunk| StateSyncAction::Store(StateSyncTask::Hash(chunk));
@@ -375,11 +388,15 @@ impl StateSyncClient {
 }
 
 impl Pass {
-    fn new(now: Time, SyncBegun { file, floor, progress, done_chunks, is_repair }: SyncBegun) -> Self {
+    fn new(
+        now: Time,
+        SyncBegun { file, floor, has_blocks, progress, done_chunks, is_repair }: SyncBegun,
+    ) -> Self {
         let resumed = progress.as_ref();
         Self {
             began: (now, done_chunks * CHUNK_BYTES as u64),
             floor,
+            has_blocks,
             plan: Plan::new(file, resumed.map(|progress| &progress.left[..])),
             tail: resumed.map(|progress| EffectsTail::resume(progress.tail)).unwrap_or_default(),
             polled: Time(0),

@@ -14,6 +14,7 @@
 mod check;
 mod client;
 mod effects_tail;
+mod last_copy;
 pub(super) mod limits;
 mod mender;
 mod message;

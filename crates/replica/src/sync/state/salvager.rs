@@ -6,14 +6,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochal_protocol::{Position, PublicKey, Time};
+use epochal_protocol::{LedgerHead, Position, PublicKey, Time};
 use epochal_storage::{SalvageNeed, SalvageOffer, SalvageStep, SalvageWant};
 use rand::seq::SliceRandom;
 
+use super::last_copy::LastCopy;
 use super::limits::BACKOFF_BUSY;
 use super::message::{StateSyncAnswer, StateSyncMessage, Want};
+use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::sync::range_fetch::RangeFetch;
 use crate::{Message, StateSyncTask, Task};
 
 /// An attempt reads the whole state, so a sync has this long to bring a chunk first. Each failure adds as much, up to a limit.
@@ -37,6 +40,7 @@ pub(crate) struct Salvager {
     helpers: Vec<PublicKey>,
     /// The number of the latest request.
     id: u64,
+    last_copy: LastCopy,
 }
 
 #[derive(Debug)]
@@ -58,7 +62,13 @@ enum Stage {
 
 impl Salvager {
     pub fn new(now: Time) -> Self {
-        Self { stage: Stage::Resting(now, 0), failures: 0, helpers: Vec::new(), id: FIRST_ID | now.0 }
+        Self {
+            stage: Stage::Resting(now, 0),
+            failures: 0,
+            helpers: Vec::new(),
+            id: FIRST_ID | now.0,
+            last_copy: LastCopy::default(),
+        }
     }
 
     /// Whether the store may be opening a ledger, so that the sync must give it no task.
@@ -66,15 +76,35 @@ impl Salvager {
         matches!(self.stage, Stage::Adopting)
     }
 
+    /// Whether the sync must leave the file as it is, since this node may hold the [last copy](LastCopy) of some entries. The sync
+    /// would take it from the end of its log, above which it holds blocks, to a later head: that is the `leap`.
+    pub fn holds_sync(
+        &mut self,
+        cx: &Context,
+        leap: Option<(Position, LedgerHead)>,
+        peers: &mut Peers,
+        out: &mut Outbox,
+    ) -> bool {
+        if let Some((logged, head)) = leap {
+            self.last_copy.on_later_state(logged, head, self.failures);
+        }
+        self.last_copy.poll(cx, self.failures, peers, out)
+    }
+
+    /// The fetch of entries for which the sync is held.
+    pub fn awaited_entries(&mut self) -> Option<&mut RangeFetch> {
+        self.last_copy.awaited(self.failures)
+    }
+
     fn pause(&self) -> Duration {
         LONGEST_PAUSE.min(PAUSE * (1 + self.failures as u32))
     }
 
-    /// Does what is due. An attempt begins if the network `is_halted`, and the bytes that the sync has `fetched` stand still.
-    pub fn poll(&mut self, now: Time, is_halted: bool, fetched: u64, peers: &Peers, out: &mut Outbox) {
+    /// Does what is due. An attempt begins if one `is_needed`, and the bytes that the sync has `fetched` stand still.
+    pub fn poll(&mut self, now: Time, is_needed: bool, fetched: u64, peers: &Peers, out: &mut Outbox) {
         let pause = self.pause();
         match &mut self.stage {
-            Stage::Resting(_, before) if !is_halted || *before != fetched => {
+            Stage::Resting(_, before) if !is_needed || *before != fetched => {
                 self.stage = Stage::Resting(now, fetched)
             }
             Stage::Resting(since, _) => {

@@ -8,19 +8,25 @@
 //!
 //! 1. It gathers effects from the log's end backwards, and asks for those that its own log has lost.
 //! 2. It hashes its own pages with those effects applied. After a read error that has passed, this gives the root.
-//! 3. It asks for the pages that differ, applies the same effects to them, and [chooses](versions) among the versions.
+//! 3. It asks for the pages that differ, applies the same effects to them, and [chooses](versions) among the versions. If
+//!    none has the saved hash, it [splices](splice) them.
 //!
 //! Nothing is written until the root is right, so a false offer can waste an attempt and do no more.
 
+mod likelihood;
 pub mod offer;
+mod splice;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use epochal_ledger::{ChunkIndex, Effects, Held, PAGES_PER_CHUNK, PageIndex, Tip, zero_page_hash};
+use epochal_ledger::{
+    ChunkIndex, Effects, Held, PAGES_PER_CHUNK, Page, PageIndex, Tip, page_hash, zero_page_hash,
+};
 use epochal_protocol::{Hash, Position};
 
 use crate::data_dir::DataDir;
+use crate::disk::bad_sectors::is_unread;
 use crate::error::Result;
 use crate::log::reader::Reader;
 use crate::salvage_task::{SalvageNeed, SalvageOffer, SalvageWant};
@@ -37,6 +43,8 @@ const ENTRIES_PER_ASK: u64 = 1 << 14;
 const MAX_GROWTH_PAGES: u64 = 1 << 18;
 /// How many chunks one step hashes.
 const CHUNKS_PER_STEP: usize = 32;
+/// How many splices an attempt tries in all, which takes about a second.
+const MAX_SPLICES: usize = 1 << 17;
 
 /// One attempt.
 pub struct Salvage {
@@ -166,6 +174,9 @@ impl Salvage {
                     offered.for_each(|content| content[offset..][..value.len()].copy_from_slice(&value));
                 }
                 let last = self.versions.compare(chunk, &self.own[&chunk], offers);
+                if self.versions.disputed().next_back().map(ChunkIndex::of) == Some(chunk) {
+                    self.versions.judge(chunk, &self.pages.read_chunk(chunk)?.0);
+                }
                 // This node's file may have been cut short.
                 let end = chunk.pages(0).end;
                 if last != zero_page_hash() && end < PageIndex::END {
@@ -187,16 +198,47 @@ impl Salvage {
         {
             return Ok(SalvageNeed::Ask(SalvageWant::Pages(chunk, Held::new(self.own[&chunk].clone()))));
         }
-        let mut expected = BTreeMap::new();
-        for page in self.versions.disputed() {
+        if self.has_succeeded() {
+            return Ok(SalvageNeed::Adopt);
+        }
+        let (mut expected, mut splices) = (BTreeMap::new(), MAX_SPLICES);
+        for (nth, page) in Vec::from_iter(self.versions.disputed().enumerate()) {
             // The saved hash may be from before the gathered effects, or after them.
             let hash = match self.pages.is_filed_as_saved(page)? {
                 true => self.own[&ChunkIndex::of(page)][usize::from(page.0 as u8)],
                 false => self.pages.saved_hashes(page..PageIndex(page.0 + 1))?[0],
             };
-            expected.insert(page, hash);
+            let spliced =
+                self.splice(page, &self.versions.offered_unless(nth, &hash), &hash, &mut splices)?;
+            expected.insert(page, spliced.map_or(hash, |content| self.versions.add(nth, content)));
         }
         Ok(if self.versions.search(&root, &expected) { SalvageNeed::Adopt } else { SalvageNeed::Retry })
+    }
+
+    /// This node's version of a page, with such words of an `offered` one that it has its `saved` hash, before the effects or after.
+    fn splice(
+        &self,
+        page: PageIndex,
+        offered: &[Page],
+        saved: &Hash,
+        tries: &mut usize,
+    ) -> Result<Option<Page>> {
+        for other in offered {
+            let (own, filed) = (self.pages.contents(&[page])?[0], self.pages.filed(page)?);
+            if is_unread(&filed) {
+                break;
+            }
+            for offsets in splice::suspects(&own, other).take(*tries) {
+                *tries -= 1;
+                if [&own, &filed]
+                    .iter()
+                    .any(|base| page_hash(&splice::spliced(base, other, &offsets)) == *saved)
+                {
+                    return Ok(Some(splice::spliced(&own, other, &offsets)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Whether it has found the tip's state.

@@ -4,15 +4,17 @@
 //! or else one that a peer's does.
 //! If that fails, the search departs from it in one place, then in two, and so on. Rot comes in bursts, so a place is at first a
 //! whole run of adjacent pages on which the nodes divide alike, and only then a single page. The saved hashes may be damaged
-//! too, so a second search begins with the versions that most nodes hold.
+//! too, so a second search begins with the versions that most nodes hold. Two holders tie on every page, so each search is then
+//! repeated from the versions whose contents are the [likeliest](super::likelihood).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use epochal_ledger::{ChunkIndex, Page, PageIndex, RootBuilder, page_hash};
+use epochal_ledger::{ChunkIndex, Page, PageIndex, RootBuilder, page_hash, zero_page_hash};
 use epochal_protocol::Hash;
 
+use super::likelihood::Model;
 use crate::salvage_task::SalvageOffer;
 
 /// How many pages may have several versions. Half of that room is kept for those in which this node is outvoted.
@@ -53,7 +55,13 @@ struct Version {
     first_holder: Option<usize>,
     /// There is none for this node's own.
     content: Option<Box<Page>>,
+    /// How much its content is like that of its neighbours.
+    likelihood: u32,
 }
+
+/// How much the saved hashes speak against a version of a page, and how much its content speaks for it.
+type Doubt<'a> = &'a dyn Fn(PageIndex, &Version) -> u8;
+type Merit<'a> = &'a dyn Fn(&Version) -> u32;
 
 impl Versions {
     /// Takes the hashes of this node's own version of a chunk.
@@ -75,8 +83,14 @@ impl Versions {
     pub fn compare(&mut self, chunk: ChunkIndex, own: &[Hash], mut offers: Vec<SalvageOffer>) -> Hash {
         let mut chosen = Hash::ZERO;
         for (nth, &own) in (0..=u8::MAX).zip(own) {
-            let mut versions =
-                vec![Version { hash: own, holders: 1, is_vouched: false, first_holder: None, content: None }];
+            let mut versions = vec![Version {
+                hash: own,
+                holders: 1,
+                is_vouched: false,
+                first_holder: None,
+                content: None,
+                likelihood: 0,
+            }];
             for (peer, offer) in offers.iter_mut().enumerate() {
                 let (content, is_vouched) = (offer.pages.remove(&nth), !offer.doubted.contains(&nth));
                 let hash = content.as_deref().map_or(own, page_hash);
@@ -91,6 +105,7 @@ impl Versions {
                         is_vouched,
                         first_holder: Some(peer),
                         content,
+                        likelihood: 0,
                     }),
                 }
             }
@@ -105,9 +120,50 @@ impl Versions {
         chosen
     }
 
+    /// Judges the contents of the versions in the chunk that it has just compared, given this node's `own` pages.
+    pub fn judge(&mut self, chunk: ChunkIndex, own: &[Page]) {
+        let disputes =
+            self.disputes.iter_mut().rev().take_while(|dispute| ChunkIndex::of(dispute.page) == chunk);
+        let disputes =
+            BTreeMap::from_iter(disputes.map(|it| (usize::from(it.page.0 as u8), &mut it.versions)));
+        let model = Model::of((0..own.len()).filter(|nth| !disputes.contains_key(nth)).map(|nth| &own[nth]));
+        for (nth, versions) in disputes {
+            let contents =
+                Vec::from_iter(versions.iter().map(|it| it.content.as_deref().unwrap_or(&own[nth])));
+            let likelihoods = model.clone().judge(&contents);
+            versions
+                .iter_mut()
+                .zip(likelihoods)
+                .for_each(|(version, likelihood)| version.likelihood = likelihood);
+        }
+    }
+
     /// The pages that have several versions.
-    pub fn disputed(&self) -> impl Iterator<Item = PageIndex> {
+    pub fn disputed(&self) -> impl DoubleEndedIterator<Item = PageIndex> {
         self.disputes.iter().map(|dispute| dispute.page)
+    }
+
+    /// The versions of the `nth` of those pages that came from peers, unless some version has this hash.
+    pub fn offered_unless(&self, nth: usize, hash: &Hash) -> Vec<Page> {
+        let versions = &self.disputes[nth].versions;
+        if versions.iter().any(|version| version.hash == *hash) {
+            return Vec::new();
+        }
+        versions.iter().filter_map(|version| version.content.as_deref().copied()).collect()
+    }
+
+    /// Adds a version of the `nth` of those pages that no node holds, and gives its hash.
+    pub fn add(&mut self, nth: usize, content: Page) -> Hash {
+        let (hash, content) = (page_hash(&content), Some(Box::new(content)));
+        self.disputes[nth].versions.push(Version {
+            hash,
+            holders: 0,
+            is_vouched: false,
+            first_holder: None,
+            content,
+            likelihood: 0,
+        });
+        hash
     }
 
     /// Looks for a choice that gives this root, and keeps it. `expected` has the hashes that this node's pages would have,
@@ -123,16 +179,36 @@ impl Versions {
             return true;
         }
         self.disputes.sort_by_key(|dispute| dispute.page);
-        self.rank(doubt);
-        search(self) || (self.rank(|_, _| 0) && search(self))
+        let likelihood = |version: &Version| version.likelihood;
+        // Zeros are the commonest bytes of all, and yet a page that has lost its sector is blank.
+        let blank = zero_page_hash();
+        let unless_blank = |version: &Version| if version.hash == blank { 0 } else { 1 + version.likelihood };
+        let guesses: [(Doubt, Merit); 4] = [
+            (&doubt, &likelihood),
+            (&|_, _| 0, &likelihood),
+            (&doubt, &unless_blank),
+            (&|_, _| 0, &unless_blank),
+        ];
+        if guesses.iter().any(|&(doubt, merit)| self.rank(doubt, merit) && self.root() == *root) {
+            return true;
+        }
+        self.rank(&doubt, &|_| 0);
+        search(self)
+            || (self.rank(&|_, _| 0, &|_| 0) && search(self))
+            || guesses[..2]
+                .iter()
+                .any(|&(doubt, merit)| self.rank(doubt, merit) && self.search_by(|_, _| false, root))
     }
 
-    /// Chooses for each page the least doubted version, and among those the most widely held. Says whether any choice changed.
-    fn rank(&mut self, doubt: impl Fn(PageIndex, &Version) -> u8) -> bool {
+    /// Chooses for each page the least doubted version, and among those the most widely held, and then that of most merit. Says whether
+    /// any choice changed.
+    fn rank(&mut self, doubt: Doubt, merit: Merit) -> bool {
         let before = self.root();
         for nth in 0..self.disputes.len() {
             let Dispute { page, versions, .. } = &mut self.disputes[nth];
-            versions.sort_by_key(|it| (doubt(*page, it), Reverse(it.holders), it.first_holder));
+            versions.sort_by_key(|it| {
+                (doubt(*page, it), Reverse(it.holders), Reverse(merit(it)), it.first_holder)
+            });
             self.choose(nth, 0);
         }
         self.root() != before
@@ -147,7 +223,10 @@ impl Versions {
         }));
         runs.sort_by_key(|run| {
             let versions = &self.disputes[run.start].versions;
-            versions[0].holders.saturating_sub(versions[1].holders)
+            (
+                versions[0].holders.saturating_sub(versions[1].holders),
+                versions[0].likelihood.saturating_sub(versions[1].likelihood),
+            )
         });
         (0..=runs.len()).any(|departures| self.depart(&runs, departures, root, &mut tries))
     }
@@ -208,6 +287,7 @@ mod tests {
         let mut versions = Versions::default();
         versions.hold(ChunkIndex::FIRST, &own);
         versions.compare(ChunkIndex::FIRST, &own, nodes[1..].iter().map(offer).collect());
+        versions.judge(ChunkIndex::FIRST, &Vec::from_iter(nodes[0].iter().map(|&byte| [byte; PAGE_BYTES])));
         let hashes =
             |byte| (0..own.len() as u64).map(move |nth| (PageIndex(nth), page_hash(&[byte; PAGE_BYTES])));
         versions.search(&state_root(hashes(1)), &saved.into_iter().flat_map(hashes).collect())
@@ -232,10 +312,37 @@ mod tests {
     }
 
     #[test]
-    #[epochal_known_bug::known_bug("N433", fails_with = "the search gave up")]
     fn two_holders_mend_each_others_scattered_pages_without_their_saved_hashes() {
         let found = is_found(&[&rotten(|page| page % 20 == 0), &rotten(|page| page % 20 == 10)]);
         assert!(found, "the search gave up");
+    }
+
+    /// Whether two holders find forty pages of random bytes, if every other one has been harmed at each, and no hash is saved.
+    fn are_random_pages_found(harm: impl Fn(&mut Page)) -> bool {
+        let mut sound = vec![[0; PAGE_BYTES]; 40];
+        blake3::Hasher::new().finalize_xof().fill(sound.as_flattened_mut());
+        let [ours, theirs] = [0, 1].map(|first| {
+            let mut pages = sound.clone();
+            pages.iter_mut().skip(first).step_by(2).for_each(&harm);
+            pages
+        });
+        let (mut versions, own) = (Versions::default(), Vec::from_iter(ours.iter().map(page_hash)));
+        let pages = (0..).zip(theirs.into_iter().map(Box::new)).collect();
+        versions.hold(ChunkIndex::FIRST, &own);
+        versions.compare(ChunkIndex::FIRST, &own, vec![SalvageOffer { pages, ..SalvageOffer::default() }]);
+        versions.judge(ChunkIndex::FIRST, &ours);
+        versions.search(&state_root((0..).map(PageIndex).zip(sound.iter().map(page_hash))), &BTreeMap::new())
+    }
+
+    #[test]
+    fn scattered_blank_pages_are_mended_without_saved_hashes() {
+        assert!(are_random_pages_found(|page| page.fill(0)), "the search gave up");
+    }
+
+    #[test]
+    #[epochal_known_bug::known_bug("N433", fails_with = "the search gave up")]
+    fn scattered_flips_in_random_bytes_are_mended_without_saved_hashes() {
+        assert!(are_random_pages_found(|page| page[100] ^= 1), "the search gave up");
     }
 
     #[test]
