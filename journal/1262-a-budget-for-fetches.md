@@ -44,7 +44,7 @@ The threads for peers take 100 µs for each transfer, against 23 with no flood. 
 The last column shows that it is near the limit with next to no flood.
 
 It was not kept. It does not meet the limit, and the scenarios in `sieges` and `slow_checks` load a leader with forgeries, so they would have passed without testing anything. It is worth taking up once they use true signatures.
-The code is in 9a51baf1.
+The code is in 9a51baf1. [2301](2301-attempts-at-four-stalls.md) has a later attempt.
 
 ## O8 is not a matter of links
 

@@ -30,7 +30,7 @@ Two rules make its old scenario pass. A leader needs no slow validator to propos
 turn goes on as soon as the lost votes get through. The first handover then ends the long turns, where it took five.
 
 A liar that *proposes* still has a long turn, and a new test is expected to fail on that. We worked through sending votes to everyone in long views, so that anyone could make the QC. The liar then shows its block to only some honest
-validators, and the others time out. Those who are left see just what they would if the others were attackers and the liar's accomplices were slow and honest, so they must wait.
+validators, and the others time out. Those who are left see just what they would if the others were attackers and the liar's accomplices were slow and honest, so they must wait. [2301](2301-attempts-at-four-stalls.md) has two attempts that failed.
 
 B3 is untouched: its cure changes the safety rules.
 

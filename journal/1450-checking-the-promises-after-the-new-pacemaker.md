@@ -40,7 +40,7 @@ The same guess was wrong for the floods. Four validators had four cores of that 
 The last six rows were run in turn, to learn whether the failure was new. They show no difference that the host's noise does not hide, though `one-key` was a little worse at c5331648 in each pair.
 Both commits have only a tenth to spare, and the wait grows as the rate falls. Where the victim's request waits was not traced. `resends`, `reads` and `forgeries` stayed under 230 ms in the first two rows' runs.
 
-This is O145. Its test is in the simulator, where a p99 of about 1.3 s takes processors at a quarter of the modelled speed. At half speed, which was tried first, the limit holds.
+This is O145. Its test is in the simulator, where a p99 of about 1.3 s takes processors at a quarter of the modelled speed. At half speed, which was tried first, the limit holds. [2301](2301-attempts-at-four-stalls.md) has the attempts to fix it.
 
 ## The scripts and the audit at 79bdd6c8
 

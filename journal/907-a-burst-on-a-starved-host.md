@@ -16,7 +16,7 @@ The simulator also shows that a burst costs more than a level load: while the co
 
 `chaos-load` on a debug build, sharing two cores with a second run, had waits of up to 76 s. Two calls there took 6.01 s to be answered, which is what remains of [O9](906-everyone-dials-at-once.md): the five seconds begin when a call is read.
 
-**No fix was tried.** Less credit would move the queue to the client, where the checker does not count it, and no request would settle sooner. Any host is too slow for some burst.
+**The one attempt** is in [2301](2301-attempts-at-four-stalls.md). Less credit would move the queue to the client, where the checker does not count it, and no request would settle sooner. Any host is too slow for some burst.
 
 **Test.** `load::a_starved_host_saves_a_burst_in_thirty_seconds` is expected to fail, with 52 s. The test before it shows that the cores are full meanwhile, that all is saved in the end, and that a quick host keeps the limit. Neither measures the wait to be read.
 

@@ -91,6 +91,12 @@ def test_one_of_two_endpoints_is_not_believed_alone_and_two_of_three_are(serve: 
         client.submit(REQUEST, deadline=5)
 
 
+@pytest.mark.xfail(strict=True, raises=epochal.OutcomeUnknown, reason="known bug K215")
+def test_one_of_two_endpoints_cannot_stop_a_client(serve: Serve) -> None:
+    with Client(Profile([serve(validator("receipt in epoch 1")), DEAD], GENESIS)) as client:
+        client.submit(REQUEST, deadline=5)
+
+
 def test_a_deadline_gives_unknown_and_the_reason(serve: Serve) -> None:
     with Client(Profile([serve(validator("receipt with another outcome"))], GENESIS)) as client:
         with pytest.raises(epochal.OutcomeUnknown, match="safe to resend.*log root"):

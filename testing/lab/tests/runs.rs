@@ -124,6 +124,17 @@ fn a_change_that_never_took_effect_is_reported_and_the_others_are_not() {
 }
 
 #[test]
+fn a_run_in_which_only_a_change_of_stake_is_unmet_passes_and_says_so() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "0,stake,1,5\n");
+    let flags = format!("run --out out --seconds 2 --events events.csv {SMALL}");
+    let output = lab(folder.path(), &flags).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(said.contains("Verdict: no promise broken, but 1 of the changes"), "{said}");
+    assert_eq!(summary_of(output)["unmet_changes"][0]["action"], "stake");
+}
+
+#[test]
 fn a_leave_and_a_cut_that_wait_for_an_absent_newcomer_are_reported() {
     // Validator 5 is dead at the roll call, and the last two rows come after the only close.
     let rows = "0,kill,4,\n0,start,4,\n0,lie,4,forge-reads\n0,join,4,700\n0,join,5,1\n0,kill,5,\n0,leave,3,\n\

@@ -52,6 +52,11 @@ impl World {
     /// Sends each peer the true message, a forgery, both or neither.
     pub(crate) fn send_lies(&mut self, id: MachineId, peers: &[MachineId], truth: &Message) {
         let lie = self.machines[id].liar.as_ref().expect("a liar").lie;
+        // A true header that went ahead of a carried payload would undo the lie about its block.
+        if matches!((lie, truth), (Lie::ForgeBlocks | Lie::ForgeSignatures | Lie::Rewind, Message::Header(_)))
+        {
+            return;
+        }
         let lies = match lie {
             Lie::Rewind | Lie::Boast => self.forge(id, lie, truth),
             _ if !self.rng.percent(30) => None,

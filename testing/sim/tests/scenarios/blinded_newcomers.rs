@@ -383,6 +383,17 @@ fn a_newcomer_that_never_answers_holds_a_leaver_only_until_the_governors_cancel_
     Ok(())
 }
 
+#[test]
+#[epochal_known_bug::known_bug("K502", fails_with = "the leaver still sits")]
+fn a_leave_takes_effect_with_no_word_from_the_governors_although_a_newcomer_never_answers() -> Verdict {
+    let mut world = running(Plan::calm(&[25; 5]))?;
+    world.join(25);
+    world.leave(4);
+    (0..8).try_for_each(|_| hand_over(&mut world))?;
+    assert_eq!(world.stake(4), 0, "the leaver still sits");
+    Ok(())
+}
+
 /// The attacker asks for a rekeying close, and the roll call opens with the next epoch.
 #[test]
 fn a_newcomer_that_gets_no_block_answers_a_summons_of_the_next_epoch() -> Verdict {

@@ -9,7 +9,7 @@ use crate::script::*;
 const LAGGARD: MachineId = 3;
 const STATE_BYTES: u64 = 6 << 20;
 
-/// Four equal validators on finite hardware. The laggard is down while the others log so many entries, and is then started.
+/// Four equal validators on finite hardware. The laggard is down while the others log so many entries.
 fn laggard_behind_by(entries: u64, flags: &str) -> Verdict<World> {
     let flags = format!("--stakes 10 --clients 200 --accounts 10000 {flags}");
     let mut world = running(Load::from_flags(&flags).plan())?;
@@ -18,7 +18,6 @@ fn laggard_behind_by(entries: u64, flags: &str) -> Verdict<World> {
     world
         .run_until("the others are far ahead", seconds(30), |world| world.history.position().0 >= entries)?;
     world.offer(1000);
-    world.start(LAGGARD)?;
     Ok(world)
 }
 
@@ -34,17 +33,21 @@ fn laggard_is_needed(world: &mut World) -> Verdict {
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_replay_of_more_than_may_be_held_in_memory_ends() -> Verdict {
     let mut world = laggard_behind_by(150_000, "--cpu-percent 100,100,100,400")?;
+    world.start(LAGGARD)?;
     laggard_is_needed(&mut world)?;
     assert_eq!(world.coverage.count("StateSyncBegan"), 0);
     Ok(())
 }
 
 /// With the default settings, half a million entries are the most that a node with a small state replays. The first certificate
-/// that it hears of can be a term old, which is 12,500 entries.
+/// that it hears of can be a term old, so a term passes before it starts.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_node_that_is_too_far_behind_for_a_replay_syncs_the_state_and_backfills() -> Verdict {
-    let mut world = laggard_behind_by(520_000, "")?;
+    let mut world = laggard_behind_by(500_000, "")?;
+    world.run_for(seconds(2))?;
+    assert!(world.history.position().0 < 510_000);
+    world.start(LAGGARD)?;
     laggard_is_needed(&mut world)?;
     assert_eq!(world.coverage.count("StateSyncEnded"), 1);
     wait(&mut world, "it has the history too", |world| world.coverage.count("HistoryComplete") > 0)

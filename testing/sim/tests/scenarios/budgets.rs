@@ -221,12 +221,18 @@ fn an_overdrawn_observer_does_not_have_its_validators_requests_dropped() -> Verd
 }
 
 /// The victim gets only headers. Soon it evicts the oldest, and takes that again each time that it comes. Meanwhile a second liar
-/// floods it. That one has its window, its first budget, what time adds among four seats, an answer to each fetch, and four times what was proposed.
+/// floods it. That one has spent its budget beforehand, and so has only what time adds among four seats, an answer to each fetch, and four times what was proposed.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn repeats_of_a_header_add_nothing_to_what_a_node_reads() -> Verdict {
     let mut world = running("--tune term_ms=600000")?;
     let [victim, liar, flooder] = [1, 2, 3].map(|nth| (leader(&world, 0) + nth) % 4);
+    let junk = Payload::new(&Vec::from_iter((0..24).map(|_| world.sign_ballast())));
+    for _ in 0..100 {
+        world.carry(flooder, victim, &Message::Overdue(junk.clone()));
+        world.run_for(ms(10))?;
+    }
+    let unread_before = world.coverage.count("link left unread for other traffic");
     let (proposals, [flooded, asked]) =
         (Rc::new(RefCell::new(Vec::new())), [(); 2].map(|()| Rc::new(Cell::new(0))));
     world.lose_messages(Box::new({
@@ -247,10 +253,7 @@ fn repeats_of_a_header_add_nothing_to_what_a_node_reads() -> Verdict {
             _ => matches!(message, Message::Entries { .. }),
         }
     }));
-    // The small blocks of the warm-up have earned their part too.
-    let earlier = 1024 * world.status(victim).expect("running").height.0 as usize;
     world.offer(200);
-    let junk = Payload::new(&Vec::from_iter((0..24).map(|_| world.sign_ballast())));
     let (began, mut shown) = (world.elapsed(), 0);
     while shown < 250 {
         world.run_until("there is a new block", seconds(1), |_| proposals.borrow().len() > shown)?;
@@ -265,10 +268,9 @@ fn repeats_of_a_header_add_nothing_to_what_a_node_reads() -> Verdict {
     world.run_for(ms(100))?;
     let proposed: u32 = proposals.borrow().iter().map(|proposal| proposal.header.payload_len.max(1024)).sum();
     let by_time = ((world.elapsed() - began).as_secs_f64() * f64::from(16 << 20)) as usize;
-    let allowed =
-        ((4 + 32 + 4 * asked.get()) << 20) + by_time + 4 * (earlier + proposed as usize) + junk.bytes().len();
+    let allowed = ((1 + 4 * asked.get()) << 20) + by_time + 4 * proposed as usize;
     assert!(flooded.get() <= allowed, "it read {} bytes, where {allowed} were allowed", flooded.get());
-    assert!(world.coverage.count("link left unread for other traffic") > 0, "that was no flood");
+    assert!(world.coverage.count("link left unread for other traffic") > unread_before, "that was no flood");
     Ok(())
 }
 

@@ -1,8 +1,12 @@
 //! What a leader's failure costs the clients of other validators, in three sites under load.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
+use epochal_replica::Message;
 use epochal_sim::{Crash, Load, MachineId, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -71,6 +75,48 @@ fn three_leaders_that_freeze_together_cost_the_same_silence_and_a_hop_or_two_eac
     for warm_up in [3000, 3500, 4000].map(ms) {
         assert!(worst_median(warm_up, freeze)? < ms(650));
     }
+    Ok(())
+}
+
+/// The other sites' collectors make the view's last QCs, which nobody at the leader's site is left to make. The load ends at the
+/// same moment, so no later transfer brings them.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_site_whose_leader_and_other_collector_freeze_together_soon_has_every_commit() -> Verdict {
+    const SITES: usize = 3;
+    let mut world = under_load(seconds(1))?;
+    let last = leader(&world, 0);
+    wait(&mut world, "a term begins", |world| leader(world, 0) != last)?;
+    let (leader, view) = (leader(&world, 0), world.status(0).expect("it runs").view);
+    let collectors = Rc::new(RefCell::new(BTreeSet::new()));
+    let tap = collectors.clone();
+    world.lose_messages(Box::new(move |_, to, message| {
+        if let Message::Vote(vote) = message
+            && (vote.vote_data.view, vote.vote_data.last, to % SITES) == (view, false, leader % SITES)
+        {
+            tap.borrow_mut().insert(to);
+        }
+        false
+    }));
+    world.run_for(ms(150))?;
+    let frozen = collectors.take();
+    assert!(
+        frozen.len() >= 2 && frozen.contains(&leader),
+        "only {frozen:?} collect at the site of m{leader}"
+    );
+    frozen.iter().for_each(|&id| world.pause(id, seconds(60)));
+    world.offer(0);
+
+    let (mut highest, mut longest) = (Vec::new(), Duration::ZERO);
+    for _ in 0..200 {
+        world.run_for(ms(5))?;
+        let live = world.machines().filter(|id| !frozen.contains(id));
+        let positions = Vec::from_iter(live.map(|id| world.status(id).expect("it runs").position));
+        highest.push(positions.iter().copied().max());
+        let steps_behind = highest.iter().filter(|&&then| then > positions.iter().copied().min()).count();
+        longest = longest.max(ms(5) * steps_behind as u32);
+    }
+    assert!(longest < ms(450), "a site lacked a commit for {longest:?}");
     Ok(())
 }
 

@@ -1,5 +1,7 @@
 //! A validator that loses part of its history while it runs.
 
+use std::time::Duration;
+
 use epochal_protocol::{Motion, Operation, Position, Request};
 use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, Plan, Verdict, World, seconds};
@@ -21,9 +23,8 @@ fn may_carry_a_claim(message: &Message) -> bool {
     }
 }
 
-/// The log is a few hundred kilobytes, so a minute is ample for any scrub. Nobody happens to read the entry meanwhile.
-#[test]
-fn an_entry_that_rots_on_one_disk_after_another_is_repaired_in_between() -> Verdict {
+/// An entry and its parity rot on each disk in turn, so long `apart`.
+fn is_served_after_rot_on_each_disk(apart: Duration) -> Verdict {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
     let entry = settle(&mut world, None)?;
     let (request, _) = entry.request().expect("a transfer");
@@ -34,10 +35,22 @@ fn an_entry_that_rots_on_one_disk_after_another_is_repaired_in_between() -> Verd
     for id in world.machines() {
         world.lose_parity(id);
         world.corrupt_logged(id, request);
-        world.run_for(seconds(60))?;
+        world.run_for(apart)?;
     }
     let op = world.look_up(request.id(), None);
     wait(&mut world, "any node serves the receipt", |world| world.is_finished(op))
+}
+
+/// The log is a few hundred kilobytes, so a minute is ample for any scrub. Nobody happens to read the entry meanwhile.
+#[test]
+fn an_entry_that_rots_on_one_disk_after_another_is_repaired_in_between() -> Verdict {
+    is_served_after_rot_on_each_disk(seconds(60))
+}
+
+#[test]
+#[epochal_known_bug::known_bug("K501", fails_with = "any node serves the receipt")]
+fn an_entry_that_rots_beyond_its_parity_on_every_disk_at_once_is_still_served() -> Verdict {
+    is_served_after_rot_on_each_disk(Duration::ZERO)
 }
 
 #[test]

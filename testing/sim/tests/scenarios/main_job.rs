@@ -40,6 +40,7 @@ fn newcomers_that_fall_behind_are_seated_and_no_payment_waits_for_them() -> Verd
     );
     assert!(report.worst_window_p99_ms < 450.0 && report.unresolved() == 0, "{report}");
     assert_eq!([1, 2, 9, 10].map(|id| world.stake(id)), [0, 0, 1000, 1000], "{report}");
+    assert_eq!(world.coverage.count("link left unread for what it forwarded"), 0);
     Ok(())
 }
 
