@@ -52,6 +52,7 @@ impl Network {
             time: Time(1),
             version: epochal_protocol::VERSION,
             directory: Default::default(),
+            tags: None,
             rules,
             governors: vec![key_of(Sender::Governor(GovernorId(0))).public()],
             governor_threshold: 1,

@@ -245,6 +245,10 @@ pub fn outcome(request: &Request, outcome: &Outcome) -> String {
     match outcome {
         Outcome::Done => "done".into(),
         Outcome::Fenced(found) => format!("done; the lowest unused sequence was {}", found.floor),
+        Outcome::Repeated { first } if first.0 >= Outcome::INHERITED => {
+            let first = first.0 - Outcome::INHERITED;
+            format!("nothing more; sequence {first} of an earlier network had used its idempotency key")
+        }
         Outcome::Repeated { first } => {
             format!("nothing more; sequence {first} had used its idempotency key, so read that receipt")
         }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use epochal_ledger::{
-    Damage, Genesis, GenesisClient, GenesisCurrency, Imbalance, Ledger, MemberStatus, Rules,
+    Damage, Genesis, GenesisClient, GenesisCurrency, Imbalance, InheritedTags, Ledger, MemberStatus, Rules,
 };
 use epochal_protocol::{
     Account, AccountId, ClientId, Currency, Freeze, Hash, MemberId, NetworkId, Position, PublicKey, Stake,
@@ -46,6 +46,9 @@ pub struct Opening {
     pub supplies: BTreeMap<Currency, u128>,
     /// The new accounts that hold the stake that is no longer bonded.
     pub released: Vec<ReleasedStake>,
+    /// The idempotency keys that are used up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tags: Option<InheritedTags>,
 }
 
 /// An old member that founds the new network.
@@ -181,6 +184,7 @@ impl Export {
                 .collect(),
             supplies: known.map(|it| (it.currency, it.supply)).collect(),
             released,
+            tags: ledger.tags()?,
         })
     }
 
@@ -201,7 +205,7 @@ impl Opening {
     /// The format that this release writes and reads.
     pub const FORMAT: u32 = 1;
 
-    /// Gives a genesis these rules, clients and currencies. It must have these founders, and no clients yet.
+    /// Gives a genesis these rules, clients, currencies and tags. It must have these founders, and no clients yet.
     pub fn fill(self, genesis: &mut Genesis) -> Result<(), BadOpening> {
         self.check_founders(genesis)?;
         if !genesis.clients.is_empty() {
@@ -210,6 +214,7 @@ impl Opening {
             return Err(BadOpening::Mismatch(why.into()));
         }
         (genesis.rules, genesis.clients, genesis.currencies) = (self.rules, self.clients, self.currencies);
+        genesis.tags = self.tags;
         Ok(())
     }
 
@@ -223,7 +228,7 @@ impl Opening {
         Err(BadOpening::Mismatch(format!("its founders must be, in this order, {wanted}")))
     }
 
-    /// Fails unless this genesis has these rules, founders, clients and currencies, and its money adds up to each old supply.
+    /// Fails unless this genesis has these rules, founders, clients, currencies and tags, and its money adds up to each old supply.
     /// `balances` are the sums of its opening accounts, in any grouping.
     pub fn check(
         &self,
@@ -235,6 +240,7 @@ impl Opening {
             (genesis.rules == self.rules, "it has other rules"),
             (genesis.clients == self.clients, "it has other clients, or other keys for them"),
             (genesis.currencies == self.currencies, "it has other currencies or issuers"),
+            (genesis.tags == self.tags, "it has other idempotency keys"),
             (genesis.accounts.is_empty(), "it has accounts of its own"),
         ] {
             is_same.then_some(()).ok_or_else(|| BadOpening::Mismatch(what.into()))?;

@@ -1,10 +1,11 @@
-//! Reads what an export lists and no genesis carries: whole tables of notes, and the overseer.
+//! Reads what only an export needs: whole tables of notes, the overseer, and all the tags of idempotency keys.
 
 use borsh::BorshDeserialize;
 use epochal_protocol::Time;
 use epochal_protocol::notes::{BUCKET_SLOTS, Key, SLOT_RECORDS, buckets_in, gather};
 
-use crate::{Damage, Ledger};
+use crate::layout::Committed;
+use crate::{Damage, InheritedTags, Ledger};
 
 impl Ledger {
     /// Every member's unexpired notes in this table whose keys `select` takes, each with its expiry and its value.
@@ -35,6 +36,12 @@ impl Ledger {
             }
         }
         Ok(found)
+    }
+
+    /// The tags for a new network to take over, if any key has been used.
+    pub fn tags(&mut self) -> Result<Option<InheritedTags>, Damage> {
+        let root = self.committed().registry.header.tags;
+        (root != 0).then(|| InheritedTags::read(&mut Committed(self.state()), root)).transpose()
     }
 
     /// The overseer, if the governors have named one.

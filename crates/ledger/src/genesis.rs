@@ -8,8 +8,8 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
 use epochal_protocol::{
     Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
-    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, Time, VERSION,
-    VotingKey, is_address, is_name,
+    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, TAGS_FROM_VERSION,
+    Time, VERSION, VotingKey, is_address, is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ use crate::operations::clients;
 use crate::registry::Registry;
 use crate::salt::{SALTED_FROM_VERSION, Salt};
 use crate::state::{MemoryPages, PAGE_BYTES, Page, PageIndex, RECORDS_PER_PAGE, page_hash, state_root};
-use crate::{GenesisDirectory, Ledger, Rules, Tip};
+use crate::{GenesisDirectory, InheritedTags, Ledger, Rules, Tip};
 
 /// The cache of a ledger whose pages are all in memory anyway.
 const IN_MEMORY_CACHE_BYTES: usize = 64 << 20;
@@ -61,6 +61,9 @@ pub struct Genesis {
     /// The overseer, and what the founders list. It takes protocol version 2.
     #[serde(default, skip_serializing_if = "GenesisDirectory::is_empty")]
     pub directory: GenesisDirectory,
+    /// The idempotency keys of the network whose export this one is founded from. It takes protocol version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tags: Option<InheritedTags>,
 }
 
 fn first_version() -> u32 {
@@ -284,6 +287,10 @@ impl Genesis {
         }
         demand!((1..=VERSION).contains(&self.version), "this release runs protocol versions 1 to {VERSION}");
         demand!(self.version > 1 || self.directory.is_empty(), "a directory takes `\"version\": 2`");
+        if let Some(tags) = &self.tags {
+            demand!(self.version >= TAGS_FROM_VERSION.into(), "tags take `\"version\": {TAGS_FROM_VERSION}`");
+            demand!(tags.is_sound(), "the slots of its tags must be distinct, and in ascending order");
+        }
         let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
         self.directory.validate(founders.len(), member_of).map_err(BadGenesis)?;
         for (nth, run) in self.accounts.iter().enumerate() {
@@ -356,6 +363,9 @@ impl Genesis {
             (address.expect("it has just been enrolled")..).zip(list.to_records()).for_each(&mut put);
         }
         self.directory.enter(&mut registry);
+        if let Some(tags) = &self.tags {
+            registry.header.tags = tags.plant(&mut registry.header.heap, &mut put);
+        }
         registry.changes(None).into_iter().for_each(&mut put);
         (registry, pages)
     }

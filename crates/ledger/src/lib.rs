@@ -60,3 +60,4 @@ pub use snapshot::{Snapshot, Tip};
 pub use state::*;
 pub use status::*;
 pub use supply_check::Imbalance;
+pub use tags::InheritedTags;

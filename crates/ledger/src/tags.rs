@@ -3,19 +3,25 @@
 //! All senders share one digital search tree. A node is a leaf of the state: a record with the addresses of four children, and
 //! fifteen slots. A tag's hash gives its path, and it takes the first free slot on that path. Nothing is ever moved or rehashed,
 //! and a tag adds at most one node, so colliding tags cannot fill the tree or have another sender's refused.
+//!
+//! A network that is founded from an export begins with the old one's tree.
 
 use borsh::BorshSerialize;
 use epochal_protocol::state_tree::{RECORDS_PER_LEAF, Record};
-use epochal_protocol::{Domain, KeyTag, MemberId, Refusal, RequestId, Sender, Sequence};
+use epochal_protocol::{Domain, Hash, KeyTag, MemberId, Outcome, Refusal, RequestId, Sender, Sequence};
+use serde::{Deserialize, Serialize};
 
 use crate::context::{ExecutionContext, Failure, require};
-use crate::layout::spread;
+use crate::layout::{Heap, Records, spread};
 use crate::limits::FREE_TAGS;
 use crate::operations::clients;
 use crate::state::Damage;
 
 /// A slot has the hash of its subject, and then a number.
 type Name = [u8; 24];
+
+/// The slots of one node.
+const SLOTS: usize = RECORDS_PER_LEAF as usize - 1;
 
 #[derive(BorshSerialize)]
 enum Subject {
@@ -41,6 +47,69 @@ enum Place {
         node: u64,
         child: usize,
     },
+}
+
+/// The tags that a genesis takes over from an earlier network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InheritedTags {
+    /// The tree keeps no tag, only its hash with this salt.
+    salt: Hash,
+    /// The slots that were in use, in ascending order.
+    slots: Vec<Hash>,
+}
+
+impl InheritedTags {
+    /// Reads the tree with this root.
+    pub(crate) fn read(records: &mut impl Records, root: u64) -> Result<Self, Damage> {
+        let (mut nodes, mut slots) = (vec![root], Vec::new());
+        while let Some(node) = nodes.pop() {
+            let (children, own): ([u64; 4], [Hash; SLOTS]) = records.gather(node, RECORDS_PER_LEAF)?;
+            nodes.extend(children.into_iter().filter(|child| *child != 0));
+            slots.extend(own.into_iter().filter(|slot| *slot != Hash::ZERO));
+        }
+        slots.sort_unstable();
+        Ok(Self { salt: Hash(records.record(root - RECORDS_PER_LEAF)?), slots })
+    }
+
+    /// Whether the slots are in order, and none is empty or has another's name.
+    pub(crate) fn is_sound(&self) -> bool {
+        [Hash::ZERO].iter().chain(&self.slots).map(name_in).is_sorted_by(|a, b| a < b)
+    }
+
+    /// Writes the tree, and returns the address of its root.
+    pub(crate) fn plant(&self, heap: &mut Heap, put: &mut impl FnMut((u64, Record))) -> u64 {
+        put((new_leaf(heap), self.salt.0));
+        plant_node(&self.slots, 0, heap, put)
+    }
+}
+
+/// The slots are in order, and their paths are the same as far as this depth.
+fn plant_node(slots: &[Hash], depth: usize, heap: &mut Heap, put: &mut impl FnMut((u64, Record))) -> u64 {
+    let (node, mut children) = (new_leaf(heap), [0; 4]);
+    let (own, below) = slots.split_at(slots.len().min(SLOTS));
+    for (address, slot) in (node + 1..).zip(own) {
+        put((address, spread(&(name_in(slot), number_in(&slot.0) | Outcome::INHERITED), 1)[0]));
+    }
+    let child_of = |slot: &Hash| child_at(&name_in(slot), depth);
+    for group in below.chunk_by(|a, b| child_of(a) == child_of(b)) {
+        children[child_of(&group[0])] = plant_node(group, depth + 1, heap, put);
+    }
+    put((node, spread(&children, 1)[0]));
+    node
+}
+
+fn name_in(hash: &Hash) -> Name {
+    hash.0.as_chunks().0[0]
+}
+
+fn number_in(slot: &Record) -> u64 {
+    u64::from_le_bytes(slot.as_chunks().0[3])
+}
+
+/// A path takes two bits at a time, the highest first, so that names in order are also in the order of their paths.
+fn child_at(name: &Name, depth: usize) -> usize {
+    usize::from(name[depth / 4] >> (6 - depth % 4 * 2) & 3)
 }
 
 /// The sequence of the sender's first request with this tag.
@@ -72,8 +141,10 @@ fn get(context: &mut ExecutionContext, subject: &Subject) -> Result<Option<u64>,
     if context.registry.header.tags == 0 {
         return Ok(None);
     }
+    // An export keeps the numbers of clients, but not those of members or governors.
+    let is_inherited = matches!(subject, Subject::Tag(Sender::Client(_), _));
     Ok(match search(context, subject)? {
-        (_, Place::Found { number, .. }) => Some(number),
+        (_, Place::Found { number, .. }) if is_inherited || number < Outcome::INHERITED => Some(number),
         _ => None,
     })
 }
@@ -81,15 +152,15 @@ fn get(context: &mut ExecutionContext, subject: &Subject) -> Result<Option<u64>,
 fn set(context: &mut ExecutionContext, subject: &Subject, number: u64) -> Result<(), Damage> {
     if context.registry.header.tags == 0 {
         // The leaf before the root holds a salt, so that the hash of a node confirms no guess of a key.
-        let salt = new_leaf(context);
+        let salt = new_leaf(&mut context.edit().header.heap);
         context.state.put(salt, spread(&context.salt_for(salt), 1)[0])?;
-        context.edit().header.tags = new_leaf(context);
+        context.edit().header.tags = new_leaf(&mut context.edit().header.heap);
     }
     let (name, place) = search(context, subject)?;
     let slot = match place {
         Place::Found { slot, .. } | Place::Free { slot } => slot,
         Place::Below { node, child } => {
-            let (new, mut children) = (new_leaf(context), context.state.get(node)?);
+            let (new, mut children) = (new_leaf(&mut context.edit().header.heap), context.state.get(node)?);
             children.as_chunks_mut().0[child] = new.to_le_bytes();
             context.state.put(node, children)?;
             new + 1
@@ -101,18 +172,15 @@ fn set(context: &mut ExecutionContext, subject: &Subject, number: u64) -> Result
 fn search(context: &mut ExecutionContext, subject: &Subject) -> Result<(Name, Place), Damage> {
     let mut node = context.registry.header.tags;
     let salt = context.state.get(node - RECORDS_PER_LEAF)?;
-    let name: Name = Domain::TAG.digest(&(salt, subject)).0.as_chunks().0[0];
-    for child in name.into_iter().flat_map(|byte| [0, 2, 4, 6].map(|shift| usize::from(byte >> shift & 3))) {
+    let name = name_in(&Domain::TAG.digest(&(salt, subject)));
+    for child in (0..4 * name.len()).map(|depth| child_at(&name, depth)) {
         for slot in node + 1..node + RECORDS_PER_LEAF {
             let record = context.state.get(slot)?;
             if record == Record::default() {
                 return Ok((name, Place::Free { slot }));
             }
             if record.starts_with(&name) {
-                return Ok((
-                    name,
-                    Place::Found { slot, number: u64::from_le_bytes(record.as_chunks().0[3]) },
-                ));
+                return Ok((name, Place::Found { slot, number: number_in(&record) }));
             }
         }
         match u64::from_le_bytes(context.state.get(node)?.as_chunks().0[child]) {
@@ -123,8 +191,7 @@ fn search(context: &mut ExecutionContext, subject: &Subject) -> Result<(Name, Pl
     Err(Damage::new("the tree of tags is deeper than its hashes allow"))
 }
 
-fn new_leaf(context: &mut ExecutionContext) -> u64 {
-    let heap = &mut context.edit().header.heap;
+fn new_leaf(heap: &mut Heap) -> u64 {
     heap.align(RECORDS_PER_LEAF);
     heap.take(RECORDS_PER_LEAF)
 }
@@ -165,7 +232,7 @@ mod tests {
     fn every_tag_is_found_again_and_takes_under_100_bytes() {
         const TAGS: u64 = 100_000;
         with_a_client(|context| {
-            let before = new_leaf(context);
+            let before = new_leaf(&mut context.edit().header.heap);
             for nth in 0..TAGS {
                 assert_eq!(first_use(context, CLIENT, tag(nth)).unwrap(), None);
                 assert!(claims(context, CLIENT, nth).is_ok());
@@ -173,9 +240,38 @@ mod tests {
             assert!(
                 (0..TAGS).all(|nth| first_use(context, CLIENT, tag(nth)).unwrap() == Some(Sequence(nth)))
             );
-            let bytes = (new_leaf(context) - before) * size_of::<Record>() as u64 / TAGS;
+            let bytes =
+                (new_leaf(&mut context.edit().header.heap) - before) * size_of::<Record>() as u64 / TAGS;
             assert!(bytes < 100, "a tag takes {bytes} bytes");
         });
+    }
+
+    #[test]
+    fn two_exports_in_a_row_carry_every_clients_tag_and_no_operators_and_no_count() {
+        const EACH: u64 = 5000;
+        let (operator, mut carried) = (Sender::Operator(MemberId(0)), None::<InheritedTags>);
+        for network in 0..3 {
+            with_a_client(|context| {
+                if let Some(tags) = &carried {
+                    assert!(tags.is_sound());
+                    let header = &mut Arc::make_mut(&mut context.registry).header;
+                    let mut put = |(address, record)| context.state.put(address, record).unwrap();
+                    header.tags = tags.plant(&mut header.heap, &mut put);
+                }
+                for nth in 0..network * EACH {
+                    let first = first_use(context, CLIENT, tag(nth)).unwrap();
+                    assert_eq!(first, Some(Sequence(Outcome::INHERITED + nth)));
+                }
+                let new = (network * EACH..).take(EACH as usize).map(|nth| (CLIENT, nth));
+                for (sender, nth) in new.chain([(operator, 0)]) {
+                    assert_eq!(first_use(context, sender, tag(nth)).unwrap(), None);
+                    assert!(claims(context, sender, nth).is_ok());
+                    assert_eq!(first_use(context, sender, tag(nth)).unwrap(), Some(Sequence(nth)));
+                }
+                assert_eq!(get(context, &Subject::CountOfClients(MemberId(0))).unwrap(), Some(EACH));
+                carried = Some(InheritedTags::read(context.state, context.registry.header.tags).unwrap());
+            });
+        }
     }
 
     #[test]

@@ -133,12 +133,15 @@ pub enum Outcome {
     Fenced(Box<Fenced>),
     /// Nothing was done, because an earlier request of the sender's has the same [tag](crate::KeyTag). That one may have paid.
     Repeated {
-        /// Its sequence.
+        /// Its sequence, plus [`Outcome::INHERITED`] if it is in the log of an earlier network.
         first: Sequence,
     },
 }
 
 impl Outcome {
+    /// Added to the sequence of a key that came with an export. No sender can reach a sequence so high.
+    pub const INHERITED: u64 = 1 << 62;
+
     /// Whether all that was asked was done. If not, the request or some of its transfers were refused.
     pub fn is_done(&self) -> bool {
         !matches!(

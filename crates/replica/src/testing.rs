@@ -318,6 +318,7 @@ pub(crate) fn genesis(stakes: &[u64]) -> Genesis {
         time: START,
         version: epochal_protocol::VERSION,
         directory: Default::default(),
+        tags: None,
         rules: Rules::default(),
         governors: vec![operator_key(127).public()],
         governor_threshold: 1,

@@ -254,6 +254,7 @@ impl Plan {
             time: self.founded,
             version: self.scenario.protocol_version,
             directory: Default::default(),
+            tags: None,
             rules,
             governors: (0..GOVERNORS).map(|governor| self.key(Holder::Governor(governor)).public()).collect(),
             governor_threshold: GOVERNOR_THRESHOLD,

@@ -38,6 +38,7 @@ pub fn genesis(accounts: u64) -> Genesis {
         time: Time(0),
         version: epochal_protocol::VERSION,
         directory: Default::default(),
+        tags: None,
         rules,
         governors: vec![key(CLIENTS + 2)],
         governor_threshold: 1,

@@ -61,7 +61,7 @@ pub struct AssembleArgs {
     /// More opening accounts: a CSV file with the columns owner, currency and balance. Every bank needs a copy
     #[arg(long, value_name = "FILE")]
     accounts_csv: Option<PathBuf>,
-    /// Take the rules, currencies, clients and accounts from `epochal disaster export`
+    /// Take the rules, currencies, clients, accounts and idempotency keys from `epochal disaster export`
     #[arg(long, value_name = "FOLDER", conflicts_with_all = EXPORTED)]
     export: Option<ExportFolder>,
     #[arg(long, default_value = "1day", value_parser = parse_duration)]
@@ -177,6 +177,7 @@ impl AssembleArgs {
             founders,
             clients: [clients, self.clients].concat(),
             accounts,
+            tags: None,
         };
         genesis.directory.members = listings;
         if let Some(export) = &self.export {

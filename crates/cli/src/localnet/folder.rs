@@ -145,6 +145,7 @@ impl Folder {
             time: epochal_client::now(),
             version,
             directory: GenesisDirectory { overseer: None, members: listings },
+            tags: None,
             rules,
             governors: (0..governors).map(|nth| new_key(&self.governor_key(nth))).collect::<Result<_>>()?,
             governor_threshold: (governors / 2 + 1).into(),

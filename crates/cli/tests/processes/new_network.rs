@@ -157,13 +157,26 @@ fn an_export_lists_each_payment_that_was_still_queued() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("S450", fails_with = "the key paid again")]
 fn a_key_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
     let rent = "transfer --from 0 --to 1 --amount 5.00 --idempotency-key rent";
     let new = refounded(|old| _ = old.succeeds(rent));
     let before = new.json("balance 1")["balance"].take();
-    run(new.path(), rent);
+    new.fails(rent, 4, "of an earlier network used the idempotency key");
     assert_eq!(new.json("balance 1")["balance"], before, "the key paid again");
+    new.succeeds(&format!("{rent}-2"));
+}
+
+#[test]
+fn a_payroll_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
+    let payrolls = ["transfer --batch march.csv", "transfer --batch march.csv --idempotency-key bonus"];
+    let rows = format!("from,to,amount\n{}", "0,1,0.01\n".repeat(1025));
+    let new = refounded(|old| {
+        fs::write(old.path().join("march.csv"), &rows).unwrap();
+        payrolls.iter().for_each(|payroll| _ = old.succeeds(payroll));
+    });
+    fs::write(new.path().join("march.csv"), rows).unwrap();
+    payrolls.iter().for_each(|payroll| _ = new.fails(payroll, 4, "of an earlier network"));
+    assert_eq!(new.json("balance 1")["balance"], 1_002_050);
 }
 
 /// Opens accounts 6 to 11. Account 8 is a revoked client's, those after it are a frozen member's, and 10 is closed.

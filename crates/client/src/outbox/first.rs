@@ -22,6 +22,12 @@ impl Client {
         timeout: Duration,
     ) -> Result<VerifiedReceipt, Error> {
         let &Outcome::Repeated { first } = saved.outcome() else { return Ok(saved) };
+        if let Some(old) = first.0.checked_sub(Outcome::INHERITED) {
+            return Err(unknown(format!(
+                "sequence {old} of an earlier network used the idempotency key before the export; read its receipt in \
+                 that log"
+            )));
+        }
         let found = self.receipt(RequestId { sequence: first, ..saved.request().id() }, timeout).await;
         found.and_then(|found| found.ok_or_else(|| unknown("no node gave it"))).map_err(|error| match error {
             Error::Unknown { reason, .. } => unknown(format!(

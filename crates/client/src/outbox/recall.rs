@@ -198,7 +198,7 @@ impl Outbox {
         })
     }
 
-    /// An export carries balances and no keys, so only the sender's folder for the old network knows those.
+    /// An export carries no key that has no tag, so only the sender's folder for the old network knows those.
     fn check_other_networks(&self, idempotency_key: &str) -> Result<(), OutboxError> {
         let (sender, name) = (format!("-{}", self.sender).replace(':', "-"), file_name(idempotency_key)?);
         for folder in fs::read_dir(self.folder.with_file_name("."))? {

@@ -175,6 +175,7 @@ pub fn genesis(stakes: &[u64]) -> Genesis {
         time: Time(SECOND),
         version: 1,
         directory: Default::default(),
+        tags: None,
         rules: Rules {
             epoch_seconds,
             trusting_seconds,

@@ -241,6 +241,7 @@ mod tests {
             time: Time(1),
             version: epochal_protocol::VERSION,
             directory: Default::default(),
+            tags: None,
             rules: Rules::default(),
             governors: vec![key(3)],
             governor_threshold: 1,

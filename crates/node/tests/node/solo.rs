@@ -87,6 +87,7 @@ impl Solo {
             time: Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap(),
             version: epochal_protocol::VERSION,
             directory: Default::default(),
+            tags: None,
             rules,
             governors: vec![key(3).public()],
             governor_threshold: 1,

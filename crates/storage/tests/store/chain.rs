@@ -39,6 +39,7 @@ pub fn genesis() -> Genesis {
         time: Time(1),
         version: 1,
         directory: Default::default(),
+        tags: None,
         rules: Rules {
             epoch_seconds: 3600,
             trusting_seconds: 7200,

@@ -192,7 +192,11 @@ class Repeated(_NotDone):
     """Nothing was done, since an earlier request had the same idempotency key. That one may have paid."""
 
     first: U64
+    """Its sequence, plus `INHERITED` if it is in the log of an earlier network."""
 
+
+INHERITED = 1 << 62
+"""Added to the sequence of a key that came with an export."""
 
 Outcome = (
     Done

@@ -11,7 +11,7 @@ import secrets
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from .entry import Repeated
+from .entry import INHERITED, Repeated
 from .errors import CalledOff, Declined, KeyReused, OutcomeUnknown, SequenceTaken
 from .key_search import KeySearch
 from .limits import MAX_RACES
@@ -143,6 +143,10 @@ class KeyedCall:
     async def _first_of(self, receipt: Receipt) -> Receipt:
         if not isinstance(outcome := receipt.entry.outcome, Repeated):
             return receipt
+        if (old := outcome.first - INHERITED) >= 0:
+            raise in_doubt(
+                f"sequence {old} of an earlier network used it before the export; read that receipt"
+            )
         why = "no node gave it"
         try:
             if (

@@ -171,7 +171,7 @@ class Outbox:
         return min(self._numbers_in("unswept"), default=0)
 
     def check_other_networks(self, idempotency_key: str) -> None:
-        """An export carries balances and no keys, so only the folder for the old network knows those."""
+        """An export carries no key that has no tag, so only the folder for the old network knows those."""
         own = self._path_of(idempotency_key)
         for folder in self._root.glob(f"*-{self.sender.role}-{self.sender.number}"):
             if (file := folder / own.name).exists() and folder.resolve() != self._folder:

@@ -146,6 +146,7 @@ impl Participants {
             time: START_TIME,
             version: epochal_protocol::VERSION,
             directory: Default::default(),
+            tags: None,
             rules,
             governors: vec![self.governor.public()],
             governor_threshold: 1,

@@ -161,6 +161,10 @@ public final class Outbox {
         if (!(receipt.outcome() instanceof Outcome.Repeated repeated)) {
             return receipt;
         }
+        if (repeated.first() >= Outcome.Repeated.INHERITED) {
+            throw inDoubt("sequence " + (repeated.first() - Outcome.Repeated.INHERITED)
+                    + " of an earlier network used it before the export; read that receipt");
+        }
         try {
             return client.receipt(sender, repeated.first())
                     .orElseThrow(() -> new OutcomeUnknownException("no node gave it"));
@@ -241,7 +245,7 @@ public final class Outbox {
         });
     }
 
-    /** An export carries balances and no keys, so only the sender's folder for the old network knows those. */
+    /** An export carries no key that has no tag, so only the sender's folder for the old network knows those. */
     private void checkOtherNetworks(Call call) throws IOException {
         try (var folders =
                 Files.newDirectoryStream(root, "*-" + sender.toString().replace(':', '-'))) {

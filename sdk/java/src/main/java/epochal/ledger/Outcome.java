@@ -74,7 +74,10 @@ public sealed interface Outcome {
 
     /** Nothing was done, since the request under this sequence had the same idempotency key. That one may have paid. */
     @Variant(12)
-    record Repeated(long first) implements Outcome {}
+    record Repeated(long first) implements Outcome {
+        /** Added to {@code first} if the key came with an export, and so is in the log of an earlier network. */
+        public static final long INHERITED = 1L << 62;
+    }
 
     /** Bit {@code b} is set if the sequence {@code 64 * index + b} above the floor had an entry. */
     record UsedWord(int index, long bits) {}
