@@ -52,11 +52,6 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 ## Leads
 
 **The clients**
-- A sealed request that 02233261 stored gets its receipt for another text of the same length.
-- A payroll that ended at a multiple of 1,024 rows, and has grown, is not refused in a new folder.
-- A refusal for the quota of tags records nothing, and a void beyond that quota is reported as a call-off. An outbox takes the nodes' word that history is gone.
-- The lock of a trust file is unfair, and Python goes on without it.
-- An endpoint that has never answered, or runs 02233261, can still be made to count as departed. One endpoint can vouch alone for a credential that lapsed before its first use.
 
 **The log and the operator's tools**
 - Cut down to two seats, the storm of rot [still halts now and then](2200-leads-on-rot.md). A replay of lost entries never gives way to a state sync while epochs last under 10 s.
@@ -69,4 +64,3 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 - The outside checker's client changed its route after K236, whose 31 s were never reproduced. `bench/day` no longer sends recalls with no id.
 - `slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call` keeps its limit of 2.5 s with its own seed, but not with 6 seeds of 16. Before the fix of A204 those were 3.
 - The expected failures of K226, K228, K230 and K235 rest on one seed each.
-- Python's `test_no_single_endpoint_is_taken_at_its_word…` failed once on a very crowded machine.

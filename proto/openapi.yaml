@@ -444,6 +444,9 @@ components:
         min_position:
           $ref: "#/components/schemas/Uint64"
           description: The highest position that the caller has seen. A node that is behind it never says `NOT_FOUND`.
+        through:
+          $ref: "#/components/schemas/Uint64"
+          description: If this is above `sequence`, the call is for the lowest used sequence from that one through this.
     GetBalanceRequest:
       type: object
       additionalProperties: false

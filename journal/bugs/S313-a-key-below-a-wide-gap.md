@@ -8,6 +8,6 @@ Found by a tester of the clients.
 
 **Fix.** From protocol version 3 on, the ledger executes each key once, whatever the search finds. [2000](../2000-the-ledger-keeps-keys.md) gives the cost.
 
-**Still open** under version 2, whose rules cannot change. To read the whole window takes up to half a million calls for each new key. To call the key unknown would let one far void stop all keyed payments. Nodes could prove which sequences are used, but that new call would serve only until the governors allow version 3, and was not built.
+Under version 2, the search now asks for any receipt in the rest of the gap, and reads on from the highest ([2240](../2240-keys-across-an-export-and-a-gap.md)). Nodes of 02233261 take no range, so that holds once the client's endpoints are upgraded.
 
-**Test.** In `sdk/faults`, `test_a_key_is_found_below_a_wide_gap`. `test_protocol_2.py` runs it under version 2, where it is expected to fail.
+**Test.** In `sdk/faults`, `test_a_key_is_found_below_a_wide_gap`, which `test_protocol_2.py` runs under version 2, and `test_a_key_that_settles_between_two_wide_gaps_after_a_search_is_found`.

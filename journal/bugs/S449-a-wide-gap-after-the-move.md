@@ -11,3 +11,5 @@
 **Test.** `test_a_key_below_a_wide_gap_is_found_after_the_move`, in `sdk/faults`.
 
 **Cost.** One read for each unused sequence below the highest used one, once for each folder.
+
+The fix of [V404](V404-a-gap-holds-up-keyed-payments.md) has since replaced that sweep.

@@ -6,10 +6,10 @@
 
 **Cause.** An export has balances and no tags, and the manual said to begin a new outbox.
 
-**Fix.** Only in part. All three outboxes doubt a key that they have for another network, and the manual says to keep the outbox.
+**Fix.** The export and the genesis carry the slots of the tree of tags, and its salt ([2240](../2240-keys-across-an-export-and-a-gap.md)). A repeat gets `Repeated`, with 2^62 added to the old sequence. All three clients call that unknown, and name the sequence to read in the old log. They also doubt a key that their outbox has for another network.
 
-**Test.** `test_a_key_that_the_outbox_has_for_another_network_is_in_doubt`, in `sdk/faults`.
+**Test.** `a_key_of_the_old_network_does_not_pay_again_from_a_new_outbox`, its like for payrolls, and `two_exports_in_a_row_carry_every_clients_tag_and_no_operators_and_no_count`.
 
-**Cost.** Each new key lists the outbox's top folder. Unrelated networks that have the same keys need separate outboxes.
+**Cost.** `opening.json` and `genesis.json` grow by about 74 bytes for each key, and whatever reads them holds all the keys in memory. That was not tried with millions. Each new key lists the outbox's top folder.
 
-**What is left.** A new folder, as in the tester's script, still pays again. `a_key_of_the_old_network_does_not_pay_again_from_a_new_outbox` is marked. The full fix has not been tried: the export and genesis must carry the tree of tags and its salt, and a repeat needs an outcome that names no sequence.
+**What is left.** A key from before protocol version 3 has no tag. It is only in the old log, which a survivor need not hold, so it pays again from a new folder. `a_key_that_has_no_tag_does_not_pay_again_after_an_export` is marked. The gateway's keys have no such tag either.

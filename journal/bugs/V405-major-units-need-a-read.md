@@ -4,6 +4,8 @@
 
 **How it showed.** It exited 1 and signed nothing, where `1minor` paid.
 
-**Cause.** Probably the currency's decimals, which must be read first. That was not traced.
+**Cause.** The command first reads the payer's currency and its decimals. Those are state, for which too few endpoints vouch.
 
-**It is open,** as a case of V74, and has no test of its own. Unproved decimals could pay a wrong amount.
+**It is open,** as a case of V74. Decimals never change in one history, but retired keys can sign a state with any decimals, and a payment would then be a hundred times too large. A copy that an earlier command had saved would help only a folder that had paid from that account before, and was not built.
+
+**Test.** `a_payment_in_major_units_settles_while_most_endpoints_are_in_conflict` is expected to fail.

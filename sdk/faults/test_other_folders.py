@@ -45,20 +45,20 @@ def test_a_like_payment_with_the_keys_reference_from_before_the_folder_is_in_dou
 
 
 @pytest.mark.protocol(2, 3)
-def test_an_earlier_releases_folder_reads_only_what_followed_its_last_signing(
-    net: Net, payer: Client, command: Command, has_tags: bool
+def test_an_earlier_releases_folder_doubts_only_what_followed_its_last_signing(
+    net: Net, payer: Client, command: Command
 ) -> None:
-    """S318 and S319. The folder is a backup, and lacks the key "rent"."""
-    net.run(TRANSFER)
+    """Q504. The folder is a backup, and lacks the key "rent". Another host had upgraded before it."""
+    pay_untagged(net, "wages")
+    first = position_of(Command(net.profile("second")), "tax")
     command.run(f"{TRANSFER} --sign-to {net.home}/old.json")
     signed = json.loads((net.home / "old.json").read_text())["request"]
     file_of(payer, "old").write_bytes(base64.b64decode(signed))
     net.run("submit old.json")
     pay_untagged(net, "rent")
     position_of(payer, "wages")
-    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 400)
-    read = file_of(payer, "old").with_name("used").read_text().splitlines()
-    assert sorted(line.split()[0] for line in read) == (["2", "3"] if has_tags else ["2", "3", "4"])
+    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 500)
+    assert position_of(payer, "tax") == first
 
 
 def test_a_random_nonce_does_not_hide_an_earlier_releases_reference(net: Net, payer: Client) -> None:

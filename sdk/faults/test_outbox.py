@@ -75,6 +75,15 @@ def test_details_that_cannot_be_compared_are_neither_done_nor_refused(net: Net, 
     assert net.paid() == 100
 
 
+@pytest.mark.known_bug("S501")
+@pytest.mark.usefixtures("sealing")
+def test_an_earlier_releases_key_is_not_done_for_another_text_of_the_same_length(payer: Client) -> None:
+    """Releases up to 02233261 kept no digest of the text."""
+    payer.pay("order", details="Alice")
+    file_of(payer, "order").with_suffix(".details").unlink()
+    assert payer.pay("order", details="Carol").verdict != "done"
+
+
 @pytest.mark.parametrize("at", [0, 37, 67, -40], ids=["key", "sequence", "amount", "signature"])
 def test_a_damaged_request_is_not_signed_again(net: Net, payer: Client, command: Command, at: int) -> None:
     """S208."""

@@ -40,6 +40,20 @@ def test_a_finished_payroll_does_not_pass_for_the_start_of_a_longer_one(net: Net
     assert (second.run(PAY).reason, net.paid()) == ("already_begun", 102_400)
 
 
+@pytest.mark.protocol(2, 3)
+def test_a_finished_payroll_with_a_key_is_refused_in_a_new_folder_once_it_has_grown(
+    net: Net, command: Command
+) -> None:
+    """S502."""
+    line, second = f"{PAY} --idempotency-key wages", Command(net.profile("second"))
+    write(command, "march.csv", *[WAGE] * 2048)
+    assert command.run(line).verdict == "done"
+    write(second, "march.csv", *[WAGE] * 2049)
+    assert [second.run(line).verdict for _ in range(2)] == ["reused"] * 2
+    write(second, "march.csv", *[WAGE] * 2048)
+    assert (second.run(line).verdict, net.paid()) == ("done", 204_800)
+
+
 def test_a_partly_paid_payroll_that_lacks_funds_is_unfinished_in_a_new_folder(
     net: Net, command: Command
 ) -> None:

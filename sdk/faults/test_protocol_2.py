@@ -20,7 +20,7 @@ pytestmark = pytest.mark.protocol(2)
         outbox.test_a_key_is_found_below_a_fence,
         outbox.test_a_key_that_was_cut_short_is_paid_after_the_signing_key_is_replaced,
         folders.test_a_key_that_another_folder_has_paid_is_not_called_off,
-        pytest.param(folders.test_a_key_is_found_below_a_wide_gap, marks=pytest.mark.known_bug("S313")),
+        folders.test_a_key_is_found_below_a_wide_gap,
         pytest.param(
             folders.test_two_hosts_that_send_a_key_at_once_pay_it_once, marks=pytest.mark.known_bug("S315")
         ),

@@ -1,6 +1,8 @@
 """An outbox takes new keys although it cannot read every receipt of its client's."""
 
+import base64
 import contextlib
+import json
 import re
 import subprocess
 from collections.abc import Iterator
@@ -12,7 +14,8 @@ from machine import free_ports, wait_until
 
 from clients import Client, Command
 from network import EPOCHAL, PAYEE, PAYER, Net
-from test_outbox import TRANSFER, position_of
+from test_other_folders import pay_untagged
+from test_outbox import TRANSFER, file_of, position_of
 
 BANK = "--as 0 --key operator-0.key"
 
@@ -49,9 +52,11 @@ def require_tokens(net: Net) -> Path:
 
 
 def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Net, payer: Client) -> None:
-    """S311."""
+    """S311. Nor is it stopped by wide gaps, although it may not read the records that show them."""
     with serving(net):
         net.run(f"return {net.run(TRANSFER)['position']}")
+        for sequence in 1000, 500_000:
+            net.run(f"void client:0 {sequence} --key client.key")
         net.run("credential pay --out pay.token")
         net.run(f"member add-credential pay.token --client 0 --expires 9days {BANK}")
     files = f'token_file = "{net.home}/pay.token"\nca_file = "{require_tokens(net)}"\n'
@@ -63,14 +68,16 @@ def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Ne
         position_of(payer, "rent")
 
 
-@pytest.fixture
-def waived(net: Net) -> Iterator[None]:
-    """The node has lost some of the client's requests, and the governors have waived them."""
+def lose_history(net: Net) -> None:
+    """The node loses some of the client's requests, among which is the 64th entry."""
     config = net.home / "validator-0/config.toml"
     config.write_text(config.read_text() + "\n[history]\nsegment_kib = 64\n")
     profile = epochal.Profile.read(net.home / "epochal.toml")
     with serving(net), epochal.Client(profile) as client:
-        signer = epochal.Signer(client.light_client.network, profile.open_key(), epochal.Sender.client(0), 1)
+        sender = epochal.Sender.client(0)
+        signer = epochal.Signer(
+            client.light_client.network, profile.open_key(), sender, client.sequences(sender).next
+        )
         for _ in range(100):
             client.submit(
                 signer.sign(epochal.Transfers.of([epochal.Transfer(PAYEE, PAYER, 1) for _ in range(100)]))
@@ -84,6 +91,12 @@ def waived(net: Net) -> Iterator[None]:
         first, last = map(int, span.split("-"))
         if first <= 64 <= last:
             index.with_name(name).unlink()
+
+
+@pytest.fixture
+def waived(net: Net) -> Iterator[None]:
+    """The node has lost some of the client's requests, and the governors have waived them."""
+    lose_history(net)
     with serving(net):
         net.run("governor waive-history 33 96 --as 0 --key governor.key")
         yield
@@ -104,8 +117,29 @@ def test_a_new_folder_takes_a_key_after_a_waiver_of_history(payer: Client) -> No
     assert payer.pay("rent", timeout=5).verdict == "done"
 
 
+@pytest.mark.protocol(2)
+@pytest.mark.usefixtures("waived")
+def test_an_earlier_releases_folder_takes_a_key_after_an_older_waiver(
+    payer: Client, command: Command
+) -> None:
+    command.run(f"{TRANSFER} --sign-to old.json")
+    signed = json.loads(payer.profile.with_name("old.json").read_text())["request"]
+    file_of(payer, "old").write_bytes(base64.b64decode(signed))
+    assert payer.pay("rent", timeout=5).verdict == "done"
+
+
 @pytest.mark.known_bug("S319")
 @pytest.mark.protocol(2)
 @pytest.mark.usefixtures("waived")
 def test_a_new_folder_takes_a_key_after_a_waiver_under_version_2(command: Command) -> None:
     assert command.pay("rent", timeout=5).verdict == "done"
+
+
+@pytest.mark.known_bug("S504")
+def test_an_earlier_releases_key_below_missing_history_is_not_paid_again(net: Net, command: Command) -> None:
+    with serving(net):
+        pay_untagged(net, "rent")
+    lose_history(net)
+    with serving(net):
+        net.run("balance 0")
+        assert command.pay("rent", timeout=10).verdict != "done"

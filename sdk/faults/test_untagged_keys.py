@@ -3,10 +3,12 @@
 import shutil
 from pathlib import Path
 
+import epochal
 import pytest
+from epochal.used import reference_of
 
 from clients import Client, Command
-from network import Net, running
+from network import PAYEE, PAYER, Net, running
 from test_other_folders import pay_untagged, sign_for_later
 from test_outbox import OWN_REFERENCE, TRANSFER, file_of, position_of
 
@@ -54,6 +56,19 @@ def test_a_key_that_an_earlier_release_pays_after_the_folder_began_is_in_doubt(
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 200)
 
 
+@pytest.mark.parametrize("verb", ["accept", "reject"])
+def test_an_earlier_releases_answer_to_a_hold_is_not_called_refused_in_a_new_folder(
+    net: Net, payer: Client, command: Command, verb: str
+) -> None:
+    """Q506. Whichever client has read the log, the command finds the answer in its notes."""
+    hold = net.run(f"hold --from {PAYER} --to {PAYEE} --amount 1.00 --expires-in 1h")["outcome"]["held"][
+        "hold"
+    ]
+    net.run(f"{verb} {hold} --sequence 2")
+    position_of(payer, "wages")
+    assert command.run(f"{verb} {hold} --idempotency-key deal").verdict == "unknown"
+
+
 @pytest.mark.known_bug("S447")
 def test_a_key_that_an_earlier_release_pays_later_with_its_own_reference_pays_once(
     net: Net, command: Command
@@ -72,14 +87,28 @@ def test_a_key_below_a_wide_gap_is_found_after_the_move(net: Net, payer: Client,
     net.move_to_version_3()
     shutil.rmtree(payer.outbox)
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
-    assert int(file_of(payer, "rent").with_name("unswept").read_text()) <= 1
 
 
-@pytest.mark.known_bug("V404")
 def test_a_wide_gap_does_not_hold_up_a_new_key_after_the_move(net: Net, payer: Client) -> None:
+    """V404."""
     net.run("void client:0 500000 --key client.key")
     net.move_to_version_3()
     assert payer.pay("rent", timeout=3).verdict == "done"
+
+
+def test_a_key_that_settles_between_two_wide_gaps_after_a_search_is_found(net: Net, payer: Client) -> None:
+    """S313. The request is signed as under version 2, where a key is only a nonce."""
+    net.run("void client:0 500000 --key client.key")
+    net.move_to_version_3()
+    position_of(payer, "wages")
+    profile = epochal.Profile.read(net.home / "epochal.toml")
+    rent = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, reference_of("rent"))])
+    with epochal.Client(profile) as client:
+        other = epochal.Outbox(
+            net.home / "other", client.light_client.network, profile.open_key(), epochal.Sender.client(0)
+        )
+        first = client.submit(other.sign("rent", rent, None, (123_456, 123_456), None))
+    assert (position_of(payer, "rent"), net.paid()) == (first.entry.position, 200)
 
 
 @pytest.mark.protocol(3)

@@ -26,6 +26,14 @@ def see_listed(net: Net, payer: Client, places: dict[int, str]) -> None:
     wait_until(has_kept, "the listings on disk")
 
 
+def see_its_only_endpoint_move(net: Net, payer: Client) -> None:
+    own = Proxy(net.urls[0])
+    edit(payer.profile, endpoints=[own.url], follow_committee=True)
+    see_listed(net, payer, {0: own.url})
+    see_listed(net, payer, {bank: proxy.url for bank, proxy in enumerate(net.proxies)})
+    own.close()
+
+
 def beside(profile: Path, kind: str) -> bytes:
     return b"".join(file.read_bytes() for file in profile.parent.glob(f"epochal.{kind}-*"))
 
@@ -54,16 +62,40 @@ def test_a_bank_cannot_make_anothers_endpoint_depart(net: Net, payer: Client) ->
 
 @pytest.mark.validators(4)
 def test_half_of_the_stake_does_not_stand_in_for_an_endpoint(net: Net, payer: Client) -> None:
-    """K214."""
-    own = Proxy(net.urls[0])
-    edit(payer.profile, endpoints=[own.url], follow_committee=True)
-    see_listed(net, payer, {0: own.url})
-    see_listed(net, payer, {bank: proxy.url for bank, proxy in enumerate(net.proxies)})
-    own.close()
-    cut(net.proxies[3])
+    """K214. Its own bank is cut off, since that could stand in alone."""
+    see_its_only_endpoint_move(net, payer)
+    cut(net.proxies[0])
     assert (paid := payer.pay("wages")).verdict == "done", paid
     cut(net.proxies[2])
     assert payer.pay("taxes", timeout=8).verdict != "done"
+
+
+@pytest.mark.validators(4)
+def test_an_endpoint_that_is_listed_as_every_member_does_not_vouch_alone(net: Net, payer: Client) -> None:
+    """Retired keys could forge such a directory, so the client must not believe even a true one."""
+    edit(payer.profile, follow_committee=True)
+    see_listed(net, payer, {bank: proxy.url for bank, proxy in enumerate(net.proxies)})
+    for bank in 1, 2, 3:
+        net.run(f"validator set-endpoints {net.proxies[0].url} --as {bank} --key operator-{bank}.key")
+    cut(*net.proxies[1:])
+    assert payer.pay("wages", timeout=10).verdict == "unknown"
+
+
+@pytest.mark.validators(4)
+def test_a_bank_stands_in_for_its_own_endpoint(net: Net, payer: Client) -> None:
+    """V403."""
+    see_its_only_endpoint_move(net, payer)
+    cut(*net.proxies[2:])
+    assert (paid := payer.pay("wages")).verdict == "done", paid
+
+
+@pytest.mark.validators(4)
+@pytest.mark.known_bug("S503")
+def test_one_endpoint_is_not_believed_alone_if_the_others_shut_a_client_out_before_its_first_call(
+    net: Net, payer: Client
+) -> None:
+    shut_out_at_all_but_the_first(net)
+    assert payer.pay("wages", timeout=60).verdict != "done"
 
 
 @pytest.mark.parametrize("scheme", ["http", "https"])
@@ -89,8 +121,14 @@ def test_a_connection_that_never_speaks_is_given_up(payer: Client, command: Comm
 
 @pytest.mark.validators(4)
 def test_the_last_endpoint_that_lets_a_client_in_is_not_believed_alone(net: Net, payer: Client) -> None:
-    """S422. A localnet's node takes anybody until it lists a credential."""
+    """S422."""
     assert payer.pay("rent").verdict == "done"
+    shut_out_at_all_but_the_first(net)
+    assert payer.pay("wages", timeout=8).verdict != "done"
+
+
+def shut_out_at_all_but_the_first(net: Net) -> None:
+    """A localnet's node takes anybody until it lists a credential."""
     for bank in 1, 2, 3:
         net.run(f"credential other --out other-{bank}.token --read-all --home validator-{bank}")
 
@@ -98,4 +136,3 @@ def test_the_last_endpoint_that_lets_a_client_in_is_not_believed_alone(net: Net,
         return httpx.post(f"{url}/v1/get_status", json={}, timeout=60, trust_env=False).status_code == 401
 
     wait_until(lambda: all(map(is_shut, net.urls[1:])), "the rejections")
-    assert payer.pay("wages", timeout=8).verdict != "done"

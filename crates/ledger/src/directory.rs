@@ -1,6 +1,6 @@
 //! A read-only copy of the ledger without its accounts, for a thread that does not own the ledger.
 //!
-//! Whether a request can get an entry depends only on the registry and on the senders' keys and replay windows.
+//! Whether a request can get an entry depends only on the registry and on the senders' keys, replay windows and tags.
 //! The thread that admits and orders requests keeps those here, so it never waits for execution or for a disk.
 //! Each executed block yields a [`DirectoryUpdate`], and the copy commits and rolls back as the ledger does.
 //!

@@ -14,6 +14,7 @@ use crate::operations::quota;
 use crate::registry::Registry;
 use crate::replay_window::ReplayWindow;
 use crate::state::Damage;
+use crate::tags;
 
 /// Why a request got no entry. It took no position and used no sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +30,8 @@ pub enum Skip {
     BeyondWindow,
     /// The sequence is 64 or more above the floor, and the member's quota of such windows is used up.
     WindowQuota,
+    /// It would use a new idempotency key, and the quota of those is used up.
+    TagQuota,
     /// The block's epoch closed before this request. It can be sent again in the next epoch.
     EpochClosed,
     /// A node's request that would change nothing.
@@ -95,6 +98,10 @@ pub fn judge(
         && !quota::allows_ring(registry, clients::member_of(id.sender, &record))
     {
         Err(Skip::WindowQuota)
+    } else if let Some(tag) = request.tag()
+        && tags::lacks_room(registry, records, (request, tag), clients::member_of(id.sender, &record), now)?
+    {
+        Err(Skip::TagQuota)
     } else {
         Ok(Pass::Sequenced(slot, record))
     })

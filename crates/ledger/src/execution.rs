@@ -177,12 +177,13 @@ impl<'a> Run<'a> {
     ///
     /// Clients' requests are checked for eligibility, and use their sequences, before any of them is
     /// performed, so that only the accounts of eligible requests are prefetched. The result must equal that of
-    /// executing them one at a time, since a replay lacks the skipped requests and so has other strides. Two
+    /// executing them one at a time, since a replay lacks the skipped requests and so has other strides. Three
     /// things would break that, and so end the batch:
     ///
     /// - Other senders' operations can affect whether a later request is eligible, so each is performed at once.
     /// - A hold can take from the heap, and so can a sequence that borrows a ring. Their order decides their
     ///   addresses, so all earlier requests are performed before a ring is borrowed.
+    /// - Whether there is room for a tag depends on the tags before it, so those are claimed first.
     fn stride<'r>(
         &mut self,
         first: u32,
@@ -194,6 +195,9 @@ impl<'a> Run<'a> {
         self.context.state.prefetch(windows)?;
 
         for (index, request) in (first..).zip(requests) {
+            if request.tag().is_some() {
+                self.enter_all(batch)?;
+            }
             let mut eligibility = self.judge(request)?;
             if eligibility.as_ref().is_ok_and(|pass| pass.borrows_ring(request.id().sequence)) {
                 self.enter_all(batch)?;
@@ -269,7 +273,7 @@ impl<'a> Run<'a> {
     fn enter(&mut self, request: &Request, transfers: &[Transfer], action: Action) -> Result<(), Damage> {
         let id = request.id();
         let is_late = request.deadline().is_some_and(|deadline| self.context.time >= deadline);
-        let ruled = request.tag().and_then(|tag| self.use_tag(request, tag, is_late).transpose());
+        let ruled = request.tag().and_then(|tag| self.use_tag(request, tag).transpose());
         let verdict = ruled.unwrap_or_else(|| match action {
             Action::Accusation(charge) => evidence::press(self.context.edit(), *charge),
             Action::Fenced(found) => Ok(Outcome::Fenced(found)),
@@ -295,9 +299,9 @@ impl<'a> Run<'a> {
     /// Gives the outcome of a request whose tag is used. Otherwise it uses the tag, whatever then comes of the request, unless that
     /// is a late void, which only asks.
     #[cold]
-    fn use_tag(&mut self, request: &Request, tag: KeyTag, is_late: bool) -> Result<Option<Outcome>, Failure> {
+    fn use_tag(&mut self, request: &Request, tag: KeyTag) -> Result<Option<Outcome>, Failure> {
         let first = tags::first_use(&mut self.context, request.id().sender, tag)?;
-        if first.is_none() && !(is_late && request.operation() == Operation::Void) {
+        if first.is_none() && tags::would_claim(request, self.context.time) {
             tags::claim(&mut self.context, request.id(), tag)?;
         }
         Ok(first.map(|first| Outcome::Repeated { first }))

@@ -55,6 +55,7 @@ pub use genesis_directory::{GenesisDirectory, GenesisListing};
 pub use history_policy::{HistoryPolicy, NamedArchive};
 pub use ledger::*;
 pub use parallel::share_hashing_within_pool;
+pub use replay_window::WindowView;
 pub use rules::*;
 pub use snapshot::{Snapshot, Tip};
 pub use state::*;

@@ -8,13 +8,16 @@
 
 use borsh::BorshSerialize;
 use epochal_protocol::state_tree::{RECORDS_PER_LEAF, Record};
-use epochal_protocol::{Domain, Hash, KeyTag, MemberId, Outcome, Refusal, RequestId, Sender, Sequence};
+use epochal_protocol::{
+    Domain, Hash, KeyTag, MemberId, Operation, Outcome, Request, RequestId, Sender, Sequence, Time,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::context::{ExecutionContext, Failure, require};
+use crate::context::{ExecutionContext, Failure};
 use crate::layout::{Heap, Records, spread};
 use crate::limits::FREE_TAGS;
 use crate::operations::clients;
+use crate::registry::Registry;
 use crate::state::Damage;
 
 /// A slot has the hash of its subject, and then a number.
@@ -118,32 +121,55 @@ pub fn first_use(
     sender: Sender,
     tag: KeyTag,
 ) -> Result<Option<Sequence>, Damage> {
-    Ok(get(context, &Subject::Tag(sender, tag))?.map(Sequence))
+    Ok(get(context.state, context.registry.header.tags, &Subject::Tag(sender, tag))?.map(Sequence))
 }
 
-/// Records the first use of a tag. If that is refused, nothing has changed.
+/// Whether the request uses its tag up, if it is the first with it. A late void only asks.
+pub fn would_claim(request: &Request, now: Time) -> bool {
+    request.deadline().is_none_or(|deadline| now < deadline) || request.operation() != Operation::Void
+}
+
+/// Whether the request would use a new tag that the ledger cannot keep. `member` is its sender's, if that is a client.
+///
+/// It then gets no entry, since an outcome that the tree lacks would not be final for its key.
+#[cold]
+pub fn lacks_room(
+    registry: &Registry,
+    records: &mut impl Records,
+    (request, tag): (&Request, KeyTag),
+    member: Option<MemberId>,
+    now: Time,
+) -> Result<bool, Damage> {
+    let (root, sender) = (registry.header.tags, request.id().sender);
+    let quota = member.map_or(0, |member| registry[member].quota.accounts).saturating_add(FREE_TAGS);
+    let count = get(records, root, &counter(sender, member))?.unwrap_or(0);
+    let is_full = count >= quota || !registry.header.heap.is_open_to_members();
+    Ok(is_full && would_claim(request, now) && get(records, root, &Subject::Tag(sender, tag))?.is_none())
+}
+
+/// Records the first use of a tag.
 pub fn claim(context: &mut ExecutionContext, id: RequestId, tag: KeyTag) -> Result<(), Failure> {
-    let (counter, quota) = match id.sender {
-        Sender::Client(client) => {
-            let member = clients::member(context, client)?;
-            (Subject::CountOfClients(member), context.registry[member].quota.accounts)
-        }
-        sender => (Subject::CountOf(sender), 0),
+    let member = match id.sender {
+        Sender::Client(client) => Some(clients::member(context, client)?),
+        _ => None,
     };
-    let count = get(context, &counter)?.unwrap_or(0);
-    require(count < quota.saturating_add(FREE_TAGS), Refusal::QuotaExceeded)?;
-    require(context.registry.header.heap.is_open_to_members(), Refusal::TooMany)?;
+    let counter = counter(id.sender, member);
+    let count = get(context.state, context.registry.header.tags, &counter)?.unwrap_or(0);
     set(context, &counter, count + 1)?;
     Ok(set(context, &Subject::Tag(id.sender, tag), id.sequence.0)?)
 }
 
-fn get(context: &mut ExecutionContext, subject: &Subject) -> Result<Option<u64>, Damage> {
-    if context.registry.header.tags == 0 {
+fn counter(sender: Sender, member: Option<MemberId>) -> Subject {
+    member.map_or(Subject::CountOf(sender), Subject::CountOfClients)
+}
+
+fn get(records: &mut impl Records, root: u64, subject: &Subject) -> Result<Option<u64>, Damage> {
+    if root == 0 {
         return Ok(None);
     }
     // An export keeps the numbers of clients, but not those of members or governors.
     let is_inherited = matches!(subject, Subject::Tag(Sender::Client(_), _));
-    Ok(match search(context, subject)? {
+    Ok(match search(records, root, subject)? {
         (_, Place::Found { number, .. }) if is_inherited || number < Outcome::INHERITED => Some(number),
         _ => None,
     })
@@ -156,7 +182,7 @@ fn set(context: &mut ExecutionContext, subject: &Subject, number: u64) -> Result
         context.state.put(salt, spread(&context.salt_for(salt), 1)[0])?;
         context.edit().header.tags = new_leaf(&mut context.edit().header.heap);
     }
-    let (name, place) = search(context, subject)?;
+    let (name, place) = search(context.state, context.registry.header.tags, subject)?;
     let slot = match place {
         Place::Found { slot, .. } | Place::Free { slot } => slot,
         Place::Below { node, child } => {
@@ -169,13 +195,13 @@ fn set(context: &mut ExecutionContext, subject: &Subject, number: u64) -> Result
     context.state.put(slot, spread(&(name, number), 1)[0])
 }
 
-fn search(context: &mut ExecutionContext, subject: &Subject) -> Result<(Name, Place), Damage> {
-    let mut node = context.registry.header.tags;
-    let salt = context.state.get(node - RECORDS_PER_LEAF)?;
+fn search(records: &mut impl Records, root: u64, subject: &Subject) -> Result<(Name, Place), Damage> {
+    let mut node = root;
+    let salt = records.record(node - RECORDS_PER_LEAF)?;
     let name = name_in(&Domain::TAG.digest(&(salt, subject)));
     for child in (0..4 * name.len()).map(|depth| child_at(&name, depth)) {
         for slot in node + 1..node + RECORDS_PER_LEAF {
-            let record = context.state.get(slot)?;
+            let record = records.record(slot)?;
             if record == Record::default() {
                 return Ok((name, Place::Free { slot }));
             }
@@ -183,7 +209,7 @@ fn search(context: &mut ExecutionContext, subject: &Subject) -> Result<(Name, Pl
                 return Ok((name, Place::Found { slot, number: number_in(&record) }));
             }
         }
-        match u64::from_le_bytes(context.state.get(node)?.as_chunks().0[child]) {
+        match u64::from_le_bytes(records.record(node)?.as_chunks().0[child]) {
             0 => return Ok((name, Place::Below { node, child })),
             below => node = below,
         }
@@ -200,24 +226,30 @@ fn new_leaf(heap: &mut Heap) -> u64 {
 mod tests {
     use std::sync::Arc;
 
-    use epochal_protocol::{ClientId, Position, PublicKey, Stake, Time};
+    use epochal_protocol::{
+        ClientId, Epoch, LedgerHead, NetworkId, Position, Refusal, SecretKey, SigningDomain, Stake,
+    };
 
     use super::*;
+    use crate::execution::Run;
     use crate::member::Member;
-    use crate::registry::Registry;
     use crate::state::State;
-    use crate::{MemoryPages, Rules};
+    use crate::{MemoryPages, Rules, Skip};
 
     const CLIENT: Sender = Sender::Client(ClientId(0));
 
     fn with_a_client(test: impl FnOnce(&mut ExecutionContext)) {
         let mut state = State::open(Arc::new(MemoryPages::new()), [], 256 << 20, Position(0));
-        let (mut registry, key) = (Registry::new(Rules::default(), 1, Stake(1), Time(0)), PublicKey::ZERO);
+        let (mut registry, key) = (Registry::new(Rules::default(), 1, Stake(1), Time(0)), key().public());
         let member = registry.add_member(Member::new("bank".into(), key, key, "bank:1".into(), Stake(1)));
         for (address, record) in clients::enrol(&mut registry.header, member, key) {
             state.put(address, record).unwrap();
         }
         test(&mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1)));
+    }
+
+    fn key() -> SecretKey {
+        SecretKey::from_seed(&[1; 32])
     }
 
     fn tag(nth: u64) -> KeyTag {
@@ -268,24 +300,54 @@ mod tests {
                     assert!(claims(context, sender, nth).is_ok());
                     assert_eq!(first_use(context, sender, tag(nth)).unwrap(), Some(Sequence(nth)));
                 }
-                assert_eq!(get(context, &Subject::CountOfClients(MemberId(0))).unwrap(), Some(EACH));
+                assert_eq!(
+                    get(context.state, context.registry.header.tags, &Subject::CountOfClients(MemberId(0)))
+                        .unwrap(),
+                    Some(EACH)
+                );
                 carried = Some(InheritedTags::read(context.state, context.registry.header.tags).unwrap());
             });
         }
     }
 
     #[test]
-    fn clients_that_use_up_their_quota_keep_their_tags_and_do_not_hinder_the_operator() {
+    fn beyond_the_quota_only_a_request_that_needs_no_new_slot_gets_an_entry() {
         with_a_client(|context| {
+            context.edit().header.version = epochal_protocol::VERSION;
             context.edit()[MemberId(0)].quota.accounts = 1;
             set(context, &Subject::CountOfClients(MemberId(0)), FREE_TAGS).unwrap();
-            assert!(claims(context, CLIENT, 0).is_ok());
-            assert!(matches!(claims(context, CLIENT, 1), Err(Failure::Refused(Refusal::QuotaExceeded))));
-            assert_eq!(
-                [0, 1].map(|nth| first_use(context, CLIENT, tag(nth)).unwrap()),
-                [Some(Sequence(0)), None]
-            );
-            assert!(claims(context, Sender::Operator(MemberId(0)), 1).is_ok());
+            let (operator, late, timely) = (Sender::Operator(MemberId(0)), Time(0), Time(2));
+            let voids = [
+                (CLIENT, 0, timely),
+                (CLIENT, 1, timely),
+                (CLIENT, 0, timely),
+                (CLIENT, 1, late),
+                (operator, 1, timely),
+            ];
+            let requests = Vec::from_iter((0..).zip(voids).map(|(sequence, (sender, nth, deadline))| {
+                let id = RequestId { sender, sequence: Sequence(sequence) };
+                let body = Request::body_with_tag(id, &Operation::Void, deadline, tag(nth));
+                let signature = key().sign(NetworkId::ZERO, SigningDomain::Request, &body);
+                Request::assemble(key().public(), &body, signature).unwrap()
+            }));
+            let (epoch, time, zero) = (Epoch(1), context.time, Hash::ZERO);
+            let block = ExecutionContext::new(context.state, context.registry.clone(), time);
+            let mut run = Run::new(block, epoch, Default::default());
+            run.execute(&requests).unwrap();
+            let done = run.finish(LedgerHead {
+                epoch,
+                position: Position(0),
+                time,
+                log_root: zero,
+                state_root: zero,
+                effects_hash: zero,
+            });
+            let outcomes =
+                Vec::from_iter(done.entries.iter().map(|entry| entry.request().unwrap().1.clone()));
+            let (repeated, asked) =
+                (Outcome::Repeated { first: Sequence(0) }, Outcome::Refused(Refusal::Late));
+            assert_eq!(outcomes, [Outcome::Done, repeated, asked, Outcome::Done]);
+            assert_eq!(done.skipped, [(1, Skip::TagQuota)]);
         });
     }
 }

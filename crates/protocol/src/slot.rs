@@ -177,12 +177,17 @@ pub struct SlotProof {
 impl SlotProof {
     /// Verifies a sender's window against a state root. It is `None` if the sender is proved not to exist.
     pub fn sequences(&self, sender: Sender, root: &Hash) -> Result<Option<Sequences>, Invalid> {
-        Ok(self.records(Slot::Window(sender), root)?.first().map(Sequences::from_record))
+        Ok(self.window(sender, root)?.map(Sequences::from_record))
+    }
+
+    /// The same, as the record that holds the window.
+    pub fn window(&self, sender: Sender, root: &Hash) -> Result<Option<&Record>, Invalid> {
+        Ok(self.records(Slot::Window(sender), root)?.first())
     }
 
     /// Verifies, from the proof of a client's window, which member it belongs to. It is `None` if there is no such client.
     pub fn member_of(&self, client: ClientId, root: &Hash) -> Result<Option<MemberId>, Invalid> {
-        Ok(self.records(Slot::Window(Sender::Client(client)), root)?.first().map(member_in))
+        Ok(self.window(Sender::Client(client), root)?.map(member_in))
     }
 
     /// Verifies, from the same proof, which key signs for a client. It is `None` if the client is revoked or does not exist.

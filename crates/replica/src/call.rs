@@ -265,6 +265,9 @@ impl CallError {
             Skip::WrongKey => Some(Self::WrongKey),
             Skip::BeyondWindow | Skip::WindowQuota => Some(Self::BeyondWindow),
             Skip::EpochClosed | Skip::Moot => Some(Self::Busy),
+            Skip::TagQuota => Some(Self::Malformed(
+                "the ledger has no room for this sender's new idempotency keys; ask the governors to raise its member's quota of accounts",
+            )),
             Skip::LaterVersion => Some(Self::Malformed(
                 "this operation takes a later protocol version than the network runs; ask the governors to allow it",
             )),

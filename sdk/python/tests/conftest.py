@@ -75,6 +75,10 @@ class Localnet:
         finally:
             os.kill(self.pids[validator], signal.SIGCONT)
 
+    def following(self, *endpoints: str) -> epochal.Profile:
+        """A profile with the default, under which a client can get around a liar to the committee."""
+        return replace(self.profile, endpoints=endpoints, follow_committee=True)
+
     def forward(self, method: str, fields: Json) -> Json:
         """What the first validator truly answers."""
         answer: Json = self.http.post(f"{self.profile.endpoints[0]}/v1/{method}", json=fields).json()

@@ -1,10 +1,13 @@
-"""How many validators it takes to decline a call."""
+"""How many validators it takes to decline a call, and whose error a call reports."""
 
 import asyncio
 
+import pytest
+
 from epochal.access import accepting
 from epochal.endpoint import Endpoint, Problem, Unreachable
-from epochal.retry_loop import RetryLoop
+from epochal.errors import Malformed, OutcomeUnknown
+from epochal.retry_loop import RetryLoop, Unconfirmed
 
 
 def test_three_listed_members_of_ten_cannot_decline_a_call() -> None:
@@ -19,3 +22,16 @@ def test_three_listed_members_of_ten_cannot_decline_a_call() -> None:
         return "the answer"
 
     assert asyncio.run(RetryLoop(endpoints, 0, attempt).run(30)) == "the answer"
+
+
+def test_junk_from_another_endpoint_does_not_hide_that_too_few_vouch() -> None:
+    endpoints = [Endpoint("http://127.0.0.1:1", None, accepting(None)) for _ in range(2)]
+    errors = [Unconfirmed(), Malformed("it is no JSON")]
+
+    async def attempt(_: Endpoint) -> None:
+        if errors:
+            raise errors.pop(0)
+        await asyncio.Event().wait()
+
+    with pytest.raises(OutcomeUnknown, match="put their present endpoints"):
+        asyncio.run(RetryLoop(endpoints, 0, attempt).run(1))

@@ -124,8 +124,8 @@ def test_a_lying_proxy_is_caught_in_every_lie(localnet: Localnet, client: Client
             captive.balance(0, deadline=3)
     assert lies.keys() == {"receipt", "balance"}
 
-    with Client(
-        dataclasses.replace(localnet.profile, endpoints=[byzantine, *localnet.profile.endpoints])
-    ) as free:
-        assert free.submit(overdraft).entry.outcome == Refused(Refusal.INSUFFICIENT_FUNDS)
-        assert balance_of(free, 0) == truth
+    with_honest = dataclasses.replace(localnet.profile, endpoints=[byzantine, *localnet.profile.endpoints])
+    for profile in with_honest, localnet.following(byzantine):
+        with Client(profile) as free:
+            assert free.submit(overdraft).entry.outcome == Refused(Refusal.INSUFFICIENT_FUNDS)
+            assert balance_of(free, 0) == truth

@@ -227,6 +227,9 @@ def test_a_false_sequence_is_not_taken(localnet: Localnet, client: Client, serve
         captive.balance(0)
         with pytest.raises(epochal.OutcomeUnknown, match="state root"):
             captive.sequences(sender, deadline=2)
+    with Client(localnet.following(liar)) as following:
+        following.seen = client.seen
+        assert following.sequences(sender) == truth
 
 
 def test_an_old_proof_of_nothing_new_does_not_hold_a_feed_up(
@@ -480,6 +483,9 @@ def test_no_endpoint_hides_an_account(localnet: Localnet, client: Client, serve:
     with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as both:
         both.seen = client.seen
         assert list(both.accounts(0)) == whole
+    with Client(localnet.following(endpoints[0])) as following:
+        following.seen = client.seen
+        assert list(following.accounts(0)) == whole
 
 
 def test_a_feed_skips_no_payment_while_the_honest_endpoint_is_down(

@@ -374,9 +374,13 @@ fn check_vouching(cases: &mut Cases) {
     cases.check("vouching, most forge", MOST, None);
     // The limit. A client that outlives its endpoints must believe somebody else.
     cases.check("vouching, most forge and banks move", Vouching { banks_move: true, ..MOST }, Some(DECEIVED));
-    for (flaw, rules) in
-        [(HalfStandsIn, HALF), (AnyoneUnlists, MOST), (LapseLowersTheCount, HALF), (SilenceDeparts, MOST)]
-    {
+    for (flaw, rules) in [
+        (HalfStandsIn, HALF),
+        (AnyMemberStandsIn, HALF),
+        (AnyoneUnlists, MOST),
+        (LapseLowersTheCount, HALF),
+        (SilenceDeparts, MOST),
+    ] {
         cases.check(&format!("vouching/{flaw:?}"), Vouching { flaw: Some(flaw), ..rules }, Some(DECEIVED));
     }
 }

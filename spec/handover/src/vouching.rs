@@ -12,6 +12,8 @@ const SEATS: usize = 4;
 pub enum Flaw {
     /// Half of the stake stands in for an endpoint that has departed.
     HalfStandsIn,
+    /// One member stands in for a departed endpoint, even if that has not named it.
+    AnyMemberStandsIn,
     /// An endpoint departs whoever unlists it.
     AnyoneUnlists,
     /// An endpoint that rejects the token is not counted, even if it once took it.
@@ -63,7 +65,10 @@ impl Rules for Vouching {
         let stand_in = if is(Flaw::HalfStandsIn) { 2 * stake >= SEATS } else { 3 * stake >= 2 * SEATS };
         let is_forger = |endpoint: &usize| *endpoint < 2 && self.forgers.contains(endpoint);
         let is_gone = |endpoint: &usize| state.departed[*endpoint] || is(Flaw::SilenceDeparts);
-        let vouching = (0..ENDPOINTS).filter(|it| is_forger(it) || (stand_in && is_gone(it))).count();
+        // A member also stands in alone for an endpoint that has named it.
+        let is_replaced = |it: &usize| stand_in || is_forger(it) || is(Flaw::AnyMemberStandsIn);
+        let vouches = |it: &usize| if is_gone(it) { is_replaced(it) } else { is_forger(it) };
+        let vouching = (0..ENDPOINTS).filter(vouches).count();
         let enough =
             if state.has_lapsed && is(Flaw::LapseLowersTheCount) { 1 } else { ENDPOINTS.div_ceil(2) };
         (vouching >= enough).then_some(DECEIVED)

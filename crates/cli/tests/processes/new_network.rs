@@ -167,6 +167,17 @@ fn a_key_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
 }
 
 #[test]
+#[epochal_known_bug::known_bug("S450", fails_with = "the key paid again")]
+fn a_key_that_has_no_tag_does_not_pay_again_after_an_export() {
+    let rent = "transfer --from 0 --to 1 --amount 5.00";
+    // This is what 02233261 sends under the key.
+    let untagged = format!("{rent} --reference {}", epochal_client::reference_of("rent"));
+    let new = refounded(|old| _ = old.succeeds(&untagged));
+    run(new.path(), &format!("{rent} --idempotency-key rent"));
+    assert_eq!(new.json("balance 1")["balance"], 1_000_500, "the key paid again");
+}
+
+#[test]
 fn a_payroll_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
     let payrolls = ["transfer --batch march.csv", "transfer --batch march.csv --idempotency-key bonus"];
     let rows = format!("from,to,amount\n{}", "0,1,0.01\n".repeat(1025));
@@ -175,7 +186,7 @@ fn a_payroll_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
         payrolls.iter().for_each(|payroll| _ = old.succeeds(payroll));
     });
     fs::write(new.path().join("march.csv"), rows).unwrap();
-    payrolls.iter().for_each(|payroll| _ = new.fails(payroll, 4, "of an earlier network"));
+    payrolls.iter().for_each(|payroll| new.fails(payroll, 4, "of an earlier network"));
     assert_eq!(new.json("balance 1")["balance"], 1_002_050);
 }
 

@@ -302,6 +302,12 @@ fn a_payment_under_a_key_settles_while_most_endpoints_are_in_conflict() {
 }
 
 #[test]
+#[epochal_known_bug::known_bug("V74", fails_with = "rule out retired keys")]
+fn a_payment_in_major_units_settles_while_most_endpoints_are_in_conflict() {
+    most_are_in_conflict().succeeds("transfer --from 0 --to 1 --amount 0.01");
+}
+
+#[test]
 fn a_payment_finds_its_sequence_while_most_endpoints_are_in_conflict() {
     most_are_in_conflict().succeeds("transfer --from 0 --to 1 --amount 1");
 }

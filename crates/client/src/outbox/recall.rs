@@ -53,8 +53,10 @@ impl Outbox {
         };
         let unread = self.used.lock().unknown(since..end.min(used.floor).0).next();
         let advice = match unread {
-            // Only a release that is older than the network itself could have left a key there.
-            Some(unread) if is_gone && kept == TagsKept::Always => {
+            // Only a release that is older than the network itself could have left a key there, or else another folder.
+            Some(unread)
+                if is_gone && (kept == TagsKept::Always || Some(unread) < self.sequence_in("known")?) =>
+            {
                 return self.locked(timeout, || Ok(self.write_sequence("since", unread.next())?));
             }
             Some(unread) => format!(
@@ -78,12 +80,11 @@ impl Outbox {
 
     /// Fixes how far the log is read, now that the ledger keeps keys.
     ///
-    /// What was signed before a move may have settled in any gap, and may yet get any sequence of the window.
+    /// What was signed before a move may yet get any sequence of the window.
     fn end_search(&self, next: Sequence, kept: TagsKept) -> io::Result<()> {
         if kept == TagsKept::Always {
             return self.write_sequence("ended", next);
         }
-        self.write_sequence("unswept", next)?;
         self.write_sequence("ended", Sequence(next.0 + SEQUENCE_WINDOW))
     }
 
@@ -99,15 +100,15 @@ impl Outbox {
     /// Call it before any reservation is dropped.
     ///
     /// A folder that has requests and has not begun is an earlier release's, and knows its keys as far as its last signing. Its
-    /// lowest reservation is the floor of that moment, so even an old backup still reads all that came after it.
+    /// lowest reservation is the floor of that moment, so even an old backup doubts a like payment that came after it.
     pub(super) fn keep_last_floor(&self) -> io::Result<()> {
         let is_request = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "request");
         if self.sequence_in("began")?.is_none()
-            && self.sequence_in("since")?.is_none()
+            && self.sequence_in("known")?.is_none()
             && let Some(&floor) = self.reserved()?.first()
             && fs::read_dir(&self.folder)?.flatten().any(is_request)
         {
-            self.write_sequence("since", floor)?;
+            self.write_sequence("known", floor)?;
         }
         Ok(())
     }
@@ -130,7 +131,6 @@ impl Outbox {
         timeout: Duration,
     ) -> Result<(), OutboxError> {
         let _alone = self.catching_up.lock().await;
-        let unswept = self.sequence_in("unswept")?.unwrap_or_default().max(floor);
         loop {
             let batch = Vec::from_iter(self.used.lock().load().unknown(start..end).take(RECEIPTS_AT_ONCE));
             let Some(&lowest) = batch.last() else { return Ok(()) };
@@ -139,12 +139,32 @@ impl Outbox {
                 batch.iter().map(|sequence| self.receipt(client, *sequence, *sequence < floor, timeout / 2));
             join_all(reads).await.into_iter().try_for_each(|read| read.map(drop))?;
             let has_found = batch.iter().any(|sequence| self.used.lock().knows(*sequence));
-            if lowest < unswept && floor < batch[0].min(unswept) {
-                self.locked(timeout, || Ok(self.write_sequence("unswept", lowest)?))?;
-            }
-            // A gap may be half a million sequences wide, and no proof says where it ends.
-            end = if has_found { lowest } else { unswept.min(lowest) }.0;
+            end = if has_found {
+                lowest.0
+            } else {
+                self.start_of_gap(client, floor.0.max(start)..lowest.0, timeout / 2).await?
+            };
         }
+    }
+
+    /// Where the unused sequences at the top of the range begin. It bisects, since no proof says where a gap ends.
+    async fn start_of_gap(
+        &self,
+        client: &Client,
+        mut range: Range<u64>,
+        timeout: Duration,
+    ) -> Result<u64, Error> {
+        let mut from = range.start;
+        while !range.is_empty() {
+            let id = RequestId { sender: self.sender, sequence: Sequence(from) };
+            match client.receipt_through(id, Sequence(range.end - 1), timeout).await {
+                Ok(None) => range.end = from,
+                Ok(Some(_)) | Err(Error::Declined { code: Code::Forbidden, .. }) => range.start = from + 1,
+                Err(error) => return Err(error),
+            }
+            from = range.start.midpoint(range.end);
+        }
+        Ok(range.end)
     }
 
     /// Stores the request that the log has under this key, as far as [`Self::catch_up`] has read. It fails if that is for
@@ -245,7 +265,7 @@ impl Outbox {
             true => Sequence(u64::MAX),
             false => self.sequence_in("began")?.unwrap_or_default(),
         };
-        let past = self.sequence_in("since")?.unwrap_or_default()..end;
+        let past = self.sequence_in("since")?.max(self.sequence_in("known")?).unwrap_or_default()..end;
         let sequence = self.used.lock().find(Place::Payment, tag).rfind(|sequence| past.contains(sequence));
         let Some(logged) = self.logged(client, sequence, timeout).await? else { return Ok(None) };
         Ok(self.find_stored(|stored| stored == logged.request())?.is_none().then_some(logged))

@@ -1,7 +1,7 @@
 //! What the log shows of an idempotency key.
 
 use ed25519_dalek::{Digest, Sha512};
-use epochal_protocol::{Operation, Reference, Request, codec};
+use epochal_protocol::{HoldId, Operation, Reference, Request, codec};
 
 use crate::signer::NO_DEADLINE;
 
@@ -19,12 +19,15 @@ impl Tag {
         Self::of(idempotency_key.as_bytes())
     }
 
-    /// Only an operation that pays anew has one.
+    /// Only an operation that moves money has one. A payroll ends by rejecting a hold that cannot exist.
     pub fn of_payment(operation: &Operation) -> Option<Self> {
-        use Operation::{Hold, Issue, Queue, Redeem, Transfers};
+        use Operation::{Accept, Hold, Issue, Queue, Redeem, Reject, Return, Transfers};
         let bare = operation.bare();
-        matches!(bare, Transfers { .. } | Hold { .. } | Queue { .. } | Issue { .. } | Redeem { .. })
-            .then(|| Self::of(&codec::encode(bare)))
+        let pays =
+            matches!(bare, Transfers { .. } | Hold { .. } | Queue { .. } | Issue { .. } | Redeem { .. });
+        let answers = matches!(bare, Accept { .. } | Reject { .. } | Return { .. })
+            && *bare != Reject { hold: HoldId(u64::MAX) };
+        (pays || answers).then(|| Self::of(&codec::encode(bare)))
     }
 
     fn of(bytes: &[u8]) -> Self {

@@ -197,8 +197,9 @@ impl AddressBook {
         self.state.lock().members.iter().flatten().filter(|each| each.listed.is_some()).cloned().collect()
     }
 
-    /// The client's own endpoints that have departed, if those that have caught up are enough of the committee.
-    pub fn stood_in_for(&self, caught_up: &[Arc<Endpoint>]) -> Vec<Arc<Endpoint>> {
+    /// The client's own endpoints that have departed, if those that have caught up are enough of the committee. One
+    /// that has named its member needs only that member, whose word it always was.
+    pub fn stood_in_for(&self, caught_up: &[Arc<Endpoint>], owners: &Owners) -> Vec<Arc<Endpoint>> {
         let state = self.state.lock();
         let Listings { seats, departed, .. } = &state.listings;
         let there = Vec::from_iter(seats.iter().filter(|seat| {
@@ -210,11 +211,12 @@ impl AddressBook {
             (there.iter().copied().map(stake).sum::<u128>(), seats.iter().map(stake).sum::<u128>());
         // Seats count too, or else one large bank would stop the client for good by moving.
         let are_two_thirds = 3 * held >= 2 * all || 3 * there.len() >= 2 * seats.len();
-        if there.len() < seats.len().min(2) || 2 * held < all || !are_two_thirds {
-            return Vec::new();
-        }
-        let has_departed = |url: &str| Audience::of(url).is_some_and(|it| departed.contains(&it.to_string()));
-        self.given.iter().filter(|each| has_departed(&each.url)).cloned().collect()
+        let are_enough = there.len() >= seats.len().min(2) && 2 * held >= all && are_two_thirds;
+        let is_replaced = |own: Audience| {
+            let owns = |seat: &&Seat| owners.confirms(&own, &Audience::of_member(self.network, seat.member));
+            departed.contains(&own.to_string()) && (are_enough || there.iter().any(owns))
+        };
+        self.given.iter().filter(|each| Audience::of(&each.url).is_some_and(is_replaced)).cloned().collect()
     }
 
     /// Gives the subscribers one endpoint of each seat, so that no member counts twice among those that decline a call. It is

@@ -69,6 +69,11 @@ impl Owners {
         self.state.lock().said.len()
     }
 
+    /// Whether the endpoint has said that it is this member's.
+    pub fn confirms(&self, endpoint: &Audience, member: &Audience) -> bool {
+        self.state.lock().said.get(&endpoint.to_string()) == Some(&member.to_string())
+    }
+
     /// Whether the endpoint has said that it is not this member's.
     pub fn denies(&self, endpoint: &Audience, member: &Audience) -> bool {
         let state = self.state.lock();

@@ -79,7 +79,8 @@ impl CheckpointPoller {
 
     /// Whether these are [enough](enough_of) of those, counting the departed ones that they stand in for.
     pub fn are_enough(&self, heard: &[Arc<Endpoint>]) -> bool {
-        let departed = self.book.as_ref().map(|book| book.stood_in_for(heard)).unwrap_or_default();
+        let departed =
+            self.book.as_ref().map(|book| book.stood_in_for(heard, &self.owners)).unwrap_or_default();
         let vouches = |own: &&Arc<Endpoint>| heard.iter().chain(&departed).any(|each| each.is(own));
         let usable = self.usable();
         usable.iter().filter(vouches).count() >= self.enough(usable.len())

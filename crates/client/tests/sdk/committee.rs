@@ -185,6 +185,19 @@ async fn a_member_that_lists_and_unlists_anothers_address_does_not_make_it_depar
 }
 
 #[tokio::test]
+#[known_bug("K214", fails_with = "they count as departed")]
+async fn endpoints_that_have_named_no_owner_do_not_depart_at_a_members_word() {
+    let mut scene = founded();
+    let client = scene.client_of(&[4, 5]);
+    for last in [4, 5, 3] {
+        scene.list(&mut scene.chain.lock().history, [0, 1, 2, last]);
+        assert!(is_vouched_for(&client).await);
+    }
+    scene.leave_only_forgers(&[1, 2, 3], |_, _| {});
+    assert!(!is_vouched_for(&client).await, "they count as departed");
+}
+
+#[tokio::test]
 async fn an_endpoint_departs_only_if_the_member_that_it_named_unlists_it() {
     for (owner, departs) in [(None, false), (Some(0), false), (Some(3), true)] {
         let mut scene = founded();

@@ -10,6 +10,7 @@ use epochal_protocol::{
 };
 use epochal_replica::{Call, TurnStep};
 
+use super::first_receipt;
 use super::responses::{self, ApiResponse};
 use crate::access::Read;
 use crate::account_index::Query;
@@ -36,6 +37,9 @@ pub fn submission(call: &SubmitRequest) -> Result<Call, String> {
 pub async fn get_receipt(caller: Caller, call: GetReceiptRequest) -> ReceiptResponse {
     let min_position = Position(call.min_position);
     match call.sender.parse().map(|sender| RequestId { sender, sequence: Sequence(call.sequence) }) {
+        Ok(id) if call.through > call.sequence => responses::receipt(
+            Box::pin(first_receipt::find(&caller, id, Sequence(call.through), min_position)).await,
+        ),
         Ok(id) => responses::receipt(caller.ask(Call::Receipt { id, min_position }).await),
         Err(flaw) => malformed(&caller, flaw),
     }

@@ -8,6 +8,7 @@ mod batches;
 mod budget;
 mod buffers;
 pub mod codes;
+mod first_receipt;
 mod grpc;
 mod guests;
 mod index_methods;

@@ -70,16 +70,23 @@ class AddressBook:
         """Every member's, seated or not, since the client may have missed the close that gave it a seat."""
         return {endpoint for own in self._members for endpoint in own.values()} - set(self._given)
 
-    def stood_in_for(self, caught_up: Collection[Endpoint]) -> set[Endpoint]:
-        """Its own that have departed, if these are enough of the committee."""
+    def stood_in_for(self, caught_up: Collection[Endpoint], owners: Owners) -> set[Endpoint]:
+        """Its own that have departed, if these are enough of the committee.
+
+        One that has named its member needs only that member, whose word it always was.
+        """
         seats = self._listings.seats
-        there = [seat.stake for seat in seats if any(own in caught_up for own in self._of(seat.member))]
-        held, whole = sum(there), sum(seat.stake for seat in seats)
+        there = [seat for seat in seats if any(own in caught_up for own in self._of(seat.member))]
+        held, whole = sum(seat.stake for seat in there), sum(seat.stake for seat in seats)
         # Seats count too, or else one large bank would stop the client for good by moving.
         are_two_thirds = 3 * held >= 2 * whole or 3 * len(there) >= 2 * len(seats)
-        if len(there) < min(2, len(seats)) or 2 * held < whole or not are_two_thirds:
-            return set()
-        return {each for each in self._given if audience(each.url) in self._listings.departed}
+        are_enough = len(there) >= min(2, len(seats)) and 2 * held >= whole and are_two_thirds
+        return {
+            each
+            for each in self._given
+            if audience(each.url) in self._listings.departed
+            and (are_enough or any(owners.confirms(each.url, self._audience_of(it.member)) for it in there))
+        }
 
     def announce(self, latest: Checkpoint) -> None:
         """Uses one endpoint of each seat, so that no member counts twice among those that decline a call."""

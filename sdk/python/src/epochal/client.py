@@ -227,13 +227,20 @@ class AsyncClient:
 
         None if several validators know of none, which does not prove that there will be none.
         """
-        seen = self.seen
+        return await self._receipt_through(sender, sequence, sequence, deadline)
+
+    @_fenced
+    async def _receipt_through(
+        self, sender: Sender, first: int, last: int, deadline: float
+    ) -> Receipt | None:
+        """The same for any one used sequence from `first` through `last`. It need not be the lowest."""
+        call = {"sender": str(sender), "sequence": str(first), "min_position": str(self.seen)}
+        if last > first:
+            call["through"] = str(last)
 
         async def attempt(endpoint: Endpoint) -> Receipt:
-            answer = await endpoint.call(
-                "get_receipt", {"sender": str(sender), "sequence": str(sequence), "min_position": str(seen)}
-            )
-            return await self._submitting.receipt_in(answer, sender, sequence, endpoint)
+            answer = await endpoint.call("get_receipt", {**call})
+            return await self._submitting.receipt_in(answer, sender, first, endpoint, last)
 
         try:
             return await self._ask(attempt, deadline)

@@ -219,7 +219,7 @@ class CrossCheck:
 
         def is_enough(more: list[Endpoint]) -> bool:
             heard, usable = {*caught_up, *more}, set(self._endpoints) - self._rejecting
-            return len(usable & (heard | book.stood_in_for(heard))) >= self._enough
+            return len(usable & (heard | book.stood_in_for(heard, self._owners))) >= self._enough
 
         caught_up += await _await_caught_up(self._start_comparing(book.listed), is_enough)
         return is_enough([])

@@ -35,7 +35,7 @@ class KeySearch:
     async def catch_up(self, used: Sequences, kept: TagsKept) -> range:
         """Reads each receipt that may show a key which neither the folder nor the ledger has.
 
-        Returns the sequences from before the folder began.
+        Returns the sequences from before the folder began whose requests it may lack.
         """
         outbox, end = self.outbox, max(used.floor, used.next)
         began = await asyncio.to_thread(outbox.began, end, self.deadline)
@@ -50,16 +50,15 @@ class KeySearch:
         except (TimeoutError, OutcomeUnknown, Declined) as error:
             unread = outbox.used.unknown(range(since, min(end, used.floor)), 1)
             is_gone = isinstance(error, OutcomeUnknown) and error.last_code == "HISTORY_MISSING"
-            if not (unread and is_gone and kept is TagsKept.ALWAYS):
+            if not (unread and is_gone and (kept is TagsKept.ALWAYS or unread[0] < outbox.known())):
                 raise outbox.behind(str(error) or "time ran out", unread) from error
-            # Only a release that is older than the network itself could have left a key there.
+            # Only a release that is older than the network could have left a key there, or another folder.
             await asyncio.to_thread(outbox.bound_search, "since", unread[0] + 1, self.deadline)
-        return range(outbox.since(), began)
+        return range(max(outbox.since(), outbox.known()), began)
 
     def _end_search(self, end: int, kept: TagsKept) -> None:
-        """What was signed before a move may have settled in any gap, and may yet anywhere in the window."""
+        """What was signed before a move may yet settle anywhere in the window."""
         if kept is TagsKept.SINCE_UPGRADE:
-            self.outbox.bound_search("unswept", end, self.deadline)
             end += SEQUENCE_WINDOW
         self.outbox.bound_search("ended", end, self.deadline)
 
@@ -88,16 +87,36 @@ class KeySearch:
     async def _read_receipts(self, since: int, end: int, floor: int) -> None:
         async with self.catching_up:
             await self._read_backlog(since, min(end, floor))
-            unswept = max(floor, self.outbox.unswept())
             while batch := self.outbox.used.unknown(range(since, end), _RECEIPTS_AT_ONCE):
                 reads = [self._has_entry(each, floor) for each in batch]
                 found = await asyncio.gather(*reads, return_exceptions=True)
                 for failure in (each for each in found if isinstance(each, BaseException)):
                     raise failure
-                if batch[-1] < unswept and floor < min(batch[0], unswept):
-                    await asyncio.to_thread(self.outbox.bound_search, "unswept", batch[-1], self.deadline)
-                # A gap may be half a million sequences wide, and no proof says where it ends.
-                end = batch[-1] if any(found) else min(unswept, batch[-1])
+                end = batch[-1] if any(found) else await self._start_of_gap(max(floor, since), batch[-1])
+
+    async def _start_of_gap(self, start: int, end: int) -> int:
+        """Where the unused sequences below `end` begin. It bisects, since no proof says where a gap ends."""
+        first = start
+        while start < end:
+            if await self._is_any_used(first, end - 1):
+                start = first + 1
+            else:
+                end = first
+            first = (start + end) // 2
+        return end
+
+    async def _is_any_used(self, first: int, last: int) -> bool:
+        try:
+            return bool(
+                await self.client._receipt_through(self.outbox.sender, first, last, self.deadline / 2)
+            )
+        except Declined as declined:
+            # Nodes up to 02233261 take no range. They are gone once the ledger keeps keys.
+            if declined.code == "MALFORMED" and self.outbox.ended() is None:
+                return False
+            if declined.code == "FORBIDDEN":
+                return True
+            raise
 
     async def _read_backlog(self, since: int, end: int) -> None:
         """Reads most of the used sequences in batches, since single calls are slower than a busy signer."""

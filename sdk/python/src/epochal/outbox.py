@@ -147,28 +147,28 @@ class Outbox:
         """The first sequence at which the log is searched for keys."""
         return min(self._numbers_in("since"), default=0)
 
+    def known(self) -> int:
+        """The sequence below which an earlier release's folder has all of its own requests."""
+        return min(self._numbers_in("known"), default=0)
+
     def began(self, end: int, timeout: float) -> int:
         """The sequence from which this folder's requests have tags. The first call makes it `end`.
 
         A folder that has requests by then is an earlier release's, and knows its keys as far as its last
-        signing. Its lowest reservation is the floor of that moment, so even a backup reads all that followed.
+        signing. Its lowest reservation is the floor of that moment, so even a backup doubts what followed.
         """
         with self._locked(timeout):
             if began := self._numbers_in("began"):
                 return min(began)
             reserved = self._numbers_in("reserved")
-            if reserved and not self._numbers_in("since") and any(self._folder.glob("*.request")):
-                self._write(self._folder / "since", b"%d\n" % min(reserved))
+            if reserved and not self._numbers_in("known") and any(self._folder.glob("*.request")):
+                self._write(self._folder / "known", b"%d\n" % min(reserved))
             self._write(self._folder / "began", b"%d\n" % end)
             return end
 
     def ended(self) -> int | None:
         """Where the search for keys ends, once the folder has seen that the ledger keeps them."""
         return min(self._numbers_in("ended"), default=None)
-
-    def unswept(self) -> int:
-        """The sequence below which the search may skip no gap."""
-        return min(self._numbers_in("unswept"), default=0)
 
     def check_other_networks(self, idempotency_key: str) -> None:
         """An export carries no key that has no tag, so only the folder for the old network knows those."""
@@ -181,9 +181,7 @@ class Outbox:
                     "or its whole folder if the networks are unrelated"
                 )
 
-    def bound_search(
-        self, bound: Literal["since", "ended", "unswept"], sequence: int, timeout: float
-    ) -> None:
+    def bound_search(self, bound: Literal["since", "ended"], sequence: int, timeout: float) -> None:
         with self._locked(timeout):
             self._write(self._folder / bound, b"%d\n" % sequence)
 

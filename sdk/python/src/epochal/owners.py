@@ -47,6 +47,10 @@ class Owners:
         if not self._said.get(named) or owner.startswith("member "):
             self._said[named] = owner
 
+    def confirms(self, url: str, member: str) -> bool:
+        """Whether the endpoint has said that it is this member's."""
+        return self._said.get(audience(url) or "") == member
+
     def denies(self, url: str, member: str) -> bool:
         """Whether the endpoint has said that it is not this member's."""
         return self._said.get(audience(url) or "", "") not in ("", member)

@@ -162,8 +162,8 @@ class RetryLoop(Generic[T]):
         return answer
 
     def _note(self, endpoint: Endpoint, error: Exception) -> None:
-        # That too few vouch says more than which of the others is unreachable.
-        if not (self._is_unconfirmed and isinstance(error, Unreachable | TimeoutError)):
+        # That too few vouch says more than which of the others is unreachable, or is no node.
+        if not (self._is_unconfirmed and isinstance(error, (Unreachable, TimeoutError, *LIES))):
             self._is_unconfirmed = isinstance(error, Unconfirmed)
             self.reason = f"{endpoint.url}: {str(error) or 'it is silent'}"
         pause = limits.MIN_PAUSE * 2 ** min(self._tries[endpoint] - 1, 8)

@@ -167,14 +167,20 @@ public final class Client implements AutoCloseable {
      * which does not prove that there will be none.
      */
     public Optional<Receipt> receipt(Sender sender, long sequence) {
-        return verifier.fenced(() -> findReceipt(sender, sequence));
+        return receiptThrough(sender, sequence, 0);
     }
 
-    private Optional<Receipt> findReceipt(Sender sender, long sequence) {
+    /** Does the same for any one used sequence from that one through {@code last}, if that is higher. */
+    Optional<Receipt> receiptThrough(Sender sender, long sequence, long last) {
+        return verifier.fenced(() -> findReceipt(sender, sequence, last));
+    }
+
+    private Optional<Receipt> findReceipt(Sender sender, long sequence, long last) {
         long seen = verifier.begin();
         var call = GetReceiptRequest.newBuilder()
                 .setSender(sender.toString())
                 .setSequence(sequence)
+                .setThrough(last)
                 .setMinPosition(seen)
                 .build();
         try {
@@ -183,7 +189,11 @@ public final class Client implements AutoCloseable {
                 Endpoint.checkProblem(response.getProblem(), response.getPosition());
                 var proved = Borsh.decode(
                         Responses.ProvedEntry.class, response.getReceipt().toByteArray());
-                return Receipt.of(proved.verify(proof -> verifier.verifyLog(proof, endpoint)), sender, sequence);
+                Entry entry = proved.verify(proof -> verifier.verifyLog(proof, endpoint));
+                long own = entry.content() instanceof Entry.Executed executed
+                        ? executed.request().sequence()
+                        : sequence;
+                return Receipt.of(entry, sender, 0 <= sequence && sequence < own && own <= last ? own : sequence);
             }));
         } catch (DeclinedException e) {
             if (e.code().equals("NOT_FOUND")) {

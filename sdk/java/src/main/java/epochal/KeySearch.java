@@ -76,21 +76,25 @@ final class KeySearch {
             why = "the thread was interrupted";
         }
         List<Long> unread = used.unknown(since, Math.min(end, window.floor()), 1);
-        if (unread.isEmpty() || !isGone || standing.tags() != TagsKept.ALWAYS) {
+        if (unread.isEmpty() || !isGone || (standing.tags() != TagsKept.ALWAYS && unread.get(0) >= known())) {
             throw behind(why, unread);
         }
-        // Only a release that is older than the network itself could have left a key there.
+        // Only a release that is older than the network itself could have left a key there, or else another folder.
         bound("since", unread.get(0) + 1);
     }
 
-    /** What was signed before a move may have settled in any gap, and may yet get any sequence of the window. */
+    /** What was signed before a move may yet get any sequence of the window. */
     private void endSearch(long next, TagsKept kept) throws IOException {
         if (kept == TagsKept.ALWAYS) {
             folder.writeNumbers("ended", List.of(next));
         } else {
-            folder.writeNumbers("unswept", List.of(next));
             folder.writeNumbers("ended", List.of(next + SEQUENCE_WINDOW));
         }
+    }
+
+    /** Returns the sequence below which an earlier release's folder has all of its own requests. */
+    private long known() throws IOException {
+        return folder.numberIn("known").orElse(0L);
     }
 
     private void bound(String name, long sequence) throws IOException {
@@ -117,7 +121,7 @@ final class KeySearch {
         long began = folder.numberIn("began").orElse(0L);
         Long sequence = used.find(Place.PAYMENT, UsedSequences.tagOf(operation))
                 .lower(UsedSequences.hasReference(operation, reference) ? Long.MAX_VALUE : began);
-        if (sequence == null || sequence < folder.numberIn("since").orElse(0L)) {
+        if (sequence == null || sequence < Math.max(folder.numberIn("since").orElse(0L), known())) {
             return Optional.empty();
         }
         Request logged = logged(sequence);
@@ -131,7 +135,7 @@ final class KeySearch {
 
     /**
      * A folder that has requests before it has begun is an earlier release's, and knows its keys as far as its last
-     * signing. Its lowest reservation is the floor of that moment, so even an old backup reads all that came after it.
+     * signing. Its lowest reservation is the floor of that moment, so even an old backup doubts what came after it.
      */
     private void begin(Sequences window) throws IOException {
         NavigableSet<Long> began = folder.numbersIn("began");
@@ -139,9 +143,9 @@ final class KeySearch {
             NavigableSet<Long> reserved = folder.numbersIn("reserved");
             try (var requests = Files.newDirectoryStream(folder.path(), "*.request")) {
                 if (!reserved.isEmpty()
-                        && folder.numbersIn("since").isEmpty()
+                        && folder.numbersIn("known").isEmpty()
                         && requests.iterator().hasNext()) {
-                    folder.writeNumbers("since", reserved.headSet(reserved.first(), true));
+                    folder.writeNumbers("known", reserved.headSet(reserved.first(), true));
                 }
             }
             began.add(Math.max(window.floor(), window.next()));
@@ -150,13 +154,12 @@ final class KeySearch {
     }
 
     private void readReceipts(long since, long end, long floor)
-            throws ExecutionException, InterruptedException, IOException, TimeoutException {
+            throws ExecutionException, InterruptedException, TimeoutException {
         long due = System.nanoTime() + client.timeout.toNanos();
         if (!turn.tryLock(client.timeout.toNanos(), TimeUnit.NANOSECONDS)) {
             throw new TimeoutException();
         }
         try {
-            long unswept = Math.max(floor, folder.numberIn("unswept").orElse(0L));
             List<Long> batch = used.unknown(since, end, RECEIPTS_AT_ONCE);
             while (!batch.isEmpty()) {
                 var reads = batch.stream()
@@ -169,17 +172,45 @@ final class KeySearch {
                 }
                 boolean hasFound = batch.stream().anyMatch(used::knows);
                 long lowest = batch.get(batch.size() - 1);
-                if (lowest < unswept && floor < Math.min(batch.get(0), unswept)) {
-                    bound("unswept", lowest);
-                }
-                // A gap may be half a million sequences wide, and no proof says where it ends.
-                batch = used.unknown(since, hasFound ? lowest : Math.min(unswept, lowest), RECEIPTS_AT_ONCE);
+                long below = hasFound
+                        ? lowest
+                        : CompletableFuture.supplyAsync(
+                                        () -> startOfGap(Math.max(floor, since), lowest), Scheduling.WORKERS)
+                                .get(due - System.nanoTime(), TimeUnit.NANOSECONDS);
+                batch = used.unknown(since, below, RECEIPTS_AT_ONCE);
                 if (!batch.isEmpty() && System.nanoTime() - due > 0) {
                     throw new TimeoutException();
                 }
             }
         } finally {
             turn.unlock();
+        }
+    }
+
+    /** Returns where the unused sequences below {@code top} begin. It bisects, since no proof says where a gap ends. */
+    private long startOfGap(long bottom, long top) {
+        long start = bottom;
+        long end = top;
+        long first = start;
+        while (start < end) {
+            if (isAnyUsed(first, end - 1)) {
+                start = first + 1;
+            } else {
+                end = first;
+            }
+            first = (start + end) / 2;
+        }
+        return end;
+    }
+
+    private boolean isAnyUsed(long first, long last) {
+        try {
+            return client.receiptThrough(sender, first, last).isPresent();
+        } catch (DeclinedException e) {
+            if (e.code().equals("FORBIDDEN")) {
+                return true;
+            }
+            throw e;
         }
     }
 

@@ -77,14 +77,17 @@ final class UsedSequences {
         return HexFormat.of().toHexDigits(reference.getMostSignificantBits());
     }
 
-    /** Only an operation that pays anew has one. */
+    /** Only an operation that moves money has one. */
     static String tagOf(Operation operation) {
         Operation bare = operation.bare();
         boolean pays = bare instanceof Operation.Transfers
                 || bare instanceof Operation.Hold
                 || bare instanceof Operation.Queue
                 || bare instanceof Operation.Issue
-                || bare instanceof Operation.Redeem;
+                || bare instanceof Operation.Redeem
+                || bare instanceof Operation.Accept
+                || bare instanceof Operation.Reject
+                || bare instanceof Operation.Return;
         return pays ? HexFormat.of().formatHex(SecretKey.sha512(Borsh.encode(new Whole(bare))), 0, Long.BYTES) : NO_TAG;
     }
 

@@ -343,12 +343,17 @@ class ByzantineTest {
                 Client captive = net.through(byzantine.url)
                         .timeout(Duration.ofSeconds(8))
                         .connect();
-                Client free = net.through(withHonest(byzantine)).connect()) {
+                Client free = net.through(withHonest(byzantine)).connect();
+                Client following =
+                        net.through(byzantine.url).followCommittee(true).connect()) {
             lies.set(0);
             assertThrows(OutcomeUnknownException.class, () -> call.apply(captive));
             assertNotEquals(0, lies.get());
             free.hasSeen(honest.seen());
             assertEquals(call.apply(honest), call.apply(free));
+            // With the default, it gets around the liar to the committee.
+            following.hasSeen(honest.seen());
+            assertEquals(call.apply(honest), call.apply(following));
         }
     }
 

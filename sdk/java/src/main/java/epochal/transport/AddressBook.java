@@ -182,8 +182,8 @@ public final class AddressBook implements AutoCloseable {
         var staying = Set.copyOf(next.seated());
         List<String> unlisted = listings.seated().stream()
                 .filter(each -> !staying.contains(each))
-                .filter(each -> !owners.denies(
-                        connector.audience(each.getValue().url()), "member " + each.getKey() + " of " + next.network))
+                .filter(each ->
+                        !owners.denies(connector.audience(each.getValue().url()), audienceOfMember(each.getKey())))
                 .map(each -> connector.audience(each.getValue().url()))
                 .toList();
         Stream<String> own = given.stream().map(this::audienceOf).filter(unlisted::contains);
@@ -229,8 +229,11 @@ public final class AddressBook implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the client's own endpoints that have departed, if these are enough of the committee. */
-    synchronized List<Endpoint> stoodInFor(Collection<Endpoint> caughtUp) {
+    /**
+     * Returns the client's own endpoints that have departed, if these are enough of the committee. One that has named its
+     * member needs only that member, whose word it always was.
+     */
+    synchronized List<Endpoint> stoodInFor(Collection<Endpoint> caughtUp, Owners owners) {
         List<Seat> there = listings.seats.stream()
                 .filter(seat -> of(seat.member()).values().stream().anyMatch(caughtUp::contains))
                 .toList();
@@ -238,12 +241,18 @@ public final class AddressBook implements AutoCloseable {
         BigInteger rest = stakeOf(listings.seats.stream()).subtract(held);
         // Seats count too, or else one large bank would stop the client for good by moving.
         boolean areTwoThirds = held.compareTo(rest.shiftLeft(1)) >= 0 || 3 * there.size() >= 2 * listings.seats.size();
-        if (there.size() < Math.min(2, listings.seats.size()) || held.compareTo(rest) < 0 || !areTwoThirds) {
-            return List.of();
-        }
+        boolean areEnough =
+                there.size() >= Math.min(2, listings.seats.size()) && held.compareTo(rest) >= 0 && areTwoThirds;
         return given.stream()
                 .filter(each -> listings.departed.contains(audienceOf(each)))
+                .filter(each -> areEnough
+                        || there.stream()
+                                .anyMatch(seat -> owners.confirms(audienceOf(each), audienceOfMember(seat.member()))))
                 .toList();
+    }
+
+    private String audienceOfMember(int member) {
+        return "member " + member + " of " + listings.network;
     }
 
     private static BigInteger stakeOf(Stream<Seat> seats) {

@@ -64,6 +64,11 @@ final class Owners {
         said.merge(audience, owner, (known, now) -> known.isEmpty() || now.startsWith("member ") ? now : known);
     }
 
+    /** Returns whether the endpoint has said that it is this member's. */
+    boolean confirms(String audience, String member) {
+        return member.equals(said.get(audience));
+    }
+
     /** Returns whether the endpoint has said that it is not this member's. The audience may be null. */
     boolean denies(String audience, String member) {
         String owner = audience == null ? "" : said.getOrDefault(audience, "");

@@ -370,7 +370,7 @@ public final class Verifier {
     private boolean turnToCommittee() {
         BooleanSupplier isEnough = () -> {
             var vouching = new HashSet<>(caughtUp());
-            vouching.addAll(book.stoodInFor(vouching));
+            vouching.addAll(book.stoodInFor(vouching, owners));
             List<Endpoint> usable = usable();
             return usable.stream().filter(vouching::contains).count() >= enoughOf(usable);
         };
