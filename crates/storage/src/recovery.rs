@@ -14,6 +14,7 @@ use crate::error::Result;
 use crate::file_names::{INDEX, Kind, LOST, MANIFEST, SegmentName, SenderRanges, UNFINISHED};
 use crate::log::catalog::{Segment, Stage};
 use crate::log::record::Head;
+use crate::log::tail::Tail;
 use crate::log::{maintenance, seams};
 use crate::state::effects::LogSegment;
 use crate::state::file::StateFile;
@@ -65,6 +66,16 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
         .filter_map(|name| SenderRanges::parse(name))
         .for_each(|summary| dir.catalog().add_summary(&summary));
     let (mut end, mut found_head) = (LogEnd::default(), false);
+    let tail = Tail::of(dir.disk(), names)?;
+    end.damaged = tail.lost;
+    for segment in tail.segments {
+        if parity::Growing::restore_end(dir.disk(), &segment.to_string())? {
+            end.damaged = Some(segment);
+        }
+    }
+    if let Some(name) = end.damaged {
+        tracing::warn!("{name} is missing or cut short, so the log ends earlier than it did");
+    }
     for &name in segments.iter().rev() {
         let may_hold_head = name.kind == Kind::Log && !found_head;
         let (mut until, mut index) = (Position(0), None);

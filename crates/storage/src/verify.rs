@@ -23,6 +23,7 @@ use crate::file_names::{INDEX, Kind, MANIFEST, SegmentName, SenderRanges};
 use crate::log::bridge_file::{self, Loss};
 use crate::log::record::Head;
 use crate::log::scan::scan_segment;
+use crate::log::tail::Tail;
 use crate::state::effects::LogSegment;
 use crate::state::file as state_file;
 use crate::state::pages::Pages;
@@ -96,10 +97,12 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
             audit.verdict.problems.push(format!("{name} is damaged"));
         }
     }
-    for name in names.iter().filter(|name| SegmentName::parse(name).is_some()) {
+    let tail = Tail::of(data, &names)?;
+    for (name, segment) in names.iter().filter_map(|name| Some((name, SegmentName::parse(name)?))) {
         let problem = damaged(name, false);
         if !audit.verdict.problems.iter().any(|known| known.starts_with(&problem))
-            && Growing::shows_damage(data, name)?
+            && (Growing::shows_damage(data, name)?
+                || (tail.segments.contains(&segment) && Growing::shows_cut(data, name)?))
         {
             audit.verdict.problems.push(problem);
         }
@@ -113,6 +116,10 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
         if !has(segment.to_string()) && !has(segment.beside(&leaves, MANIFEST)) && !is_replaced {
             audit.verdict.problems.push(format!("{segment} is missing"));
         }
+    }
+    let lost = tail.lost.map(|segment| format!("{segment} is missing"));
+    if let Some(problem) = lost.filter(|problem| !audit.verdict.problems.contains(problem)) {
+        audit.verdict.problems.push(problem);
     }
     match state_file::read_redo_from(data)?.zip(audit.head.take()) {
         Some((redo_from, head)) => audit.state(data, redo_from, &head)?,

@@ -327,12 +327,44 @@ impl Growing {
         }
     }
 
+    /// Whether a file has become shorter than the part of it that was protected.
+    pub fn shows_cut(disk: &dyn Disk, protected: &str) -> Result<bool> {
+        let parities = Self::of(disk, protected, u64::MAX)?;
+        let size = super::existing(disk, protected)?.size()?;
+        Ok(parities.iter().any(|parity| parity.size > size))
+    }
+
+    /// Durably gives such a file its end back, as far as its parity allows. It is only for a file that has no successor, since
+    /// a log that has gone on without that end may have put other entries in its place. Says whether the file is still short.
+    pub fn restore_end(disk: &dyn Disk, protected: &str) -> Result<bool> {
+        let (mut parities, file) = (Self::of(disk, protected, u64::MAX)?, super::existing(disk, protected)?);
+        parities.sort_by_key(|parity| parity.size);
+        for parity in &parities {
+            let nth = parity.stripes() - 1;
+            if !Stripe::new(nth, parity.size).bytes.contains(&file.size()?) {
+                continue;
+            }
+            let sectors = parity.rebuild(&*file, &parity.stored_stripe(nth)?)?;
+            // If only zeros were cut off, there is no sector to rebuild.
+            if !sectors.is_empty() || parity.matches(&Sectors::read_within(&*file, nth, parity.size)?)? {
+                sectors.iter().try_for_each(|(offset, sector)| file.write_at(*offset, sector))?;
+                file.set_size(parity.size)?;
+                file.sync()?;
+                tracing::warn!(
+                    "{protected} was cut short, and was lengthened from its parity; check the disk"
+                );
+            }
+        }
+        Ok(parities.last().map_or(0, |parity| parity.size) > file.size()?)
+    }
+
     /// The parities that were made of a file while it grew to this size. Each counts for its last stripe only.
     fn of(disk: &dyn Disk, protected: &str, size: u64) -> Result<Vec<Parity>> {
         let mut found = Vec::new();
         for name in GROWING_FILES {
             let Some(file) = disk.open(name)? else { continue };
-            for nth in 0..size.div_ceil(STRIPE_BYTES) {
+            let stored = file.size()?.div_ceil(Parity::size_for(STRIPE_BYTES));
+            for nth in 0..size.div_ceil(STRIPE_BYTES).min(stored) {
                 let stripe = Stripe::new(nth, size).thin();
                 let Some((name, end, _)) = frame::load::<Table>(&*file, stripe.offsets()[0])? else {
                     continue;

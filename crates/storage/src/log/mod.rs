@@ -35,4 +35,5 @@ pub mod scrub;
 pub mod seam_finder;
 pub mod seams;
 pub mod sender_ranges;
+pub mod tail;
 pub mod writer;

@@ -39,6 +39,74 @@ fn a_rotten_end_of_the_open_segment_is_no_torn_tail_if_its_parity_covers_it() {
     assert!(matches!(copy(), Err(StoreError::Damaged(name)) if name == open));
 }
 
+/// A disk whose open segment holds the whole chain and has its parity, with that segment's name and size.
+fn with_open_parity() -> (FaultyDisk, String, u64) {
+    let disk = founded(0);
+    let mut node = Node::open_with(&disk, Options { segment_bytes: 1 << 20, ..options() }).unwrap();
+    node.run_to(BLOCKS).unwrap();
+    while node.store.protect().unwrap() {}
+    let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    let (size, open) =
+        logs.map(|name| (disk.open(&name).unwrap().unwrap().size().unwrap(), name)).max().unwrap();
+    (disk, open, size)
+}
+
+#[test]
+fn an_open_segment_that_was_cut_short_is_reported_and_a_backup_has_all_of_it_or_fails() {
+    let (start, open, size) = with_open_parity();
+    for kept in (0..size - 100).rev().step_by(4999).chain([0]) {
+        let disk = start.copy(0);
+        disk.open(&open).unwrap().unwrap().set_size(kept).unwrap();
+        assert!(is_called_damaged(&disk, &open), "{kept} of {size}");
+        match copy_data(&disk, Arc::new(FaultyDisk::new(0)), drop) {
+            Ok(head) => assert_eq!(head, CHAIN.ledger_head(BLOCKS)),
+            Err(error) => assert!(size - kept > 31 * 4096, "{kept} of {size}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn a_start_restores_the_end_of_the_open_segment_through_a_power_loss_at_any_write() {
+    let (start, open, size) = with_open_parity();
+    let sound = verify_data(&start, &CHAIN.checkpoint).unwrap();
+    for (writes, seed) in (0..8).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
+        let disk = start.copy(seed);
+        let file = disk.open(&open).unwrap().unwrap();
+        file.set_size(size - 9000).and_then(|()| file.sync()).unwrap();
+        disk.fail_after(writes);
+        drop(Node::open(&disk));
+        disk.lose_power();
+        drop(Node::open(&disk).unwrap());
+        let verdict = verify_data(&disk, &CHAIN.checkpoint).unwrap();
+        assert_eq!(
+            (verdict.problems, verdict.state),
+            (sound.problems.clone(), Some(CHAIN.ledger_head(BLOCKS).position))
+        );
+    }
+}
+
+/// So it is after a start of the last release, which knows nothing of that parity.
+#[test]
+fn an_end_that_the_log_has_gone_on_without_is_neither_reported_nor_brought_back() {
+    let (disk, open, size) = with_open_parity();
+    disk.open(&open).unwrap().unwrap().set_size(size - 9000).unwrap();
+    disk.rename("open-parity-1", "unknown").unwrap();
+    drop(Node::open(&disk).unwrap());
+    disk.rename("unknown", "open-parity-1").unwrap();
+    assert!(!is_called_damaged(&disk, &open));
+    drop(Node::open(&disk).unwrap());
+    assert_eq!(disk.open(&open).unwrap().unwrap().size().unwrap(), size - 9000);
+}
+
+#[test]
+fn an_open_segment_that_is_missing_is_reported_and_fails_a_backup() {
+    let (disk, open, _) = with_open_parity();
+    disk.remove(&open).unwrap();
+    assert!(verify_data(&disk, &CHAIN.checkpoint).unwrap().problems.contains(&format!("{open} is missing")));
+    let copied = copy_data(&disk, Arc::new(FaultyDisk::new(0)), drop);
+    assert!(matches!(copied, Err(StoreError::Damaged(name)) if name == open));
+}
+
 #[test]
 fn a_rotten_summary_of_senders_is_reported() {
     let disk = founded(0);
