@@ -320,6 +320,8 @@ fn margin(status: &Status) -> String {
         format!("a quorum votes without this node, with {spare} to spare")
     } else if status.committee.iter().any(|seat| seat.unreliable) {
         "too many of the others cannot vote, or cannot reach one another; do NOT stop this node".into()
+    } else if status.committee.iter().all(|seat| seat.whole || seat.activity != Activity::Voting) {
+        "the quorum may need this node after the next close; do NOT stop this node".into()
     } else {
         "too many of the others are rebuilding, and may need this node's history; do NOT stop this node"
             .into()

@@ -203,6 +203,7 @@ impl Status {
     pub fn spare_stake_within(&self, span: Duration) -> Option<u128> {
         // A close may come while this node is away. At the worst it lowers only seats that count, and raises only the others.
         let (mut stake, mut next_stake, mut next_total) = (0, 0, 0);
+        let is_called = |id| self.roll_call.as_ref().is_some_and(|call| call.called.contains(id));
         for seat in &self.committee {
             let member = self.members.iter().find(|member| member.id == seat.member);
             let is_fresh = seat.voted_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < span);
@@ -210,8 +211,13 @@ impl Status {
                 seat.is_margin() && !seat.unreliable && !member.is_some_and(|member| member.evicted);
             let [now, next] =
                 [seat.stake, member.and_then(next_stake_of).unwrap_or(seat.stake)].map(|it| u128::from(it.0));
-            if is_sound && is_fresh && Some(seat.member) != self.member {
+            let counts = is_sound && is_fresh && Some(seat.member) != self.member;
+            if counts {
                 stake += now;
+            }
+            // The votes of a seat's present node say nothing of the node to which the roll call may move it.
+            let may_move = is_called(&seat.member) && member.is_some_and(|it| it.next_node_key.is_some());
+            if counts && !may_move {
                 next_stake += now.min(next);
                 next_total += now.min(next);
             } else {
@@ -219,7 +225,6 @@ impl Status {
             }
         }
         // A newcomer that has answered is seated even if it has failed since, and nothing here shows whether it has.
-        let is_called = |id| self.roll_call.as_ref().is_some_and(|call| call.called.contains(id));
         let newcomers = self.members.iter().filter(|member| member.stake.is_none() && is_called(&member.id));
         next_total += newcomers.filter_map(next_stake_of).map(|stake| u128::from(stake.0)).sum::<u128>();
         let next_spare = next_stake.checked_sub(Committee::quorum_of(next_total));

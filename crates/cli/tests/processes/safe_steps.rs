@@ -3,7 +3,7 @@
 use std::fs;
 
 use epochal_ledger::{Change, MemberStatus, RollCall};
-use epochal_protocol::{MemberId, Stake};
+use epochal_protocol::{MemberId, PublicKey, Stake};
 use epochal_replica::Role;
 use rustix::process::Signal;
 use tokio::net::TcpListener;
@@ -75,6 +75,23 @@ fn a_turn_passes_on_when_its_node_has_restarted_or_has_given_it_back() {
     take(&cluster, 2);
 }
 
+/// The first bank's operator does not know of the crash, and stops its node as it was told that it may.
+#[test]
+#[epochal_known_bug::known_bug("D505", fails_with = "a second bank has a turn")]
+fn a_turn_outlives_a_crash_that_comes_before_the_planned_stop() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    let mut first = wait_for_spare(&cluster, 0);
+    assert!(eventually("the wait ends", || first.0.try_wait().unwrap()).success());
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    let mut second = wait_for_spare(&cluster, 1);
+    for _ in 0..1200 {
+        assert!(!second.0.try_wait().unwrap().is_some_and(|it| it.success()), "a second bank has a turn");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
 #[test]
 fn a_seat_that_was_evicted_makes_no_other_spare() {
     let cluster = Cluster::running(&[1000; 4], "");
@@ -108,6 +125,19 @@ fn a_newcomer_that_the_open_roll_call_may_seat_counts_as_failed() {
     status.members.push(MemberStatus { id, asked, stake: None, ..status.members[3].clone() });
     assert_eq!(status.spare_stake(), Some(333));
     let (called, answered) = ((0..5).map(MemberId).collect(), [id].into());
+    status.roll_call =
+        Some(RollCall { epoch: status.epoch, called, answered, said_close: [].into(), rekeys_only: false });
+    assert_eq!(status.spare_stake(), None);
+}
+
+#[test]
+fn a_seat_that_the_open_roll_call_may_move_to_a_standby_counts_as_failed() {
+    let cluster = Cluster::running(&[1000; 4], "");
+    let mut status =
+        eventually("all four count", || Some(cluster.status(0)).filter(|it| it.spare_stake().is_some()));
+    status.members[1].next_node_key = Some(PublicKey::ZERO);
+    assert_eq!(status.spare_stake(), Some(333));
+    let (called, answered) = ((0..4).map(MemberId).collect(), [MemberId(1)].into());
     status.roll_call =
         Some(RollCall { epoch: status.epoch, called, answered, said_close: [].into(), rekeys_only: false });
     assert_eq!(status.spare_stake(), None);
