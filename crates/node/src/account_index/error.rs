@@ -2,6 +2,7 @@
 
 use epochal_ledger::{BadGenesis, Damage};
 use epochal_protocol::Position;
+use rustix::io::Errno;
 
 use crate::Error;
 
@@ -42,20 +43,25 @@ pub enum IndexError {
     Thread(#[from] tokio::task::JoinError),
 }
 
+fn errnos(error: &fjall::Error) -> impl Iterator<Item = Errno> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+        .filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
+}
+
 impl IndexError {
+    /// Whether the disk gave `EIO`. That may pass, or be a bad sector, and only reading again shows which.
+    pub fn is_read_error(&self) -> bool {
+        matches!(self, Self::Disk(error) if errnos(error).any(|errno| errno == Errno::IO))
+    }
+
     /// Whether building the index again could cure it. A want of descriptors, space or rights is no damage. The key-value store
     /// gives `EINVAL` for a file that is too short, and `EEXIST` if it has lost its version file.
     pub fn may_be_damage(&self) -> bool {
-        use rustix::io::Errno;
         match self {
-            Self::Diverges(_) | Self::InGap(_) | Self::Unreadable | Self::Damage(_) | Self::NodesState(_) => {
-                true
-            }
-            Self::Disk(fjall::Error::Locked | fjall::Error::Poisoned) => false,
+            Self::Diverges(_) | Self::InGap(_) | Self::Unreadable | Self::Damage(_) => true,
+            Self::Disk(fjall::Error::Locked | fjall::Error::Poisoned) | Self::NodesState(_) => false,
             Self::Disk(error) => {
-                std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
-                    .filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
-                    .all(|errno| matches!(errno, Errno::IO | Errno::NOENT | Errno::INVAL | Errno::EXIST))
+                errnos(error).all(|errno| matches!(errno, Errno::NOENT | Errno::INVAL | Errno::EXIST))
             }
             Self::OtherGenesis | Self::Genesis(_) | Self::File(_) | Self::Thread(_) => false,
         }

@@ -10,9 +10,11 @@ use epochal_replica::{Call, CallError, Response};
 use epochal_storage::FsDisk;
 use futures_util::FutureExt;
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 use super::crossing::Crossing;
 use super::error::IndexError;
+use super::folder::{delete_set_aside, has_bad_sector, has_set_aside};
 use super::index::Index;
 use super::indexer::Indexer;
 use super::store::IndexStore;
@@ -22,12 +24,16 @@ use crate::{Error, limits};
 impl Index {
     /// Runs for as long as the node does, unless its genesis is wrong. After what may be damage the store is opened again, and
     /// every second time it is built again from the log. Any other failure of the disk, and damage after a rebuild, first stops it
-    /// for a while.
+    /// for a while. After a read error it is built again only if a bad sector is still there when that pause ends.
     pub async fn run(self: Arc<Self>, network: NetworkId, caller: Caller) {
         let (folder, mut pause) = (self.folder.display(), limits::STATEMENT_FIRST_PAUSE);
         let (mut damages, mut is_afresh) = (0, false);
         loop {
-            let Err(error) = self.clone().follow(network, &caller, is_afresh).await;
+            let began = Instant::now();
+            let Err(error) = self.clone().open_and_follow(network, &caller, is_afresh).await;
+            if began.elapsed() > limits::STATEMENT_LONGEST_PAUSE {
+                pause = limits::STATEMENT_FIRST_PAUSE;
+            }
             let is_damage = error.may_be_damage();
             damages += u64::from(is_damage);
             is_afresh = is_damage && damages.is_multiple_of(2);
@@ -40,13 +46,17 @@ impl Index {
             self.reached.send_replace((!stops).then_some(Position(0)));
             // Closing it blocks.
             _ = spawn_blocking(move || drop(old)).await;
-            if !is_damage && !matches!(error, IndexError::Disk(_)) {
+            if !is_damage && !matches!(error, IndexError::Disk(_) | IndexError::NodesState(_)) {
                 self.has_given_up.store(true, Ordering::Relaxed);
                 return tracing::error!(%folder, %error, "no more account statements until a restart");
             } else if stops {
                 tracing::error!(%folder, %error, "no account statements for {pause:?}");
                 tokio::time::sleep(pause).await;
                 pause = limits::STATEMENT_LONGEST_PAUSE.min(2 * pause);
+                if error.is_read_error() {
+                    let folder = self.folder.clone();
+                    is_afresh = matches!(spawn_blocking(move || has_bad_sector(&folder)).await, Ok(true));
+                }
                 self.reached.send_replace(Some(Position(0)));
             }
             tracing::warn!(%folder, %error, rebuilds = is_afresh, "the index starts again");
@@ -77,20 +87,41 @@ impl Index {
         spawn_blocking(move || crossing.finish(lost)).await?
     }
 
-    async fn follow(
+    async fn open_and_follow(
         self: Arc<Self>,
         network: NetworkId,
         caller: &Caller,
         is_afresh: bool,
     ) -> Result<Infallible, IndexError> {
-        let this = self.clone();
-        let open = move || {
-            let store =
-                Arc::new(if is_afresh { IndexStore::open_afresh } else { IndexStore::open }(&this.folder)?);
-            let indexer = Indexer::open(store.clone(), network, &this.genesis, this.accounts_csv.as_deref())?;
-            Ok::<_, IndexError>((store, indexer))
-        };
-        let (store, mut indexer) = spawn_blocking(open).await??;
+        let (folder, open) =
+            (self.folder.clone(), if is_afresh { IndexStore::open_afresh } else { IndexStore::open });
+        let store = Arc::new(spawn_blocking(move || open(&folder)).await??);
+        self.follow(store.clone(), network, caller).await.map_err(|error| store.explain(error))
+    }
+
+    /// Deletes the stores that were set aside, if the log has all that they were made from. Says whether that is yet to be known.
+    async fn review_set_aside(&self, caller: &Caller) -> bool {
+        let Ok(Response::Status(status)) = caller.ask(Call::OwnStatus).await.answer else { return true };
+        if status.whole && status.history.policy.waived.is_empty() {
+            let folder = self.folder.clone();
+            if let Ok(Err(error)) = spawn_blocking(move || delete_set_aside(&folder)).await {
+                tracing::warn!(%error, "cannot delete the index that was set aside");
+            }
+        }
+        !status.whole
+    }
+
+    async fn follow(
+        self: Arc<Self>,
+        store: Arc<IndexStore>,
+        network: NetworkId,
+        caller: &Caller,
+    ) -> Result<Infallible, IndexError> {
+        // This comes first, since the new store may need the room.
+        let mut is_review_due = has_set_aside(&self.folder) && self.review_set_aside(caller).await;
+        let (this, opened) = (self.clone(), store.clone());
+        let open = move || Indexer::open(opened, network, &this.genesis, this.accounts_csv.as_deref());
+        let mut indexer = spawn_blocking(open).await??;
         // The folder may have outlived a log that was given up. The entry after its last shows that as well as the last does.
         while indexer.position() > Position(0) {
             let ask = async |from| caller.ask(Call::Log { from, limit: 1 }).await.answer;
@@ -117,6 +148,7 @@ impl Index {
             if self.damaged.notified().now_or_never().is_some() {
                 return Err(IndexError::Unreadable);
             }
+            is_review_due = is_review_due && self.review_set_aside(caller).await;
             self.reached.send_replace(Some(indexer.position()));
             let reply = caller.ask(Call::Log { from: indexer.wanted(), limit: usize::MAX }).await;
             if matches!(reply.answer, Err(CallError::HistoryMissing))

@@ -1,7 +1,7 @@
 //! Proofs of lists that wait for the index to reach them.
 //!
 //! The ledger proves a list only as it stands now. An index that stays behind a busy ledger never reaches such a proof
-//! within one call, so the proof is kept for the caller's retries.
+//! within one call, so the proof is kept for the caller's retries. A statement needs no such proof, and keeps only its position.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::limits;
 
 /// For each list that is being asked for, the newest proof that the index has reached, and the next.
-pub struct HeldProofs<P>(BTreeMap<ListId, Held<P>>);
+pub struct HeldProofs<P, K = ListId>(BTreeMap<K, Held<P>>);
 
 struct Held<P> {
     reached: Option<(Position, P)>,
@@ -20,17 +20,17 @@ struct Held<P> {
     asked_at: Instant,
 }
 
-impl<P> Default for HeldProofs<P> {
+impl<P, K> Default for HeldProofs<P, K> {
     fn default() -> Self {
         Self(BTreeMap::new())
     }
 }
 
-impl<P: Clone> HeldProofs<P> {
+impl<P: Clone, K: Ord> HeldProofs<P, K> {
     /// Takes a proof that the index has not reached, and returns an earlier one from `least` to `through`, if it has one.
     pub fn exchange(
         &mut self,
-        id: ListId,
+        id: K,
         fresh: (Position, P),
         [least, through]: [Position; 2],
         now: Instant,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochal_ledger::Genesis;
-use epochal_protocol::{Position, SlotProof};
+use epochal_protocol::{AccountId, Position, SlotProof};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -35,6 +35,8 @@ pub struct Index {
     pub(super) has_given_up: AtomicBool,
     /// Proofs of lists that it had not reached in time.
     pub(super) held_proofs: Mutex<HeldProofs<SlotProof>>,
+    /// Where the ledger stood when statements were asked for that it could not give in time.
+    pub(super) held_positions: Mutex<HeldProofs<Position, AccountId>>,
     /// Bounds the threads that read the store.
     pub(super) readers: Arc<Semaphore>,
 }
@@ -71,6 +73,7 @@ impl Index {
             trouble: Mutex::default(),
             has_given_up: AtomicBool::default(),
             held_proofs: Mutex::default(),
+            held_positions: Mutex::default(),
             readers: Arc::new(Semaphore::new(limits::STATEMENT_READERS)),
         }))
     }

@@ -5,6 +5,7 @@
 
 mod crossing;
 mod error;
+mod folder;
 mod following;
 mod held_proofs;
 mod index;
@@ -12,6 +13,6 @@ mod indexer;
 mod paging;
 mod store;
 
+pub(crate) use folder::set_store_aside;
 pub use index::Index;
 pub use paging::{Page, Query};
-pub(crate) use store::delete_store;

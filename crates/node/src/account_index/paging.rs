@@ -54,7 +54,23 @@ impl Index {
         let due = Instant::now() + limits::PAGE_TIMEOUT;
         let read =
             move |store: &IndexStore, through| store.rows(account, reference, [from, through], limit + 1);
-        let (rows, through) = match self.read(caller, min_position, read).await? {
+        let present = caller.ask(Call::Floor).await;
+        if let Err(problem) = present.answer {
+            return self.position().map(|_| Err(problem));
+        }
+        let mut found = self.read(caller, min_position, read).await?;
+        // A last page says that nothing has happened since, which an index that lags cannot know.
+        if found.as_ref().is_ok_and(|(rows, through)| rows.len() <= limit && *through < present.position) {
+            found = self.read(caller, present.position, read).await?;
+        }
+        if matches!(found, Err(CallError::NotYet)) {
+            let (fresh, span) = ((present.position, present.position), [min_position, self.position()?]);
+            let held = self.held_positions.lock().exchange(account, fresh, span, Instant::now());
+            if let Some(position) = held {
+                found = self.read(caller, position, read).await?;
+            }
+        }
+        let (rows, through) = match found {
             Ok(found) => found,
             Err(problem) => return Some(Err(problem)),
         };
@@ -205,15 +221,19 @@ impl Index {
         };
         let read = move || {
             let _turn = turn;
-            read(&store, through)
+            (read(&store, through), store)
         };
-        let found = spawn_blocking(read).await.ok()?;
-        if found.as_ref().is_err_and(IndexError::may_be_damage) {
-            self.damaged.notify_one();
+        match spawn_blocking(read).await.ok()? {
+            (Ok(found), _) => Some(Ok((found, through))),
+            (Err(error), store) => {
+                tracing::warn!(%error, "cannot read account statements");
+                if error.may_be_damage() || error.is_read_error() {
+                    store.note(error);
+                    self.damaged.notify_one();
+                }
+                None
+            }
         }
-        let found =
-            found.inspect_err(|error| tracing::warn!(%error, "cannot read account statements")).ok()?;
-        Some(Ok((found, through)))
     }
 }
 

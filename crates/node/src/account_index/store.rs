@@ -17,9 +17,11 @@ use epochal_protocol::{
 };
 use fjall::config::CompressionPolicy;
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::error::IndexError;
+use super::folder::{finish_setting_aside, is_journal, set_store_aside};
 use crate::limits;
 
 /// Its name changes with the layout, so that an index of another layout is refused.
@@ -63,6 +65,8 @@ pub struct IndexStore {
     links: Keyspace,
     /// How many batches have been written.
     batches: AtomicU64,
+    /// A read error that the ledger or a query has met. Both pass it on as mere damage.
+    read_error: Mutex<Option<IndexError>>,
 }
 
 /// Changes that are written atomically. No key is in it twice.
@@ -132,8 +136,9 @@ impl Batch {
 }
 
 impl IndexStore {
-    /// Opens the store, or creates it. One that has lost anything is emptied, to be worked out again from the log.
+    /// Opens the store, or creates it. One that has lost anything is set aside, to be worked out again from the log.
     pub fn open(folder: &Path) -> Result<Self, IndexError> {
+        finish_setting_aside(folder).map_err(fjall::Error::from)?;
         check_layout(folder)?;
         check_manifests(folder)?;
         let store = Self::open_as_found(folder)?;
@@ -145,10 +150,22 @@ impl IndexStore {
         Self::open_afresh(folder)
     }
 
-    /// Deletes the store, and creates it again.
+    /// Sets the store aside, and creates it again.
     pub fn open_afresh(folder: &Path) -> Result<Self, IndexError> {
-        delete_store(folder).map_err(fjall::Error::from)?;
+        set_store_aside(folder).map_err(fjall::Error::from)?;
         Self::open_as_found(folder)
+    }
+
+    /// Remembers a failure, if it is a read error.
+    pub fn note(&self, error: IndexError) {
+        if error.is_read_error() {
+            *self.read_error.lock() = Some(error);
+        }
+    }
+
+    /// The read error that lies behind a failure, or else that failure.
+    pub fn explain(&self, error: IndexError) -> IndexError {
+        self.read_error.lock().take().unwrap_or(error)
     }
 
     fn batches_if_whole(&self) -> Result<Option<u64>, IndexError> {
@@ -190,6 +207,7 @@ impl IndexStore {
             links: keyspace("links")?,
             database,
             batches: AtomicU64::new(0),
+            read_error: Mutex::default(),
         })
     }
 
@@ -401,25 +419,13 @@ fn broken_key(id: ListId) -> Vec<u8> {
 
 impl PageSource for IndexStore {
     fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
-        *into = self.page(page).map_err(|error| Damage::new(error.to_string()))?;
+        *into = self.page(page).map_err(|error| {
+            let damage = Damage::new(error.to_string());
+            self.note(error);
+            damage
+        })?;
         Ok(())
     }
-}
-
-/// Deletes what has the names that the key-value store uses, and follows no link in doing so. The folder may be a disk that holds
-/// other things too.
-pub fn delete_store(folder: &Path) -> std::io::Result<()> {
-    for found in std::fs::read_dir(folder)? {
-        let path = found?.path();
-        if is_journal(&path) || ["keyspaces", "lock", "version"].iter().any(|name| path.ends_with(name)) {
-            if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) }?;
-        }
-    }
-    Ok(())
-}
-
-fn is_journal(path: &Path) -> bool {
-    path.extension().is_some_and(|it| it.eq_ignore_ascii_case("jnl"))
 }
 
 /// Refuses a folder or a link where the key-value store would panic on it: in the place of a journal or a table, or among the

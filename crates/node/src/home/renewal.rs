@@ -184,9 +184,9 @@ impl Home {
     fn set_data_aside(&self, folder: &Path) -> Result<PathBuf> {
         // The account index is built again from the log.
         let index = self.path().join("statements");
-        match crate::account_index::delete_store(&index) {
+        match crate::account_index::set_store_aside(&index) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
-                return Err(Error::file("remove", &index)(error));
+                return Err(Error::file("move", &index)(error));
             }
             _ => {}
         }
@@ -224,7 +224,7 @@ mod tests {
     }
 
     #[test]
-    fn only_the_index_is_deleted_from_a_disk_that_it_shares() {
+    fn only_the_index_is_set_aside_on_a_disk_that_it_shares() {
         let folder = tempfile::tempdir().unwrap();
         let (home, disk) = (Home::at(folder.path()), folder.path().join("statements"));
         for path in [home.data(), disk.join("keyspaces"), disk.join("lost+found"), disk.join("archive")] {
@@ -232,8 +232,9 @@ mod tests {
         }
         home.set_data_aside(&folder.path().join("conflict")).unwrap();
         assert_eq!(
-            ["keyspaces", "lost+found", "archive"].map(|it| disk.join(it).exists()),
-            [false, true, true]
+            ["keyspaces", "set-aside-first/keyspaces", "lost+found", "archive"]
+                .map(|it| disk.join(it).exists()),
+            [false, true, true, true]
         );
     }
 }

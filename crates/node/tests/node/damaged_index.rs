@@ -70,6 +70,11 @@ fn rows_that_disagree_with_the_log_give_no_statement_and_are_built_again() {
     }
     solo.start();
     assert_eq!(lines_through(&solo, 1), lines);
+    let is_deleted = (0..100).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        !solo.home.path().join("statements/set-aside-first").exists()
+    });
+    assert!(is_deleted, "with no waiver the old store only takes room");
 }
 
 /// A lock that is held stands for any want of space, descriptors or rights.

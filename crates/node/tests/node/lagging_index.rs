@@ -45,3 +45,16 @@ fn a_feed_is_served_though_the_index_never_reaches_the_ledger() {
     });
     assert!(served.is_some_and(|position| position >= 3), "{served:?}");
 }
+
+#[test]
+fn a_statement_lacks_nothing_from_before_it_was_first_asked_for_though_the_index_never_reaches_the_ledger() {
+    let solo = with_its_index_held_back();
+    (0..10).for_each(|sequence| assert_eq!(solo.submit(solo.transfer(sequence, 1).bytes()).0, 200));
+    let served = (0..100).find_map(|indexed| {
+        solo.log_end.store(indexed, Relaxed);
+        let (status, answer) = solo.post("get_statement", r#"{"account": 1, "from": "1"}"#);
+        assert_eq!(solo.submit(solo.transfer(10 + indexed, 1).bytes()).0, 200);
+        (status == 200).then(|| answer["lines"].as_array().map_or(0, Vec::len))
+    });
+    assert!(served.is_some_and(|lines| lines >= 10), "{served:?}");
+}
