@@ -55,8 +55,6 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 
 **The log and the operator's tools**
 - Cut down to two seats, the storm of rot [still halts now and then](2200-leads-on-rot.md). A replay of lost entries never gives way to a state sync while epochs last under 10 s.
-- `receipt get` of a waived entry says to ask another node. `disaster sign` says "Approved" with a retired operator key. `migrate` may refuse a joiner that has never voted.
-- A node that restarts by itself after `spare` said yes has lost its turn.
 - An honest sender of a rival's certificate of timeouts stays marked as a liar for the epoch.
 - Over 339 seats that no site's own relays serve may have to fetch the largest blocks.
 

@@ -737,6 +737,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2300 | [The tests that were loosened, and the promises that were weakened](2300-loosened-tests-and-weakened-promises.md) | |
 | 2301 | [Attempts at W21, K20, O145 and O8, none of which was kept](2301-attempts-at-four-stalls.md) | |
 | 2240 | [Keys across an export, and across a gap](2240-keys-across-an-export-and-a-gap.md) | |
+| 2320 | [Two leads of the operator's tools](2320-leads-of-the-operators-tools.md) | |
 
 ## Where the replaced designs are
 

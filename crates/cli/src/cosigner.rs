@@ -66,6 +66,7 @@ impl Args {
     pub fn run(self, output: Output) -> Result<()> {
         match self.command {
             None => {
+                crate::hangups::accept()?;
                 if self.stop_with_stdin {
                     home::stop_with_stdin();
                 }

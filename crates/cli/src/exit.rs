@@ -95,7 +95,7 @@ pub enum Repeated {
     Payroll(String),
 }
 
-/// A node gave no status in time. The SDK's own words for that are about resending a request.
+/// A node gave no status in time, of itself or of a request. The SDK's own words for that are about resending a request.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct NoStatus(pub String);

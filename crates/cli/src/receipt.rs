@@ -1,17 +1,19 @@
 //! `epochal receipt`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::{Error, now};
+use epochal_client::{Code, Error, now};
 use epochal_node::outcome_name;
 use epochal_protocol::{CommitProof, LightClient, Receipt, RequestId, Sender, Sequence, TrustError, codec};
 use serde_json::{Value, json};
 
+use crate::exit::NoStatus;
 use crate::output::{self, Output};
 use crate::profile::NetworkArgs;
 use crate::session::{NO_TRUST, Session, saved_light_client};
-use crate::{files, signed_file};
+use crate::{files, signed_file, waivers};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -46,9 +48,12 @@ impl Command {
         let receipt = match self {
             Self::Get { sender, sequence, out, network } => {
                 let id = RequestId { sender, sequence };
-                let saved = network
-                    .session(async |session| Ok(session.client.receipt(id, session.timeout).await?))
-                    .await?;
+                let fetch = async |session: &Session| match session.client.receipt(id, session.timeout).await
+                {
+                    Err(error) => Err(explain(error, &network).await?),
+                    Ok(saved) => Ok(saved),
+                };
+                let saved = network.session(fetch).await?;
                 let missing = || format!("no entry for {sender} #{sequence} was found; it may still get one");
                 let receipt = saved.with_context(missing)?.receipt();
                 out.map(|path| files::Json::RECEIPT.write(&path, &to_json(&receipt))).transpose()?;
@@ -67,6 +72,22 @@ impl Command {
         };
         show(&receipt, output)
     }
+}
+
+/// How long each endpoint gets to say why it lacks an entry. The command's own time is up by then.
+const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A node that lacks an entry says to ask another, which is of no use if the entry is waived.
+async fn explain(error: Error, network: &NetworkArgs) -> Result<anyhow::Error> {
+    let profile = network.profile()?;
+    if matches!(error, Error::Unknown { code: Some(Code::HistoryMissing), .. })
+        && waivers::explain_all_gaps(&profile.endpoints, &profile.options()?, EXPLANATION_TIMEOUT).await
+    {
+        let text = "the nodes no longer hold that entry, and say that the governors have waived lost history; unless a public \
+                    archive has it, no receipt is left. The request may have settled, so do not pay it again";
+        return Ok(NoStatus(text.into()).into());
+    }
+    Ok(error.into())
 }
 
 /// Whether a readable field says what the receipt does, as this command writes it or as the JSON API does.

@@ -23,12 +23,32 @@ pub async fn first_kept_epoch(
     options: &Options,
     timeout: Duration,
 ) -> Option<Epoch> {
+    let claims = said_by_all(endpoints, options, timeout, checkpoints_kept_from).await?;
+    Some(client.log(claims.into_iter().min()?, 1, timeout).await.ok()?.first()?.epoch)
+}
+
+/// Whether the endpoints that answer all say that they lack no entries but waived ones, and that there are such.
+pub async fn explain_all_gaps(endpoints: &[String], options: &Options, timeout: Duration) -> bool {
+    let claim = |detail: &str| {
+        let status = serde_json::from_str::<Status>(detail).ok()?;
+        (status.whole && !status.history.policy.waived.is_empty()).then_some(())
+    };
+    said_by_all(endpoints, options, timeout, claim).await.is_some_and(|claims| !claims.is_empty())
+}
+
+/// The claim in the status of each endpoint that answers, or `None` if one of them makes none.
+async fn said_by_all<T>(
+    endpoints: &[String],
+    options: &Options,
+    timeout: Duration,
+    claim: impl Fn(&str) -> Option<T>,
+) -> Option<Vec<T>> {
     let mut claims = Vec::new();
     for endpoint in endpoints {
-        // One is as a rule the node that has been stopped for the renewal.
+        // In a renewal, one is as a rule the node that has been stopped for it.
         if let Ok(status) = epochal_client::status(vec![endpoint.clone()], options.clone(), timeout).await {
-            claims.push(checkpoints_kept_from(&status.detail)?);
+            claims.push(claim(&status.detail)?);
         }
     }
-    Some(client.log(claims.into_iter().min()?, 1, timeout).await.ok()?.first()?.epoch)
+    Some(claims)
 }

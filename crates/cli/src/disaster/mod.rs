@@ -130,14 +130,14 @@ impl Command {
                 files::Json::APPROVAL.write(&out, &Approval::sign(&checkpoint, key.public(), sign)?)?;
                 output.show(
                     json!({ "digest": digest }),
-                    format!("Approved this plan.\n{}", describe(&checkpoint)),
+                    format!("Signed this plan with the key {}. It counts only if `disaster check` lists that key as an operator's.\n{}", key.public(), describe(&checkpoint)),
                 )
             }
             Self::Export(args) => args.run(output),
             Self::Adopt { plan, approvals, digest, survivor } => {
                 let approvals: Vec<Approval> =
                     approvals.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
-                adopt(read_plan(&plan, digest)?, &approvals, &survivor)?;
+                adopt(read_plan(&plan, digest)?, &approvals, &survivor, output)?;
                 output.show(
                     json!({ "digest": digest }),
                     "Adopted. Start the node, and give its clients the digest.",
@@ -189,14 +189,22 @@ fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Re
 }
 
 /// The trust anchor is set first. A node that is started after a crash in between then merely lags, and catches up.
-fn adopt(plan: Plan, approvals: &[Approval], args: &SurvivorArgs) -> Result<()> {
+fn adopt(plan: Plan, approvals: &[Approval], args: &SurvivorArgs, output: Output) -> Result<()> {
     let home = Home::at(&args.home);
     args.work(|survivor| {
         if survivor.has_adopted(&plan)? && home.trusted()?.checkpoint == plan.checkpoint {
             return Ok(());
         }
         let store = survivor.store;
-        let approved = Recovery::check(survivor, plan, now())?.approve(approvals)?;
+        let recovery = Recovery::check(survivor, plan, now())?;
+        for key in approvals.iter().map(|approval| approval.operator_key) {
+            if recovery.members().iter().all(|member| member.operator_key != key) {
+                output.remark(format_args!(
+                    "The approval by {key} does not count, since that is no member's present operator key."
+                ));
+            }
+        }
+        let approved = recovery.approve(approvals)?;
         home.trust(&approved.anchor())?;
         Ok(approved.write(store)?)
     })
@@ -242,6 +250,12 @@ fn show(recovery: &Recovery, output: Output) -> Result<()> {
     let checkpoint = &recovery.plan().checkpoint;
     let mut lines = vec![describe(checkpoint)];
     lines.extend(recovery.tallies().iter().map(describe_tally));
+    lines.extend(
+        recovery
+            .members()
+            .iter()
+            .map(|member| format!("operator    of member {} has the key {}", member.id, member.operator_key)),
+    );
     let head = checkpoint.ledger_head;
     let unseated: Vec<_> = recovery
         .members()

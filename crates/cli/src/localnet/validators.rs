@@ -53,8 +53,7 @@ impl Validators {
             // Ctrl-C reaches this process alone, which can then tell a stop from a crash.
             .process_group(0)
             .kill_on_drop(true);
-        let child =
-            if kind == Kind::Node { crate::hangups::held_back(|| command.spawn()) } else { command.spawn() };
+        let child = crate::hangups::held_back(|| command.spawn());
         let child = child.context("cannot start a validator")?;
         let id = child.id().unwrap_or_default();
         self.0.push(Running { kind, child, home: home.into(), log });

@@ -163,7 +163,14 @@ fn an_operator_approves_a_recovery_with_a_key_that_never_leaves_the_module() {
     desk.run("epochal disaster report --home node-0 --erase-voting-keys --out report");
     let digest = desk.cluster.json("disaster plan report --home node-0 --out plan")["digest"].take();
     let plan = format!("plan --digest {}", digest.as_str().unwrap());
-    desk.run(&format!("epochal disaster sign {plan} --key operator-0.key --out retired"));
+    assert!(desk.run("epochal disaster check plan --home node-0").contains(&operator_key[..64]));
+    let signed = desk.run(&format!("epochal disaster sign {plan} --key operator-0.key --out retired"));
+    assert!(!signed.contains("Approved"), "{signed}");
+    desk.cluster.fails(
+        &format!("disaster adopt {plan} retired --home node-0"),
+        1,
+        "no member's present operator key",
+    );
     desk.cluster.fails(&format!("disaster adopt {plan} retired --home node-0"), 1, "operators with 0 of");
     desk.run(&format!("epochal disaster sign {plan} --key {operator} --out approval"));
     desk.run(&format!("epochal disaster adopt {plan} approval --home node-0"));

@@ -47,3 +47,10 @@ fn the_units_reload_spares_a_node_that_is_being_loaded_and_is_heard_by_one_that_
     let caught = shown.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
     assert_eq!(u64::from_str_radix(caught.trim(), 16).unwrap() >> (signal as u32 - 1) & 1, 1);
 }
+
+#[test]
+fn a_reload_does_not_kill_a_cosigner() {
+    let cluster = Cluster::running(&[1000], "");
+    cluster.signal_cosigner(0, rustix::process::Signal::HUP);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+}

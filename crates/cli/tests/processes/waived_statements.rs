@@ -7,7 +7,7 @@ use epochal_node::{Config, Statements};
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
-use crate::command::{eventually, run};
+use crate::command::{Child, epochal, eventually, run, until};
 
 /// A lone validator whose first segment is lost and waived, and whose index has been moved to `kept/`.
 fn without_its_index() -> Cluster {
@@ -89,7 +89,71 @@ fn an_index_is_built_again_for_the_accounts_that_no_waived_entry_names() {
 
 #[test]
 fn an_index_that_ends_among_waived_entries_is_built_again() {
-    after_losing(2, Some("index-0")).succeeds("statement 2 --timeout 20s");
+    let cluster = after_losing(2, Some("index-0"));
+    cluster.succeeds("statement 2 --timeout 20s");
+    assert!(cluster.path().join("node-0/statements/set-aside-first/keyspaces").exists());
+}
+
+/// While the file `fault` exists, reads of the index fail. If the link `bad` exists, only those of the file that it names do.
+const READ_ERRORS: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int fails(int file) {
+    char link[40], path[512] = {0};
+    struct stat bad, own;
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, 511) < 0 || !strstr(path, "/statements/") || access("fault", F_OK)) return 0;
+    if (!stat("bad", &bad) && !fstat(file, &own) && own.st_ino != bad.st_ino) return 0;
+    return errno = EIO;
+}
+ssize_t read(int file, void *into, size_t count) { return fails(file) ? -1 : syscall(SYS_read, file, into, count); }
+ssize_t pread64(int file, void *into, size_t count, off64_t at) {
+    return fails(file) ? -1 : syscall(SYS_pread64, file, into, count, at);
+}
+"#;
+
+/// A node after a waiver, whose index has the waived entries and has just failed with [`READ_ERRORS`] in one file or in all.
+fn with_read_errors(only_in: Option<&str>) -> (Child, Cluster) {
+    let mut cluster = after_losing(1, Some("index-2"));
+    cluster.succeeds("feed --from 2");
+    cluster.terminate(0);
+    let path = |name: &str| cluster.path().join(name);
+    fs::write(path("fault"), "").unwrap();
+    only_in.inspect(|file| fs::hard_link(path("node-0/statements").join(file), path("bad")).unwrap());
+    let mut node = epochal(cluster.path(), "node --home node-0");
+    node.env("LD_PRELOAD", cluster.compile(READ_ERRORS))
+        .stderr(fs::File::create(path("faulty.log")).unwrap());
+    let node = Child(node.spawn().unwrap());
+    let failures =
+        || fs::read_to_string(path("faulty.log")).unwrap().matches("the index starts again").count();
+    until("the index fails", || failures() > usize::from(only_in.is_none()));
+    (node, cluster)
+}
+
+#[test]
+fn read_errors_that_pass_leave_the_index_with_its_waived_entries() {
+    let (_node, cluster) = with_read_errors(None);
+    fs::remove_file(cluster.path().join("fault")).unwrap();
+    cluster.succeeds("feed --from 2");
+}
+
+#[test]
+fn an_index_with_a_lasting_bad_sector_is_built_again_and_the_old_one_is_kept() {
+    let (_node, cluster) = with_read_errors(Some("0.jnl"));
+    cluster.succeeds("statement 2");
+    assert!(cluster.path().join("node-0/statements/set-aside-first/0.jnl").exists());
+}
+
+#[test]
+fn the_receipt_of_a_waived_entry_is_said_to_be_waived() {
+    let cluster = without_its_index();
+    cluster.fails("receipt get client:0 0 --timeout 2s", 1, "the governors have waived");
+    cluster.succeeds("receipt get client:0 1");
 }
 
 #[test]
