@@ -7,7 +7,7 @@
 **Cause.** Each part's key guards that part alone, and only the folder's register tied the key to the whole file. [S408](S408-an-edited-payroll-on-a-second-host.md) was the same mistake, and its fix covered only the first part.
 
 **Fix.** The rows' digest now takes a key of its own, after the first part and before any other is signed. A file with other rows gets no further. To send a resumed run's parts one at a time would not have stopped a part that was already in flight.
-A folder that has lost that race counts its payroll as finished, so that its other batches are not held up, and exits 4. A payroll whose later parts 02233261 has signed has no such digest.
+A folder that has lost that race counts its payroll as finished, so that its other batches are not held up, and exits 4.
 
 **Tests.** `test_no_host_goes_on_from_a_file_with_other_rows`, in `sdk/faults`. The test of V406 counts the new request among those that a run stores.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the first part had been signed, and a call-off counted for its own part alone.
 
-**Fix.** Once a part is called off, no further part is signed, and each of those is reported as called off. Parts that were signed keep their own outcomes.
+**Fix.** Once a part is called off, [so is each that was not yet signed](R501-a-voided-payroll-signed-the-rest-of-its-group.md). Parts that were signed keep their own outcomes.
 
 **Test.** `test_a_payroll_that_was_voided_pays_no_later_part`, in `sdk/faults`.
 

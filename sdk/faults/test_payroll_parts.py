@@ -45,3 +45,33 @@ def test_no_host_goes_on_from_a_file_with_other_rows(net: Net, command: Command)
         assert command.run(MARCH, timeout=5).verdict == "unknown"
         second.run(f"{MARCH} --endpoint {net.urls[0]}")
     assert (command.run(MARCH).verdict, net.paid()) == ("done", 100)
+
+
+def test_a_void_calls_off_the_unsigned_parts_of_its_own_group(net: Net, command: Command) -> None:
+    """R501. The outbox is left as a kill would leave it between the signing of two parts."""
+    write(command, "march.csv", *[WAGE] * 1024)
+    with command.profile.with_name("march.csv").open("a") as file:
+        file.write(f"{PAYER},{PAYEE},100,{LATER.hex()}\n" * 1025)
+    direct = f"--endpoint {net.urls[0]}"
+    with net.holding_all_from(LATER):
+        assert command.run(MARCH, timeout=5).verdict == "unknown"
+        stored = {epochal.Request(it.read_bytes()).sequence: it for it in command.outbox.glob("*/*.request")}
+        stored.pop(max(stored)).unlink()
+        assert command.run(f"void client:0 {max(stored)} --key client.key {direct}").verdict == "done"
+        command.run(f"{MARCH} {direct}")
+        assert (set(results(command)[1024:]), net.paid()) == ({"called_off"}, 102_400)
+
+
+def test_the_longest_key_pays_a_payroll_of_several_parts(net: Net, command: Command) -> None:
+    """R502."""
+    write(command, "march.csv", *[WAGE] * 2048)
+    assert (command.run(f"{PAY} --idempotency-key {'k' * 100}").verdict, net.paid()) == ("done", 204_800)
+
+
+def test_a_deadline_that_is_past_abandons_a_payroll_with_nothing_to_void(net: Net, command: Command) -> None:
+    """R503."""
+    write(command, "march.csv", *[WAGE] * 1025)
+    with net.losing_answers_after(REFERENCE):
+        assert command.run(f"{MARCH} --deadline 1h", timeout=5).verdict == "unknown"
+    command.run(f"{MARCH} --deadline 2000-01-01T00:00:00Z")
+    assert (results(command)[1023:], net.paid()) == (["paid", "late"], 102_400)

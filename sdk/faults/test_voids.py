@@ -7,7 +7,7 @@ from clients import Client, Command
 from network import Net
 from test_ledger_keys import is_called_off
 from test_other_folders import sign_for_later
-from test_outbox import position_of
+from test_outbox import file_of, position_of
 
 VOID = "void client:0 1 --key client.key"
 
@@ -67,3 +67,12 @@ def test_a_void_that_a_fence_has_passed_does_not_advise_to_sign_again(net: Net, 
     answer = command.run(VOID)
     assert (answer.verdict, answer.reason) == ("failed", "sequence_taken")
     assert ("nothing was called off" in answer.said, "sign" in answer.said) == (True, False)
+
+
+def test_a_void_calls_off_every_key_that_was_signed_under_its_sequence(net: Net, command: Command) -> None:
+    """R507."""
+    sign_for_later(command, "rent")
+    sign_for_later(second := Command(net.profile("second")), "wages")
+    file_of(second, "wages").rename(file_of(command, "wages"))
+    assert command.run(VOID).verdict == "done"
+    assert (is_called_off(command, "rent"), is_called_off(command, "wages"), net.paid()) == (True, True, 0)

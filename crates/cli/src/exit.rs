@@ -74,7 +74,7 @@ pub enum Unsettled {
     LikePayroll,
     /// The log has this payroll's first part, and other rows for the rest.
     #[error(
-        "only the first part of this file has settled, since another folder went on with this payroll from a file with other \
+        "this file goes no further than its first part, since another folder went on with this payroll from a file with other \
          rows; finish it there, and pay no row anew before you have read its results"
     )]
     OtherRows,

@@ -15,6 +15,8 @@ use crate::data_dir::DataDir;
 use crate::disk::overlay::Overlay;
 use crate::error::Result;
 use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
+use crate::log::bridges;
+use crate::log::reader::Reader;
 use crate::public::{self, Layout, Standing};
 use crate::state::file::StateFile;
 use crate::{Archive, Disk, Options, StoreError, recovery};
@@ -84,6 +86,7 @@ pub(crate) fn missing(dir: &DataDir, ledger: &Ledger, shows: VolumeCheck) -> Res
         }
         gaps => add(gaps?, " (pruned, and not found in its archive)"),
     }
+    missing.extend(last_unproved(dir, policy)?.map(|last| format!("the proofs of positions up to {last}")));
     let mut later = head.position;
     for epoch in (0..head.epoch.0).rev() {
         let Some(held) = dir.checkpoints().read(Epoch(epoch))? else {
@@ -93,6 +96,23 @@ pub(crate) fn missing(dir: &DataDir, ledger: &Ledger, shows: VolumeCheck) -> Res
         later = held.checkpoint.ledger_head.position;
     }
     Ok(missing)
+}
+
+/// The last entry that is not waived, and has no proof for want of the bridge over the gap after it. If the entry just before a gap can
+/// be proved across it, so can all earlier ones.
+fn last_unproved(dir: &DataDir, policy: &HistoryPolicy) -> Result<Option<Position>> {
+    bridges::load(dir)?;
+    let gaps = dir.catalog().gaps();
+    let under = dir.catalog().written();
+    for gap in gaps.iter().rev().filter(|gap| gap.start > Position(1)) {
+        let last = Position(gap.start.0 - 1);
+        if !policy.waives(&(last..gap.start))
+            && public::proved_entries(dir, &mut Reader::new(dir), last, under, 1, 0)?.is_none()
+        {
+            return Ok(Some(last));
+        }
+    }
+    Ok(None)
 }
 
 /// The entries that a folder has pruned, and whose objects the archive does not list at their sizes. The node may be running.

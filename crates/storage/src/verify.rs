@@ -20,7 +20,7 @@ use crate::disk::frame;
 use crate::disk::parity::{self, Growing, Parity};
 use crate::error::Result;
 use crate::file_names::{INDEX, Kind, MANIFEST, SegmentName, SenderRanges};
-use crate::log::bridge_file::{self, Loss};
+use crate::log::bridge_file;
 use crate::log::record::Head;
 use crate::log::scan::scan_segment;
 use crate::log::tail::Tail;
@@ -107,7 +107,7 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
             audit.verdict.problems.push(problem);
         }
     }
-    audit.verdict.problems.extend(damaged_aids(data, &names, &audit.runs)?);
+    audit.verdict.problems.extend(damaged_aids(data, &names)?);
     let held = merge(audit.runs.iter().map(|run| run.leaves.clone()));
     for (segment, leaves) in names.iter().filter_map(|name| SegmentName::parse_beside(name, INDEX)) {
         let has = |name| names.binary_search(&name).is_ok();
@@ -129,7 +129,7 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
 }
 
 /// The damage in the files that help to find and to prove entries, which a node works out from its segments.
-fn damaged_aids(data: &dyn Disk, names: &[String], runs: &[Run]) -> Result<Vec<String>> {
+fn damaged_aids(data: &dyn Disk, names: &[String]) -> Result<Vec<String>> {
     let mut problems = Vec::new();
     for name in names.iter().filter(|name| SenderRanges::parse(name).is_some()) {
         if !frame::is_whole(&*disk::existing(data, name)?)? {
@@ -145,16 +145,9 @@ fn damaged_aids(data: &dyn Disk, names: &[String], runs: &[Run]) -> Result<Vec<S
             .filter(has_parity)
             .or(SegmentName::parse_beside(name, MANIFEST))
     });
-    let pruned = names.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST));
-    let held = merge(runs.iter().map(|run| run.leaves.clone()).chain(pruned.map(|(_, leaves)| leaves)));
-    let gaps = Vec::from_iter(held.windows(2).map(|pair| pair[0].end.0 - 1..pair[1].start.0 - 1));
-    let advice = bridge_file::loss(data, bridged.map(|(_, leaves)| leaves), &gaps)?.map(|loss| match loss {
-        Loss::OverSegment => "a node mends it after its next start".into(),
-        Loss::OverGap(last) => {
-            format!("entries up to position {last} have lost their proofs, so restore a sound backup, or replace the disk")
-        }
-    });
-    problems.extend(advice.map(|advice| format!("{} is damaged; {advice}", bridge_file::FILE)));
+    if bridge_file::has_lost_any(data, bridged.map(|(_, leaves)| leaves))? {
+        problems.push(format!("{} is damaged; a node mends it after its next start", bridge_file::FILE));
+    }
     Ok(problems)
 }
 

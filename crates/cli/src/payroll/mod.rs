@@ -81,7 +81,7 @@ impl Payroll {
         let is_signed =
             |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
         let mut new = Record::new(name.clone(), (network, client), batch, &transfers);
-        let (end, mut is_begun) = (End::of(&name, &outbox), false);
+        let (end, mut is_begun, mut is_called_off) = (End::of(&name, &outbox), false, false);
         let is_recorded = || register.has(&name, (network, client));
         if !is_recorded()? {
             // The outbox may have been lost, or be another host's.
@@ -96,7 +96,11 @@ impl Payroll {
                     }
                     match outbox.ask_ledger(calls, key, *timeout).await {
                         Err(OutboxError::Call(Error::Unknown { .. })) if is_recorded()? => break,
-                        first => is_begun |= first?.is_some(),
+                        first => {
+                            let first = first?.map(|first| first.request().operation());
+                            is_begun |= first.is_some();
+                            is_called_off |= first == Some(Operation::Void);
+                        }
                     }
                 }
                 is_begun |= is_signed(part)?;
@@ -150,7 +154,8 @@ impl Payroll {
 
         // Requests that are in flight together commit in any order, which matters if one brings what another pays out.
         let at_once = if transfers.iter().any(|it| payers.contains_key(&it.to)) { 1 } else { PARTS_AT_ONCE };
-        let sending = Sending { session, outbox: &outbox, parts: &parts, seal: seal.as_ref(), at_once };
+        let sending =
+            Sending { session, outbox: &outbox, parts: &parts, seal: seal.as_ref(), at_once, is_called_off };
         let ended = sending.send(signing.deadline, &mut results, output).await;
         session.save_progress()?;
         session.stop_on_conflict()?;

@@ -13,6 +13,9 @@ use crate::session::Session;
 /// How many parts are signed together, and are then in flight together.
 pub const PARTS_AT_ONCE: usize = 32;
 
+/// The deadline of a request that is only to use up its key. The ledger refuses it as late.
+const LONG_PAST: Option<Time> = Some(Time(1));
+
 pub struct Sending<'a> {
     pub session: &'a Session,
     pub outbox: &'a Outbox,
@@ -20,6 +23,8 @@ pub struct Sending<'a> {
     /// Its [seal](super::seal), if it has several parts.
     pub seal: Option<&'a (String, Operation)>,
     pub at_once: usize,
+    /// Whether some part is already known to have been called off.
+    pub is_called_off: bool,
 }
 
 #[derive(PartialEq)]
@@ -33,57 +38,34 @@ pub enum Sent {
 impl Sending<'_> {
     /// Gets each part its receipt, and stops at the first that has none. A part that an earlier run sent is sent again.
     ///
-    /// A user can void only what has been signed, so a call-off takes with it all that has not. For the same reason, the first
-    /// part's deadline is that of the rest.
+    /// A part is signed with the earliest deadline of this run and of the parts before it. A user can void only what has been
+    /// signed, so after a call-off that is long past.
     pub async fn send(
         &self,
         mut until: Option<Time>,
         results: &mut Results<'_>,
         output: Output,
     ) -> Result<Sent> {
-        let Self { session: Session { client, timeout, .. }, outbox, parts, at_once, mut seal } = *self;
-        let mut is_called_off = false;
+        let Self { session: Session { client, timeout, .. }, outbox, parts, at_once, seal, is_called_off } =
+            *self;
+        until = if is_called_off { LONG_PAST } else { until };
         // The first part goes alone, so that its key tells any host whether the payroll was begun.
-        let rest = (1..).step_by(at_once).zip(parts[1..].chunks(at_once));
-        for (first, group) in std::iter::once((0, &parts[..1])).chain(rest) {
-            if first > 0
-                && !is_called_off
-                && !self.are_signed(group)?
-                && let Some((key, operation)) = seal.take()
-            {
-                match outbox.submit(client, key, operation, super::seal::DEADLINE, *timeout).await {
-                    Err(OutboxError::KeyReused(_)) => return Ok(Sent::Superseded),
-                    Err(OutboxError::Call(Error::CalledOff(_))) => is_called_off = true,
-                    sealed => drop(sealed?),
-                }
+        self.settle(&[0], &mut until, results).await?;
+        if let Some((key, operation)) = seal {
+            match outbox.submit(client, key, operation, LONG_PAST, *timeout).await {
+                Err(OutboxError::KeyReused(_)) => return Ok(Sent::Superseded),
+                Err(OutboxError::Call(Error::CalledOff(_))) => until = LONG_PAST,
+                sealed => drop(sealed?),
             }
-            let (used, mut signed) = (outbox.catch_up(client, *timeout).await?, Vec::new());
-            for (nth, (key, operation)) in (first..).zip(group) {
-                outbox.recall(client, key, operation, *timeout).await?;
-                if is_called_off && outbox.stored(key, operation)?.is_none() {
-                    results.call_off(nth);
-                    continue;
-                }
-                outbox.request_given(key, operation, until, None, used, Pick::FirstFree)?;
-                signed
-                    .push(async move { (nth, outbox.submit(client, key, operation, until, *timeout).await) });
+        }
+        for first in (1..parts.len()).step_by(at_once) {
+            let (done, mut signed, mut unsigned) = (parts.len().min(first + at_once), Vec::new(), Vec::new());
+            for (nth, (key, operation)) in (first..).zip(&parts[first..done]) {
+                if outbox.stored(key, operation)?.is_some() { &mut signed } else { &mut unsigned }.push(nth);
             }
-            let mut failure = None;
-            for (nth, answer) in join_all(signed).await {
-                match answer {
-                    Ok(saved) => {
-                        until = saved.request().deadline().filter(|_| nth == 0).or(until);
-                        results.settle(nth, &saved);
-                    }
-                    Err(OutboxError::Call(Error::CalledOff(_))) => {
-                        is_called_off = true;
-                        results.call_off(nth);
-                    }
-                    Err(error) => failure = Some(error),
-                }
+            for group in [signed, unsigned].iter().filter(|group| !group.is_empty()) {
+                self.settle(group, &mut until, results).await?;
             }
-            failure.map_or(Ok(()), Err)?;
-            let done = first + group.len();
             if done / PARTS_AT_ONCE > first / PARTS_AT_ONCE && done < parts.len() {
                 output.remark(format_args!(
                     "{} of {} rows are settled",
@@ -95,9 +77,34 @@ impl Sending<'_> {
         Ok(Sent::All)
     }
 
-    fn are_signed(&self, parts: &[(String, Operation)]) -> Result<bool> {
-        parts
-            .iter()
-            .try_fold(true, |all, (key, operation)| Ok(all && self.outbox.stored(key, operation)?.is_some()))
+    /// Signs these parts, and then has them in flight together.
+    async fn settle(
+        &self,
+        group: &[usize],
+        until: &mut Option<Time>,
+        results: &mut Results<'_>,
+    ) -> Result<()> {
+        let Self { session: Session { client, timeout, .. }, outbox, parts, .. } = *self;
+        let (used, parts) = (outbox.catch_up(client, *timeout).await?, group.iter().map(|&nth| &parts[nth]));
+        for (key, operation) in parts.clone() {
+            outbox.recall(client, key, operation, *timeout).await?;
+            outbox.request_given(key, operation, *until, None, used, Pick::FirstFree)?;
+        }
+        let submits = parts.map(|(key, operation)| outbox.submit(client, key, operation, *until, *timeout));
+        let mut failure = None;
+        for (&nth, answer) in group.iter().zip(join_all(submits).await) {
+            match answer {
+                Ok(saved) if saved.request().deadline() != LONG_PAST => {
+                    *until = saved.request().deadline().into_iter().chain(*until).min();
+                    results.settle(nth, &saved);
+                }
+                Ok(_) | Err(OutboxError::Call(Error::CalledOff(_))) => {
+                    *until = LONG_PAST;
+                    results.call_off(nth);
+                }
+                Err(error) => failure = Some(error),
+            }
+        }
+        Ok(failure.map_or(Ok(()), Err)?)
     }
 }

@@ -33,15 +33,24 @@ impl VoidArgs {
             let keyed = outbox.signed_under(self.sequence).unwrap_or_else(|error| {
                 output
                     .remark(format_args!("This voids only the sequence, and no idempotency key ({error})."));
-                None
+                Vec::new()
             });
-            let Some((key, stored)) = keyed else { return take_sequence(session, &plain, None).await };
-            let settled =
-                take_sequence(session, &outbox.void_of(&stored)?.unwrap_or(plain), Some(&stored)).await?;
-            let first = outbox.end_key(&session.client, &key, settled.saved.clone(), session.timeout).await;
-            if first.as_ref().is_ok_and(|first| first.request().operation() == Operation::Void) {
-                return Ok(settled);
+            // A kill can leave two keys under one sequence, and a plain void is meant for both.
+            let settled = match &keyed[..] {
+                [(_, stored)] => {
+                    take_sequence(session, &outbox.void_of(stored)?.unwrap_or(plain), Some(stored)).await?
+                }
+                _ => take_sequence(session, &plain, None).await?,
+            };
+            let mut failure = None;
+            for (key, _) in keyed {
+                let first =
+                    outbox.end_key(&session.client, &key, settled.saved.clone(), session.timeout).await;
+                if !first.as_ref().is_ok_and(|first| first.request().operation() == Operation::Void) {
+                    failure = Some(first);
+                }
             }
+            let Some(first) = failure else { return Ok(settled) };
             settled.finish();
             let first = first.context(Unsettled::Incomplete)?.request().id().sequence;
             Err(Unsettled::Refused(epochal_node::outcome_name(&Outcome::Repeated { first })))

@@ -203,13 +203,13 @@ fn relying_on_public_archives() -> Cluster {
     cluster
 }
 
-/// Rots the first volume of both public archives at this offset, beyond its parity.
-fn rot_first_volume(cluster: &Cluster, offset: usize) {
+/// Rots a volume of both public archives at this offset, beyond its parity.
+fn rot_volume(cluster: &Cluster, nth: u64, offset: usize) {
     for archive in ["first", "second"].map(|name| cluster.path().join(name)) {
-        remove(&archive.join("parity-volume-4-000000000000"));
-        let volume = archive.join("volume-4-000000000000");
+        remove(&archive.join(format!("parity-volume-4-{nth:012}")));
+        let volume = archive.join(format!("volume-4-{nth:012}"));
         let mut bytes = fs::read(&volume).unwrap();
-        bytes[offset..][..50].fill(7);
+        bytes[offset..][..32].fill(7);
         fs::write(volume, bytes).unwrap();
     }
 }
@@ -222,15 +222,25 @@ fn verify_finds_rot_in_the_middle_of_a_public_volume() {
     let cluster = relying_on_public_archives();
     let checks = ["verify --home node-0", "verify --home node-0 --backup relying"];
     checks.iter().for_each(|check| _ = cluster.succeeds(check));
-    rot_first_volume(&cluster, FIRST_ENTRY);
+    rot_volume(&cluster, 0, FIRST_ENTRY);
     checks.iter().for_each(|check| cluster.fails(check, 1, "it lacks positions 1 to"));
+}
+
+#[test]
+fn verify_finds_rot_in_the_hash_with_which_a_public_volume_begins() {
+    let cluster = relying_on_public_archives();
+    remove(&sealed(&cluster, "node-0/data")[0]);
+    cluster.succeeds("verify --home node-0");
+    // It follows the stamp and a count.
+    rot_volume(&cluster, 1, 20);
+    cluster.fails("verify --home node-0", 1, "it lacks positions 1 to");
 }
 
 #[test]
 #[epochal_known_bug::known_bug("D415", fails_with = "it passes with entries that no archive gives")]
 fn a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup() {
     let cluster = relying_on_public_archives();
-    rot_first_volume(&cluster, FIRST_ENTRY);
+    rot_volume(&cluster, 0, FIRST_ENTRY);
     let (status, ..) = crate::command::run(cluster.path(), "backup --home node-0 --to rotten");
     assert_eq!(status, 1, "it passes with entries that no archive gives");
 }

@@ -65,10 +65,10 @@ impl Outbox {
         Ok((first.request().deadline() != Some(long_ago)).then_some(first))
     }
 
-    /// The stored order that was signed under this sequence, and its idempotency key.
-    pub fn signed_under(&self, sequence: Sequence) -> io::Result<Option<(String, Request)>> {
+    /// The stored orders that were signed under this sequence, and their idempotency keys.
+    pub fn signed_under(&self, sequence: Sequence) -> io::Result<Vec<(String, Request)>> {
         if is_absent(&self.folder) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         self.find_stored(|stored| stored.id().sequence == sequence && stored.operation() != Operation::Void)
     }
@@ -106,21 +106,22 @@ impl Outbox {
         }
     }
 
-    /// Returns a request with its key. It reads the whole folder, so it is only for what is rare.
+    /// Returns each such request with its key. It reads the whole folder, so it is only for what is rare.
     pub(super) fn find_stored(
         &self,
         is_sought: impl Fn(&Request) -> bool,
-    ) -> io::Result<Option<(String, Request)>> {
+    ) -> io::Result<Vec<(String, Request)>> {
+        let mut found = Vec::new();
         for file in fs::read_dir(&self.folder)? {
             let path = file?.path();
             if let Some(key) = key_of(&path)
                 && let Some(Ok(stored)) = read_if_any(&path)?.map(|bytes| Request::parse(bytes.into()))
                 && is_sought(&stored)
             {
-                return Ok(Some((key, stored)));
+                found.push((key, stored));
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
     /// What becomes of a key whose request was sent, given the entry that has that request's sequence.

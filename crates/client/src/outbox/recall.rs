@@ -268,7 +268,7 @@ impl Outbox {
         let past = self.sequence_in("since")?.max(self.sequence_in("known")?).unwrap_or_default()..end;
         let sequence = self.used.lock().find(Place::Payment, tag).rfind(|sequence| past.contains(sequence));
         let Some(logged) = self.logged(client, sequence, timeout).await? else { return Ok(None) };
-        Ok(self.find_stored(|stored| stored == logged.request())?.is_none().then_some(logged))
+        Ok(self.find_stored(|stored| stored == logged.request())?.is_empty().then_some(logged))
     }
 
     async fn logged(

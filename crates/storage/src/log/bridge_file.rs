@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::Hash;
-use epochal_protocol::log_tree::{Subtree, cover};
+use epochal_protocol::log_tree::Subtree;
 use parking_lot::Mutex;
 
 use crate::disk::frame::{self, Frame, Frames};
@@ -61,47 +61,17 @@ pub fn check_format(disk: &dyn Disk) -> Result<()> {
     disk.open(FILE)?.map_or(Ok(()), |file| Frame::read(&*file, 0).map(drop))
 }
 
-/// What damage has taken from the file. A bad frame alone shows nothing, since it stays after its nodes have been added again.
-pub enum Loss {
-    /// Nodes that span a segment which is still held, and from which they can be worked out again.
-    OverSegment,
-    /// Nodes without which no proof crosses the gap that begins at this leaf.
-    OverGap(u64),
-}
-
-/// The worst loss, for a node that has bridged the `segments` with these leaves, and lacks these `gaps`.
-pub fn loss(
-    disk: &dyn Disk,
-    mut segments: impl Iterator<Item = Range<u64>>,
-    gaps: &[Range<u64>],
-) -> Result<Option<Loss>> {
-    let Some(file) = disk.open(FILE)? else { return Ok(None) };
+/// Whether damage has taken the nodes that span any of the segments with these leaves. A bad frame alone does not show that, since
+/// it stays in the file after its nodes have been added again.
+pub fn has_lost_any(disk: &dyn Disk, segments: impl Iterator<Item = Range<u64>>) -> Result<bool> {
+    let Some(file) = disk.open(FILE)? else { return Ok(false) };
     if frame::intact_length(&*file)? == file.size()? {
-        return Ok(None);
+        return Ok(false);
     }
-    // The segment after a gap begins with the peaks of all before it.
-    let mut known = BTreeSet::from_iter(gaps.iter().flat_map(|gap| cover(0..gap.end)));
-    let mut spanned = BTreeSet::new();
-    each_record(disk, FILE, |record| {
-        spanned.extend(record.segment);
-        known.extend(
-            record.into_nodes().map(|(subtree, _)| subtree).filter(|&subtree| ends_in(gaps, subtree)),
-        );
-    })?;
-    let is_crossed = |gap: &Range<u64>| {
-        let mut within = cover(gap.start..u64::MAX).take_while(|&subtree| leaves_of(subtree).end <= gap.end);
-        within.all(|subtree| follows_from(&known, subtree))
-    };
-    if let Some(gap) = gaps.iter().rfind(|gap| !is_crossed(gap)) {
-        return Ok(Some(Loss::OverGap(gap.start)));
-    }
-    let lacks = |leaves: Range<u64>| leaves.start > 0 && !spanned.contains(&(leaves.start, leaves.end));
-    Ok(segments.any(lacks).then_some(Loss::OverSegment))
-}
-
-fn follows_from(known: &BTreeSet<Subtree>, subtree: Subtree) -> bool {
-    let child = |nth| Subtree { level: subtree.level - 1, index: 2 * subtree.index + nth };
-    known.contains(&subtree) || (subtree.level > 0 && (0..2).all(|nth| follows_from(known, child(nth))))
+    let known = BridgeFile::default();
+    segments
+        .filter(|leaves| leaves.start > 0)
+        .try_fold(false, |any, leaves| Ok(any || !known.spans(disk, &leaves)?))
 }
 
 impl BridgeFile {

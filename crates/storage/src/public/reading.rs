@@ -236,10 +236,16 @@ pub fn has_both_ends(dir: &DataDir, archive: &Arc<dyn Archive>, layout: Layout, 
     })
 }
 
-/// Whether every group of a volume matches its header, if need be as the parity mends it. That downloads all of it.
+/// Whether a volume's header matches this node's log, and every group the header, if need be as the parity mends it. That downloads all of it.
 pub fn is_intact(dir: &DataDir, archive: &Arc<dyn Archive>, layout: Layout, volume: u64) -> bool {
-    let (reader, size) = (Reader::new(dir), layout.group_entries());
-    [&**archive, &Mending(archive.clone())].into_iter().any(|archive| {
+    let (mut reader, size, under) = (Reader::new(dir), layout.group_entries(), dir.catalog().written().0);
+    // The proof of the last entry takes in every hash of the header.
+    let last = Wanted { first: layout.leaves(volume).end - 1, under, limit: 1, max_bytes: 0 };
+    [archive.clone(), Arc::new(Mending(archive.clone()))].iter().any(|archive| {
+        if read(&mut reader, archive, layout, last, &mut Vec::new()).is_err() {
+            return false;
+        }
+        let archive = &**archive;
         let Ok(contents) = contents_of(&reader, archive, layout, volume) else { return false };
         let mut left = layout.leaves(volume);
         while !left.is_empty() {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use epochal_known_bug::known_bug;
 use epochal_storage::{
-    Disk, FaultyDisk, Lane, Options, StoreError, Task, TaskResult, copy_data, verify_data,
+    Disk, FaultyDisk, Lane, Options, StoreError, Task, TaskResult, copy_data, missing_history, verify_data,
 };
 
 use crate::archive::{archived, indexes, pruning};
@@ -127,6 +128,30 @@ fn a_rotten_bridge_is_reported_until_the_node_has_made_it_again() {
     assert!(!is_called_damaged(&disk, "bridges"));
 }
 
+fn is_said_to_lack_proofs(disk: &FaultyDisk) -> bool {
+    missing_history(Arc::new(disk.copy(0)), options()).unwrap().iter().any(|it| it.starts_with("the proofs"))
+}
+
+/// A disk that has lost two segments, and the bridges over them.
+fn without_bridges() -> FaultyDisk {
+    let (disk, segments) = settled();
+    segments[2..4].iter().for_each(|name| disk.remove(name).unwrap());
+    disk.remove("bridges").unwrap();
+    disk
+}
+
+#[test]
+fn missing_bridges_over_entries_that_are_lost_are_reported() {
+    assert!(is_said_to_lack_proofs(&without_bridges()));
+}
+
+#[test]
+#[known_bug("R506", fails_with = "only its gap keeps it from being whole")]
+fn a_node_that_has_read_back_knows_that_it_has_lost_a_bridge() {
+    let (mut node, _) = read_back(&without_bridges(), options());
+    assert!(!node.is_readable || unproved(&mut node).is_empty(), "only its gap keeps it from being whole");
+}
+
 #[test]
 fn a_rotten_bridge_over_entries_that_are_lost_is_reported() {
     let (start, segments) = settled();
@@ -136,7 +161,7 @@ fn a_rotten_bridge_over_entries_that_are_lost_is_reported() {
         let disk = start.copy(0);
         disk.corrupt("bridges", offset);
         assert!(
-            is_called_damaged(&disk, "bridges") || unproved(&mut Node::open(&disk).unwrap()).is_empty(),
+            is_said_to_lack_proofs(&disk) || unproved(&mut Node::open(&disk).unwrap()).is_empty(),
             "proofs are lost, and nothing is said"
         );
     }
@@ -150,7 +175,7 @@ fn a_torn_end_of_the_bridges_is_no_damage_whichever_entries_are_lost() {
     for lost in (1..=3).flat_map(|count| segments[..segments.len() - 1].windows(count)) {
         let disk = start.copy(0);
         lost.iter().for_each(|name| disk.remove(name).unwrap());
-        assert!(!is_called_damaged(&disk, "bridges"), "without {lost:?}");
+        assert!(!is_called_damaged(&disk, "bridges") && !is_said_to_lack_proofs(&disk), "without {lost:?}");
     }
 }
 
