@@ -49,11 +49,41 @@ That record found 97 promises held, 36 held in part and 6 broken. It did not exe
 | Storage and seating | C421 to C427 | 38 kills with upgrades and rollbacks, and ten full disks |
 | Trust, turns and payrolls | V401 to V407 | Four banks that waited at once to replace disks or move homes |
 
+## On 5bb2b4e9
+
+| Tester | Found | What held |
+|---|---|---|
+| The core, with a record held against the promises | A501, A502 | 39 minutes with 11 or 12 seats, 172 rounds of faults, 165 closes and a faulty S3. 12,451 calls of ISO 20022 through 124 restores or losses of stores. Four liars among 13 seats. No fork, lost receipt or wrong balance. The checker caught 15 of 15 planted faults |
+| The clients and connectors | Q501 to Q509 | 5,966 orders, 2,035 payments of ISO 20022 and 163 payrolls through 136 faults and two upgrades |
+| The operator's tools | U501 to U503 | 35 rounds of hot backups and kills, nine upgrades and rollbacks under load, and a disaster across two releases |
+
+That record broke P72, P74 and P77 across an export, and P40 with four nodes on one core, which we take for O145. It did not exercise P20 and about a quarter of the other promises, mostly those about operators' tools and governance.
+
+## On the fixes after 5bb2b4e9
+
+| Tester | Found | What held |
+|---|---|---|
+| Payrolls, `whole` and `verify` | R501 to R507 | 61 rounds of overlapping runs, kills and lost outboxes |
+| The gateway and the ledger | J501 to J504 | 2,098 reads through 19 faults, none of them stale. G502 to G507, G509, L503, L504, K223 and K224 were only read |
+
 ## Leads
 
+**The gateway**
+- A caller whose return was rejected for it alone can repeat it once it has been paid under that UETR, and so end the key for another caller.
+- With one validator paused, 50 flawed payments took 12 s to reject.
+
 **The clients**
+- On a starved host, Python's `AsyncClient` with 11 endpoints waited up to 184 s for receipts of requests that had settled.
+- Java's `connect()` took 7.8 s with about 150 checkpoints in its trust file.
+- A client whose credential most banks have dropped is told that too few endpoints are up.
+- A client with an allowance cannot pay a payroll from that account if its credential can read it.
+- A payroll with no key that another folder has gone on with says, at its next run, that it is finished, while some rows are `unknown`.
+- A payment of 2^63 that was queued under protocol version 2 is still tried by each run of a resolver.
 
 **The log and the operator's tools**
+- A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
+- After a node has replaced a rotten segment, the old objects stay in its archive, and `verify --archive` still fails.
+- Two releases drafted plans with different digests from the same reports, though each passed the other's.
 - Cut down to two seats, the storm of rot [still halts now and then](2200-leads-on-rot.md). A replay of lost entries never gives way to a state sync while epochs last under 10 s.
 - An honest sender of a rival's certificate of timeouts stays marked as a liar for the epoch.
 - Over 339 seats that no site's own relays serve may have to fetch the largest blocks.

@@ -9,3 +9,5 @@
 **Test.** `a_member_vouches_for_no_volume_that_lacks_its_parity_or_its_bridge`.
 
 **Cost.** Each member reads each new volume's parity once. The archived position stands still while a publisher runs 02233261, which uploads no bridges.
+
+One older test had a member vouch for volumes of the first release that had no parity. It now requires that once the publisher has added it, and forbids it before.

@@ -313,11 +313,12 @@ fn volumes_without_a_number_are_read_compared_and_given_parity_as_they_are() {
     let old = archives[0].copy(0);
     let mut member =
         Node::open_with(&finished(), with_public(&archives, false, crate::node::options())).unwrap();
-    assert!(tend(&mut member, Position(0), 3).unwrap().checked >= Some(end));
+    assert!(tend(&mut member, Position(0), 3).unwrap().checked < Some(end), "they have no parity yet");
 
     let mut publisher = Node::open_with(&disk, with_public(&archives, true, options)).unwrap();
     assert_eq!(tend(&mut publisher, end, 5).unwrap().sound, 2);
     assert!(is_same(&archives[0], &old));
+    assert!(tend(&mut member, Position(0), 3).unwrap().checked >= Some(end));
     archives.iter().for_each(|archive| assert!(archive.corrupt(&volumes(archive)[0], 2300)));
     assert_eq!(served(&mut publisher), CHAIN.ledger_head(BLOCKS).position.0);
 }
