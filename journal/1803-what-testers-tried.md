@@ -65,6 +65,8 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 |---|---|---|
 | Payrolls, `whole` and `verify` | R501 to R507 | 61 rounds of overlapping runs, kills and lost outboxes |
 | The gateway and the ledger | J501 to J504 | 2,098 reads through 19 faults, none of them stale. G502 to G507, G509, L503, L504, K223 and K224 were only read |
+| Seating | [Three faults](2220-answers-need-the-cosigner.md#why-it-was-left-out) in a fix that was then left out | N411 on real processes |
+| Salvage, public volumes and payrolls | C521 to C523 | 14 repairs among pruned peers and peers of 02233261. The cases of N432 and N433 themselves were not run |
 
 ## Leads
 
@@ -83,6 +85,7 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 **The log and the operator's tools**
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
 - After a node has replaced a rotten segment, the old objects stay in its archive, and `verify --archive` still fails.
+- `forget_pruned` had forgotten nothing 25 s after the archived position moved.
 - Two releases drafted plans with different digests from the same reports, though each passed the other's.
 - Cut down to two seats, the storm of rot [still halts now and then](2200-leads-on-rot.md). A replay of lost entries never gives way to a state sync while epochs last under 10 s.
 - An honest sender of a rival's certificate of timeouts stays marked as a liar for the epoch.

@@ -7,8 +7,5 @@ So a thief whose answer comes first has the seat from the next close, and needs 
 
 **Test.** `a_stolen_home_cannot_seat_a_key_that_needs_no_cosigner`, which is expected to fail.
 
-**Why it is open.** Nothing was built. A bank that has lost its cosigner pairs a new one, and gets a new key at the next roll call with nothing but its home.
-It has exactly what the thief has, so no rule can admit the one and refuse the other. A fix must take that recovery away.
-
-**Design, not built.** The ledger keeps each member's cosigner key, which only the operator key can change, and takes an answer only with that key's signature on the new voting key.
-That changes founding, joining, the standby's papers and the disaster's reports, and replacing a cosigner would need the offline key.
+**Why it is open.** A bank that has lost its cosigner has exactly what the thief has, and its operator key. [A fix that asks for that key](../2220-answers-need-the-cosigner.md) was built, and a tester broke it: a bank that had lost its site could no longer vote until it had the whole history.
+That is an ordinary fault, and this bug takes a theft, so the fix was left out.
