@@ -26,6 +26,10 @@ impl FormerStore {
         Ok(Self { store, sender: Sender::Client(client), has_strays })
     }
 
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
     /// The request that a key had there, whether the store signed it or read it from the log.
     pub async fn find(&self, place: &Key) -> Result<Option<Signed>, Error> {
         if let Some(stored) = self.store.get(place.clone()).await? {

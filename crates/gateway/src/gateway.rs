@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::caller::{Caller, Callers};
 use crate::config::Config;
+use crate::delivery_ids::DeliveryIds;
 use crate::error::Error;
 use crate::events::copier::Copier;
 use crate::events::stream::{Stream, too_few_answers};
@@ -82,6 +83,7 @@ struct Parts {
     records: Records,
     probe: Probe,
     former_stores: Vec<FormerStore>,
+    delivery_ids: DeliveryIds,
     metrics: Arc<Metrics>,
     is_stopping: watch::Sender<bool>,
 }
@@ -95,15 +97,18 @@ impl Gateway {
         tasks: &mut JoinSet<()>,
     ) -> anyhow::Result<Self> {
         let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
-        let store = Store::open(&config.store, client.network().id(), id).await?;
-        let former =
-            config.former_stores.iter().map(|place| FormerStore::open(place, client.network().id(), id));
+        let network = client.network().id();
+        let store = Store::open(&config.store, network, id).await?;
+        let former = config.former_stores.iter().map(|place| FormerStore::open(place, network, id));
         let former_stores = try_join_all(former).await.context("cannot use one of the `former_stores`")?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
         let outbox =
             Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.client().clone()));
         let whole_bank = Caller::whole_bank(&callers.all, id);
+        let (records, writer) = Records::new(store.clone());
+        tasks.spawn(writer);
+        let delivery_ids = DeliveryIds::open(&store, &records, network, !former_stores.is_empty()).await?;
         let copier = Copier {
             stream: stream.clone(),
             ledger: ledger.clone(),
@@ -112,9 +117,7 @@ impl Gateway {
             accounts: whole_bank.accounts().clone(),
         };
         tasks.spawn(copier.run());
-        let (records, writer) = Records::new(store);
-        tasks.spawn(writer);
-        let probe = Probe::new(&records);
+        let probe = Probe::new(&records, former_stores.iter().map(FormerStore::store).cloned().collect());
         let is_stopping = watch::Sender::new(false);
         let parts = Parts {
             sender,
@@ -128,6 +131,7 @@ impl Gateway {
             records,
             probe,
             former_stores,
+            delivery_ids,
             metrics,
             is_stopping,
         };
@@ -275,6 +279,10 @@ impl Gateway {
 
     pub(crate) fn network(&self) -> NetworkId {
         self.ledger().client().network().id()
+    }
+
+    pub(crate) fn delivery_ids(&self) -> &DeliveryIds {
+        &self.0.delivery_ids
     }
 
     pub(crate) fn former_stores(&self) -> &[FormerStore] {

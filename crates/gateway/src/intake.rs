@@ -17,8 +17,10 @@ use crate::store::keys::Key;
 use crate::strays;
 use crate::tag::{Purpose, Tag, default_reference, place_of};
 
-/// Begins the keys that are made from the numbers of holds, which each network counts anew.
 pub(crate) const ACCEPTANCES: &str = "iso20022/accept/";
+pub(crate) const WITHHOLDINGS: &str = "iso20022/withhold/";
+/// These begin the keys that are made from the numbers of holds, which each network counts anew.
+const BY_HOLD: [&str; 2] = [ACCEPTANCES, WITHHOLDINGS];
 const MAX_KEY_BYTES: usize = 255;
 /// How long an order's caller is still kept waiting once the gateway is stopping.
 const LAST_WAIT: Duration = Duration::from_secs(2);
@@ -125,7 +127,7 @@ impl<'a> Call<'a> {
         }
         let owner = if key.starts_with(SHARED) { "" } else { caller.id() };
         let call = Self { gateway, caller, key, place: place_of(owner, key.as_bytes()), wait };
-        if !gateway.former_stores().is_empty() && !key.starts_with(ACCEPTANCES) {
+        if !gateway.former_stores().is_empty() && !BY_HOLD.iter().any(|start| key.starts_with(start)) {
             Box::pin(call.check_former_stores()).await?;
         }
         Ok(call)

@@ -19,6 +19,7 @@
 mod caller;
 mod config;
 mod counter;
+mod delivery_ids;
 mod drafting;
 mod error;
 mod events;

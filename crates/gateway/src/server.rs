@@ -115,7 +115,7 @@ async fn count(State(gateway): State<Gateway>, response: Response) -> Response {
 }
 
 async fn health(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let store = gateway.probe().takes_writes().await;
+    let store = gateway.probe().passes().await;
     let ledger = gateway.is_following();
     let orders = gateway.hindrance().is_none();
     let status = if store && ledger && orders { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };

@@ -221,7 +221,8 @@ impl Webhook {
         let direction = if event.is_incoming() { "incoming" } else { "outgoing" };
         let kind = format!("{}.{direction}", event.movement.kind.name());
         let body = json!({ "type": kind, "timestamp": data["time"], "data": data }).to_string();
-        let (id, began) = (format!("{}_{}", event.id(), event.account.printed()), Instant::now());
+        let line = self.gateway.delivery_ids().of(event.id());
+        let (id, began) = (format!("{line}_{}", event.account.printed()), Instant::now());
         while let Err(error) = self.post(&id, &body).await {
             tracing::warn!(
                 caller = self.caller.name(),

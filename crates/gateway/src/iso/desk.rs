@@ -91,7 +91,7 @@ pub enum When {
     Now,
 }
 
-/// The id and the time of whatever is delivered for an event. They are the same each time, and at each gateway.
+/// The id and the time of an event's line. They are the same each time, and at each gateway.
 pub fn stamp(event: &Event) -> Stamp {
     Stamp { id: event.id().to_string(), time: event.time }
 }
@@ -121,6 +121,11 @@ pub struct Desk {
 }
 
 impl Desk {
+    /// The id and the time of whatever is delivered for an event.
+    pub fn delivery_stamp(&self, event: &Event) -> Stamp {
+        Stamp { id: self.gateway.delivery_ids().of(event.id()), time: event.time }
+    }
+
     /// Does work that seldom waits on all cores, and gives the results in order.
     pub fn each<T: Send + 'static, R: Send + 'static, F>(
         &self,
@@ -312,7 +317,7 @@ impl Desk {
         };
         ids.uetr = Uetr::of(payment.hold.transfer.reference);
         if let (Some((id, _)), Side::Payee) = (&mut ids.message, payment.side) {
-            *id = stamp(&payment.placed).id;
+            *id = self.delivery_stamp(&payment.placed).id;
         }
         Ok(Some((ids, flaw)))
     }

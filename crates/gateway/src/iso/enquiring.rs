@@ -9,7 +9,7 @@ use crate::error::Error;
 use crate::iso::desk::Stop;
 use crate::iso::history::{Payment, Side};
 use crate::iso::rejections::{payment_key, rejected_before};
-use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, named_delivery, pending, status_of};
+use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, pending, status_of};
 use crate::ledger::ever_had;
 use crate::order;
 
@@ -95,7 +95,7 @@ impl Sender {
         let (desk, mut fitting) = (&self.desk, Vec::new());
         for payment in self.candidates(message, Side::Payee).await? {
             // Anyone can place a hold with a UETR. One that was never delivered is no payment of the caller's.
-            if named_delivery(message).is_none()
+            if self.named_delivery(message).is_none()
                 && !desk.lacks_key(&payment.placed)
                 && !matches!(desk.ids(&payment).await?, Some((_, None)))
             {
@@ -137,7 +137,7 @@ impl Sender {
         onward: Option<&Onward>,
         received: &Payment,
     ) -> Result<bool, Error> {
-        if named_delivery(message).is_some() {
+        if self.named_delivery(message).is_some() {
             return Ok(false);
         }
         // Any message that is no delivery is one of the caller's own, which may have yet to come.

@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 use crate::error::Error;
 use crate::events::{Cursor, Event};
-use crate::iso::desk::{Desk, Stop, When, stamp};
+use crate::intake::WITHHOLDINGS;
+use crate::iso::desk::{Desk, Stop, When};
 use crate::iso::history::{Payment, Side};
 use crate::json::views;
 use crate::order::{Action, Order};
@@ -27,7 +28,7 @@ pub struct Inbox {
 
 #[derive(Serialize)]
 struct Delivery {
-    /// The line of the ledger, which is also the message's own id.
+    /// The message's own id, which names its line of the ledger.
     id: String,
     cursor: String,
     #[serde(rename = "type")]
@@ -58,7 +59,7 @@ enum Content {
 impl Delivery {
     fn new(desk: &Desk, event: &Event, family: &'static str, content: Content) -> Option<Self> {
         Some(Self {
-            id: stamp(event).id,
+            id: desk.delivery_stamp(event).id,
             cursor: event.cursor.shown(desk.gateway.network()),
             family,
             content,
@@ -159,7 +160,7 @@ async fn turn_away(desk: &Desk, event: &Event, flaw: Flaw) -> Result<Option<Deli
         && !desk.caller.is_read_only()
     {
         let order = Order { reason: Some(flaw.code.into()), ..Action::Reject { hold }.into() };
-        let key = format!("iso20022/withhold/{hold}");
+        let key = format!("{WITHHOLDINGS}{hold}");
         // If this fails, the hold expires. That is no reason to keep later messages back.
         _ = Box::pin(desk.gateway.submit(&desk.caller, &key, &order, Duration::ZERO)).await;
     }
@@ -181,10 +182,10 @@ async fn wrap(
         .zip(desk.bank(Some(event.account), event.position).await?);
     let content = Content::Message {
         uetr: Uetr::of(transfer.reference).map(|uetr| uetr.to_string()),
-        payment: stamp(&payment.placed).id,
+        payment: desk.delivery_stamp(&payment.placed).id,
         role: payment.side,
         expires: event.placed.map(|hold| views::time(hold.expires)),
-        header: banks.map(|(from, to)| stamp(event).business_header(kind.name(), &from, &to)),
+        header: banks.map(|(from, to)| desk.delivery_stamp(event).business_header(kind.name(), &from, &to)),
         document,
     };
     Ok(Delivery::new(desk, event, kind.family(), content))
@@ -196,7 +197,7 @@ async fn forward(
     payment: &Payment,
     mut message: Transaction,
 ) -> Result<Option<Delivery>, Error> {
-    message.restamp(&stamp(event));
+    message.restamp(&desk.delivery_stamp(event));
     wrap(desk, event, payment, message.kind(), message.to_xml()).await
 }
 
@@ -228,7 +229,7 @@ async fn ending(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
         None => Ok(None),
         Some((_, Some(_))) if payment.side == Side::Payee => Ok(None),
         Some(_) => {
-            let report = status_report(&stamp(event), &[desk.full_status(&payment).await?]);
+            let report = status_report(&desk.delivery_stamp(event), &[desk.full_status(&payment).await?]);
             wrap(desk, event, &payment, Kind::Status, report).await
         }
     }
@@ -247,7 +248,9 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     }
     let reason =
         Reason::new(event.reason.as_deref().unwrap_or("MS03"), "no true pacs.004 came with this return");
-    let Some(mut message) = Transaction::plain_return(&stamp(event), &ids, unit, amount, &reason) else {
+    let Some(mut message) =
+        Transaction::plain_return(&desk.delivery_stamp(event), &ids, unit, amount, &reason)
+    else {
         return Ok(Delivery::withheld(
             desk,
             event,

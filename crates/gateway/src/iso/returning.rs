@@ -7,7 +7,7 @@ use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::Side;
 use crate::iso::rejections::{callers_own, return_key};
 use crate::iso::saying::carrying;
-use crate::iso::sender::{Fate, Sender, named_delivery, status_of};
+use crate::iso::sender::{Fate, Sender, status_of};
 use crate::order::{self, Action, Money};
 
 impl Sender {
@@ -122,7 +122,7 @@ impl Sender {
                     let mut referring = message.clone();
                     referring.refer_to(&desk.any_ids(&payment).await?);
                     if !referring.repeats(&sent)
-                        || named_delivery(message).is_some_and(|id| id != payment.placed.id())
+                        || self.named_delivery(message).is_some_and(|id| id != payment.placed.id())
                     {
                         // It may differ only by ids that can no longer be read.
                         desk.details(&payment.placed)?;

@@ -124,7 +124,7 @@ impl Sender {
         let mut payments = self.desk.payments(message.uetr().reference(), side).await?;
         payments.retain(|payment| self.desk.reaches(payment));
         if side == Side::Payee
-            && let Some(id) = named_delivery(message)
+            && let Some(id) = self.named_delivery(message)
         {
             payments.retain(|payment| payment.placed.id() == id);
         }
@@ -159,9 +159,9 @@ impl Sender {
         }
         self.choose(message, candidates).await
     }
-}
 
-/// The delivery that a message names by its `OrgnlMsgId`.
-pub fn named_delivery(message: &Transaction) -> Option<PaymentId> {
-    message.text(ORIGINAL_MESSAGE)?.parse().ok()
+    /// The delivery that a message names by its `OrgnlMsgId`.
+    pub fn named_delivery(&self, message: &Transaction) -> Option<PaymentId> {
+        self.desk.gateway.delivery_ids().line_in(message.text(ORIGINAL_MESSAGE)?)
+    }
 }

@@ -199,4 +199,14 @@ mod tests {
         ask(&mut f, &mut index, 1, vec![node(1), node(2)]);
         assert_eq!(index.take_ended(&f.cx, committed(5, None), &mut f.out), [(CallId(1), true)]);
     }
+
+    #[test]
+    #[epochal_known_bug::known_bug("J504", fails_with = "silent peers were counted")]
+    fn silent_peers_of_the_last_release_vouch_for_nothing() {
+        let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
+        ask(&mut f, &mut index, 1, vec![node(1), node(2)]);
+        f.advance(PATIENCE);
+        let ended = index.take_ended(&f.cx, committed(5, None), &mut f.out);
+        assert_eq!(ended, [(CallId(1), false)], "silent peers were counted");
+    }
 }
