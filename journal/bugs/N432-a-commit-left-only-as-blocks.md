@@ -10,12 +10,12 @@
 
 **How it shows.** Either both stay at `copying` and the log halts, or payments go on and both lack entries for which a client has receipts. From the same disks, with the record, the parity or the page left sound, both were whole within 2 s. So the disks hold all that is needed.
 
-**Cause.** The simulator's trace shows the damaged validator syncing to the other's later state within 30 ms of its start, which drops its blocks. A salvage of its own state could not have used the other's pages either, since effects only bring a page forward. We infer that this explains the halt, in which neither has a state.
+**Cause.** The simulator's trace shows the damaged validator syncing to the other's later state within 30 ms of its start, which drops its blocks. A salvage of its own state could not have used the other's pages either, since effects only bring a page forward. That explains the halt, in which neither has a state.
 
-**Fix.** A damaged node that holds blocks fetches no chunk until it has seen the entries after its log served, and salvages meanwhile. Salvage mends a page that has rotted in part with single words of a newer copy, judged by the saved hash. The storm of rot now spares a commit only at a machine that is a quorum by itself, where no other need have the blocks.
+**Fix.** A damaged node that holds blocks fetches no chunk until it has seen their entries served, and salvages meanwhile. Salvage mends a page that has rotted in part with single words of a newer copy, judged by the saved hash. The storm of rot now spares a commit only at a machine that is a quorum by itself, where no other need have the blocks.
 
-**Cost.** A repair first fetches up to 32,768 entries. If nobody has them and salvage fails, it is delayed by four attempts and about 10 s of pauses. No format changes.
+**Cost.** A repair first fetches the entries of its blocks. At first it fetched up to 32,768, which was [C522](C522-a-repair-first-fetches-the-log.md). If nobody has them and salvage fails, it is delayed by four attempts and about 10 s of pauses. No format changes.
 
-**Tests.** `rot_everywhere::a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted` was marked, and passes. It showed the lost entries, and not the halt as we had thought. `two_validators_without_a_state_redo…` aims at the halt, but it also passed with the wait and the splicing switched off, so no test yet shows that outcome.
+**Tests.** `rot_everywhere::a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted` was marked, and passes. It showed the lost entries, and not the halt as we had thought. `two_validators_without_a_state_redo…` shows the halt: with the fix switched off, both stay at `copying`. Its first form had too short a history, and passed either way. Neither outcome has been tried again on real processes.
 
 **Still open.** If the whole page is lost, and the blocks change a word of it that no earlier effect has, no state file has the old value. After four attempts the node syncs, and the entries are lost. `a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost` is marked.

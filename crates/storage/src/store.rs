@@ -60,6 +60,14 @@ use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, reco
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
+/// About how far these blocks take a log that has this `end`. Only execution shows how many entries the ledger adds of its own.
+fn reach_of(blocks: &[Block], end: Position) -> Position {
+    blocks.iter().fold(end, |reach, block| {
+        let committed = block.header().justify.vote_data.commits.map(|commit| commit.ledger_head.position);
+        Position(reach.max(committed.unwrap_or_default()).0 + block.payload.requests().len().max(1) as u64)
+    })
+}
+
 /// A node's storage. It is shared among one thread for each [`Lane`], and one for each archive. Several batches
 /// of reads may run at once.
 pub struct Store {
@@ -687,8 +695,10 @@ impl Store {
         if self.dir.options().archive.is_none() {
             sender_ranges::summarise(&self.dir)?;
         }
-        sync_effects::sweep(self.dir.disk(), state_file.redo_from().unwrap_or(Position(0)))?;
-        maintenance::sweep(&self.dir, state_file.redo_from().unwrap_or(Position(u64::MAX)))
+        // A sync may lose its servers, and a salvage then needs the effects. So none is spent until there is a state again.
+        let redo_from = state_file.redo_from().unwrap_or_default();
+        sync_effects::sweep(self.dir.disk(), redo_from)?;
+        maintenance::sweep(&self.dir, redo_from)
     }
 
     fn run_state_sync<T: Tags>(
@@ -702,9 +712,10 @@ impl Store {
             (StateSyncTask::ReadEffects { .. } | StateSyncTask::Offer(..), _) => return Err(WRONG_LANE),
             (StateSyncTask::Serve(draft, tag), _) => StateSyncResult::Served(draft.finish(), tag),
             (StateSyncTask::Begin(start), _) => {
-                let has_blocks = self.log_head().is_some_and(|(.., blocks)| !blocks.is_empty());
+                let reach =
+                    self.log_head().map(|(end, _, blocks)| reach_of(&blocks, end)).unwrap_or_default();
                 let (sync, begun) =
-                    StateSync::begin(self.dir.disk(), state_file, start, self.log_end(), has_blocks)?;
+                    StateSync::begin(self.dir.disk(), state_file, start, self.log_end(), reach)?;
                 *under_way = Some(sync);
                 StateSyncResult::Begun(begun)
             }
@@ -768,6 +779,12 @@ impl Store {
         tip: Tip,
         commit_proof: CommitProof,
     ) -> Result<Option<RecoveredState>> {
+        // The server may lag by empty blocks. This log has dropped those, so its blocks follow only from its own head.
+        let own = self.log.lock().0.head().cloned().filter(|own| {
+            own.position() == tip.ledger_head.position && own.tip.ledger_head.time > tip.ledger_head.time
+        });
+        let (tip, commit_proof) =
+            own.and_then(|own| Some((own.tip, own.commit_proof?))).unwrap_or((tip, commit_proof));
         sync_effects::save(self.dir.disk(), &(first..tip.ledger_head.position), &effects)?;
         drop(effects);
         let segments = self.log_segments_after(marks.oldest());

@@ -208,8 +208,8 @@ pub struct SyncBegun {
     pub file: Vec<Range<PageIndex>>,
     /// The log has reached this position, and never moves back.
     pub floor: Position,
-    /// Whether the log holds blocks above its end. The sync drops those that it passes.
-    pub has_blocks: bool,
+    /// About how far the blocks above its end would take it. The sync drops those that it passes.
+    pub reach: Position,
     /// What is done already, or `None` if the sync begins afresh.
     pub progress: Option<SyncProgress>,
     /// About how many chunks that covers.

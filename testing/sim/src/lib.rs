@@ -40,6 +40,7 @@ pub use epochal_byzantine::Lie as Attack;
 pub use epochal_workload::{Rudeness, Skew};
 pub use faults::injection::{CrashPoint, Victims};
 pub use faults::phase::FaultPhase;
+pub use faults::rot_storm::RotStorm;
 pub use faults::tampering::Lie;
 pub use plan::Plan;
 pub use rng::{Rng, ms, seconds};

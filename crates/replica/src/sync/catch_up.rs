@@ -350,9 +350,10 @@ impl CatchUp {
 
         // The network has gone on since that commit, perhaps to another epoch. A replay joins the two up.
         out.on_logged(executor.position(), executor.position());
-        // A salvaged state goes on from its own commit, as at a start. Later entries may exist only as blocks.
+        // A state that was salvaged, or has blocks above it, goes on from its own commit, as at a start. Later entries may
+        // exist only as blocks.
         let own = commit_proof.clone().filter(|proof| {
-            is_salvaged
+            (is_salvaged || !blocks.is_empty())
                 && (cx.qc_in(proof).is_some()
                     || *proof == CommitProof::Checkpoint(Arc::new(cx.initial_head())))
         });

@@ -1,8 +1,9 @@
 //! Disk faults at every validator at once. While they hold a sound copy of everything between them, they heal with nobody's help.
 
 use epochal_disaster::Error;
+use epochal_ledger::ChunkIndex;
 use epochal_replica::{Message, Role, StateSyncMessage, Want};
-use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_sim::{Crash, Family, MachineId, Plan, RotStorm, Verdict, World, ms, seconds};
 
 use crate::disaster::stand_down;
 use crate::script::*;
@@ -21,6 +22,10 @@ fn with_history(seed: u64, stakes: &[u64]) -> Verdict<World> {
 
 fn stop_everyone(world: &mut World) {
     world.machines().for_each(|id| world.crash(id, Crash::Kill));
+}
+
+fn lose_every_word(world: &mut World, id: MachineId, file: &str) {
+    (0..64 * 4096).step_by(8).for_each(|offset| world.corrupt_at(id, file, offset));
 }
 
 fn heals(world: &mut World, ids: &[MachineId]) -> Verdict {
@@ -191,8 +196,7 @@ fn a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted()
 #[test]
 fn two_validators_without_a_state_redo_a_rotten_commit_from_the_blocks_of_one() -> Verdict {
     for files in [["ledger.pages", "accounts.pages"], ["accounts.pages", "ledger.pages"]] {
-        let unused = running(Plan { load: None, audit: 0, ..Plan::calm(&[50; 2]) })?;
-        let mut world = with_a_commit_left_only_as_a_block(unused)?;
+        let mut world = with_a_commit_left_only_as_a_block(with_history(0, &[50; 2])?)?;
         for (id, file) in files.into_iter().enumerate() {
             (0..256).for_each(|page| world.corrupt_at(id, file, page * 4096 + 4000));
         }
@@ -203,12 +207,83 @@ fn two_validators_without_a_state_redo_a_rotten_commit_from_the_blocks_of_one() 
     Ok(())
 }
 
+/// m2 has the state before that commit, but neither its block nor the empty ones before that.
+#[test]
+fn a_rotten_commit_is_redone_by_a_peer_that_has_synced_the_state_before_it() -> Verdict {
+    let mut world = with_history(0, &[45, 45, 10])?;
+    world.crash(2, Crash::Kill);
+    let mut world = with_a_commit_left_only_as_a_block(world)?;
+    world.rot_pages(&[1]);
+    world.lose_messages(Box::new(|from, _, message| match message {
+        Message::StateSync(StateSyncMessage::Ask { want, .. }) => matches!(want, Want::Salvage(_)),
+        Message::StateSync(_) => from == 0,
+        _ => false,
+    }));
+    heals(&mut world, &ALL[..3])
+}
+
+/// Only m0 has the accounts, and only m1's damaged segment has the effects that m0's has lost.
+#[test]
+fn a_sync_that_loses_its_only_server_keeps_the_effects_that_a_salvage_needs() -> Verdict {
+    let mut world = with_history(0, &[50; 2])?;
+    world.lose_messages(Box::new(|_, _, message| match message {
+        Message::StateSync(StateSyncMessage::Ask { want: Want::Chunk(chunk, _), .. }) => {
+            *chunk != ChunkIndex::FIRST
+        }
+        Message::StateSync(StateSyncMessage::Ask { want, .. }) => matches!(want, Want::Salvage(_)),
+        _ => false,
+    }));
+    for (id, commit) in [(1, 8), (0, 2)] {
+        world.crash(id, Crash::Kill);
+        world.rot_commit(id, commit);
+        world.lose_parity(id);
+        if id == 1 {
+            lose_every_word(&mut world, id, "accounts.pages");
+        }
+        world.start(id)?;
+        world.run_for(seconds(2))?;
+        assert_eq!(world.status(id).expect("running").role, Role::StateSync);
+    }
+    world.heal_network();
+    heals(&mut world, &ALL[..2])
+}
+
+#[test]
+fn a_repair_does_not_wait_for_entries_that_its_blocks_could_not_give() -> Verdict {
+    let mut world = with_history(0, &[25; 4])?;
+    let logged = world.status(3).expect("running").position;
+    world.crash(3, Crash::Kill);
+    (0..50).try_for_each(|_| settle(&mut world, Some(0)).map(drop))?;
+    world.rot_pages(&[3]);
+    world.corrupt_at(3, "ledger.hashes", 0);
+    world.lose_messages(Box::new(move |_, to, message| match message {
+        Message::Entries { proved: Some(page), .. } => {
+            to == 3 && page.entries.iter().any(|entry| entry.position.0 > logged.0 + 10)
+        }
+        _ => false,
+    }));
+    world.start(3)?;
+    assert_eq!(world.status(3).expect("running").role, Role::StateSync);
+    world.run_until("m3 has the newest state", ms(900), |world| {
+        world.status(3).is_some_and(|it| it.position.0 >= logged.0 + 50)
+    })
+}
+
+/// Few seeds draw two seats, which leave the least to heal from. Each of these has halted with some earlier build.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn two_validators_heal_from_storms_of_rot_and_read_errors() -> Verdict {
+    [108, 126, 177, 493, 497, 531, 710, 758].into_iter().try_for_each(|seed| {
+        let mut plan = Family::Rot.plan(seed);
+        plan.stakes.truncate(2);
+        RotStorm::run(&mut World::new(plan)?)
+    })
+}
+
 /// Two validators that have just started. m1 has the only block of a commit, and has lost every word of the pages that it changes.
 fn with_the_page_before_that_commit_lost() -> Verdict<World> {
     let mut world = with_a_commit_left_only_as_a_block(with_history(0, &[50; 2])?)?;
-    for file in ["ledger.pages", "accounts.pages"] {
-        (0..64 * 4096).step_by(8).for_each(|offset| world.corrupt_at(1, file, offset));
-    }
+    ["ledger.pages", "accounts.pages"].into_iter().for_each(|file| lose_every_word(&mut world, 1, file));
     start_everyone(&mut world)?;
     Ok(world)
 }

@@ -5,6 +5,7 @@
 //! the pages, or if the result has the wrong root.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
@@ -50,8 +51,8 @@ struct Pass {
     began: (Time, u64),
     /// The log never moves back, so the tail must start at this position or later.
     floor: Position,
-    /// Whether the log holds blocks above that.
-    has_blocks: bool,
+    /// About how far the log's blocks reach from there.
+    reach: Position,
     plan: Plan,
     tail: EffectsTail,
     /// When effects were last asked for, and whether that request is still open.
@@ -262,10 +263,10 @@ impl StateSyncClient {
         self.progress.passes > 1 || self.pass.as_ref().is_some_and(|pass| pass.tail.is_outrun(head))
     }
 
-    /// Where the log ends and the head that the sync would take it to, if the log holds blocks that it has not executed.
-    pub fn leap_over_blocks(&self) -> Option<(Position, LedgerHead)> {
-        let pass = self.pass.as_ref().filter(|pass| pass.has_blocks)?;
-        Some((pass.floor, pass.tail.head()?.0.ledger_head))
+    /// The entries that the log's unexecuted blocks may give, and the head that the sync would take it to.
+    pub fn leap_over_blocks(&self) -> Option<(RangeInclusive<Position>, LedgerHead)> {
+        let pass = self.pass.as_ref()?;
+        Some((pass.floor.next()..=pass.reach, pass.tail.head()?.0.ledger_head))
     }
 
     pub fn progress(&self, now: Time) -> StateSyncProgress {
@@ -388,15 +389,12 @@ impl StateSyncClient {
 }
 
 impl Pass {
-    fn new(
-        now: Time,
-        SyncBegun { file, floor, has_blocks, progress, done_chunks, is_repair }: SyncBegun,
-    ) -> Self {
+    fn new(now: Time, SyncBegun { file, floor, reach, progress, done_chunks, is_repair }: SyncBegun) -> Self {
         let resumed = progress.as_ref();
         Self {
             began: (now, done_chunks * CHUNK_BYTES as u64),
             floor,
-            has_blocks,
+            reach,
             plan: Plan::new(file, resumed.map(|progress| &progress.left[..])),
             tail: resumed.map(|progress| EffectsTail::resume(progress.tail)).unwrap_or_default(),
             polled: Time(0),

@@ -3,12 +3,12 @@
 //! A voter syncs its blocks, but not its commits. If the others' records of those commits rot, the entries can only be made again
 //! by executing its blocks on its state, and a state sync replaces both. So the sync first sees those entries served.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use epochal_protocol::{LedgerHead, Position};
 
 use crate::context::Context;
-use crate::limits;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::sync::range_fetch::RangeFetch;
@@ -22,16 +22,16 @@ pub(crate) enum LastCopy {
     /// No peer has yet offered a later state.
     #[default]
     Unasked,
-    /// It is fetching the entries that follow its log, unless the salvage has failed so often before they come.
+    /// It is fetching those entries, unless the salvage has failed so often before they come.
     Possible(Box<RangeFetch>, usize),
 }
 
 impl LastCopy {
-    /// A peer offers the state at `head`, and this node holds blocks above the position `logged`. Only the first offer counts.
-    pub fn on_later_state(&mut self, logged: Position, head: LedgerHead, failures: usize) {
-        if matches!(self, Self::Unasked) && logged < head.position {
-            let through = head.position.min(Position(logged.0 + limits::REPLAY_WINDOW));
-            let fetch = RangeFetch::new(logged.next(), through, head, None);
+    /// A peer offers the state at `head`, and this node's blocks may give these `entries`. Only the first offer counts.
+    pub fn on_later_state(&mut self, entries: RangeInclusive<Position>, head: LedgerHead, failures: usize) {
+        let (from, through) = (*entries.start(), head.position.min(*entries.end()));
+        if matches!(self, Self::Unasked) && from <= through {
+            let fetch = RangeFetch::new(from, through, head, None);
             *self = Self::Possible(Box::new(fetch), failures + ATTEMPTS);
         }
     }

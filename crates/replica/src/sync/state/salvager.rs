@@ -4,6 +4,7 @@
 //! and whom to ask. Offers are unproved, so one liar can spoil an attempt. Each therefore draws a few peers afresh.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use epochal_protocol::{LedgerHead, Position, PublicKey, Time};
@@ -77,16 +78,16 @@ impl Salvager {
     }
 
     /// Whether the sync must leave the file as it is, since this node may hold the [last copy](LastCopy) of some entries. The sync
-    /// would take it from the end of its log, above which it holds blocks, to a later head: that is the `leap`.
+    /// would take it past the entries of its blocks to a later head: that is the `leap`.
     pub fn holds_sync(
         &mut self,
         cx: &Context,
-        leap: Option<(Position, LedgerHead)>,
+        leap: Option<(RangeInclusive<Position>, LedgerHead)>,
         peers: &mut Peers,
         out: &mut Outbox,
     ) -> bool {
-        if let Some((logged, head)) = leap {
-            self.last_copy.on_later_state(logged, head, self.failures);
+        if let Some((entries, head)) = leap {
+            self.last_copy.on_later_state(entries, head, self.failures);
         }
         self.last_copy.poll(cx, self.failures, peers, out)
     }

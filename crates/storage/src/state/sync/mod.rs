@@ -77,14 +77,14 @@ pub struct Remainder {
 }
 
 impl StateSync {
-    /// Takes the file from its ledger, and begins or resumes a sync. `log_end` is where this node's own log stands, and it
-    /// `has_blocks` above that or not.
+    /// Takes the file from its ledger, and begins or resumes a sync. `log_end` is where this node's own log stands, and its
+    /// blocks `reach` from there.
     pub fn begin(
         disk: &dyn Disk,
         state: &mut StateFile,
         start: SyncStart,
         log_end: EffectsMark,
-        has_blocks: bool,
+        reach: Position,
     ) -> Result<(Self, SyncBegun)> {
         if !state.is_in_use() {
             // A page that looks right is not fetched again, and no redo will rewrite one that a failed sync left in the cache.
@@ -131,7 +131,7 @@ impl StateSync {
             }
             false => sync.pending.chunks() as u64,
         };
-        Ok((sync, SyncBegun { file, floor: log_end.position, has_blocks, progress, done_chunks, is_repair }))
+        Ok((sync, SyncBegun { file, floor: log_end.position, reach, progress, done_chunks, is_repair }))
     }
 
     fn new(journal: Journal) -> Self {

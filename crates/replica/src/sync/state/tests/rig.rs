@@ -273,7 +273,7 @@ impl Rig {
                 }
                 let pages = self.file.hashes().into_iter().map(|(page, _)| page..PageIndex(page.0 + 1));
                 StateSyncResult::Begun(SyncBegun {
-                    has_blocks: false,
+                    reach: Position(0),
                     file: pages.collect(),
                     floor: Position(0),
                     progress: self.recorded.clone(),
