@@ -21,3 +21,5 @@ Eight seats of one region time out before its first block. With 28% frozen the v
 
 We let a node give up once some seat has timed out, and the others that are present are no quorum. The worst p99 fell from 2.8 to 2.3 s with seed 1, and from 7.8 to 3.8 s with seed 5.
 That is still over the limit. It was not kept, since the scenarios of liars and slow networks have not been run with it.
+
+**The seed has moved.** Seed 1 stopped showing it as other code changed. Three of seeds 2 to 17 still do, so the marked test now has seed 14, where the worst window has a p99 of 7.2 s.
