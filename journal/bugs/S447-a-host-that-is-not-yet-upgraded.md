@@ -13,3 +13,5 @@
 **Cost.** While the search is open, a key is unknown if the very same payment was made with its reference and no key, as in S317.
 
 **What is left.** With a reference of its own, that payment looks just like one with no key. To doubt it would stop every program that repeats a payment with and without keys, so that was not built. Nor does a folder read on if the network began with version 3. `test_a_key_that_an_earlier_release_pays_later_with_its_own_reference_pays_once` is marked.
+
+A folder that 02233261 wrote doubts no like payment from before its last signing, since its keys were its own then. A reader of Q504's fix saw that it can so pay another such folder's key. `test_an_upgraded_folder_doubts_a_key_that_another_folder_of_its_release_had_paid` is marked, and no fix has been tried.

@@ -44,17 +44,30 @@ def test_a_like_payment_with_the_keys_reference_from_before_the_folder_is_in_dou
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
 
 
+def begin_as_an_earlier_release(net: Net, command: Command) -> None:
+    command.run(f"{TRANSFER} --sign-to {net.home}/old.json")
+    signed = json.loads((net.home / "old.json").read_text())["request"]
+    file_of(command, "old").write_bytes(base64.b64decode(signed))
+    net.run("submit old.json")
+
+
+@pytest.mark.known_bug("S447")
+def test_an_upgraded_folder_doubts_a_key_that_another_folder_of_its_release_had_paid(
+    net: Net, command: Command
+) -> None:
+    pay_untagged(net, "wages")
+    begin_as_an_earlier_release(net, command)
+    assert (command.pay("wages").verdict, net.paid()) == ("unknown", 200)
+
+
 @pytest.mark.protocol(2, 3)
 def test_an_earlier_releases_folder_doubts_only_what_followed_its_last_signing(
     net: Net, payer: Client, command: Command
 ) -> None:
     """Q504. The folder is a backup, and lacks the key "rent". Another host had upgraded before it."""
-    pay_untagged(net, "wages")
     first = position_of(Command(net.profile("second")), "tax")
-    command.run(f"{TRANSFER} --sign-to {net.home}/old.json")
-    signed = json.loads((net.home / "old.json").read_text())["request"]
-    file_of(payer, "old").write_bytes(base64.b64decode(signed))
-    net.run("submit old.json")
+    net.run(TRANSFER)
+    begin_as_an_earlier_release(net, command)
     pay_untagged(net, "rent")
     position_of(payer, "wages")
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 500)
