@@ -11,3 +11,5 @@
 **Test.** `test_an_earlier_releases_answer_to_a_hold_is_not_called_refused_in_a_new_folder`, in `sdk/faults`.
 
 **Cost.** A new folder also doubts such a request if an earlier release made the very same with no key.
+
+**Undone for returns, and so open for them, with no test.** With that doubt, a keyed return that raced one with no key exited 4. A later tester also found that an acceptance or return which 02233261 makes after the folder began is not doubted (S512). That is open too.

@@ -21,12 +21,12 @@ impl Tag {
 
     /// Only an operation that moves money has one. A payroll ends by rejecting a hold that cannot exist.
     pub fn of_payment(operation: &Operation) -> Option<Self> {
-        use Operation::{Accept, Hold, Issue, Queue, Redeem, Reject, Return, Transfers};
+        use Operation::{Accept, Hold, Issue, Queue, Redeem, Reject, Transfers};
         let bare = operation.bare();
         let pays =
             matches!(bare, Transfers { .. } | Hold { .. } | Queue { .. } | Issue { .. } | Redeem { .. });
-        let answers = matches!(bare, Accept { .. } | Reject { .. } | Return { .. })
-            && *bare != Reject { hold: HoldId(u64::MAX) };
+        let answers =
+            matches!(bare, Accept { .. } | Reject { .. }) && *bare != Reject { hold: HoldId(u64::MAX) };
         (pays || answers).then(|| Self::of(&codec::encode(bare)))
     }
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .codec import encode
 from .entry import Entry, Fenced, Repeated
-from .operations import Accept, Hold, Issue, Operation, Queue, Redeem, Reject, Return, Transfers, Void, bare
+from .operations import Accept, Hold, Issue, Operation, Queue, Redeem, Reject, Transfers, Void, bare
 from .record_lock import Turn
 from .request import NO_DEADLINE, Request
 
@@ -51,7 +51,7 @@ class Place(enum.Enum):
 def tag_of_payment(operation: Operation) -> bytes | None:
     """Only an operation that moves money has one."""
     operation = bare(operation)
-    if not isinstance(operation, Transfers | Hold | Queue | Issue | Redeem | Accept | Reject | Return):
+    if not isinstance(operation, Transfers | Hold | Queue | Issue | Redeem | Accept | Reject):
         return None
     return hashlib.sha512(encode(operation, Operation)).digest()[:_TAG_BYTES]
 

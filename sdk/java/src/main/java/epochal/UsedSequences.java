@@ -86,8 +86,7 @@ final class UsedSequences {
                 || bare instanceof Operation.Issue
                 || bare instanceof Operation.Redeem
                 || bare instanceof Operation.Accept
-                || bare instanceof Operation.Reject
-                || bare instanceof Operation.Return;
+                || bare instanceof Operation.Reject;
         return pays ? HexFormat.of().formatHex(SecretKey.sha512(Borsh.encode(new Whole(bare))), 0, Long.BYTES) : NO_TAG;
     }
 
