@@ -1,4 +1,4 @@
-# N411. The only holder of a new checkpoint is restored (open)
+# N411. The only holder of a new checkpoint is restored
 
 **Found by** the design of the cosigner (journal 1071), and now reproduced in the simulator.
 
@@ -6,7 +6,11 @@
 
 **Cause.** Once it has the checkpoint, a node has its cosigner erase the old half. The restored node cannot make its share again, and nobody else has it.
 
-**Test.** `a_bare_quorum_commits_after_the_only_holder_of_a_checkpoint_is_restored`, which is expected to fail.
+**Fix.** The signing record ends with the quorum's signature on the node's latest checkpoint, and the save that erases a half carries it too. A restored node gets it back from its cosigner, and verifies it against the checkpoint that its own ledger makes.
+The signature is public, so a thief gains nothing. `spec/handover/src/only_holder.rs` is the model.
 
-**Design, not built.** The signing record names the checkpoint that began its epoch. If it held that checkpoint's signature too, and were saved with the erasure, a restored node could certify the close that its ledger reaches.
-The signature is public, so a thief would gain nothing. It needs a new form of the record.
+02233261 would take such a record for another node's. So it is written only from protocol version 3, after which nobody can roll back. A network stays exposed until then.
+
+**Test.** `a_bare_quorum_commits_after_the_only_holder_of_a_checkpoint_is_restored`, which now restores at nine moments.
+
+**Cost.** Each record grows by 60 bytes and a bit for each seat. There is no further write or message.

@@ -1,11 +1,13 @@
 //! The consensus state that a validator persists before each signature leaves it.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::codec::Malformed;
+use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
-    BareTimeout, Checkpoint, Epoch, Hash, Height, LedgerHead, Qc, Rank, Tc, View, VoteData, VotingKey,
+    BareTimeout, CertifiedCheckpoint, Checkpoint, Epoch, Hash, Height, LedgerHead, Qc, QuorumSignature, Rank,
+    Tc, View, VoteData, VotingKey,
 };
 
 /// What a validator must remember across a crash in order not to equivocate or to forget a QC that it voted
@@ -23,6 +25,35 @@ pub struct SigningRecord {
     pub(crate) stamp: Stamp,
     /// The highest life number that the node has used. No start may use one again.
     pub(crate) life: u64,
+    /// It is kept from protocol version 3. Before that, the record must suit a release that cannot read it.
+    #[borsh(serialize_with = "write_trailer", deserialize_with = "read_trailer")]
+    pub(crate) last_close: Option<CloseSignature>,
+}
+
+/// A quorum's signature on the checkpoint that ended an epoch.
+///
+/// Once its cosigner has moved on, a node cannot make its share of that again, and no other node may have it yet. So a node
+/// that is then restored gets the whole signature back from the cosigner. It is public, so a thief gains nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CloseSignature {
+    pub epoch: Epoch,
+    pub quorum: QuorumSignature,
+}
+
+impl CloseSignature {
+    pub fn of(CertifiedCheckpoint { checkpoint, quorum }: &CertifiedCheckpoint) -> Option<Self> {
+        (checkpoint.next_version >= 3).then(|| Self { epoch: checkpoint.epoch(), quorum: quorum.clone() })
+    }
+}
+
+fn write_trailer<W: Write>(trailer: &Option<CloseSignature>, writer: &mut W) -> io::Result<()> {
+    trailer.iter().try_for_each(|trailer| trailer.serialize(writer))
+}
+
+fn read_trailer<R: Read>(reader: &mut R) -> io::Result<Option<CloseSignature>> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    (!rest.is_empty()).then(|| codec::decode(&rest).map_err(io::Error::other)).transpose()
 }
 
 /// A record's place in the line that the [cosigner](crate::cosigning) keeps.
@@ -63,6 +94,7 @@ impl SigningRecord {
             signer: None,
             stamp: Stamp::default(),
             life: 0,
+            last_close: None,
         }
     }
 

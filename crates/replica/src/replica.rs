@@ -714,6 +714,9 @@ impl Replica {
         if let Some(checkpoint) = self.epoch.checkpoint().filter(|_| can_sign) {
             _ = self.safety.sign_checkpoint(checkpoint);
         }
+        if let Some(quorum) = self.safety.recorded_close() {
+            self.epoch.handover().on_recorded_sum(&self.cx, quorum);
+        }
         let forgers = self.ordering.forgers();
         if let Some(certified) = self.epoch.handover().poll(&self.cx, &self.peers, forgers, &mut self.out)
             && let Err(error) = self.take_checkpoint(certified)

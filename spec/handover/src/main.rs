@@ -15,6 +15,7 @@ mod history;
 mod keys;
 mod naming;
 mod node_keys;
+mod only_holder;
 mod outboxes;
 mod renewal;
 mod restart;
@@ -45,6 +46,7 @@ fn main() -> ExitCode {
     check_restart(&mut cases);
     check_stamps(&mut cases);
     check_halves(&mut cases);
+    check_only_holder(&mut cases);
     check_fences(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
@@ -278,6 +280,14 @@ fn check_halves(cases: &mut Cases) {
         (EarlierEpochIsSigned, Halves { seats_offer: false, ..OVERRULED }, None),
     ] {
         cases.check(&format!("halves/{flaw:?}"), Halves { flaw: Some(flaw), ..rules }, failure);
+    }
+}
+
+fn check_only_holder(cases: &mut Cases) {
+    use only_holder::{Flaw::*, OnlyHolder};
+    cases.check("only_holder", OnlyHolder(None), None);
+    for flaw in [ErasureOmitsSignature, NextEpochOmitsSignature] {
+        cases.check(&format!("only_holder/{flaw:?}"), OnlyHolder(Some(flaw)), Some(STALL));
     }
 }
 

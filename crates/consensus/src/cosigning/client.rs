@@ -163,6 +163,11 @@ impl Client {
         &self.halves
     }
 
+    /// The record that the cosigner has last taken.
+    pub fn held(&self) -> &SigningRecord {
+        &self.held
+    }
+
     /// Drops all that was not released, and reads the cosigner's record.
     fn reopen(&mut self) {
         (self.phase, self.saving, self.queued, self.others) = (Phase::Reading, None, Vec::new(), Vec::new());
@@ -240,7 +245,9 @@ impl Client {
             SigningRecord { stamp: Stamp { life: self.life, count: 0 }, ..chosen }
         } else if drafts.is_empty() {
             // The node's own record may be older than this one, which must not be replaced for the sake of an erasure.
-            SigningRecord { stamp: follows.next(), ..self.held.clone() }
+            let closes = self.held.last_close.iter().chain(&own.last_close);
+            let last_close = closes.max_by_key(|close| close.epoch).cloned();
+            SigningRecord { stamp: follows.next(), last_close, ..self.held.clone() }
         } else {
             let messages = drafts.iter().filter_map(|draft| draft.message.clone()).collect();
             let term = drafts.iter().rev().find_map(|draft| match &draft.signed {

@@ -2,8 +2,8 @@
 //! record that they agree on allows to sign.
 
 use epochal_protocol::{
-    BareTimeout, BlsMessage, BlsSignature, Epoch, Height, KeyOffer, PublicKey, Qc, Rank, SeededRng, Tc,
-    VotingKey, VotingSecret,
+    BareTimeout, BlsMessage, BlsSignature, Epoch, Height, KeyOffer, PublicKey, Qc, QuorumSignature, Rank,
+    SeededRng, Tc, VotingKey, VotingSecret,
 };
 
 use super::clearance::{Clearance, Settled};
@@ -11,7 +11,7 @@ use super::{Answering, Safety};
 use crate::cosigning::client::{Draft, Outcome, Pledges};
 use crate::cosigning::offline::{ask, split_key};
 use crate::cosigning::{Answer, Error, Half, Request, Session};
-use crate::signing_record::LastSigned;
+use crate::signing_record::{CloseSignature, LastSigned};
 use crate::{Pledge, Recorded, Signed, SigningRecord, Standby, ViewCertificate};
 
 /// What has come of an answer or of a write.
@@ -224,7 +224,15 @@ impl Safety {
             signer: self.signer,
             stamp,
             life,
+            last_close: CloseSignature::of(self.checkpoint()),
         }
+    }
+
+    /// The signature on the checkpoint that ends this epoch, if a later copy of this node left it with the cosigner. That
+    /// copy may have followed another history, so the caller must verify it.
+    pub fn recorded_close(&self) -> Option<&QuorumSignature> {
+        let close = self.client.held().last_close.as_ref()?;
+        (close.epoch == self.committee.epoch()).then_some(&close.quorum)
     }
 
     /// How far this node has got with its cosigner.

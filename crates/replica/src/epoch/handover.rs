@@ -27,7 +27,7 @@ pub(crate) struct Handover {
     /// Each seat's first share, and those of them not yet counted. They may come before we see the close.
     shares: BTreeMap<SeatIndex, (Hash, SignatureShare)>,
     uncounted: Vec<SeatIndex>,
-    /// Each collector's first sum of the shares, until it is verified.
+    /// Each collector's first sum of the shares, and the one that our cosigner kept, until it is verified.
     sums: BTreeMap<PublicKey, Option<QuorumSignature>>,
 }
 
@@ -119,6 +119,11 @@ impl Handover {
         if cx.is_vast() && routes::collects(cx, peers, &from, CLOSING_VIEW) {
             self.sums.entry(from).or_insert(Some(quorum));
         }
+    }
+
+    /// Keeps the sum that this node had before it was restored.
+    pub fn on_recorded_sum(&mut self, cx: &Context, quorum: &QuorumSignature) {
+        self.sums.entry(cx.me).or_insert_with(|| Some(quorum.clone()));
     }
 
     fn certify(&mut self, cx: &Context, forgers: &mut BTreeSet<SeatIndex>) -> Option<CertifiedCheckpoint> {

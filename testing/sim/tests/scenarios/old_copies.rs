@@ -1,8 +1,10 @@
 //! An old copy of a node that a bare quorum needs. In each scenario m3 is dead.
 
+use std::time::Duration;
+
 use epochal_protocol::Epoch;
 use epochal_replica::Message;
-use epochal_sim::{Crash, Plan, Verdict, World, seconds};
+use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
@@ -18,8 +20,8 @@ fn commits(world: &mut World) -> Verdict {
     world.run_until("the bare quorum commits", seconds(60), |world| world.saved(payment).is_some())
 }
 
-/// m0 is backed up once it has signed the close. Then it alone gets a quorum's shares, and meets the fault.
-fn only_holder_of_a_checkpoint_meets(fault: fn(&mut World)) -> Verdict {
+/// m0 is backed up once it has signed the close. Then it alone gets a quorum's shares, and meets the fault a while later.
+fn only_holder_of_a_checkpoint_meets(after: Duration, fault: fn(&mut World)) -> Verdict {
     let is_of_the_close =
         |message: &Message| matches!(message, Message::CheckpointShare { .. } | Message::Checkpoints(_));
     let mut world = bare_quorum()?;
@@ -32,7 +34,7 @@ fn only_holder_of_a_checkpoint_meets(fault: fn(&mut World)) -> Verdict {
     wait(&mut world, "m0 has the checkpoint", |world| {
         world.status(0).is_some_and(|it| it.epoch == Epoch(2))
     })?;
-    world.run_for(seconds(1))?;
+    world.run_for(after)?;
     fault(&mut world);
     world.heal_network();
     world.start(0)?;
@@ -41,13 +43,15 @@ fn only_holder_of_a_checkpoint_meets(fault: fn(&mut World)) -> Verdict {
 
 #[test]
 fn a_bare_quorum_commits_after_the_only_holder_of_a_checkpoint_loses_power() -> Verdict {
-    only_holder_of_a_checkpoint_meets(|world| world.crash(0, Crash::PowerLoss))
+    only_holder_of_a_checkpoint_meets(seconds(1), |world| world.crash(0, Crash::PowerLoss))
 }
 
 #[test]
-#[epochal_known_bug::known_bug("N411", fails_with = "the bare quorum commits")]
 fn a_bare_quorum_commits_after_the_only_holder_of_a_checkpoint_is_restored() -> Verdict {
-    only_holder_of_a_checkpoint_meets(|world| world.restore(0, true))
+    // These fall before the erasure, between it and the first signature of the next epoch, and after both.
+    [0, 1, 2, 3, 5, 10, 20, 50, 1000]
+        .into_iter()
+        .try_for_each(|after| only_holder_of_a_checkpoint_meets(ms(after), |world| world.restore(0, true)))
 }
 
 /// m0 is cut off from its peers but not from its cosigner, and a copy of it is started. `then` acts on the original.
