@@ -284,6 +284,8 @@ impl Genesis {
         }
         demand!((1..=VERSION).contains(&self.version), "this release runs protocol versions 1 to {VERSION}");
         demand!(self.version > 1 || self.directory.is_empty(), "a directory takes `\"version\": 2`");
+        let names_cosigners = self.directory.members.iter().any(|listing| listing.cosigner.is_some());
+        demand!(self.version > 2 || !names_cosigners, "a listing's cosigner takes `\"version\": 3`");
         let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
         self.directory.validate(founders.len(), member_of).map_err(BadGenesis)?;
         for (nth, run) in self.accounts.iter().enumerate() {

@@ -175,7 +175,9 @@ impl Banks {
         self.awaits(E, "cosigner    UNREACHABLE");
         self.run("rm -r cosigner-1 cosigner-1.pairing");
         let pairing = self.set_up_cosigner(E);
+        self.step("validator rotate-node-key", &[("PUBLIC_KEY", &self.keygen_for("next", "node:1")), AS_E]);
         self.restart_after("observing", |this| {
+            this.run("mv next.key node-1/node.key");
             this.step(
                 "cosigner pair --home DIR --cosigner FILE --replace",
                 &[("DIR", "node-1"), ("FILE", &pairing)],
