@@ -7,6 +7,11 @@ Evicting honest members also raises the share of the Byzantine ones.
 
 **Test.** `a_stolen_home_cannot_have_its_bank_slashed`, which is expected to fail.
 
-**Designs, not built.** With BLS proposals every validator would do one more pairing check, of about 1 ms, before each vote. If two blocks only froze the deposit, as a retired key's evidence does,
-a leader that really equivocates would keep its seat until the governors met. Neither gains much while [N401](N401-a-stolen-home-answers-the-roll-call.md) gives the same thief the whole seat.
-Its design puts the cosigner's key on the ledger, and the cosigner already signs an answer for each proposal, which could then be the second signature.
+**The attempt, which was not merged.** Under protocol version 3, the split BLS key signed each proposal, and the ledger skipped two blocks with Ed25519 signatures. The cosigner already answers for each proposal, so it added its share.
+The signature fitted the old 64 bytes, so no block, message between peers or evidence changed its form. The marked test passed, as did 16 tests of cosigners, upgrades and a disaster on real processes.
+
+But each block took two more BLS signatures, and one more pairing check at every node before its vote. `a_leader_that_dies_costs_two_hops` then failed, with 333.6 ms against its limit of 330.
+That was the only failure in over 125 scenarios, and some 600 were not run. A next attempt could win back the leader's check of its own proposal, and ask the cosigner before the node signs.
+
+**Designs, not built.** A second Ed25519 signature, by the cosigner's own key, is fast to check. But it changes the form of blocks and evidence, and no checkpoint names that key.
+If two blocks only froze the deposit, a leader that really equivocates would keep its seat until the governors met.
