@@ -75,13 +75,15 @@ fn nodes_that_share_one_core_saturate_it_and_still_save_everything() -> Verdict 
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K504", fails_with = "quicker than four syncs")]
 fn slow_disks_delay_commits_only_if_the_quorum_needs_them() -> Verdict {
-    let p50 =
-        |syncs| Ok(run(&format!("--stakes 10 --rate 1000 --seconds 4 --sync-us {syncs}"))?.whole.p50_ms);
-    let (one_slow, two_slow) = (p50("1000,1000,1000,20000")?, p50("1000,20000")?);
-    assert!(one_slow < 40.0 && two_slow > 79.0, "{one_slow} and {two_slow} ms");
-    assert!(two_slow > 80.0, "{two_slow} ms is quicker than four syncs");
+    const SEEDS: u32 = 8;
+    let p50 = |syncs, seed| {
+        Ok(run(&format!("--stakes 10 --rate 1000 --seconds 4 --sync-us {syncs} --seed {seed}"))?.whole.p50_ms)
+    };
+    let one_slow = p50("1000,1000,1000,20000", 0)?;
+    // One seed's median lies up to 2 ms from the mean, which is only 1 ms above four syncs.
+    let two_slow = (0..SEEDS).map(|seed| p50("1000,20000", seed)).sum::<Verdict<f64>>()? / f64::from(SEEDS);
+    assert!(one_slow < 40.0 && two_slow > 80.0, "{one_slow} and {two_slow} ms");
     Ok(())
 }
 
