@@ -1,5 +1,5 @@
 # make quick   format, lints and the tests of the pure crates. It installs nothing.
-# make test    every check. It needs Rust and a C compiler, and installs whatever else it lacks.
+# make test    every check. It needs Rust, a C compiler, Go and Node.js, and installs whatever else it lacks.
 # make dist    builds a release into dist/, and runs every part of it. It needs Debian, and root or sudo.
 #
 # Each step of `make test` is a target too, such as `make doc` or `make spec`.
