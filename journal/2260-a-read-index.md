@@ -16,5 +16,5 @@ The second case is that of an idle log, whose last empty block is certified and 
 The gateway asks this of the profile's own endpoints, and only while a caller waits. The path of a transfer is as it was.
 On a crowded machine, with a debug build, an empty search took 6 ms while the four nodes ran 02233261, 6 to 8 ms while one to three had upgraded, and 24 ms once all had. Each figure is the mean of 20 calls.
 
-**What it leaves.** The node's word is not proved, so a lone endpoint that lies can still keep a payment back. A node of 02233261 ignores the flag, and a peer of that release counts towards the quorum while it is connected.
-So a mixed network may still give the old answer. The cost in a large committee was not measured: a node asks at most a thousand questions a second, and a call may wait a millisecond for each seat.
+**What it leaves.** The node's word is not proved, so a lone endpoint that lies can still keep a payment back. A node of 02233261 ignores the flag, and so still gives the old answer.
+A peer of that release is [challenged instead](bugs/J504-a-mixed-network-says-none.md). The cost in a large committee was not measured: a node asks at most a thousand questions a second, and a call may wait a millisecond for each seat.

@@ -1,11 +1,15 @@
-# J504. In a mixed network, a gateway can still say that a final payment does not exist
+# J504. In a mixed network, a gateway still said that a final payment did not exist
 
 **Found by** a tester of the fix of [S425](S425-a-lone-endpoint-that-is-cut-off.md), of which it is the rest.
 
-**How it shows.** Two of four seats run 02233261, and the gateway's only node is cut off silently. A search for a final payment gets 200 and no events.
+**How it showed.** Two of four seats ran 02233261, and the gateway's only node was cut off silently. A search for a final payment got 200 and no events.
 
-**Cause.** That release cannot be asked for its high QC, so [the read index](../2260-a-read-index.md) counts such a peer for as long as it seems to be connected.
+**Cause.** That release does not know the question of [the read index](../2260-a-read-index.md), so such a peer counted for as long as it seemed to be connected.
 
-**Attempt.** Each round sent those peers a ping with its nonce, and counted one only on its pong. In one run on real processes, the search then waited and found the payment. It was not kept, since it changes the replica and has not been through the simulator's scenarios. It would not help a node that only lags, since a pong shows no high QC.
+**Fix.** It gets the challenge that a starting node sends, whose report has its high QC and echoes the nonce. So it counts by the same rule as any other seat.
 
-**Test.** The expected failure `silent_peers_of_the_last_release_vouch_for_nothing`. A fix must also give `peers_of_the_last_release_hold_no_call_up` its peers' answers.
+A first attempt sent a ping. That stopped a node that was cut off, but not one that lagged, since a pong shows no high QC.
+
+**Test.** `silent_peers_of_the_last_release_vouch_for_nothing`, and `peers_of_the_last_release_count_once_the_ledger_covers_their_reports`. The second replaces `peers_of_the_last_release_hold_no_call_up`, which demanded the bug. The tester's script passes with real nodes of 02233261.
+
+**Cost.** In a mixed network, each empty answer waits while the older seats check their records with their cosigners.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use epochal_consensus::ViewCertificate;
 use epochal_protocol::{Epoch, Height, PublicKey, Rank, Time};
 use rand::RngExt;
 
@@ -40,7 +41,7 @@ impl Coverage {
 pub(crate) struct ReadIndex {
     /// Those that came after the last round began.
     waiting: Vec<CallId>,
-    /// The peers whose release does not know the question. They count for as long as they are connected.
+    /// The peers whose release does not know the question. They get a challenge instead, whose report has their high QC.
     unasked: Vec<PublicKey>,
     rounds: VecDeque<Round>,
     next_round: Time,
@@ -86,8 +87,24 @@ impl ReadIndex {
         }
     }
 
+    /// A peer keeps only the latest challenge, so its report also answers the rounds that began before that one.
+    pub fn on_report(&mut self, cx: &Context, from: PublicKey, nonce: u64, certificates: &[ViewCertificate]) {
+        let rank = |certificate: &ViewCertificate| match certificate {
+            ViewCertificate::Qc(qc) => qc.vote_data.rank(),
+            ViewCertificate::Tc(tc) => tc.high_qc.vote_data.rank(),
+        };
+        let Some(high_qc) = certificates.iter().map(rank).max() else { return };
+        for round in self.rounds.iter_mut().rev().skip_while(|round| round.nonce != nonce) {
+            if round.epoch == cx.epoch() {
+                round.add(cx, from, high_qc);
+            }
+        }
+    }
+
     /// Asks the seats, if calls wait for that. A round of an earlier epoch asked the wrong committee, so it begins again.
-    pub fn ask(&mut self, cx: &Context, own_high_qc: Rank, peers: &Peers, out: &mut Outbox) {
+    ///
+    /// A node that is not awake challenges no one here, since that could displace the challenge of its start.
+    pub fn ask(&mut self, cx: &Context, own_high_qc: Rank, is_awake: bool, peers: &Peers, out: &mut Outbox) {
         while let Some(outdated) = self.rounds.pop_front_if(|round| round.epoch != cx.epoch()) {
             self.waiting.extend(outdated.calls);
         }
@@ -105,10 +122,12 @@ impl ReadIndex {
             covered_stake: 0,
         };
         round.add(cx, cx.me, own_high_qc);
-        for peer in self.unasked.iter().filter(|peer| peers.is_connected(peer)) {
-            round.add(cx, *peer, Rank::default());
+        let (challenged, asked): (Vec<_>, _) =
+            peers.connected_seats(cx).into_iter().partition(|peer| self.unasked.contains(peer));
+        out.send_all(asked, Message::AskHighQc(round.nonce));
+        if is_awake {
+            out.send_all(challenged, Message::Challenge { epoch: round.epoch, nonce: round.nonce });
         }
-        out.send_all(peers.connected_seats(cx), Message::AskHighQc(round.nonce));
         self.rounds.push_back(round);
     }
 
@@ -136,7 +155,7 @@ impl ReadIndex {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::View;
+    use epochal_protocol::{Qc, View};
 
     use super::*;
     use crate::testing::{Fixture, node};
@@ -154,7 +173,7 @@ mod tests {
         f.connect_all();
         f.advance(4 * GAP_PER_SEAT);
         index.on_call(CallId(call), unasked);
-        index.ask(&f.cx, rank(1, 5), &f.peers, &mut f.out);
+        index.ask(&f.cx, rank(1, 5), true, &f.peers, &mut f.out);
         index.rounds.back().unwrap().nonce
     }
 
@@ -193,15 +212,30 @@ mod tests {
         assert_eq!((ended, index.is_idle()), (vec![(CallId(1), false), (CallId(2), false)], true));
     }
 
-    #[test]
-    fn peers_of_the_last_release_hold_no_call_up() {
-        let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
-        ask(&mut f, &mut index, 1, vec![node(1), node(2)]);
-        assert_eq!(index.take_ended(&f.cx, committed(5, None), &mut f.out), [(CallId(1), true)]);
+    /// The report of a peer whose high QC has this rank.
+    fn report(f: &Fixture, high_qc: Rank) -> [ViewCertificate; 1] {
+        let mut qc = Qc::clone(f.safety.high_qc());
+        (qc.vote_data.view, qc.vote_data.block.height) = (high_qc.view, high_qc.height);
+        [ViewCertificate::Qc(qc.into())]
     }
 
     #[test]
-    #[epochal_known_bug::known_bug("J504", fails_with = "silent peers were counted")]
+    fn peers_of_the_last_release_count_once_the_ledger_covers_their_reports() {
+        let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
+        let old = vec![node(1), node(2)];
+        let [_, second, _] = [1, 2, 3].map(|call| ask(&mut f, &mut index, call, old.clone()));
+        let is_challenge =
+            |message: &Message| matches!(message, Message::Challenge { nonce, .. } if *nonce == second);
+        assert!(f.sent().iter().any(|(to, message)| to.len() == 2 && is_challenge(message)));
+        for peer in old {
+            index.on_report(&f.cx, peer, second, &report(&f, rank(1, 6)));
+        }
+        assert_eq!(index.take_ended(&f.cx, committed(5, None), &mut f.out), []);
+        let ended = index.take_ended(&f.cx, committed(6, None), &mut f.out);
+        assert_eq!(ended, [(CallId(1), true), (CallId(2), true)]);
+    }
+
+    #[test]
     fn silent_peers_of_the_last_release_vouch_for_nothing() {
         let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
         ask(&mut f, &mut index, 1, vec![node(1), node(2)]);

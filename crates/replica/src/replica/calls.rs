@@ -105,7 +105,8 @@ impl Replica {
         if self.read_index.is_idle() {
             return;
         }
-        self.read_index.ask(&self.cx, self.safety.high_qc().vote_data.rank(), &self.peers, &mut self.out);
+        let high_qc = self.safety.high_qc().vote_data.rank();
+        self.read_index.ask(&self.cx, high_qc, self.startup.is_awake(), &self.peers, &mut self.out);
         let (coverage, position) = (self.coverage(), self.catch_up.position());
         for (call_id, is_level) in self.read_index.take_ended(&self.cx, coverage, &mut self.out) {
             self.reply(
