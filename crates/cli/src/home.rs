@@ -222,7 +222,7 @@ impl NodeArgs {
         }
         match epochal_node::run(&Home::at(&self.home), Some(crate::lookout::of_home(&self.home))) {
             Err(error @ epochal_node::Error::ClockSetBack) => {
-                let mut node = std::process::Command::new(std::env::current_exe()?);
+                let mut node = std::process::Command::new(crate::own_program::path());
                 node.arg("node").arg("--home").arg(&self.home);
                 node.args(self.stop_with_stdin.then_some("--stop-with-stdin"));
                 crate::hangups::held_back(|| Err(std::os::unix::process::CommandExt::exec(&mut node)))

@@ -30,6 +30,7 @@ mod localnet;
 mod lookout;
 mod membership;
 mod output;
+mod own_program;
 mod owner;
 mod pairing;
 mod paying;

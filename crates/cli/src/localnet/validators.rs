@@ -36,7 +36,7 @@ impl Validators {
     pub fn start(&mut self, kind: Kind, home: &Path) -> Result<u32> {
         let log = home.with_extension("log");
         let file = File::options().create(true).append(true).open(&log)?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(crate::own_program::path());
         match kind {
             Kind::Node => command.args(["node", "--stop-with-stdin", "--home"]).arg(home),
             Kind::Cosigner => command.args(["cosigner", "--stop-with-stdin", "--home"]).arg(home),

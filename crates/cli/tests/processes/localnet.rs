@@ -2,8 +2,9 @@
 
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
+use std::os::fd::AsRawFd;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -32,12 +33,19 @@ pub fn start(folder: &Path) -> (Child, Vec<String>, String) {
 
 /// The same with all that it says of each validator.
 pub fn start_in_full(folder: &Path) -> (Child, Vec<Value>, String) {
-    let mut command = epochal(folder, &format!("localnet --json --listen {}:17200", own_address()));
+    start_with(folder, "")
+}
+
+/// The same with more options.
+pub fn start_with(folder: &Path, options: &str) -> (Child, Vec<Value>, String) {
+    let mut command = epochal(folder, &format!("localnet --json --listen {}:17200 {options}", own_address()));
     let (remarks, stderr) = std::io::pipe().unwrap();
     let mut child = Child(command.stdout(Stdio::piped()).stderr(stderr).spawn().unwrap());
     drop(command);
     let parse = |line: std::io::Result<String>| serde_json::from_str::<Value>(&line.unwrap()).unwrap();
-    let started = BufReader::new(child.0.stdout.as_mut().unwrap()).lines().map(parse).next().unwrap();
+    let started = BufReader::new(child.0.stdout.as_mut().unwrap()).lines().map(parse).next();
+    let started =
+        started.unwrap_or_else(|| panic!("it did not start: {:?}", std::io::read_to_string(&remarks)));
     let validators = started["validators"].as_array().unwrap().clone();
     let suggestions = BufReader::new(remarks).lines().map(parse).nth(1).unwrap();
     (child, validators, suggestions["remark"].as_str().unwrap_or_else(|| panic!("{suggestions}")).into())
@@ -68,4 +76,24 @@ fn no_validator_outlives_a_localnet_that_is_killed() {
     let (localnet, apis, _) = start(folder.path());
     drop(localnet);
     until("the validators stop", || apis.iter().all(|api| TcpStream::connect(api).is_err()));
+}
+
+#[test]
+fn a_localnet_starts_though_its_program_has_been_replaced() {
+    let (folder, beside) = (TempDir::new().unwrap(), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let link = beside.path().join("epochal");
+    std::fs::hard_link(env!("CARGO_BIN_EXE_epochal"), &link).unwrap();
+    let program = std::fs::File::open(&link).unwrap();
+    std::fs::remove_file(link).unwrap();
+    let mut command = Command::new(format!("/proc/{}/fd/{}", std::process::id(), program.as_raw_fd()));
+    command.args([
+        "localnet",
+        "--once",
+        "--validators",
+        "1",
+        "--listen",
+        &format!("{}:17200", own_address()),
+    ]);
+    let output = command.current_dir(&folder).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
