@@ -4,10 +4,13 @@ import json
 import random
 import shutil
 import subprocess
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
+from banking import iso
 from banking.callers import Bank, Call
 from banking.network import Network, accounts_of
 
@@ -54,8 +57,41 @@ def repeat_orders(bank: Bank) -> Iterator[str]:
     print(f"bank {bank.number} repeated {len(outcomes)} orders on an empty store")
 
 
+def repeat_messages(bank: Bank) -> Iterator[str]:
+    """Only a hold that was open may have another status than it first got."""
+
+    def statuses(call: Call) -> list[str]:
+        return [iso.text(status, "TxSts") for status in iso.find_all(call.got, "TxInfAndSts")]
+
+    def repeat(first: Call) -> list[str]:
+        call = bank.call(first.path, first.sent)
+        pairs = zip(statuses(first), statuses(call), strict=True)
+        has_changed = any(was not in (now, "ACSP", "PDNG") for was, now in pairs)
+        return [f"a status changed from {first} to {call}"] * has_changed
+
+    sent = {call.sent: call for call in bank.calls if call.sent and not call.key and call.status == 200}
+    with ThreadPoolExecutor(16) as pool:
+        for problems in pool.map(repeat, sent.values()):
+            yield from problems
+    print(f"bank {bank.number} repeated {len(sent)} messages on an empty store")
+
+
+def read_again(bank: Bank) -> Iterator[str]:
+    """The events and the inbox are just what the bank was given, under the same cursors."""
+    closed = threading.Event()
+    closed.set()
+    for path, name, given in (
+        ("/v1/events", "events", bank.events),
+        ("/v1/iso20022/messages", "messages", bank.messages),
+    ):
+        again: list[Any] = []
+        bank.follow(path, name, again, closed)
+        if again != given:
+            yield f"bank {bank.number} got other {name} from an empty store"
+
+
 def check(network: Network, banks: list[Bank]) -> Iterator[str]:
-    """Loses every store, and then asks about every order that had an outcome, and repeats it."""
+    """Loses every store, and then asks about every order that had an outcome, and repeats it and every message."""
     for bank in banks:
         yield from call_off(network, bank)
     gateways = [server for name, server in network.processes.items() if name.startswith("gateway")]
@@ -68,3 +104,5 @@ def check(network: Network, banks: list[Bank]) -> Iterator[str]:
         gateway.start()
     for bank in banks:
         yield from repeat_orders(bank)
+        yield from repeat_messages(bank)
+        yield from read_again(bank)
