@@ -70,10 +70,6 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 
 ## Leads
 
-**The gateway**
-- A caller whose return was rejected for it alone can repeat it once it has been paid under that UETR, and so end the key for another caller.
-- With one validator paused, 50 flawed payments took 12 s to reject.
-
 **The clients**
 - On a starved host, Python's `AsyncClient` with 11 endpoints waited up to 184 s for receipts of requests that had settled.
 - Java's `connect()` took 7.8 s with about 150 checkpoints in its trust file.

@@ -733,6 +733,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2280 | [The leads about the ledger and access, and what came of each](2280-the-leads-about-the-ledger.md) | |
 | 2220 | [An answer to the roll call needs the cosigner](2220-answers-need-the-cosigner.md) | Left out |
 | 2260 | [A read index, from the high QCs of a quorum](2260-a-read-index.md) | |
+| 2410 | [A network's id names the network that it was exported from](2410-an-id-that-names-its-predecessor.md) | |
 | 2261 | [The gateway's leads, and what came of each](2261-the-gateways-leads.md) | |
 | 2200 | [Leads on rot, and storms at two validators](2200-leads-on-rot.md) | |
 | 2300 | [The tests that were loosened, and the promises that were weakened](2300-loosened-tests-and-weakened-promises.md) | |

@@ -53,6 +53,7 @@ impl Network {
             version: epochal_protocol::VERSION,
             directory: Default::default(),
             tags: None,
+            predecessor: None,
             rules,
             governors: vec![key_of(Sender::Governor(GovernorId(0))).public()],
             governor_threshold: 1,

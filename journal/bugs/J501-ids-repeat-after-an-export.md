@@ -6,10 +6,10 @@
 
 **Cause.** Those ids were made from the position alone, and the new network counts from 1 again.
 
-**Fix.** A store that begins with `former_stores` set adds eight digits of the network's id to them. It records that, so no id changes when the setting does, or at an upgrade. A line's own id, as in `ClrSysRef` and statements, is as it was.
+**Fix.** In a network [whose id says that it comes from an export](../2410-an-id-that-names-its-predecessor.md), they end with eight digits of that id. A line's own id, as in `ClrSysRef` and statements, is as it was. A network that 02233261 founded keeps the ids that it has given.
 
-**Still open.** Ids repeat if the new store took events with no former store named. They also change their form if a store is replaced by one that begins with the other setting. Nothing that a client can verify says that a network was founded from an export, and a suffix in every network would change the ids that 02233261 gave. It takes a mark in the genesis, which has not been built.
+A first fix added the digits only if a store began with `former_stores` set. Ids then repeated if the old store was lost, and could change their form with the store.
 
-**Test.** `no_delivery_has_the_id_of_an_earlier_networks`, and the expected failure `no_id_comes_again_in_a_new_network_though_the_former_store_is_lost`.
+**Test.** `no_delivery_has_the_id_of_an_earlier_networks`, and `no_id_comes_again_in_a_new_network_though_the_former_store_is_lost`.
 
-**Cost.** One read at each start, and nine more characters in such ids.
+**Cost.** Nine more characters in such ids.

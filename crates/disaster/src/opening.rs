@@ -214,7 +214,7 @@ impl Opening {
             return Err(BadOpening::Mismatch(why.into()));
         }
         (genesis.rules, genesis.clients, genesis.currencies) = (self.rules, self.clients, self.currencies);
-        genesis.tags = self.tags;
+        (genesis.tags, genesis.predecessor) = (self.tags, Some(self.network));
         Ok(())
     }
 
@@ -241,6 +241,11 @@ impl Opening {
             (genesis.clients == self.clients, "it has other clients, or other keys for them"),
             (genesis.currencies == self.currencies, "it has other currencies or issuers"),
             (genesis.tags == self.tags, "it has other idempotency keys"),
+            // 02233261 named none, and began every network with version 2.
+            (
+                genesis.predecessor == Some(self.network) || genesis.version < 3,
+                "it does not name the old network",
+            ),
             (genesis.accounts.is_empty(), "it has accounts of its own"),
         ] {
             is_same.then_some(()).ok_or_else(|| BadOpening::Mismatch(what.into()))?;

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use epochal_protocol::{AccountId, ClientId, EncryptionKey, is_name};
+use epochal_protocol::{AccountId, ClientId, EncryptionKey, NetworkPrefix, is_name};
 use serde::{Deserialize, Deserializer};
 
 /// A gateway's settings. Relative paths start from the file's folder.
@@ -20,6 +20,8 @@ pub struct Config {
     /// Its stores in the networks from whose exports this one was founded.
     #[serde(default)]
     pub(crate) former_stores: Vec<Place>,
+    /// One of those networks in which it had no store, or whose store is gone for good.
+    pub(crate) no_store_in: Option<NetworkPrefix>,
     /// The files of the bank's encryption keys, old ones included.
     #[serde(default)]
     pub decryption_keys: Vec<PathBuf>,

@@ -4,29 +4,13 @@
 
 use epochal_protocol::{NetworkId, PaymentId};
 
-use crate::error::Error;
-use crate::store::keys::{Table, under};
-use crate::store::records::Records;
-use crate::store::transactions::Store;
-
 pub struct DeliveryIds {
     suffix: String,
 }
 
 impl DeliveryIds {
-    /// A store keeps the form with which it took its first event, or a repetition would come under a new id.
-    pub async fn open(
-        store: &Store,
-        records: &Records,
-        network: NetworkId,
-        follows_export: bool,
-    ) -> Result<Self, Error> {
-        let record = records.space("suffixed ids");
-        if follows_export && store.scan(under(Table::Events.key(&[]), None), 1).await?.is_empty() {
-            record.put(&[], vec![1]).await?;
-        }
-        let suffix = record.get(&[]).await?.map(|_| format!("-{network:.8}"));
-        Ok(Self { suffix: suffix.unwrap_or_default() })
+    pub fn new(network: NetworkId) -> Self {
+        Self { suffix: network.predecessor().map(|_| format!("-{}", network.prefix())).unwrap_or_default() }
     }
 
     pub fn of(&self, line: PaymentId) -> String {
@@ -34,7 +18,7 @@ impl DeliveryIds {
     }
 
     /// The line that an id names, with or without its suffix.
-    pub fn line_in(&self, id: &str) -> Option<PaymentId> {
-        id.strip_suffix(&self.suffix).unwrap_or(id).parse().ok()
+    pub fn line_in(&self, id: &str) -> Result<PaymentId, String> {
+        id.strip_suffix(&self.suffix).unwrap_or(id).parse()
     }
 }

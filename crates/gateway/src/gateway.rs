@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use epochal_client::resolver::Waiting;
 use epochal_client::{
     AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
@@ -99,8 +98,7 @@ impl Gateway {
         let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
         let network = client.network().id();
         let store = Store::open(&config.store, network, id).await?;
-        let former = config.former_stores.iter().map(|place| FormerStore::open(place, network, id));
-        let former_stores = try_join_all(former).await.context("cannot use one of the `former_stores`")?;
+        let former_stores = FormerStore::open_all(config, network, id).await?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
         let outbox =
             Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
@@ -108,7 +106,6 @@ impl Gateway {
         let whole_bank = Caller::whole_bank(&callers.all, id);
         let (records, writer) = Records::new(store.clone());
         tasks.spawn(writer);
-        let delivery_ids = DeliveryIds::open(&store, &records, network, !former_stores.is_empty()).await?;
         let copier = Copier {
             stream: stream.clone(),
             ledger: ledger.clone(),
@@ -131,7 +128,7 @@ impl Gateway {
             records,
             probe,
             former_stores,
-            delivery_ids,
+            delivery_ids: DeliveryIds::new(network),
             metrics,
             is_stopping,
         };

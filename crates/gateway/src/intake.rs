@@ -74,7 +74,22 @@ impl Gateway {
         Ok(Some(status))
     }
 
-    /// The same for a key of the caller's own choice, which is not found only if it was never used.
+    /// How a key of this caller's own stands, for another order that must not be given if it has one.
+    ///
+    /// Its `None` is no answer for a caller. It is as sure as the check that each order gets before it is signed.
+    pub(crate) async fn peek(
+        &self,
+        caller: &Caller,
+        key: &str,
+        wait: Duration,
+    ) -> Result<Option<State>, Error> {
+        let call = Call::new(self, caller, key, wait).await?;
+        let Some(signed) = self.outbox().peek(&call.place).await? else { return Ok(None) };
+        let (signed, delay) = call.await_outcome(signed, false).await?;
+        Ok(Some(call.status(&signed, delay).await?.state))
+    }
+
+    /// The same as [`Self::status`] for a key of the caller's own choice, which is not found only if it was never used.
     pub async fn look_up(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Status, Error> {
         match self.status(caller, key, wait).await? {
             Some(status) => Ok(status),

@@ -141,6 +141,7 @@ impl Outbox {
 
     /// The same, but it fails if the key has none and the draft would be in doubt.
     pub async fn find_for(&self, key: &Key, draft: Option<Draft>) -> Found {
+        draft.iter().try_for_each(|draft| self.check_form(draft))?;
         if let Some(signed) = self.stored(key).await? {
             return Ok(Some(signed));
         }
@@ -148,12 +149,25 @@ impl Outbox {
         self.enqueue(Placing { key: key.clone(), draft, lost: None, is_trial: true }).await
     }
 
+    /// The key's request, as far as [`Self::place`] would know of it. This takes no word from the ledger while the store is sound.
+    pub async fn peek(&self, key: &Key) -> Found {
+        if let Some(signed) = self.stored(key).await? {
+            return Ok(Some(signed));
+        }
+        self.enqueue(Placing { key: key.clone(), draft: None, lost: None, is_trial: true }).await
+    }
+
     /// The key's request. If it has none, the draft is signed and stored first.
     pub async fn place(&self, key: Key, draft: Draft) -> Placed {
-        // One that cannot be signed must not fail the rest of its group.
+        self.check_form(&draft)?;
+        self.place_over(key, draft, None).await
+    }
+
+    /// A draft that cannot be signed must not fail the rest of its group.
+    fn check_form(&self, draft: &Draft) -> Result<(), Error> {
         let body = Request::body_with_nonce(self.signer.id(0), &draft.operation, Time(0), [0; _]);
         Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).map_err(|flaw| Error::Invalid(flaw.0))?;
-        self.place_over(key, draft, None).await
+        Ok(())
     }
 
     async fn place_over(&self, key: Key, draft: Draft, lost: Option<Box<Signed>>) -> Placed {

@@ -328,11 +328,13 @@ impl Migrated {
                 return Ok(());
             }
             for (key, stored) in rows {
-                let signed: Signed = codec::decode(&stored)?;
-                if signed.state == State::Pending {
-                    self.pending.insert(signed.sequence(), signed.request);
-                } else {
-                    self.sequences.insert(signed.sequence());
+                match codec::decode::<Signed>(&stored) {
+                    Ok(signed) if signed.state == State::Pending => {
+                        self.pending.insert(signed.sequence(), signed.request);
+                    }
+                    Ok(signed) => _ = self.sequences.insert(signed.sequence()),
+                    // Its request is then read from the log, as a stray.
+                    Err(_) => {}
                 }
                 self.after = Some(key);
             }

@@ -64,6 +64,9 @@ pub struct Genesis {
     /// The idempotency keys of the network whose export this one is founded from. It takes protocol version 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tags: Option<InheritedTags>,
+    /// The network whose export this one is founded from. The [`NetworkId`] shows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<NetworkId>,
 }
 
 fn first_version() -> u32 {
@@ -218,6 +221,7 @@ impl Genesis {
             effects_hash: Hash::ZERO,
         };
         let network = NetworkId(Domain::NETWORK.digest(&(&self.name, ledger_head)).0);
+        let network = self.predecessor.map_or(network, |predecessor| network.succeeding(predecessor));
         Ok(registry.checkpoint(network, ledger_head, Hash::ZERO))
     }
 

@@ -6,6 +6,33 @@ byte_string! {
     NetworkId(32)
 }
 
+byte_string! {
+    /// The start of a [`NetworkId`], which tells a network from the others in its line of exports.
+    NetworkPrefix(4)
+}
+
+/// Ends the id of a network that was founded from an export. A hash ends so once in 2^48.
+const FROM_EXPORT: &[u8] = b"export";
+
+impl NetworkId {
+    /// Its first eight digits.
+    pub fn prefix(self) -> NetworkPrefix {
+        NetworkPrefix(*self.0.first_chunk().expect("an id has 32 bytes"))
+    }
+
+    /// Makes the hash of a genesis say which network's export that came from. So whoever trusts any checkpoint knows it too.
+    pub fn succeeding(mut self, predecessor: Self) -> Self {
+        let end = [&predecessor.prefix().0, FROM_EXPORT].concat();
+        self.0[size_of::<Self>() - end.len()..].copy_from_slice(&end);
+        self
+    }
+
+    /// The network from whose export this one was founded, if it was.
+    pub fn predecessor(self) -> Option<NetworkPrefix> {
+        self.0.strip_suffix(FROM_EXPORT)?.last_chunk().copied().map(NetworkPrefix)
+    }
+}
+
 /// What a signature is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum SigningDomain {

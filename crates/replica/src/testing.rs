@@ -319,6 +319,7 @@ pub(crate) fn genesis(stakes: &[u64]) -> Genesis {
         version: epochal_protocol::VERSION,
         directory: Default::default(),
         tags: None,
+        predecessor: None,
         rules: Rules::default(),
         governors: vec![operator_key(127).public()],
         governor_threshold: 1,

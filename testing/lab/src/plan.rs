@@ -255,6 +255,7 @@ impl Plan {
             version: self.scenario.protocol_version,
             directory: Default::default(),
             tags: None,
+            predecessor: None,
             rules,
             governors: (0..GOVERNORS).map(|governor| self.key(Holder::Governor(governor)).public()).collect(),
             governor_threshold: GOVERNOR_THRESHOLD,

@@ -39,6 +39,7 @@ pub fn genesis(accounts: u64) -> Genesis {
         version: epochal_protocol::VERSION,
         directory: Default::default(),
         tags: None,
+        predecessor: None,
         rules,
         governors: vec![key(CLIENTS + 2)],
         governor_threshold: 1,

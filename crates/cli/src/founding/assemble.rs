@@ -178,6 +178,7 @@ impl AssembleArgs {
             clients: [clients, self.clients].concat(),
             accounts,
             tags: None,
+            predecessor: None,
         };
         genesis.directory.members = listings;
         if let Some(export) = &self.export {

@@ -10,7 +10,7 @@ use epochal_ledger::{
     AccountRun, Genesis, GenesisClient, GenesisCurrency, GenesisDirectory, GenesisListing, Rules,
 };
 use epochal_node::{Config, CosignerHome, Home, Statements, write_key};
-use epochal_protocol::{ApiEndpoint, ClientId, MemberId, PublicKey, Stake};
+use epochal_protocol::{ApiEndpoint, ClientId, MemberId, NetworkId, PublicKey, Stake};
 
 use crate::profile::{self, Profile};
 use crate::{files, founding, keygen};
@@ -83,6 +83,7 @@ impl Folder {
         governors: u8,
         epoch_length: Duration,
         version: u32,
+        predecessor: Option<NetworkId>,
         first: SocketAddr,
     ) -> Result<()> {
         let is_empty = fs::read_dir(&self.0).map_or(true, |mut files| files.next().is_none());
@@ -146,6 +147,7 @@ impl Folder {
             version,
             directory: GenesisDirectory { overseer: None, members: listings },
             tags: None,
+            predecessor,
             rules,
             governors: (0..governors).map(|nth| new_key(&self.governor_key(nth))).collect::<Result<_>>()?,
             governor_threshold: (governors / 2 + 1).into(),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use epochal_client::VerifiedReceipt;
 use epochal_ledger::Genesis;
-use epochal_protocol::{AccountId, ClientId, LightClient, Operation, Sender, Transfer};
+use epochal_protocol::{AccountId, ClientId, LightClient, NetworkId, Operation, Sender, Transfer};
 use serde_json::json;
 
 use crate::output::Output;
@@ -44,6 +44,9 @@ pub struct Args {
     /// The protocol version that it begins with, for tests of an upgrade
     #[arg(long, hide = true, default_value_t = epochal_protocol::VERSION)]
     protocol_version: u32,
+    /// The network from whose export it claims to be founded, for tests of what comes after a disaster
+    #[arg(long, hide = true)]
+    predecessor: Option<NetworkId>,
     /// The first client API's address. Other listeners take the next free ports
     #[arg(long, default_value = "127.0.0.1:7200", value_name = "IP:PORT")]
     listen: SocketAddr,
@@ -128,6 +131,7 @@ Or pay in plain JSON, through the gateway:
                 self.governors,
                 self.epoch_length.unwrap_or(DEFAULT_EPOCH),
                 self.protocol_version,
+                self.predecessor,
                 self.listen,
             )?;
             output.remark(format_args!("Founded a network of {count} validators in {dir}.\n"));

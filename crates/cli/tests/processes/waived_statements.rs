@@ -22,14 +22,19 @@ fn after_losing(segments: usize, taken: Option<&str>) -> Cluster {
 
 /// The same, where each of these commands has a segment.
 pub fn after_losing_some_of(lines: [&str; 3], segments: usize, taken: Option<&str>) -> Cluster {
+    after_losing_work(|cluster, nth| _ = cluster.succeeds(lines[nth]), segments, taken)
+}
+
+/// The same, where `work` is given the number of each of the three segments that it fills.
+pub fn after_losing_work(work: impl Fn(&Cluster, usize), segments: usize, taken: Option<&str>) -> Cluster {
     let mut cluster = Cluster::found(&[1000], "");
     let statements = Some(Statements { genesis: "../genesis.json".into(), accounts_csv: None });
     let home = cluster.home(0);
     home.set_config(&Config { statements, ..home.config().unwrap() }).unwrap();
-    for (nth, line) in lines.into_iter().enumerate() {
+    for nth in 0..3 {
         cluster.start(0);
         cluster.await_role(0, Role::Voting);
-        cluster.succeeds(line);
+        work(&cluster, nth);
         cluster.succeeds("statement 1");
         cluster.terminate(0);
         cluster.copy_folder("node-0/statements", &format!("index-{nth}"));

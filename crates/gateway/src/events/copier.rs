@@ -11,9 +11,11 @@ use epochal_client::{Feed, FeedItem};
 use epochal_protocol::{AccountId, ClientId, Entry, Movement, MovementKind, Notice, Position, codec};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Error;
+use crate::events::asking::keep_asking;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
 use crate::events::numbers;
@@ -22,9 +24,6 @@ use crate::ledger::{Ledger, TIMEOUT};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
 
-/// How often every endpoint is asked if no caller waits for that, and how often at most if some do.
-const ASK_ALL_GAP: Duration = Duration::from_secs(1);
-const MIN_GAP: Duration = Duration::from_millis(5);
 /// The pause between rounds while there has been an event within `BUSY_FOR`, and otherwise.
 const BUSY_GAP: Duration = Duration::from_millis(20);
 const BUSY_FOR: Duration = Duration::from_secs(2);
@@ -61,27 +60,18 @@ impl Source {
 
 impl Copier {
     pub async fn run(self) {
-        let (stream, mut any_feed) =
-            (self.stream.clone(), self.ledger.client().feed(ClientId(0), Position(0)));
-        // This takes seconds while any endpoint is silent, so the copying does not wait for it.
-        let ask_all = async {
-            // A quorum is asked only for a caller's sake, so idle gateways cost the validators no messages.
-            let mut is_wanted = false;
-            loop {
-                let began = Instant::now();
-                let is_enough =
-                    if is_wanted { any_feed.ask_quorum().await } else { any_feed.ask_all().await };
-                stream.asked.send_modify(|asked| {
-                    asked.has_failed = !is_enough;
-                    asked.last = if is_enough { Some(began) } else { asked.last };
-                    asked.confirmed = if is_enough && is_wanted { Some(began) } else { asked.confirmed };
-                });
-                is_wanted &= !is_enough;
-                is_wanted |= timeout(ASK_ALL_GAP, stream.hurry.notified()).await.is_ok();
-                sleep_until(began + MIN_GAP).await;
+        // The last feed is kept, since it holds the connections open.
+        let (stream, client, kept) = (self.stream.clone(), self.ledger.client().clone(), Mutex::new(None));
+        let ask = |is_wanted| {
+            let (mut feed, kept) = (client.feed(ClientId(0), Position(0)), &kept);
+            async move {
+                let is_enough = if is_wanted { feed.ask_quorum().await } else { feed.ask_all().await };
+                *kept.lock() = Some(feed);
+                is_enough
             }
         };
-        tokio::join!(ask_all, self.copy_rounds());
+        // Asking takes seconds while any endpoint is silent, so the copying does not wait for it.
+        tokio::join!(keep_asking(&stream.asked, &stream.hurry, ask), self.copy_rounds());
     }
 
     async fn copy_rounds(mut self) {

@@ -1,5 +1,6 @@
 //! The durable stream: every movement of the callers' accounts, copied from proved feeds and kept in the order of the log.
 
+mod asking;
 pub mod copier;
 mod cursor;
 mod event;

@@ -5,7 +5,7 @@ use epochal_iso20022::{Flaw, Ids, State, Status, Transaction, Uetr};
 use crate::error::Error;
 use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::Side;
-use crate::iso::rejections::{callers_own, return_key};
+use crate::iso::rejections::return_key;
 use crate::iso::saying::carrying;
 use crate::iso::sender::{Fate, Sender, status_of};
 use crate::order::{self, Action, Money};
@@ -45,19 +45,7 @@ impl Sender {
             payments.retain(|payment| payment.acceptance().is_some());
         }
         let is_its_own = payments.is_empty() || payments.iter().any(|payment| self.desk.reaches(payment));
-        if !is_its_own {
-            self.reject(callers_own(key), flaw.clone(), true).await?;
-        }
         self.reject(key, flaw, is_its_own).await
-    }
-
-    /// Fails if the return was rejected for this caller alone, before it too was paid under that UETR.
-    async fn check_not_rejected_alone(&self, uetr: Uetr, key: &str) -> Result<(), Stop> {
-        let desk = &self.desk;
-        if desk.payments(uetr.reference(), Side::Payee).await?.iter().any(|payment| !desk.reaches(payment)) {
-            desk.gateway.status(&desk.caller, callers_own(key), self.wait()).await.map_err(Stop::of_order)?;
-        }
-        Ok(())
     }
 
     async fn order_return(&self, key: &str, message: &Transaction) -> Result<order::State, Stop> {
@@ -70,7 +58,6 @@ impl Sender {
                 .flaw("NOOR", "OrgnlUETR", "that payment has not settled, so it cannot be returned")
                 .into());
         };
-        self.check_not_rejected_alone(message.uetr(), key).await?;
         let mut addressed = message.clone();
         desk.check_sequel(&mut addressed, &payment, When::Now).await?;
         let minor_units = message.minor_units(desk.unit(settled.currency).await?)?;

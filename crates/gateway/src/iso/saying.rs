@@ -2,6 +2,7 @@
 
 use epochal_iso20022::{Flaw, Ids, Kind, Message, Stamp, State, Status, Transaction};
 use epochal_protocol::{MovementKind, Refusal};
+use futures_util::future::try_join_all;
 
 use crate::error::Error;
 use crate::gateway::SHARED;
@@ -35,7 +36,10 @@ impl Sender {
                 return Ok(Status { ids, ..status });
             }
         }
-        Err(unknown.into())
+        // It may have been carried out in an earlier network, whose payments this log lacks.
+        let gateway = &self.desk.gateway;
+        let has_past = gateway.network().predecessor().is_some() || !gateway.former_stores().is_empty();
+        Err(if has_past { Stop::Ambiguous(unknown) } else { unknown.into() })
     }
 
     /// pacs.002. The ledger lets a hold end only once, so of two answers that differ, the first stands.
@@ -67,7 +71,13 @@ impl Sender {
                     .into());
             }
         };
-        match self.say(&key, &order, &payment).await? {
+        let earlier =
+            if is_own && state == State::Settled { self.earlier_acceptance(&key).await? } else { None };
+        let outcome = match earlier {
+            Some(outcome) => outcome,
+            None => self.say(&key, &order, &payment).await?,
+        };
+        match outcome {
             order::State::Done(logged) => {
                 let reasons = if state == State::Rejected { message.reasons() } else { Vec::new() };
                 Ok(Status { ids: desk.any_ids(&payment).await?, state, reasons, line: Some(line(logged)) })
@@ -83,6 +93,22 @@ impl Sender {
                 Ok(status)
             }
         }
+    }
+
+    /// How the same acceptance stands if another caller gave it. Each has a key of its own, so that only a payment's callers learn of it.
+    ///
+    /// One that has failed counts only if none of them can still settle.
+    async fn earlier_acceptance(&self, key: &str) -> Result<Option<order::State>, Error> {
+        let gateway = &self.desk.gateway;
+        if gateway.callers().len() == 1 {
+            return Ok(None);
+        }
+        let peeks = gateway.callers().iter().map(|caller| Box::pin(gateway.peek(caller, key, self.wait())));
+        Ok(try_join_all(peeks).await?.into_iter().flatten().min_by_key(|state| match state {
+            order::State::Done(_) => 0,
+            order::State::Pending => 1,
+            _ => 2,
+        }))
     }
 
     async fn present_status(&self, payment: Payment) -> Result<Status, Error> {

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::error::Error;
 use crate::iso::desk::{Desk, Stop};
 use crate::iso::history::{Payment, Side};
-use crate::iso::rejections::{number_of, rejected_before};
+use crate::iso::rejections::{callers_own, number_of, rejected_before};
 use crate::order::{self, Ending, Logged, Order};
 
 /// Where a transaction names the message of the payment that it is about.
@@ -86,12 +86,19 @@ impl Fate {
 }
 
 impl Sender {
-    /// Rejects whatever has this key for good, unless it has an order. A caller that lacks the paying account decides nothing.
+    /// Rejects whatever has this key for good, unless it has an order.
+    ///
+    /// A caller that lacks the paying account decides only for itself, and that holds even once it has the account.
     pub async fn reject(&self, key: &str, flaw: Flaw, has_account: bool) -> Result<Fate, Stop> {
         let (Desk { gateway, caller, .. }, number) = (&self.desk, number_of(flaw.code));
-        if !has_account && flaw != rejected_before(number) && !caller.is_read_only() {
+        let is_alone = !has_account && flaw != rejected_before(number);
+        if !caller.is_read_only() && (is_alone || self.rejected_alone(key).await?.is_some()) {
             return match Box::pin(gateway.status(gateway.whole_bank(), key, self.wait())).await {
-                Ok(None) => Err(flaw.into()),
+                Ok(None) => match Box::pin(gateway.end(caller, callers_own(key), number, self.wait())).await?
+                {
+                    Ending::Ended(first) if first != number => Err(rejected_before(first).into()),
+                    _ => Err(flaw.into()),
+                },
                 Ok(Some(status)) => Ok(Fate::Ordered(status.state)),
                 Err(Error::Ended(first)) => Ok(Fate::Rejected(rejected_before(first))),
                 Err(other) => Err(other.into()),
@@ -106,9 +113,17 @@ impl Sender {
         }
     }
 
-    /// Fails if only the store has a rejection for this key.
+    /// Fails if this key has a rejection that an order would not meet: one that only the store has, or one for this caller alone.
     pub async fn check_not_rejected(&self, key: &str) -> Result<(), Stop> {
-        self.desk.rejections.of(&self.desk.gateway, key).await?.map_or(Ok(()), |flaw| Err(flaw.into()))
+        let stored = self.desk.rejections.of(&self.desk.gateway, key).await?;
+        stored.or(self.rejected_alone(key).await?).map_or(Ok(()), |flaw| Err(flaw.into()))
+    }
+
+    async fn rejected_alone(&self, key: &str) -> Result<Option<Flaw>, Error> {
+        match Box::pin(self.desk.gateway.peek(&self.desk.caller, callers_own(key), self.wait())).await {
+            Err(Error::Ended(number)) => Ok(Some(rejected_before(number))),
+            other => other.map(|_| None),
+        }
     }
 
     pub fn wait(&self) -> Duration {
@@ -131,12 +146,6 @@ impl Sender {
         Ok(payments)
     }
 
-    /// The same, as they stand now.
-    async fn fresh_candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
-        self.desk.gateway.catch_up().await?;
-        self.candidates(message, side).await
-    }
-
     pub async fn choose(&self, message: &Transaction, candidates: Vec<Payment>) -> Result<Payment, Stop> {
         let verb = if message.kind() == Kind::Recall { "sent" } else { "received" };
         let unknown = || {
@@ -154,14 +163,19 @@ impl Sender {
         // A store that is being built again may have only one of the payments that the caller was given.
         let is_whole = self.desk.gateway.is_following();
         let mut candidates = self.candidates(message, side).await?;
-        if candidates.is_empty() || !is_whole {
-            candidates = self.fresh_candidates(message, side).await?;
+        let mut has_match = false;
+        for payment in &candidates {
+            has_match = has_match || self.desk.fits_agents(message, payment).await?;
+        }
+        if !has_match || !is_whole {
+            self.desk.gateway.refresh_directory().await?;
+            candidates = self.candidates(message, side).await?;
         }
         self.choose(message, candidates).await
     }
 
     /// The delivery that a message names by its `OrgnlMsgId`.
     pub fn named_delivery(&self, message: &Transaction) -> Option<PaymentId> {
-        self.desk.gateway.delivery_ids().line_in(message.text(ORIGINAL_MESSAGE)?)
+        self.desk.gateway.delivery_ids().line_in(message.text(ORIGINAL_MESSAGE)?).ok()
     }
 }

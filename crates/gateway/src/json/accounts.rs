@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use epochal_input::parse_time;
-use epochal_protocol::{AccountId, Mark, PaymentId, Time};
+use epochal_protocol::{AccountId, Mark, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -173,7 +173,9 @@ pub async fn get_receipt(
     caller: Caller,
     Named((account, id)): Named<(String, String)>,
 ) -> Result<Json<Receipt>, Error> {
-    let (account, id) =
-        (field("account", &account, AccountId::parse)?, field("id", &id, str::parse::<PaymentId>)?);
+    let (account, id) = (
+        field("account", &account, AccountId::parse)?,
+        field("id", &id, |id| gateway.delivery_ids().line_in(id))?,
+    );
     Ok(Json(Receipt { receipt: views::receipt(&gateway.receipt_at(&caller, account, id.position).await?) }))
 }

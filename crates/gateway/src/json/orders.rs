@@ -379,7 +379,8 @@ pub async fn return_payment(
         (None, None) => None,
         _ => return Err(Error::Invalid("give both `amount` and `currency`, or neither".into())),
     };
-    let action = Action::Return { payment: field("id", &id, str::parse)?, money };
+    let action =
+        Action::Return { payment: field("id", &id, |id| call.gateway.delivery_ids().line_in(id))?, money };
     call.submit(order::Order { reason: body.reason, details: body.details.map(Vec::from), ..action.into() })
         .await
 }

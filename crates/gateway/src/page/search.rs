@@ -39,7 +39,7 @@ pub async fn search(
 ) -> Result<Json<Found>, Error> {
     let text = question.text.trim().to_lowercase();
     gateway.catch_up().await?;
-    let id = text.to_uppercase().parse::<PaymentId>().ok().filter(|_| text.starts_with('p'));
+    let id = gateway.delivery_ids().line_in(&text).ok();
     let reference = match id {
         Some(id) => reference_of(&gateway, id).await?,
         None => parse_reference(&text).ok(),

@@ -26,6 +26,8 @@ pub enum Store {
 pub enum Transaction {
     Embedded(embedded::Transaction),
     Postgres(Box<postgres::Connection>),
+    /// Reads a store that nobody writes any longer, and so takes no lock.
+    Frozen(Store),
 }
 
 impl Store {
@@ -58,7 +60,7 @@ impl Store {
             (its_network, its_client) == (network, client),
             "the store belongs to client {its_client} of network {its_network:.16}, and the profile names client {client} \
              of network {network:.16}; give each its own store, and if this network was founded from an export of that \
-             one, name the old store in `former_stores`, or its keys will pay again"
+             one, name the old store in `former_stores`"
         );
         // Writing this row changes the incarnation, so that every running gateway fences.
         let change = (stored.as_ref() != Some(&own)).then_some((key, Some(own)));
@@ -69,8 +71,12 @@ impl Store {
         Ok(store)
     }
 
-    /// Opens the store that this client had in another network, only to read it.
-    pub async fn open_former(place: &Place, network: NetworkId, client: ClientId) -> anyhow::Result<Self> {
+    /// Opens the store that this client had in another network, only to read it, and says which network that was.
+    pub async fn open_former(
+        place: &Place,
+        network: NetworkId,
+        client: ClientId,
+    ) -> anyhow::Result<(Self, NetworkId)> {
         let store = match place {
             Place::Folder(folder) => {
                 ensure!(folder.is_dir(), "there is no folder {}", folder.display());
@@ -84,7 +90,7 @@ impl Store {
             format <= FORMAT && its_network != network && its_client == client,
             "it is no store of client {client} in another network"
         );
-        Ok(store)
+        Ok((store, its_network))
     }
 
     /// Whether others can write to it, or take it back, while this process runs.
@@ -157,6 +163,7 @@ impl Transaction {
         match self {
             Self::Embedded(transaction) => attempt(transaction.store.get_many(keys)).await,
             Self::Postgres(transaction) => attempt(transaction.get_many(keys)).await,
+            Self::Frozen(store) => store.get_many(keys).await,
         }
     }
 
@@ -165,6 +172,7 @@ impl Transaction {
         match self {
             Self::Embedded(transaction) => attempt(transaction.commit(writes)).await,
             Self::Postgres(transaction) => attempt(transaction.commit(writes)).await,
+            Self::Frozen(_) => unreachable!("a former store is only read"),
         }
     }
 }

@@ -176,6 +176,7 @@ pub fn genesis(stakes: &[u64]) -> Genesis {
         version: 1,
         directory: Default::default(),
         tags: None,
+        predecessor: None,
         rules: Rules {
             epoch_seconds,
             trusting_seconds,

@@ -242,6 +242,7 @@ mod tests {
             version: epochal_protocol::VERSION,
             directory: Default::default(),
             tags: None,
+            predecessor: None,
             rules: Rules::default(),
             governors: vec![key(3)],
             governor_threshold: 1,

@@ -88,6 +88,7 @@ impl Solo {
             version: epochal_protocol::VERSION,
             directory: Default::default(),
             tags: None,
+            predecessor: None,
             rules,
             governors: vec![key(3).public()],
             governor_threshold: 1,

@@ -40,6 +40,7 @@ pub fn genesis() -> Genesis {
         version: 1,
         directory: Default::default(),
         tags: None,
+        predecessor: None,
         rules: Rules {
             epoch_seconds: 3600,
             trusting_seconds: 7200,

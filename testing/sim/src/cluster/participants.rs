@@ -147,6 +147,7 @@ impl Participants {
             version: epochal_protocol::VERSION,
             directory: Default::default(),
             tags: None,
+            predecessor: None,
             rules,
             governors: vec![self.governor.public()],
             governor_threshold: 1,

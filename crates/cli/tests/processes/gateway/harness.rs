@@ -27,8 +27,18 @@ pub struct Banks {
 impl Banks {
     /// Accounts 2 to 10 begin with 10,000.00 EUR each.
     pub fn start() -> Self {
+        Self::start_with("")
+    }
+
+    /// The same banks in a network whose id says that it was founded from an export of this one.
+    pub fn successor(&self) -> Self {
+        let trust = command::json(self.path(), "trust show");
+        Self::start_with(&format!("--no-gateway --predecessor {}", text(&trust["network"])))
+    }
+
+    fn start_with(options: &str) -> Self {
         let folder = TempDir::new().unwrap();
-        let banks = Self { localnet: localnet::start(folder.path()).0, folder };
+        let banks = Self { localnet: localnet::start_with(folder.path(), options).0, folder };
         let run = |line: &str| succeeds(banks.path(), line);
         let operator = |bank| format!("--as {bank} --key localnet/operator-{bank}.key");
         run(&format!("member register-client {} {}", run("keygen client-1.key"), operator(1)));

@@ -3,9 +3,9 @@
 use epochal_iso20022::samples::*;
 use serde_json::json;
 
-use super::harness::{Banks, Gateway, payment, with};
+use super::harness::{Api, Banks, Gateway, payment, with};
 use super::iso_whose::with_other;
-use super::iso20022::{A, B, STRANGER, one, send, set_bic, to, two_banks};
+use super::iso20022::{A, B, STRANGER, inbox, one, send, set_bic, to, two_banks};
 use crate::command::{json, succeeds};
 
 #[test]
@@ -19,7 +19,9 @@ fn an_acceptance_that_was_called_off_stays_so_and_one_with_a_new_id_settles() {
     run(&format!("void client:1 {} --key new.key", last.as_u64().unwrap() + 1));
     payee.kill();
     std::fs::copy(banks.path().join("new.key"), banks.path().join("client-1.key")).unwrap();
-    payee.start();
+    let payee = with_other(&banks, 1, "clients = [1]");
+    let b = payee.api();
+    assert_eq!(send(&payee.as_caller("other"), &accept), "ACSP DS02");
     let anew = accept.replace("<OrgnlUETR>", "<StsId>2</StsId><OrgnlUETR>");
     assert_eq!(
         [&accept, &accept, &anew, &accept].map(|it| send(&b, it)),
@@ -82,6 +84,45 @@ fn a_return_that_was_rejected_for_one_caller_stays_so_once_that_caller_is_paid_t
     gateway.start();
     assert_eq!(send(&other, &pacs002(&[uetr(1)], None)), "ACSC");
     assert_eq!([send(&other, &back), send(&other, &back.replace("R-1", "R-2"))], ["RJCT NOOR", "ACSC"]);
+}
+
+#[test]
+fn repeating_a_return_that_was_rejected_for_one_caller_does_not_end_anothers() {
+    let (banks, gateway) = paid_to_one_of_two_callers();
+    let (other, back) = (gateway.as_caller("other"), pacs004("R-1", &uetr(1), "1.00"));
+    assert_eq!(send(&other, &back), "RJCT NOOR");
+    offer_from_a_third_bank(&banks);
+    assert_eq!(send(&other, &pacs002(&[uetr(1)], None)), "ACSC");
+    assert_eq!([send(&other, &back), send(&gateway.api(), &to(B, &back))], ["RJCT NOOR", "ACSC"]);
+}
+
+#[test]
+fn what_was_rejected_for_one_caller_stays_so_once_that_caller_has_the_account() {
+    let (banks, mut gateway) = paid_to_one_of_two_callers();
+    let messages = [pacs004("R-1", &uetr(1), "1.00"), one(2, "5.00")];
+    let statuses = |api: Api| messages.each_ref().map(|message| send(&api, message));
+    assert_eq!(statuses(gateway.as_caller("other")), ["RJCT NOOR", "RJCT AG01"]);
+    gateway.kill();
+    std::fs::remove_dir_all(banks.path().join("store-0")).unwrap();
+    let gateway = with_other(&banks, 0, "clients = [0]");
+    assert_eq!(statuses(gateway.as_caller("other")), ["RJCT NOOR", "RJCT AG01"]);
+    assert_eq!(statuses(gateway.api()), ["ACSC", "ACSP"]);
+}
+
+#[test]
+fn an_answer_may_name_the_new_bic_of_one_of_two_payers_at_once() {
+    let (banks, [mut payer, _payee], [_, b]) = two_banks();
+    payer.kill();
+    let gateway = with_other(&banks, 0, "accounts = [5]");
+    assert_eq!(send(&b, &pacs009(&uetr(1), "1.00", B, A)), "ACSP");
+    offer_from_a_third_bank(&banks);
+    assert_eq!(inbox(&gateway.api()).len(), 2);
+    for number in 0..12 {
+        let bic = format!("BANKDEFF{number:03}");
+        set_bic(&banks, 1, &bic);
+        let answer = to(&bic, &pacs002(&[uetr(1)], None)).replace("ACCP", "RCVD");
+        assert_eq!(send(&gateway.api(), &answer), "ACSP");
+    }
 }
 
 #[test]

@@ -8,11 +8,16 @@ use crate::cut_off::behind_relays;
 
 /// A gateway of client 0 that asks only this node.
 pub fn gateway_at(cluster: &Cluster, node: usize) -> Gateway {
+    gateway_with(cluster, node, "")
+}
+
+/// The same with more settings.
+pub fn gateway_with(cluster: &Cluster, node: usize, more: &str) -> Gateway {
     cluster.use_nodes([node]);
     fs::copy(cluster.path().join("epochal.toml"), cluster.path().join("site.toml")).unwrap();
     fs::write(cluster.path().join("bank.token"), token_of("bank")).unwrap();
     let settings = "store = 'store'\ncallers = [{ name = 'bank', token_file = 'bank.token', clients = [0] }]";
-    Gateway::new(cluster.path(), "site.toml --trust-file site.trust", settings)
+    Gateway::new(cluster.path(), "site.toml --trust-file site.trust", &format!("{more}\n{settings}"))
 }
 
 #[test]

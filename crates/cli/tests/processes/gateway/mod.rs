@@ -27,3 +27,4 @@ mod restores;
 mod shared_store;
 mod stale_node;
 mod untagged;
+mod waivers;

@@ -1,18 +1,27 @@
 //! A gateway and its callers move to a new network with the same clients and accounts, as they do after an export.
 
+use std::fs;
+
 use epochal_iso20022::samples::{pacs002, pacs008, pacs009, transfer, uetr};
+use tempfile::TempDir;
 
 use super::cursors::read_on;
 use super::events::{receive, receiver};
-use super::harness::{Banks, column, payment, text};
+use super::harness::{Banks, Gateway, column, payment, text};
 use super::iso20022::{A, B, MESSAGES, STRANGER, about, all, hold_as_stranger, inbox, one, send, two_banks};
-use super::lone_endpoint::gateway_at;
+use super::lone_endpoint::{gateway_at, gateway_with};
 use super::postgres::Postgres;
-use crate::cluster::Cluster;
-use crate::command::until;
+use crate::command::{json, until};
 use crate::new_network::refounded;
+use crate::shell;
 
 const PAY: &str = "/v1/payments?wait=60";
+
+/// A bank's gateway in the new network, which is told that it had no store in the old one.
+fn newcomer(old: &Banks, new: &Banks, bank: usize) -> Gateway {
+    let trust = json(old.path(), "trust show");
+    new.gateway_with(bank, &format!("store = 'store-{bank}'\nno_store_in = '{:.8}'", text(&trust["network"])))
+}
 
 #[test]
 fn no_key_of_a_former_store_pays_again() {
@@ -22,13 +31,13 @@ fn no_key_of_a_former_store_pays_again() {
     assert_eq!([send(&old.gateway(1).api(), &offer), send(&a, &accept)], ["ACSP", "ACSC"]);
     a.post(200, PAY, "forgotten", &body);
     gateway.kill();
-    std::fs::remove_dir_all(old.path().join("store-0")).unwrap();
+    fs::remove_dir_all(old.path().join("store-0")).unwrap();
     gateway.start();
     a.post(200, PAY, "stored", &body);
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
     gateway.kill();
 
-    let new = Banks::start();
+    let new = old.successor();
     let gateway =
         new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{:?}]", old.path().join("store-0")));
     let a = gateway.api();
@@ -37,19 +46,21 @@ fn no_key_of_a_former_store_pays_again() {
         a.post(409, PAY, key, &body);
     }
     assert_eq!((&*send(&a, &one(1, "5.00")), new.balance(3)), ("PDNG NARR", 1_000_000));
+    assert_eq!(send(&a, &accept), "PDNG NOOR");
     a.post(200, PAY, "new", &body);
-    assert_eq!([send(&new.gateway(1).api(), &offer), send(&a, &accept)], ["ACSP", "ACSC"]);
+    assert_eq!([send(&newcomer(&old, &new, 1).api(), &offer), send(&a, &accept)], ["ACSP", "ACSC"]);
 }
 
 #[test]
 fn no_delivery_has_the_id_of_an_earlier_networks() {
-    let (old, new, postgres) = (Banks::start(), Banks::start(), Postgres::new());
+    let old = Banks::start();
+    let (new, postgres) = (old.successor(), Postgres::new());
     old.gateway(0).kill();
     let (listener, settings) = receiver(&new, &postgres);
     let mut gateway =
         new.gateway_with(0, &format!("former_stores = [{:?}]\n{settings}", old.path().join("store-0")));
     let a = gateway.api();
-    assert_eq!(send(&new.gateway(1).api(), &pacs009(&uetr(2), "1.00", B, A)), "ACSP");
+    assert_eq!(send(&newcomer(&old, &new, 1).api(), &pacs009(&uetr(2), "1.00", B, A)), "ACSP");
     let offer = inbox(&a).remove(0);
     assert_eq!(send(&a, &about(&offer, &pacs002(&[uetr(2)], None))), "ACSC");
     a.post(200, PAY, "card", &payment("2", "5", "1.00"));
@@ -60,16 +71,20 @@ fn no_delivery_has_the_id_of_an_earlier_networks() {
     assert_eq!(column(&messages, "payment"), [id; 2]);
     assert_eq!(all(text(&offer["document"]), "MsgId"), [id]);
     assert_eq!(all(text(&messages[1]["document"]), "OrgnlMsgId"), [id]);
+    assert_ne!(a.get(200, &format!("/treasury/search?text={id}"))["rows"], serde_json::json!([]));
+    a.get(200, &format!("/v1/accounts/0/receipts/{id}"));
 
     gateway.kill();
-    assert_eq!(inbox(&new.gateway_with(0, &settings).api()), messages);
+    assert_eq!(inbox(&newcomer(&old, &new, 0).api())[0], messages[0]);
 }
 
 #[test]
-#[epochal_known_bug::known_bug("J501", fails_with = "the id came again")]
 fn no_id_comes_again_in_a_new_network_though_the_former_store_is_lost() {
-    let [old, new] = [(); 2].map(|()| {
-        let (_banks, _gateways, [a, b]) = two_banks();
+    let first = Banks::start();
+    let second = first.successor();
+    let [old, new] = [&first, &second].map(|banks| {
+        let gateways = [0, 1].map(|bank| newcomer(&first, banks, bank));
+        let [a, b] = gateways.each_ref().map(Gateway::api);
         assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
         let id = inbox(&b)[0]["id"].clone();
         // Both logs come to every position, so only the rest of an id can tell them apart.
@@ -106,6 +121,21 @@ fn a_gateway_is_unhealthy_while_a_former_store_is_out_of_reach() {
 }
 
 #[test]
+fn a_former_store_needs_no_right_to_write() {
+    let (old, postgres, body) = (Banks::start(), Postgres::new(), payment("2", "3", "1.00"));
+    // The second store reads the order from the log.
+    for store in ["store = 'lost'", &postgres.setting()] {
+        old.gateway_with(0, store).api().post(200, PAY, "old", &body);
+    }
+    shell::succeeds(postgres.psql("CREATE USER reader; GRANT SELECT ON epochal_gateway TO reader"));
+    let former = postgres.setting().replace("store = ", "").replace("bank@", "reader@");
+    let new = old.successor();
+    let gateway = new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{former}]"));
+    gateway.api().post(409, PAY, "old", &body);
+    gateway.api().post(200, PAY, "new", &body);
+}
+
+#[test]
 fn neither_of_two_networks_takes_the_others_cursor() {
     let networks = [(); 2].map(|()| Banks::start());
     let gateways = networks.each_ref().map(|banks| banks.gateway(0));
@@ -117,14 +147,40 @@ fn neither_of_two_networks_takes_the_others_cursor() {
     }
 }
 
+fn pay_rent(gateway: &Gateway) -> u16 {
+    gateway.api().try_post(PAY, "rent", &payment("0", "1", "5.00")).unwrap().0
+}
+
+#[test]
+fn after_an_export_a_gateway_does_not_start_without_its_former_store() {
+    let kept = TempDir::new().unwrap();
+    let new = refounded(|old| {
+        assert_eq!(pay_rent(&gateway_at(old, 0)), 200);
+        fs::rename(old.path().join("store"), kept.path().join("store")).unwrap();
+    });
+    let setting = format!("former_stores = [{:?}]", kept.path().join("store"));
+    let mut gateway = gateway_with(&new, 0, &setting);
+    assert_eq!(pay_rent(&gateway), 409);
+    gateway.kill();
+
+    let config = new.path().join(format!("{}.toml", gateway.host));
+    let settings = fs::read_to_string(&config).unwrap();
+    for instead in ["", "former_stores = []", "no_store_in = '00000000'"] {
+        fs::write(&config, settings.replace(&setting, instead)).unwrap();
+        new.fails(&gateway.line, 1, "descends from an export");
+    }
+    assert_eq!(new.json("balance 1")["balance"], 1_000_500);
+}
+
 #[test]
 #[epochal_known_bug::known_bug("A501", fails_with = "the key paid again")]
-fn a_key_does_not_pay_again_after_an_export_and_the_loss_of_its_store() {
-    let pay = |cluster: &Cluster| {
-        gateway_at(cluster, 0).api().try_post(PAY, "rent", &payment("0", "1", "5.00")).unwrap().0
-    };
-    let new = refounded(|old| assert_eq!(pay(old), 200));
-    let before = new.json("balance 1")["balance"].take();
-    pay(&new);
-    assert_eq!(new.json("balance 1")["balance"], before, "the key paid again");
+fn a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind() {
+    let kept = TempDir::new().unwrap();
+    let new = refounded(|old| {
+        gateway_at(old, 0).stop();
+        fs::rename(old.path().join("store"), kept.path().join("store")).unwrap();
+        assert_eq!(pay_rent(&gateway_at(old, 0)), 200);
+    });
+    pay_rent(&gateway_with(&new, 0, &format!("former_stores = [{:?}]", kept.path().join("store"))));
+    assert_eq!(new.json("balance 1")["balance"], 1_000_500, "the key paid again");
 }

@@ -172,7 +172,9 @@ fn a_call_off_and_a_rejection_of_format_1_outlast_the_store_once_it_has_been_mig
 
 #[test]
 fn a_damaged_order_of_format_1_keeps_no_later_call_off_from_the_log() {
-    old_outcomes_reach_the_log(vec![(b"kbank\0damaged".into(), b"?".into())]);
+    let damaged = (b"kbank\0damaged".to_vec(), b"?".to_vec());
+    old_outcomes_reach_the_log(vec![damaged.clone()]);
+    old_outcomes_reach_the_log(vec![damaged, (b"t, and a trace".into(), Vec::new())]);
 }
 
 fn old_outcomes_reach_the_log(mut rows: Vec<(Vec<u8>, Vec<u8>)>) {
@@ -225,7 +227,7 @@ fn a_gateway_exits_under_a_dump_of_format_1_and_migrates_that_when_it_starts_aga
 }
 
 #[test]
-fn a_return_that_is_in_doubt_sends_no_proof() {
+fn a_return_that_is_in_doubt_or_malformed_sends_no_proof() {
     let banks = Banks::start();
     let old = Outsider::new(&banks);
     old.send(FENCE_STEP, &Operation::Fence);
@@ -237,5 +239,11 @@ fn a_return_that_is_in_doubt_sends_no_proof() {
         |key| gateway.api().post(200, PAY, key, &payment("4", "5", "1.00"))["sequence"].as_u64().unwrap();
     let before = sequence("before");
     gateway.api().post(409, &format!("{PAY}/{paid}/return"), "back", &json!({}));
+    gateway.api().post(
+        400,
+        &format!("{PAY}/{paid}/return"),
+        "odd",
+        &json!({ "amount": "0.50", "currency": "EUR", "reason": "duplicate" }),
+    );
     assert_eq!(sequence("after"), before + 1);
 }
