@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use epochal_protocol::limits::{MAX_NETTED, MAX_NETTED_CREDIT};
 use epochal_protocol::{
-    Account, AccountId, Entry, Hash, Operation, Outcome, Position, PublicKey, QueuedPayment, Refusal, Sender,
-    Time, Transfer, deal_of, set_digest,
+    Account, AccountId, Content, Entry, Hash, Operation, Outcome, Position, PublicKey, QueuedPayment,
+    Refusal, Sender, Time, Transfer, deal_of, set_digest,
 };
 
 /// A payment in the queue.
@@ -50,6 +50,8 @@ pub struct Resolver {
     crowded_out: BTreeSet<Position>,
     /// The sets that were refused as a whole. Each is tried only once more.
     refused: BTreeSet<Hash>,
+    /// Whether an epoch of protocol version 3 was seen to begin. It settles nothing above its limit that version 2 queued.
+    limits_credits: bool,
 }
 
 /// Who takes a turn: a payment's sender, or its account if the sender is unknown.
@@ -67,6 +69,7 @@ impl Resolver {
     ///
     /// A payment ends at its request's deadline. Protocol version 2 would still settle it, but the resolver does not ask it to.
     pub fn follow(&mut self, entry: &Entry) {
+        self.limits_credits |= matches!(entry.content, Content::Close { next_version: 3.., .. });
         let Some((request, Outcome::Done)) = entry.request() else { return };
         if request.plain_transfers().is_some() {
             return;
@@ -188,8 +191,10 @@ impl Resolver {
     /// [`Self::learn`], and search again.
     pub fn find(&self, balances: &BTreeMap<AccountId, u64>) -> Vec<QueuedPayment> {
         let live = Vec::from_iter(self.waiting().filter(|waiting| !self.has_lost_its_key(&waiting.payment)));
-        let lone = Vec::from_iter(live.iter().copied().filter(|waiting| waiting.set.is_none()));
-        let mut candidates = Vec::from_iter(Self::deals(&live).into_iter().map(Some).chain([None]));
+        let lone =
+            Vec::from_iter(live.iter().copied().filter(|it| it.set.is_none() && self.fits(&[it.payment])));
+        let deals = Self::deals(&live).into_iter().filter(|legs| self.fits(legs));
+        let mut candidates = Vec::from_iter(deals.map(Some).chain([None]));
         candidates
             .sort_by_cached_key(|deal| self.served.get(&deal.as_ref().and_then(|legs| self.line(&legs[0]))));
         let found = candidates.into_iter().find_map(|deal| match deal {
@@ -197,6 +202,13 @@ impl Resolver {
             None => self.find_lone(&lone, balances),
         });
         found.unwrap_or_default()
+    }
+
+    /// Whether a set may hold this payment or deal.
+    fn fits(&self, unit: &[QueuedPayment]) -> bool {
+        let mut positions = Positions::new(unit.iter(), &BTreeMap::new());
+        positions.apply(unit, 1);
+        !(self.limits_credits && positions.overpays(unit))
     }
 
     /// A spoiler's payments take part only if there is no set without them.
@@ -433,7 +445,7 @@ impl Positions {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::Reference;
+    use epochal_protocol::{Epoch, Reference};
 
     use super::*;
 
@@ -466,6 +478,23 @@ mod tests {
     fn a_gridlock_settles_without_the_payments_that_nothing_covers() {
         assert_eq!(found(&[(0, 1, 100), (1, 2, 98), (2, 0, 95), (3, 0, 1), (1, 3, 50)], None), [0, 1, 2]);
         assert_eq!(found(&[(0, 1, 100), (1, 0, 89)], None), [0u64; 0]);
+    }
+
+    #[test]
+    fn what_no_set_can_hold_is_not_tried_after_the_move_to_version_3() {
+        let legs = [(2, 2, 1 << 62), (2, 2, (1 << 62) + 1)];
+        for (payments, set) in [(&[(2, 2, 1 << 63)][..], None), (&legs, Some(set_digest(legs.map(transfer))))]
+        {
+            let mut resolver = Resolver::default();
+            add(&mut resolver, 0, payments, set);
+            for (next_version, found) in [(2, payments.len()), (3, 0)] {
+                let content = Content::Close { next: Default::default(), next_version };
+                resolver.follow(&Entry { position: Position(5), epoch: Epoch(1), time: Time(0), content });
+                assert_eq!(resolver.find(&BTreeMap::new()).len(), found);
+            }
+            add(&mut resolver, 6, &[(2, 2, MAX_NETTED_CREDIT)], None);
+            assert_eq!(round(&mut resolver, &Outcome::Done), [6]);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 import pytest
 
 from epochal import BatchRefused, Done, QueuedPayment, Refusal, Resolver, Transfer, Waiting
-from epochal.entry import Outcome
+from epochal.entry import Entry, EpochClosed, Outcome
 from epochal.resolver import set_digest
 
 
@@ -54,3 +54,13 @@ def test_payments_settle_while_their_senders_keep_dealing_with_others(*, is_deal
             add(resolver, 36, [Transfer(2, 9, 0)], is_deal=False)
         settled += play(resolver, Done())
     assert {34, 36} <= set(settled)
+
+
+@pytest.mark.parametrize("amounts", [[2**63], [2**62, 2**62 + 1]])
+def test_what_no_set_can_hold_is_not_tried_after_the_move_to_version_3(amounts: list[int]) -> None:
+    add(resolver := Resolver(), 0, [Transfer(2, 2, each) for each in amounts], is_deal=len(amounts) > 1)
+    for version, found in ((2, len(amounts)), (3, 0)):
+        resolver.follow(Entry(5, 1, 0, EpochClosed((), version)))
+        assert len(resolver.find({})) == found
+    add(resolver, 6, [Transfer(2, 2, 2**63 - 1)], is_deal=False)
+    assert play(resolver, Done()) == [6]

@@ -17,7 +17,7 @@ from dataclasses import astuple, dataclass
 
 from .codec import encode
 from .domains import hash_as
-from .entry import BatchRefused, Done, Entry, Outcome, Refusal
+from .entry import BatchRefused, Done, Entry, EpochClosed, Outcome, Refusal
 from .operations import (
     MAX_NETTED,
     MAX_NETTED_CREDIT,
@@ -74,9 +74,12 @@ class Resolver:
         """The payments that were above a daily cap together with others. Each is tried once more."""
         self._refused = set[bytes]()
         """The sets that were refused as a whole. Each is tried only once more."""
+        self._limits_credits = False
+        """Whether an epoch of protocol version 3 was seen to begin."""
 
     def follow(self, entry: Entry) -> None:
         """Takes in the next entry. Nothing is queued for over seven days, so no older entry is needed."""
+        self._limits_credits |= isinstance(entry.content, EpochClosed) and entry.content.next_version >= 3
         if not (request := entry.request):
             return
         match request.operation, entry.outcome:
@@ -171,12 +174,20 @@ class Resolver:
         outcome to `learn`, and search again.
         """
         live = [each for each in self.waiting if self._has_its_key(each.payment)]
-        for deal in sorted([*_deals(live), []], key=lambda legs: self._served.get(self._line(legs), 0)):
+        lone = [each for each in live if not each.set and self._fits([each.payment])]
+        deals = [legs for legs in _deals(live) if self._fits(legs)]
+        for deal in sorted([*deals, []], key=lambda legs: self._served.get(self._line(legs), 0)):
             if deal and _covered([deal], balances):
                 return tuple(deal)
-            if not deal and (found := self._find_lone([each for each in live if not each.set], balances)):
+            if not deal and (found := self._find_lone(lone, balances)):
                 return tuple(found)
         return ()
+
+    def _fits(self, unit: _Unit) -> bool:
+        """Whether a set may hold this. Version 3 settles nothing above its limit that version 2 queued."""
+        positions = _Positions(unit, {})
+        positions.apply(unit, 1)
+        return not (self._limits_credits and positions.overpays(unit))
 
     def _find_lone(self, lone: list[Waiting], balances: Mapping[int, int]) -> list[QueuedPayment]:
         """A spoiler's payments take part only if there is no set without them."""

@@ -89,6 +89,8 @@ public final class Resolver {
     private final Collection<Long> crowdedOut = new HashSet<>();
     /** The sets that were refused as a whole. Each is tried only once more. */
     private final Collection<Bytes> tried = new HashSet<>();
+    /** Whether an epoch of protocol version 3 was seen to begin. */
+    private boolean limitsCredits;
 
     /** Names the deal that has these legs, in whatever order they are given. */
     public static Bytes setDigest(Collection<Transfer> legs) {
@@ -98,6 +100,7 @@ public final class Resolver {
 
     /** Takes in the next entry. Nothing is queued for over seven days, so no older entry is needed. */
     public void follow(Entry entry) {
+        limitsCredits |= entry.content() instanceof Entry.Close close && close.nextVersion() >= 3;
         if (entry.content() instanceof Entry.Executed executed && executed.outcome() instanceof Outcome.Done) {
             Operation operation = executed.request().operation();
             if (operation instanceof Operation.Queue queued) {
@@ -237,12 +240,16 @@ public final class Resolver {
      */
     public List<QueuedPayment> find(Map<Long, BigInteger> balances) {
         List<Waiting> live = queue.values().stream().filter(this::hasItsKey).toList();
+        List<Waiting> lone = live.stream()
+                .filter(each -> each.set.isEmpty() && fits(List.of(each.payment)))
+                .toList();
         var candidates = new ArrayList<>(deals(live));
+        candidates.removeIf(legs -> !fits(legs));
         candidates.add(List.of());
         candidates.sort(Comparator.comparing(legs -> served.getOrDefault(line(legs), 0L)));
         for (List<QueuedPayment> deal : candidates) {
             var set = deal.isEmpty()
-                    ? findLone(live.stream().filter(each -> each.set.isEmpty()).toList(), balances)
+                    ? findLone(lone, balances)
                     : covered(List.of(deal), balances).stream()
                             .flatMap(List::stream)
                             .toList();
@@ -251,6 +258,13 @@ public final class Resolver {
             }
         }
         return List.of();
+    }
+
+    /** Returns whether a set may hold this. Version 3 settles nothing above its limit that version 2 queued. */
+    private boolean fits(List<QueuedPayment> unit) {
+        var positions = Positions.of(unit, Map.of());
+        positions.apply(unit, 1);
+        return !limitsCredits || !positions.overpays(unit);
     }
 
     /** Returns the party that began this deal, or nothing for lone payments. */

@@ -2,6 +2,7 @@ package epochal;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import epochal.ledger.Entry;
 import epochal.ledger.Operation.QueuedPayment;
 import epochal.ledger.Outcome;
 import epochal.ledger.Refusal;
@@ -43,6 +44,22 @@ class ResolverTest {
             assertEquals(List.of(8L, 9L), play(resolver, new Outcome.Done()));
             add(resolver, 10, isDeal, Transfer.of(4, 5, 1), Transfer.of(5, 4, 1));
             assertEquals(List.of(6L, 7L), play(resolver, new Outcome.Done()));
+        }
+    }
+
+    @Test
+    void whatNoSetCanHoldIsNotTriedAfterTheMoveToVersion3() {
+        var most = Transfer.of(2, 2, Long.MAX_VALUE);
+        var above = new Transfer(2, 2, most.amount().add(BigInteger.ONE), most.reference());
+        for (Transfer[] legs : new Transfer[][] {{above}, {most, Transfer.of(2, 2, 1)}}) {
+            var resolver = new Resolver();
+            add(resolver, 0, legs.length > 1, legs);
+            resolver.follow(new Entry(4, 1, Instant.EPOCH, new Entry.Close(List.of(), 2)));
+            assertEquals(legs.length, resolver.find(Map.of()).size());
+            resolver.follow(new Entry(5, 2, Instant.EPOCH, new Entry.Close(List.of(), 3)));
+            assertEquals(List.of(), resolver.find(Map.of()));
+            add(resolver, 6, false, most);
+            assertEquals(List.of(6L), play(resolver, new Outcome.Done()));
         }
     }
 
