@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 
-/// Remembers who has sent a false TC in this epoch, and verifies no costly one of theirs again.
+/// Remembers who has sent a costly TC with a true QC and false timeouts in this epoch, and verifies no costly one of theirs again.
 #[derive(Debug, Default)]
 pub(crate) struct TcCheck {
     /// By member, and by whether the sender sits. So observers count as one, and cannot discredit their validator.
@@ -27,14 +27,16 @@ impl TcCheck {
         tc: &Tc,
         out: &mut Outbox,
     ) -> Result<Verified<Tc>, Invalid> {
+        if !tc.is_costly() {
+            return tc.clone().verify(&cx.committee);
+        }
         let sender = (peers.member_of(from), cx.committee.seat_of(from).is_some());
-        let verdict = if !tc.is_costly() {
-            tc.clone().verify(&cx.committee)
-        } else if self.liars.contains(&sender) {
-            Err(Invalid::Shape("a costly TC from a member that has sent a false one"))
-        } else {
-            tc.clone().verify_salted(&cx.committee, out.rng.next_u64())
-        };
+        if self.liars.contains(&sender) {
+            return Err(Invalid::Shape("a costly TC from a member that has sent a false one"));
+        }
+        // An honest node that follows a rival checkpoint sends that committee's TCs. They fail here, at little cost.
+        tc.high_qc.clone().verify(&cx.committee)?;
+        let verdict = tc.clone().verify_salted(&cx.committee, out.rng.next_u64());
         if verdict.is_err() {
             self.liars.insert(sender);
         }
@@ -87,5 +89,17 @@ mod tests {
         assert!(matches!(show(&mut check, &mut fixture, 1, &forged), (false, 1..)));
         assert_eq!(show(&mut check, &mut fixture, 1, &forged), (false, 0));
         assert!(show(&mut check, &mut fixture, 2, &whole).0);
+    }
+
+    #[test]
+    fn a_peer_that_has_sent_a_rival_committees_tc_is_heard_when_it_sends_a_true_one() {
+        let (mut fixture, mut check) = (Fixture::with_stakes(&[1; SEATS as usize]), TcCheck::default());
+        let rivals = tc(&mut Fixture::with_stakes(&[2; SEATS as usize]), SEATS);
+        let few_sums = Tc::new(View(9), [], rivals.high_qc.clone());
+        for misled in [rivals, few_sums] {
+            assert!(matches!(show(&mut check, &mut fixture, 1, &misled), (false, ..=1)));
+            let ours = tc(&mut fixture, SEATS);
+            assert!(show(&mut check, &mut fixture, 1, &ours).0);
+        }
     }
 }
