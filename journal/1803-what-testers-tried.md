@@ -76,18 +76,9 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 - A client whose credential most banks have dropped is told that too few endpoints are up.
 - A client with an allowance cannot pay a payroll from that account if its credential can read it.
 - A payroll with no key that another folder has gone on with says, at its next run, that it is finished, while some rows are `unknown`.
-- A payment of 2^63 that was queued under protocol version 2 is still tried by each run of a resolver.
 
 **The log and the operator's tools**
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
 - After a node has replaced a rotten segment, the old objects stay in its archive, and `verify --archive` still fails.
 - `forget_pruned` had forgotten nothing 25 s after the archived position moved.
-- Two releases drafted plans with different digests from the same reports, though each passed the other's.
 - Cut down to two seats, the storm of rot [still halts now and then](2200-leads-on-rot.md). A replay of lost entries never gives way to a state sync while epochs last under 10 s.
-- An honest sender of a rival's certificate of timeouts stays marked as a liar for the epoch.
-- Over 339 seats that no site's own relays serve may have to fetch the largest blocks.
-
-**The tests**
-- The outside checker's client changed its route after K236, whose 31 s were never reproduced. `bench/day` no longer sends recalls with no id.
-- `slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call` keeps its limit of 2.5 s with its own seed, but not with 6 seeds of 16. Before the fix of A204 those were 3.
-- The expected failures of K226, K228, K230 and K235 rest on one seed each.

@@ -103,7 +103,7 @@ fn many_holds_expire_oldest_first_and_a_bounded_number_in_each_block() {
 #[test]
 #[epochal_known_bug::known_bug("K503", fails_with = "a hold outlived the first block after its deadline")]
 fn every_hold_expires_in_the_first_block_after_its_deadline_however_many_are_due() {
-    let mut net = Net::new(&[10; 4]);
+    let mut net = Net::newest();
     let place = |nth| signed(&key(client(1)), client(1), nth, &hold(1, 2, 1, 1));
     let requests = Vec::from_iter((0..=MAX_EXPIRIES_PER_BLOCK as u64).map(place));
     assert_eq!(net.block(&requests).entries.iter().filter_map(Entry::hold_placed).count(), requests.len());

@@ -4,6 +4,11 @@ use epochal_sim::Verdict;
 
 use crate::flow_control::run;
 
+/// Flags for the default seed, and for twelve more. A stall shows with only some, and which they are moves with the code.
+fn with_each_seed(flags: &str) -> impl Iterator<Item = String> {
+    [flags.to_owned()].into_iter().chain((1..=12).map(move |seed| format!("{flags} --seed {seed}")))
+}
+
 /// A handover should add no more than one more ordinary wait.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
@@ -11,10 +16,13 @@ use crate::flow_control::run;
 fn a_handover_fails_no_view_although_syncs_take_a_second() -> Verdict {
     let slow = "--validators 7 --stakes 30,10,12,12,12,12,12 --rate 50 --seconds 60 --drain 60 \
                 --event 3000,slow-syncs,0,1000 --event 3000,slow-syncs,1,1000";
-    let (steady, closing) = (run(slow)?, run(&format!("{slow} --event 30000,close-epoch"))?);
-    assert_eq!(closing.handovers, 1);
-    let is_prompt = closing.timeouts <= steady.timeouts && closing.whole.max_ms < 2.0 * steady.whole.max_ms;
-    assert!(is_prompt, "the handover stalled\n{steady}{closing}");
+    for slow in with_each_seed(slow) {
+        let (steady, closing) = (run(&slow)?, run(&format!("{slow} --event 30000,close-epoch"))?);
+        assert_eq!(closing.handovers, 1);
+        let is_prompt =
+            closing.timeouts <= steady.timeouts && closing.whole.max_ms < 2.0 * steady.whole.max_ms;
+        assert!(is_prompt, "the handover stalled\n{steady}{closing}");
+    }
     Ok(())
 }
 
@@ -24,10 +32,12 @@ fn a_handover_fails_no_view_although_syncs_take_a_second() -> Verdict {
 #[epochal_known_bug::known_bug("K235", fails_with = "nothing settled for eight syncs")]
 fn a_bare_quorum_keeps_settling_when_its_syncs_come_to_take_three_seconds() -> Verdict {
     let slow = String::from_iter((0..3).map(|id| format!(" --event 3000,slow-syncs,{id},3000")));
-    let report = run(&format!(
-        "--validators 4 --stakes 10 --rate 5 --seconds 100 --drain 200 --event 0,kill,3{slow}"
-    ))?;
-    assert!(report.longest_gap_ms < 24_000.0, "nothing settled for eight syncs\n{report}");
+    let flags =
+        format!("--validators 4 --stakes 10 --rate 5 --seconds 100 --drain 200 --event 0,kill,3{slow}");
+    for flags in with_each_seed(&flags) {
+        let report = run(&flags)?;
+        assert!(report.longest_gap_ms < 24_000.0, "nothing settled for eight syncs\n{report}");
+    }
     Ok(())
 }
 
@@ -37,8 +47,10 @@ fn a_bare_quorum_keeps_settling_when_its_syncs_come_to_take_three_seconds() -> V
 fn lanes_neither_fail_views_nor_slow_a_burst_on_a_starved_host() -> Verdict {
     let burst = "--validators 10 --hosts 1 --cores 2 --cpu-percent 400 --cache-mib 256 --rate 500 \
                  --burst 1:4:12000 --seconds 12";
-    let (plain, lanes) = (run(burst)?, run(&format!("{burst} --tune lanes=true"))?);
-    let is_as_good = lanes.timeouts <= plain.timeouts && lanes.whole.p50_ms < 1.05 * plain.whole.p50_ms;
-    assert!(is_as_good, "lanes made it worse\n{plain}{lanes}");
+    for burst in with_each_seed(burst) {
+        let (plain, lanes) = (run(&burst)?, run(&format!("{burst} --tune lanes=true"))?);
+        let is_as_good = lanes.timeouts <= plain.timeouts && lanes.whole.p50_ms < 1.05 * plain.whole.p50_ms;
+        assert!(is_as_good, "lanes made it worse\n{plain}{lanes}");
+    }
     Ok(())
 }
