@@ -73,9 +73,6 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 **The clients**
 - On a starved host, Python's `AsyncClient` with 11 endpoints waited up to 184 s for receipts of requests that had settled.
 - Java's `connect()` took 7.8 s with about 150 checkpoints in its trust file.
-- A client whose credential most banks have dropped is told that too few endpoints are up.
-- A client with an allowance cannot pay a payroll from that account if its credential can read it.
-- A payroll with no key that another folder has gone on with says, at its next run, that it is finished, while some rows are `unknown`.
 
 **The log and the operator's tools**
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.

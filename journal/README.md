@@ -741,6 +741,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2301 | [Attempts at W21, K20, O145 and O8, none of which was kept](2301-attempts-at-four-stalls.md) | |
 | 2240 | [Keys across an export, and across a gap](2240-keys-across-an-export-and-a-gap.md) | |
 | 2320 | [Two leads of the operator's tools](2320-leads-of-the-operators-tools.md) | |
+| 2400 | [Which like payments an outbox doubts](2400-which-like-payments-are-doubted.md) | |
 
 ## Where the replaced designs are
 

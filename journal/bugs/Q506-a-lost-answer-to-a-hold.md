@@ -12,4 +12,4 @@
 
 **Cost.** A new folder also doubts such a request if an earlier release made the very same with no key.
 
-**Undone for returns, and so open for them, with no test.** With that doubt, a keyed return that raced one with no key exited 4. A later tester also found that an acceptance or return which 02233261 makes after the folder began is not doubted (S512). That is open too.
+**Returns.** The doubt was undone for them at first, since a keyed return that raced one with no key then exited 4. It came back with the fix of [S512](S512-a-later-acceptance-was-called-refused.md), whose tests cover a new folder too.

@@ -8,6 +8,6 @@
 
 **Fix.** That exception is gone.
 
-**Test.** Only the tester's script, which needs the program of 02233261.
+**Test.** `test_parts_that_an_earlier_release_signed_are_not_sent_once_other_rows_are_paid`, in `sdk/faults`.
 
 **Cost.** The first repetition of a payroll that 02233261 finished signs one request.

@@ -12,6 +12,15 @@
 
 **Cost.** While the search is open, a key is unknown if the very same payment was made with its reference and no key, as in S317.
 
-**What is left.** With a reference of its own, that payment looks just like one with no key. To doubt it would stop every program that repeats a payment with and without keys, so that was not built. Nor does a folder read on if the network began with version 3. `test_a_key_that_an_earlier_release_pays_later_with_its_own_reference_pays_once` is marked.
+**What is left, and no rule can close it.** 02233261 signed a keyed payment with a reference of its own just as one with no key, and let a folder delete a request's file. So one log and one folder can need opposite answers:
 
-A folder that 02233261 wrote doubts no like payment from before its last signing, since its keys were its own then. A reader of Q504's fix saw that it can so pay another such folder's key. `test_an_upgraded_folder_doubts_a_key_that_another_folder_of_its_release_had_paid` is marked, and no fix has been tried.
+| The like payment was | and the new key must | Test |
+|---|---|---|
+| This key's, paid later by another folder | be doubted | `test_a_key_that_an_earlier_release_pays_later_with_its_own_reference_pays_once`, marked |
+| A later one with no key | pay | `test_a_payment_with_no_key_does_not_hold_up_an_equal_one_with_a_key` |
+| This key's, paid by another folder before this one's last signing | be doubted | `test_an_upgraded_folder_doubts_another_folders_key_with_its_own_reference`, marked |
+| Last month's, whose file was deleted | pay | `test_an_upgraded_folder_goes_on_with_a_standing_order_whose_old_files_were_deleted` |
+
+A rule that doubts every like payment was built in Python, and failed the second and the fourth ([2400](../2400-which-like-payments-are-doubted.md)). Those programs follow the documents of 02233261, while two folders with one key did not.
+
+Nor does a folder read on if the network began with version 3, since that would bring S318 back for good. The command of 02233261, tried on such a network, could not verify its sequences and signed nothing.

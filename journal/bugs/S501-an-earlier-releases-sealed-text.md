@@ -8,4 +8,8 @@
 
 **It is open, and no rule can close it.** A true rerun looks just the same to the outbox. To doubt one is to doubt the other, and those keys must still give their receipts.
 
+Nor can the text be tested: the content key was random and was not kept, so the folder has only what the log shows to all, from which the seal hides the text.
+
+**An attempt.** To doubt every such key was built in Python. It passed the marked test, and a true rerun was then unknown too.
+
 **Test.** `test_an_earlier_releases_key_is_not_done_for_another_text_of_the_same_length`, in `sdk/faults`, is expected to fail.

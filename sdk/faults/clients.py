@@ -47,7 +47,10 @@ class Client(abc.ABC):
         return self.profile.with_name("outbox")
 
     def pay(self, key: str, amount: int = 100, timeout: int = TIMEOUT, **more: str) -> Answer:
-        """Pays the payee under that key. `more` may give a `reference`, a `reason` and `details` to seal."""
+        """Pays the payee under that key. `more` may give a `reference`, a `reason` and `details` to seal.
+
+        With `returns`, it is a return of the payment at that position, of which `returned` has gone back.
+        """
         return self._call("pay", timeout, {"key": key, "from": PAYER, "to": PAYEE, "amount": amount, **more})
 
     def submit(self, file: Path, timeout: int = TIMEOUT) -> Answer:
@@ -89,6 +92,10 @@ class Command(Client):
         if verb == "submit":
             return self.run(f"submit {fields['file']}", timeout)
         fields |= {"idempotency-key": fields.pop("key"), "amount": f"{fields['amount']}minor"}
+        if "returns" in fields:
+            line = "return {returns} --amount {amount} --idempotency-key {idempotency-key}"
+            line += " --already-returned {returned}minor"
+            return self.run(line.format_map(fields), timeout)
         if "details" in fields:
             (file := self.profile.with_name("details.txt")).write_text(str(fields["details"]))
             fields["details"] = file

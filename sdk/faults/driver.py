@@ -15,6 +15,8 @@ def pay(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) 
     transfer = epochal.Transfer(int(call["from"]), int(call["to"]), int(call["amount"]), reference)
     # Programs without a type checker pass a list, which signing accepts.
     operation: epochal.Operation = epochal.Transfers(False, [transfer])  # type: ignore[arg-type]
+    if "returns" in call:
+        operation = epochal.Return(transfer, epochal.PaymentId(int(call["returns"])))
     if "details" in call:
         text, reason = call["details"].encode(), call.get("reason")
         operation = epochal.seal(network, sender, operation, text, client.directory(), (0, 0), reason)

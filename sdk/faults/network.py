@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import epochal
 from machine import free_ports, wait_until
 
 EPOCHAL = os.environ["EPOCHAL"]
@@ -95,6 +96,10 @@ class Net:
     def paid(self) -> int:
         """What the payee has got, in minor units."""
         return int(self.run(f"balance {PAYEE}")["balance"]) - OPENING_BALANCE
+
+    def next_sequence(self) -> int:
+        with epochal.Client(epochal.Profile.read(self.home / "epochal.toml")) as client:
+            return client.sequences(epochal.Sender.client(0)).next
 
     def move_to_version_3(self) -> None:
         """It uses no sequence of the client's."""

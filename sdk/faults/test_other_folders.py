@@ -51,13 +51,31 @@ def begin_as_an_earlier_release(net: Net, command: Command) -> None:
     net.run("submit old.json")
 
 
-@pytest.mark.known_bug("S447")
+@pytest.mark.protocol(2, 3)
 def test_an_upgraded_folder_doubts_a_key_that_another_folder_of_its_release_had_paid(
-    net: Net, command: Command
+    net: Net, payer: Client, command: Command
 ) -> None:
+    """S511."""
     pay_untagged(net, "wages")
     begin_as_an_earlier_release(net, command)
-    assert (command.pay("wages").verdict, net.paid()) == ("unknown", 200)
+    assert (payer.pay("wages").verdict, net.paid()) == ("unknown", 200)
+
+
+@pytest.mark.known_bug("S447")
+def test_an_upgraded_folder_doubts_another_folders_key_with_its_own_reference(
+    net: Net, command: Command
+) -> None:
+    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
+    begin_as_an_earlier_release(net, command)
+    assert command.pay("may", reference=OWN_REFERENCE).verdict == "unknown"
+
+
+def test_an_upgraded_folder_goes_on_with_a_standing_order_whose_old_files_were_deleted(
+    net: Net, payer: Client, command: Command
+) -> None:
+    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
+    begin_as_an_earlier_release(net, command)
+    position_of(payer, "june", reference=OWN_REFERENCE)
 
 
 @pytest.mark.protocol(2, 3)

@@ -1,5 +1,7 @@
 """A payroll of several parts is one order, whichever run or host signs each part."""
 
+from uuid import UUID
+
 import epochal
 import pytest
 
@@ -45,6 +47,41 @@ def test_no_host_goes_on_from_a_file_with_other_rows(net: Net, command: Command)
         assert command.run(MARCH, timeout=5).verdict == "unknown"
         second.run(f"{MARCH} --endpoint {net.urls[0]}")
     assert (command.run(MARCH).verdict, net.paid()) == ("done", 100)
+
+
+def begin_with_other_rows_elsewhere(net: Net, command: Command, line: str) -> None:
+    """Another host pays the payroll from a file that lacks a row of the second part, and ends with a wage."""
+    second, other = Command(net.profile("second")), (PAYER, 5, 1)
+    write(command, "march.csv", *[other] * 2048, WAGE)
+    write(second, "march.csv", *[other] * 2047, WAGE)
+    with net.losing_answers_after(REFERENCE):
+        assert command.run(line, timeout=5).verdict == "unknown"
+    assert (second.run(line).verdict, net.paid()) == ("done", 100)
+
+
+def test_parts_that_an_earlier_release_signed_are_not_sent_once_other_rows_are_paid(
+    net: Net, command: Command
+) -> None:
+    """R504. That release signed all parts at once, and recorded no digest of the rows."""
+    begin_with_other_rows_elsewhere(net, command, MARCH)
+    profile, sender = epochal.Profile.read(command.profile), epochal.Sender.client(0)
+    with epochal.Client(profile) as client:
+        signer = epochal.Signer(client.light_client.network, profile.open_key(), sender, net.next_sequence())
+    for nth, rows in (1, [(PAYER, 5, 1)] * 1024), (2, [WAGE]):
+        part = epochal.Transfers.of([epochal.Transfer(*row, REFERENCE) for row in rows])
+        key = str(UUID(bytes=epochal.reference_of(f"march\0part\0{nth}")))
+        file_of(command, key).write_bytes(bytes(signer.sign(part)))
+    answer = command.run(MARCH)
+    assert (answer.verdict, "other rows" in answer.said, net.paid()) == ("unknown", True, 100)
+
+
+def test_a_payroll_that_gave_way_to_other_rows_is_never_called_finished(net: Net, command: Command) -> None:
+    """S602."""
+    begin_with_other_rows_elsewhere(net, command, PAY)
+    first, again = (command.run(PAY) for _ in range(2))
+    assert (first.verdict, "other rows" in first.said, again) == ("unknown", True, first)
+    write(command, "march.csv", WAGE, WAGE)
+    assert ("pay no row anew" in command.run(PAY).said, net.paid()) == (True, 100)
 
 
 def test_a_void_calls_off_the_unsigned_parts_of_its_own_group(net: Net, command: Command) -> None:

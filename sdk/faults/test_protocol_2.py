@@ -51,3 +51,12 @@ def test_a_restored_folder_reads_the_log_though_it_first_signs_for_later(
     backup.rename(payer.outbox)
     assert command.run(f"{outbox.TRANSFER} --sign-to other.json").verdict == "done"
     assert outbox.position_of(payer, "rent") == first
+
+
+def test_a_payment_that_version_3_cannot_settle_is_not_tried_after_the_move(net: Net) -> None:
+    """S604."""
+    net.run(f"queue add --from 0 --to 0 --amount {2**63}minor --expires-in 1h")
+    net.move_to_version_3()
+    before = net.next_sequence()
+    assert Command(net.home / "epochal.toml").run("queue resolve").verdict == "done"
+    assert net.next_sequence() == before

@@ -56,17 +56,67 @@ def test_a_key_that_an_earlier_release_pays_after_the_folder_began_is_in_doubt(
     assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 200)
 
 
+def place_hold(net: Net) -> str:
+    placed = net.run(f"hold --from {PAYER} --to {PAYEE} --amount 1.00 --expires-in 1h")
+    return str(placed["outcome"]["held"]["hold"])
+
+
 @pytest.mark.parametrize("verb", ["accept", "reject"])
 def test_an_earlier_releases_answer_to_a_hold_is_not_called_refused_in_a_new_folder(
     net: Net, payer: Client, command: Command, verb: str
 ) -> None:
     """Q506. Whichever client has read the log, the command finds the answer in its notes."""
-    hold = net.run(f"hold --from {PAYER} --to {PAYEE} --amount 1.00 --expires-in 1h")["outcome"]["held"][
-        "hold"
-    ]
+    hold = place_hold(net)
     net.run(f"{verb} {hold} --sequence 2")
     position_of(payer, "wages")
     assert command.run(f"{verb} {hold} --idempotency-key deal").verdict == "unknown"
+
+
+@pytest.mark.parametrize("verb", ["accept", "reject"])
+def test_a_folder_that_has_begun_doubts_only_an_earlier_releases_answer_to_a_hold(
+    net: Net, command: Command, verb: str
+) -> None:
+    """S512. Under a chosen sequence, the command signs as that release did under a key."""
+    position_of(command, "wages")
+    old, new = place_hold(net), place_hold(net)
+    net.run(f"{verb} {old} --sequence 4")
+    net.run(f"{verb} {new}")
+    verdicts = [command.run(f"{verb} {it} --idempotency-key deal-{it}").verdict for it in (old, new)]
+    assert verdicts == ["unknown", "refused"]
+
+
+def receive_300(net: Net) -> str:
+    """The payer gets a payment that it may return."""
+    paid = net.run(f"transfer --from {PAYEE} --to {PAYER} --amount 300minor --reference {OWN_REFERENCE}")
+    net.run(f"return {paid['position']} --prove-only")
+    return str(paid["position"])
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_an_earlier_releases_return_is_not_made_again(net: Net, payer: Client, has_begun: bool) -> None:
+    """Q506 and S512. The command's own advice was to give `--already-returned`."""
+    if has_begun:
+        position_of(payer, "wages")
+    paid = receive_300(net)
+    net.run(f"return {paid} --amount 100minor --sequence {net.next_sequence()}")
+    before = net.paid()
+    answer = payer.pay("refund", reference=OWN_REFERENCE, returns=paid, returned="100")
+    assert (answer.verdict, "is the same payment" in answer.said, net.paid()) == ("unknown", True, before)
+
+
+@pytest.mark.protocol(2, 3)
+def test_a_return_with_no_key_does_not_hold_up_an_equal_one_with_a_key(net: Net, payer: Client) -> None:
+    paid = receive_300(net)
+    net.run(f"return {paid} --amount 100minor")
+    position_of(payer, "refund", reference=OWN_REFERENCE, returns=paid, returned="100")
+    assert net.paid() == -100
+
+
+def test_a_payment_with_no_key_does_not_hold_up_an_equal_one_with_a_key(net: Net, payer: Client) -> None:
+    """The log and the folder are just as in the next scenario, where that payment stands for a keyed one."""
+    position_of(payer, "wages")
+    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
+    position_of(payer, "rent", reference=OWN_REFERENCE)
 
 
 @pytest.mark.known_bug("S447")

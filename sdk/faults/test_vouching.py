@@ -121,10 +121,11 @@ def test_a_connection_that_never_speaks_is_given_up(payer: Client, command: Comm
 
 @pytest.mark.validators(4)
 def test_the_last_endpoint_that_lets_a_client_in_is_not_believed_alone(net: Net, payer: Client) -> None:
-    """S422."""
+    """S422 and S603."""
     assert payer.pay("rent").verdict == "done"
     shut_out_at_all_but_the_first(net)
-    assert payer.pay("wages", timeout=8).verdict != "done"
+    answer = payer.pay("wages", timeout=8)
+    assert (answer.verdict != "done", "credential" in answer.said) == (True, True), answer
 
 
 def shut_out_at_all_but_the_first(net: Net) -> None:

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use epochal_client::resolver::{Resolver, Waiting};
 use epochal_input::Amount;
+use epochal_protocol::limits::MAX_NETTED_CREDIT;
 use epochal_protocol::{
     Account, AccountId, Entry, Epoch, Operation, Outcome, Position, QueuedPayment, Reference, Refusal,
     Sender, Transfer,
@@ -262,6 +263,12 @@ async fn resolve(mut log: Start, signing: &SigningArgs, session: &Session, outpu
     let (mut resolver, mut accounts) = (Resolver::default(), BTreeMap::new());
     log.follow(&mut resolver, Resolver::follow, session).await?;
     let first_new = log.from;
+    // Version 2 queued these, and version 3 settles none of them.
+    if session.client.network().light_client().latest().next_version > 2 {
+        let too_large =
+            resolver.waiting().map(|it| it.payment).filter(|it| it.transfer.amount > MAX_NETTED_CREDIT);
+        Vec::from_iter(too_large).into_iter().for_each(|payment| resolver.forget(payment.position));
+    }
     loop {
         let named = resolver.waiting().flat_map(|it| [it.payment.transfer.from, it.payment.transfer.to]);
         let unread = named.filter(|id| !accounts.contains_key(id)).collect();

@@ -93,7 +93,7 @@ pub use {
     feed::{Feed, FeedItem},
     follower::Follower,
     notes::{AccountLimits, Allowance},
-    outbox::{Outbox, OutboxError, Pick, reference_of},
+    outbox::{Outbox, OutboxError, Pick, deadline_without_key, reference_of},
     record_lock::set_lock_timeout,
     sealing::{DecryptionKey, SealError, seal},
     signer::Signer,

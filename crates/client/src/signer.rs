@@ -15,6 +15,8 @@ use crate::{SignError, SigningKey};
 const FAR_DEADLINES: Range<u64> = 221_845_392_000_000_000..253_370_764_800_000_000;
 /// The one that a request under an idempotency key has.
 pub(crate) const NO_DEADLINE: Time = Time(FAR_DEADLINES.start);
+/// The one by which a request shows that it has no idempotency key.
+pub(crate) const NO_KEY: Time = Time(FAR_DEADLINES.start + 1);
 
 /// There must be only one for a sender. Whatever it signs must be submitted, or its sequence
 /// [voided](Self::void): a gap ends up blocking the sender.

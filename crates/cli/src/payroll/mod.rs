@@ -4,6 +4,7 @@
 //! command runs. The [register] ties that name to one list of transfers.
 
 mod end;
+mod payers;
 mod register;
 mod results;
 mod seal;
@@ -12,19 +13,20 @@ mod sending;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use epochal_client::{Error, Outbox, OutboxError};
 use epochal_protocol::limits::MAX_TRANSFERS;
-use epochal_protocol::{AccountId, ClientId, Operation, Sender, Transfer};
+use epochal_protocol::{Operation, Sender, Transfer};
 use serde_json::{Value, json};
 
 use self::end::End;
+use self::payers::{check_payers, limits_of_others};
 use self::register::{Name, Record, Register};
 use self::results::Results;
 use self::sending::{PARTS_AT_ONCE, Sending, Sent};
-use crate::batch::{self, Batch, Payers, Totals};
+use crate::batch::{self, Batch, Totals};
 use crate::exit::{self, Repeated, Unsettled};
-use crate::output::{Output, money};
+use crate::output::Output;
 use crate::sending::{SigningArgs, nth_reference};
 use crate::session::Session;
 use crate::{profile, sent};
@@ -124,6 +126,7 @@ impl Payroll {
         if is_begun {
             sent::record(Some(Unsettled::Unfinished));
         }
+        let limits = limits_of_others(session, &payers, client).await?;
         let check_new = || {
             let mut unsigned = Vec::new();
             for (part, transfers) in parts.iter().zip(transfers.chunks(MAX_TRANSFERS)) {
@@ -131,7 +134,7 @@ impl Payroll {
                     unsigned.extend_from_slice(transfers);
                 }
             }
-            check_payers(&unsigned, &payers, client).context(batch::unusable(&batch.path))
+            check_payers(&unsigned, &payers, &limits, client).context(batch::unusable(&batch.path))
         };
         let record = register.begin(new, check_new, output)?;
         // Other options make other parts, and a finished payroll stays finished when they are refused.
@@ -161,7 +164,8 @@ impl Payroll {
         session.stop_on_conflict()?;
         register.update(&record, |record| {
             // No run of this file can go further, and it must not hold up other batches.
-            record.is_finished |= matches!(ended, Ok(Sent::Superseded));
+            record.is_superseded |= matches!(ended, Ok(Sent::Superseded));
+            record.is_finished |= record.is_superseded;
             results.write(record)
         })?;
         ensure!(ended? == Sent::All, Unsettled::OtherRows);
@@ -219,43 +223,21 @@ async fn read_results(
 
 /// Makes the checks that come before a first run, and shows the totals.
 pub async fn preview(batch: &Batch, signing: SigningArgs, output: Output) -> Result<()> {
-    let payers = signing.network.session(async |session| batch.payers(session).await).await?;
+    let client = signing.client()?;
+    let read = async |session: &Session| {
+        let payers = batch.payers(session).await?;
+        Ok((limits_of_others(session, &payers, client).await?, payers))
+    };
+    let (limits, payers) = signing.network.session(read).await?;
     let transfers = batch.transfers_of(&payers, |given, nth| signing.reference(given, nth))?;
     let totals = batch.add_up(&transfers, &payers)?;
-    check_payers(&transfers, &payers, signing.client()?).context(batch::unusable(&batch.path))?;
+    check_payers(&transfers, &payers, &limits, client).context(batch::unusable(&batch.path))?;
     output.show(totals_json(&totals), format!("{totals}. Nothing was signed."))
 }
 
 fn totals_json(totals: &Totals) -> Value {
     let sums = BTreeMap::from_iter(totals.sums.iter().map(|(code, (sum, _))| (code, sum)));
     json!({ "transfers": totals.count, "totals": serde_json::to_value(sums).ok() })
-}
-
-/// Refuses a payroll that would stop halfway, as far as the credential can tell. The rows are paid in their order, so a
-/// payer can spend what earlier rows have brought it.
-fn check_payers(transfers: &[Transfer], payers: &Payers, client: ClientId) -> Result<()> {
-    let mut balances = BTreeMap::<AccountId, i128>::new();
-    for (id, (account, _)) in payers {
-        let Some(account) = account else { continue };
-        ensure!(account.owner == client, "account {id} belongs to client {}, not {client}", account.owner);
-        balances.insert(*id, account.balance.into());
-    }
-    let opening = balances.clone();
-    for Transfer { from, to, amount, .. } in transfers {
-        balances.entry(*from).and_modify(|balance| *balance -= i128::from(*amount));
-        if balances.get(from).is_some_and(|balance| *balance < 0) {
-            let asked = transfers.iter().filter(|it| it.from == *from).map(|it| i128::from(it.amount)).sum();
-            let [asked, held] = [asked, opening[from]].map(|sum| money(sum, &payers[from].1));
-            let is_credited = transfers.iter().any(|it| it.to == *from);
-            let credits = if is_credited { ", and earlier rows bring it too little" } else { "" };
-            bail!("it pays {asked} from account {from}, which holds {held}{credits}");
-        }
-        let currency = |id| payers.get(id).and_then(|(account, _)| Some(account.as_ref()?.currency));
-        if currency(to) == currency(from) {
-            balances.entry(*to).and_modify(|balance| *balance += i128::from(*amount));
-        }
-    }
-    Ok(())
 }
 
 /// Refuses a short batch that is what an edit has left of an unfinished payroll.

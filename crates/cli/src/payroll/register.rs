@@ -63,6 +63,9 @@ pub struct Record {
     pub begun: Time,
     /// Whether a run has reported every row's result.
     pub is_finished: bool,
+    /// Whether it is finished only here, because another folder went on from other rows.
+    #[serde(default)]
+    pub is_superseded: bool,
     /// Releases up to 02233261 could exit with 0 and leave it unfinished.
     #[serde(default)]
     pub is_sure_of_end: bool,
@@ -179,6 +182,7 @@ impl Record {
             digest,
             begun,
             is_finished: false,
+            is_superseded: false,
             is_sure_of_end: true,
             results: BTreeSet::new(),
         }
@@ -197,10 +201,17 @@ impl Record {
         let earlier = old.to_string();
         let (has_name, has_rows) = (old.name == self.name, old.digest == self.digest);
         let has_key = matches!(self.name, Name::IdempotencyKey(_));
-        let anew = "to pay it as a new payroll, give a new --idempotency-key";
+        let ended = match old.is_superseded {
+            true => {
+                "which another folder went on with from other rows; finish it there, and pay no row anew before you \
+                 have read its results"
+            }
+            false => "which is finished; to pay it as a new payroll, give a new --idempotency-key",
+        };
         Some(match (has_name, has_rows, old.is_finished) {
+            (true, true, _) if old.is_superseded => return None,
             (true, false, false) => format!("the file has changed since {earlier}; put it back as it was"),
-            (true, false, true) => format!("the file has changed since {earlier}, which is finished; {anew}"),
+            (true, false, true) => format!("the file has changed since {earlier}, {ended}"),
             (false, true, false) => {
                 format!("these are the rows of {earlier}; finish that one under its own name")
             }
@@ -208,7 +219,7 @@ impl Record {
                 format!("{earlier} is not finished; finish it or, if this is another, give --idempotency-key")
             }
             (_, true, true) if !has_key => {
-                format!("these are the rows of {earlier}, which is finished; {anew}")
+                format!("these are the rows of {earlier}, {ended}")
             }
             _ => return None,
         })

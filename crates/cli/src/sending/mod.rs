@@ -126,7 +126,11 @@ impl SigningArgs {
         });
         operation.check_new_keys(sender).context("nothing was signed")?;
         let draft = Draft {
-            deadline: self.deadline,
+            deadline: match (&self.idempotency_key, self.sequence) {
+                (None, None) => epochal_client::deadline_without_key(&operation, self.deadline),
+                // Under a chosen sequence, a rerun must make the bytes that any release made.
+                _ => self.deadline,
+            },
             idempotency_key: self.idempotency_key.clone(),
             returnable: self.returnable.clone(),
             unstated: self.unstated,

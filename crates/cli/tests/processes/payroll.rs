@@ -51,6 +51,37 @@ fn nothing_is_paid_unless_the_whole_file_passes() {
     assert_eq!(paid(&cluster), 3100);
 }
 
+/// S601.
+#[test]
+fn a_payroll_is_paid_from_anothers_account_if_all_of_it_is_allowed() {
+    let cluster = Cluster::running(&[1000], "");
+    let pay = format!("{PAY} --as 1 --key client-1.key");
+    save(&cluster, "payroll.csv", 3000, "0,1,1.00");
+    for (each, daily, cause) in [
+        ("0.99", "31.00", "1.00 EUR from account 0 in one row, for which the allowance leaves 0.99 EUR"),
+        ("1.00", "30.99", "31.00 EUR from account 0 today, for which the allowance leaves 30.99 EUR"),
+    ] {
+        cluster.succeeds(&format!("limit allow 0 --client 1 --per-payment {each} --per-day {daily}"));
+        cluster.fails(&pay, 1, cause);
+    }
+    cluster.succeeds("limit allow 0 --client 1 --per-payment 1.00 --per-day 31.00");
+    cluster.succeeds(&format!("{pay} --dry-run"));
+    cluster.succeeds(&pay);
+    assert_eq!(paid(&cluster), 3100);
+    cluster.fails(&format!("{pay} --idempotency-key again"), 1, "the allowance leaves 0.00 EUR");
+}
+
+/// S601.
+#[test]
+fn a_treasury_sweeps_anothers_account_in_a_payroll() {
+    let cluster = Cluster::running(&[1000], "");
+    cluster.as_operator(0, "limit set-treasury 0");
+    fs::write(cluster.path().join("payroll.csv"), format!("from,to,amount\n{}", "4,1,0.01\n".repeat(1025)))
+        .unwrap();
+    cluster.succeeds(PAY);
+    assert_eq!(paid(&cluster), 1025);
+}
+
 #[test]
 fn a_payroll_that_is_killed_again_and_again_pays_each_row_once() {
     const ROWS: usize = 200_000;

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 
 use self::likeness::Likeness;
 use self::tag::Tag;
-pub use self::tag::reference_of;
+pub use self::tag::{deadline_without_key, reference_of};
 use self::used::Used;
 use crate::durable::{read_if_any, replace_privately};
 use crate::record_lock::{lock_exclusively, lock_timeout, still_locked};

@@ -7,10 +7,10 @@ use std::time::Duration;
 use std::{fs, io};
 
 use epochal_protocol::limits::SEQUENCE_WINDOW;
-use epochal_protocol::{Operation, Request, RequestId, Sequence, TagsKept, codec};
+use epochal_protocol::{Operation, Request, RequestId, Sequence, TagsKept};
 use futures_util::future::join_all;
 
-use super::tag::{Place, Tag, reference_of};
+use super::tag::{Place, Tag, is_peculiar};
 use super::{Likeness, Outbox, OutboxError, file_name, is_absent, unknown};
 use crate::durable::{read_if_any, replace_privately};
 use crate::{Client, Code, Error, Sequences, VerifiedReceipt};
@@ -251,7 +251,7 @@ impl Outbox {
 
     /// The last request for this payment that shows no key, unless the folder has it under some key.
     ///
-    /// One that is newer than the folder counts only if it has the key's reference.
+    /// Programs may repeat a payment that is not [peculiar](is_peculiar), so that counts only where the folder may have lost its own.
     async fn like_payment(
         &self,
         client: &Client,
@@ -260,12 +260,11 @@ impl Outbox {
         timeout: Duration,
     ) -> Result<Option<VerifiedReceipt>, OutboxError> {
         let Some(tag) = Tag::of_payment(operation) else { return Ok(None) };
-        let reference = reference_of(idempotency_key).0;
-        let end = match codec::encode(operation).windows(reference.len()).any(|it| it == reference) {
-            true => Sequence(u64::MAX),
-            false => self.sequence_in("began")?.unwrap_or_default(),
+        let bound = |name| self.sequence_in(name).map(Option::unwrap_or_default);
+        let past = match is_peculiar(idempotency_key, operation) {
+            true => bound("since")?..Sequence(u64::MAX),
+            false => bound("since")?.max(bound("known")?)..bound("began")?,
         };
-        let past = self.sequence_in("since")?.max(self.sequence_in("known")?).unwrap_or_default()..end;
         let sequence = self.used.lock().find(Place::Payment, tag).rfind(|sequence| past.contains(sequence));
         let Some(logged) = self.logged(client, sequence, timeout).await? else { return Ok(None) };
         Ok(self.find_stored(|stored| stored == logged.request())?.is_empty().then_some(logged))

@@ -111,7 +111,8 @@ impl std::fmt::Display for AttemptError {
             Self::OutOfStep => write!(f, "answers under a committee other than the trusted one"),
             Self::Unconfirmed => f.write_str(
                 "answers, but too few of the endpoints are up and have caught up to rule out retired keys \
-                 (if banks have left or moved, put their present endpoints in the profile)",
+                 (the others must take this credential too; if banks have left or moved, put their present endpoints in \
+                 the profile)",
             ),
             Self::NotKept(why) => write!(f, "answers, but this client {why}"),
             Self::Invalid(why) => write!(f, "gave a false answer: {why}"),

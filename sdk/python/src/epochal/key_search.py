@@ -8,14 +8,13 @@ import asyncio
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from .codec import encode
 from .errors import Declined, OutcomeUnknown
 from .limits import SEQUENCE_WINDOW
 from .operations import Operation
 from .outbox import Outbox
 from .request import Request
 from .slots import Sequences, TagsKept
-from .used import Place, reference_of, tag_of_key, tag_of_payment
+from .used import Place, is_peculiar, tag_of_key, tag_of_payment
 
 if TYPE_CHECKING:
     from .client import AsyncClient
@@ -73,11 +72,11 @@ class KeySearch:
     async def like_payment(self, key: str, operation: Operation, past: range) -> Request | None:
         """The last request for this payment that shows no key, unless the folder has it under some key.
 
-        One that follows `past` counts only if it has the key's reference.
+        Programs may repeat a payment that is not peculiar, so that counts only within `past`.
         """
         tag = tag_of_payment(operation)
-        if reference_of(key) in encode(operation, Operation):
-            past = range(past.start, 2**64)
+        if is_peculiar(key, operation):
+            past = range(self.outbox.since(), 2**64)
         found = [each for each in self.outbox.used.find(Place.PAYMENT, tag) if each in past] if tag else []
         logged = await self._logged(found[-1], is_used=True) if found else None
         if logged is None or await asyncio.to_thread(self.outbox.holds, logged):

@@ -34,6 +34,8 @@ from .text import read_text
 _KEY_BYTES, _SIGNATURE_BYTES, _MAX_BYTES = 32, 64, 48 << 10
 _FAR_DEADLINES = range(221_845_392_000_000_000, 253_370_764_800_000_000)
 """Those that stand for none: the years 9000 to 9998."""
+NO_KEY = _FAR_DEADLINES.start + 1
+"""The deadline by which the command shows that a request has no idempotency key."""
 NO_DEADLINE = _FAR_DEADLINES.start
 """The one that a request under an idempotency key has."""
 

@@ -44,7 +44,8 @@ class Unconfirmed(Problem):
         super().__init__(
             "NOT_YET",
             "too few of the endpoints are up and have caught up to rule out retired keys"
-            " (if banks have left or moved, put their present endpoints in the profile)",
+            " (the others must take this credential too;"
+            " if banks have left or moved, put their present endpoints in the profile)",
         )
 
 

@@ -13,12 +13,13 @@ from pathlib import Path
 
 from .codec import encode
 from .entry import Entry, Fenced, Repeated
-from .operations import Accept, Hold, Issue, Operation, Queue, Redeem, Reject, Transfers, Void, bare
+from .operations import Accept, Hold, Issue, Operation, Queue, Redeem, Reject, Return, Transfers, Void, bare
 from .record_lock import Turn
-from .request import NO_DEADLINE, Request
+from .request import NO_DEADLINE, NO_KEY, Request
 
 _TAG_BYTES = 8
 _TURN = Turn()
+_Answer = Accept | Reject | Return
 
 
 def reference_of(idempotency_key: str) -> bytes:
@@ -40,7 +41,7 @@ class Place(enum.Enum):
 
     def tag_of(self, request: Request) -> bytes | None:
         if self is Place.PAYMENT:
-            shows_its_key = request.tag or request.deadline == NO_DEADLINE
+            shows_its_key = request.tag or request.deadline in (NO_DEADLINE, NO_KEY)
             return None if shows_its_key else tag_of_payment(request.operation)
         # Only the ledger knows whether a void with a tag has used its key.
         if request.nonce is None or (request.tag and request.operation == Void()):
@@ -51,9 +52,18 @@ class Place(enum.Enum):
 def tag_of_payment(operation: Operation) -> bytes | None:
     """Only an operation that moves money has one."""
     operation = bare(operation)
-    if not isinstance(operation, Transfers | Hold | Queue | Issue | Redeem | Accept | Reject):
+    if not isinstance(operation, Transfers | Hold | Queue | Issue | Redeem | _Answer):
         return None
     return hashlib.sha512(encode(operation, Operation)).digest()[:_TAG_BYTES]
+
+
+def is_peculiar(idempotency_key: str, operation: Operation) -> bool:
+    """Whether another order is unlikely to ask for the very same.
+
+    That is so if it has the key's reference, or answers one hold or payment.
+    """
+    has_reference = reference_of(idempotency_key) in encode(operation, Operation)
+    return has_reference or isinstance(bare(operation), _Answer)
 
 
 def checked_line(text: str) -> bytes:

@@ -114,14 +114,15 @@ final class KeySearch {
     }
 
     /**
-     * Returns the last request for this payment that shows no key, unless the folder has it under some key. One that is
-     * newer than the folder counts only if it has the key's reference.
+     * Returns the last request for this payment that shows no key, unless the folder has it under some key. Programs
+     * may repeat a payment that is not peculiar, so that counts only where the folder may have lost its own.
      */
     Optional<Request> likePayment(UUID reference, Operation operation) throws IOException {
-        long began = folder.numberIn("began").orElse(0L);
-        Long sequence = used.find(Place.PAYMENT, UsedSequences.tagOf(operation))
-                .lower(UsedSequences.hasReference(operation, reference) ? Long.MAX_VALUE : began);
-        if (sequence == null || sequence < Math.max(folder.numberIn("since").orElse(0L), known())) {
+        boolean isPeculiar = UsedSequences.isPeculiar(operation, reference);
+        long start = Math.max(folder.numberIn("since").orElse(0L), isPeculiar ? 0 : known());
+        long end = isPeculiar ? Long.MAX_VALUE : folder.numberIn("began").orElse(0L);
+        Long sequence = used.find(Place.PAYMENT, UsedSequences.tagOf(operation)).lower(end);
+        if (sequence == null || sequence < start) {
             return Optional.empty();
         }
         Request logged = logged(sequence);

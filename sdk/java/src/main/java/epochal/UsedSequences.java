@@ -44,7 +44,9 @@ final class UsedSequences {
         String tagIn(Request request) {
             boolean hasTag = request.tag().isPresent();
             if (this == PAYMENT) {
-                boolean showsItsKey = hasTag || request.deadline().equals(Optional.of(Signer.noDeadline()));
+                boolean showsItsKey = hasTag
+                        || request.deadline().equals(Optional.of(Signer.noDeadline()))
+                        || request.deadline().equals(Optional.of(Signer.noKey()));
                 return showsItsKey ? NO_TAG : tagOf(request.operation());
             }
             // Only the ledger knows whether a void with a tag has used its key.
@@ -85,15 +87,22 @@ final class UsedSequences {
                 || bare instanceof Operation.Queue
                 || bare instanceof Operation.Issue
                 || bare instanceof Operation.Redeem
-                || bare instanceof Operation.Accept
-                || bare instanceof Operation.Reject;
+                || isAnswer(bare);
         return pays ? HexFormat.of().formatHex(SecretKey.sha512(Borsh.encode(new Whole(bare))), 0, Long.BYTES) : NO_TAG;
     }
 
-    static boolean hasReference(Operation operation, UUID reference) {
-        return HexFormat.of()
-                .formatHex(Borsh.encode(new Whole(operation)))
-                .contains(reference.toString().replace("-", ""));
+    /**
+     * Returns whether another order is unlikely to ask for the very same: it has the key's reference, or answers one hold
+     * or payment.
+     */
+    static boolean isPeculiar(Operation operation, UUID reference) {
+        String encoded = HexFormat.of().formatHex(Borsh.encode(new Whole(operation)));
+        return isAnswer(operation.bare())
+                || encoded.contains(reference.toString().replace("-", ""));
+    }
+
+    private static boolean isAnswer(Operation bare) {
+        return bare instanceof Operation.Accept || bare instanceof Operation.Reject || bare instanceof Operation.Return;
     }
 
     /** Takes in what has been appended to the file. */

@@ -2,6 +2,7 @@ package epochal;
 
 import epochal.ledger.Details;
 import epochal.ledger.Operation;
+import epochal.ledger.PaymentId;
 import epochal.ledger.Request;
 import epochal.ledger.Transfer;
 import java.io.IOException;
@@ -50,7 +51,10 @@ final class FaultDriver {
                 .map(call::get)
                 .mapToLong(Long::parseLong)
                 .toArray();
-        Operation operation = Operation.transfer(Transfer.of(numbers[0], numbers[1], numbers[2], reference));
+        Transfer transfer = Transfer.of(numbers[0], numbers[1], numbers[2], reference);
+        Operation operation = call.containsKey("returns")
+                ? new Operation.Return(transfer, new PaymentId(Long.parseLong(call.get("returns")), 0))
+                : Operation.transfer(transfer);
         Optional<String> reason = Optional.ofNullable(call.get("reason"));
         if (call.containsKey("details")) {
             byte[] text = call.get("details").getBytes(StandardCharsets.UTF_8);

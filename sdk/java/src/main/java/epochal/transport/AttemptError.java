@@ -21,7 +21,8 @@ final class AttemptError extends RuntimeException {
     private static final Set<String> UNAVAILABLE = Set.of("BUSY", "NO_QUORUM", "CATCHING_UP");
     private static final String UNCONFIRMED =
             "too few of the endpoints are up and have caught up to rule out retired keys"
-                    + " (if banks have left or moved, put their present endpoints in the profile)";
+                    + " (the others must take this credential too;"
+                    + " if banks have left or moved, put their present endpoints in the profile)";
 
     /** The code of the problem that the validator named, or empty if it named none. */
     final String code;
