@@ -70,10 +70,6 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 
 ## Leads
 
-**The clients**
-- On a starved host, Python's `AsyncClient` with 11 endpoints waited up to 184 s for receipts of requests that had settled.
-- Java's `connect()` took 7.8 s with about 150 checkpoints in its trust file.
-
 **The log and the operator's tools**
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
 - After a node has replaced a rotten segment, the old objects stay in its archive, and `verify --archive` still fails.
