@@ -1,7 +1,5 @@
 """A payroll of several parts is one order, whichever run or host signs each part."""
 
-from uuid import UUID
-
 import epochal
 import pytest
 
@@ -69,7 +67,7 @@ def test_parts_that_an_earlier_release_signed_are_not_sent_once_other_rows_are_p
         signer = epochal.Signer(client.light_client.network, profile.open_key(), sender, net.next_sequence())
     for nth, rows in (1, [(PAYER, 5, 1)] * 1024), (2, [WAGE]):
         part = epochal.Transfers.of([epochal.Transfer(*row, REFERENCE) for row in rows])
-        key = str(UUID(bytes=epochal.reference_of(f"march\0part\0{nth}")))
+        key = epochal.reference_of(f"march\0part\0{nth}").hex()
         file_of(command, key).write_bytes(bytes(signer.sign(part)))
     answer = command.run(MARCH)
     assert (answer.verdict, "other rows" in answer.said, net.paid()) == ("unknown", True, 100)

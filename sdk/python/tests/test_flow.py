@@ -3,10 +3,13 @@
 import asyncio
 import ssl
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
+
+import pytest
 
 from epochal import limits
-from epochal.endpoint import Endpoint
+from epochal.batcher import Batcher
+from epochal.endpoint import Endpoint, Problem
 from epochal.flow import Flow
 from epochal.retry_loop import RetryLoop
 
@@ -58,3 +61,41 @@ def test_a_stall_sets_off_probes_and_no_storm() -> None:
 def test_a_backlog_leaves_a_censor_and_only_what_was_in_flight_moves() -> None:
     sent = submit_all(1000, lambda validator: asyncio.sleep(0.05 if validator else 100))
     assert Counter(validator for validator, _ in sent)[0] == limits.MAX_CONNECTIONS
+
+
+class Stalled:
+    """A validator that answers nothing until an outage is over. It keeps the size of each exchange."""
+
+    def __init__(self) -> None:
+        self._endpoints = [Endpoint("http://127.0.0.1:1", None, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))]
+        self._flow, self.is_over, self.sizes = Flow(1), asyncio.Event(), list[int]()
+
+    async def ask_one(self, endpoint: Endpoint, question: int, /) -> int:
+        await self.ask_all(endpoint, {0: question}, lambda *_: None)
+        return question
+
+    async def ask_all(
+        self, endpoint: Endpoint, questions: Mapping[int, int], tell: Callable[[int, int | Problem], None], /
+    ) -> None:
+        await self.is_over.wait()
+        self.sizes.append(len(questions))
+        for tag, question in questions.items():
+            tell(tag, question)
+
+    def retry_loop(self, attempt: Callable[[Endpoint], Awaitable[None]], /) -> RetryLoop[None]:
+        return RetryLoop(self._endpoints, 0, attempt, self._flow)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug A601")
+def test_calls_that_waited_for_a_place_in_an_outage_leave_in_batches() -> None:
+    async def run() -> list[int]:
+        stalled, calls = Stalled(), []
+        batcher = Batcher[int, int](lambda: stalled, 10_000)
+        for call in range(2 * limits.MAX_CONNECTIONS):
+            calls.append(asyncio.create_task(batcher.ask(call, 1, 600)))
+            await asyncio.sleep(2 * limits.MAX_GATHER)
+        stalled.is_over.set()
+        await asyncio.gather(*calls)
+        return stalled.sizes
+
+    assert len(asyncio.run(run())) <= limits.MAX_CONNECTIONS + 2

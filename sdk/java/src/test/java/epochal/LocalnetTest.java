@@ -228,14 +228,15 @@ class LocalnetTest {
     void anIdempotencyKeyPaysOnceAcrossThreadsCrashesAndPrograms() throws Exception {
         BigInteger before = client.balance(9).balance();
         ExecutorService threads = Executors.newCachedThreadPool();
+        // Keys belong to the client, which other classes of tests share.
         var payments = Stream.of("a", "b", "c", "d", "a", "b", "c", "d")
-                .map(key -> threads.submit(() -> pay(key, 7)))
+                .map(key -> threads.submit(() -> pay("thread " + key, 7)))
                 .toList();
         for (int i = 0; i < 4; i++) {
             assertEquals(payments.get(i).get(), payments.get(i + 4).get());
         }
         threads.shutdown();
-        assertThrows(KeyReusedException.class, () -> pay("a", 8));
+        assertThrows(KeyReusedException.class, () -> pay("thread a", 8));
 
         // One run stores its request and cannot send it. Another program then takes its sequence.
         Request stored = storeUnsent("e");
