@@ -203,6 +203,20 @@ pub enum Message {
         /// The rank of its high QC.
         rank: Rank,
     },
+    /// Asks for what is left of a block whose entries the recipient has lost too. Only a peer that has any answers.
+    FetchRemains {
+        /// The position of one of the lost entries.
+        around: Position,
+        /// The block's time.
+        time: Time,
+    },
+    /// Answers [`Self::FetchRemains`].
+    Remains {
+        /// The time that was asked for.
+        time: Time,
+        /// The block's record as the sender's disk had it, rot and all.
+        block: Vec<u8>,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -294,7 +308,11 @@ impl Message {
                 TrafficClass::Payloads
             }
             Self::Forward { .. } | Self::ForHub { .. } => TrafficClass::Requests,
-            Self::FetchEntries { .. } | Self::Entries { .. } | Self::StateSync(_) => TrafficClass::CatchUp,
+            Self::FetchEntries { .. }
+            | Self::Entries { .. }
+            | Self::FetchRemains { .. }
+            | Self::Remains { .. }
+            | Self::StateSync(_) => TrafficClass::CatchUp,
             _ => TrafficClass::Votes,
         }
     }
@@ -303,9 +321,9 @@ impl Message {
     pub(crate) fn class_of_answer(&self) -> Option<TrafficClass> {
         match self {
             Self::FetchBlocks { .. } => Some(TrafficClass::Payloads),
-            Self::FetchEntries { .. } | Self::StateSync(StateSyncMessage::Ask { .. }) => {
-                Some(TrafficClass::CatchUp)
-            }
+            Self::FetchEntries { .. }
+            | Self::FetchRemains { .. }
+            | Self::StateSync(StateSyncMessage::Ask { .. }) => Some(TrafficClass::CatchUp),
             Self::FetchCheckpoints { .. } => Some(TrafficClass::Votes),
             _ => None,
         }
@@ -319,6 +337,7 @@ impl Message {
                 | Self::Pong(..)
                 | Self::FetchCheckpoints { .. }
                 | Self::FetchEntries { .. }
+                | Self::FetchRemains { .. }
                 | Self::StateSync(StateSyncMessage::Ask { .. })
         )
     }

@@ -16,6 +16,7 @@ use crate::file_names::{Kind, SegmentName};
 use crate::log::bridge_file::BridgeFile;
 use crate::log::catalog::{Catalog, Segment};
 use crate::log::index::Index;
+use crate::log::remains::Remains;
 use crate::public::ArchiveOrder;
 use crate::{Advice, Archive, Disk, DiskFile, disk};
 
@@ -96,6 +97,7 @@ pub struct DataDir {
     catalog: Mutex<Catalog>,
     checkpoints: Checkpoints,
     bridge_file: BridgeFile,
+    remains: Remains,
     /// The next log segment, made ahead of time so that no vote waits for the folder to be synced.
     spare: Mutex<Option<SegmentFile>>,
     /// The segment sealed last, which is left in the page cache for peers that are a little behind.
@@ -124,6 +126,7 @@ impl DataDir {
             options,
             catalog: Mutex::default(),
             bridge_file: BridgeFile::default(),
+            remains: Remains::new(names),
             spare: Mutex::default(),
             last_sealed: Mutex::default(),
             archive_cache: Arc::default(),
@@ -165,6 +168,11 @@ impl DataDir {
     /// The nodes by which proofs cross gaps.
     pub fn bridge_file(&self) -> &BridgeFile {
         &self.bridge_file
+    }
+
+    /// What is left of lost entries.
+    pub fn remains(&self) -> &Remains {
+        &self.remains
     }
 
     /// The order in which to try the public archives.

@@ -12,6 +12,8 @@ pub const INDEX: &str = "index";
 pub const MANIFEST: &str = "manifest";
 /// The extension that a manifest takes while the archive cannot produce its segment.
 pub const LOST: &str = "lost";
+/// The extension of what is left of the entries that a damaged segment has lost.
+pub const REMAINS: &str = "remains";
 
 /// What a segment's records are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

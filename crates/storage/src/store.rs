@@ -35,7 +35,7 @@ use crate::log::reread::{self, Reread};
 use crate::log::scrub::Scrub;
 use crate::log::sender_ranges;
 use crate::log::writer::Log;
-use crate::log::{bridge_file, bridges};
+use crate::log::{bridge_file, bridges, remains};
 use crate::log::{effects_reader, maintenance};
 use crate::public::{self, Keeper, Standing};
 use crate::salvage_task::{SalvageNeed, SalvageStep};
@@ -552,6 +552,10 @@ impl Store {
                     from,
                     checkpoints: self.dir.checkpoints().read_from(from, limit)?,
                 },
+                Task::ReadRemains { requester, around, time } => {
+                    let (block, bytes_read) = remains::block(&self.dir, around, time)?;
+                    TaskResult::Remains { requester, time, block, bytes_read }
+                }
                 Task::StateSync(StateSyncTask::ReadEffects { requester, after, until, max_bytes }) => {
                     let before = reader.bytes_read();
                     let run = effects_reader::read(&mut reader, after, until, max_bytes)?;
@@ -638,6 +642,12 @@ impl Store {
                         backfill.finish(&self.dir)?;
                     }
                     self.report_history(true, &mut report);
+                }
+                Task::Mend { from, offer } => {
+                    let before = self.gaps();
+                    let wanted = backfill.mend(&self.dir, from, offer)?;
+                    self.report_history(self.gaps() != before, &mut report);
+                    report(TaskResult::Mending(wanted.map(|time| (from, time))));
                 }
                 Task::Policy(policy) => {
                     self.public.lock().policy = policy;

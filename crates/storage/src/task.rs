@@ -15,7 +15,7 @@ use epochal_ledger::{
 };
 use epochal_protocol::{
     Block, BlockId, CertifiedCheckpoint, CommitProof, Epoch, Evidence, Hash, Position, ProvedEntries,
-    Receipt, RequestId, VotingKey,
+    Receipt, RequestId, Time, VotingKey,
 };
 
 use crate::{SalvageNeed, SalvageOffer, SalvageStep, SalvageWant};
@@ -106,6 +106,15 @@ pub enum Task<T: Tags> {
         /// The most checkpoints to return.
         limit: usize,
     },
+    /// Reads what is left of a block whose entries this node has lost. It may be damaged.
+    ReadRemains {
+        /// Comes back in [`TaskResult::Remains`].
+        requester: T::Read,
+        /// The position of one of the lost entries.
+        around: Position,
+        /// The block's time.
+        time: Time,
+    },
 
     /// Writes pages whose effects have been synced.
     Flush(Flush),
@@ -113,6 +122,13 @@ pub enum Task<T: Tags> {
     RestorePages(Vec<(PageIndex, Box<Page>)>),
     /// Keeps verified entries that begin in a gap in the history, as far as its end.
     Backfill(ProvedEntries),
+    /// Tries to make entries that no peer serves from the remains of their records. [`TaskResult::Mending`] follows.
+    Mend {
+        /// Where their gap begins.
+        from: Position,
+        /// What a peer has left of the block of this time.
+        offer: Option<(Time, Vec<u8>)>,
+    },
     /// Says which public archives and waived ranges the committed ledger names.
     Policy(HistoryPolicy),
     /// Has the checkpoints read again, and the entries up to this position, from the disk or else from its own archive.
@@ -134,11 +150,13 @@ impl<T: Tags> Task<T> {
             Self::FindReceipt { .. }
             | Self::ProveEach { .. }
             | Self::ReadEntries { .. }
+            | Self::ReadRemains { .. }
             | Self::ReadCheckpoints { .. } => Lane::Read,
             Self::StateSync(StateSyncTask::ReadEffects { .. } | StateSyncTask::Offer(..)) => Lane::Read,
             Self::Flush(_)
             | Self::RestorePages(_)
             | Self::Backfill(_)
+            | Self::Mend { .. }
             | Self::Policy(_)
             | Self::Reread(_)
             | Self::KeepEvidence(_)
@@ -311,6 +329,19 @@ pub enum TaskResult<T: Tags> {
         /// Consecutive checkpoints from that epoch on.
         checkpoints: Vec<Arc<CertifiedCheckpoint>>,
     },
+    /// Answers [`Task::ReadRemains`].
+    Remains {
+        /// The task's tag.
+        requester: T::Read,
+        /// The time that was asked for.
+        time: Time,
+        /// The block's record, if any of it was kept.
+        block: Option<Vec<u8>>,
+        /// What the read cost.
+        bytes_read: u64,
+    },
+    /// Answers [`Task::Mend`], with its position and the time of a block if peers' remains of that could help.
+    Mending(Option<(Position, Time)>),
     /// Answers [`Task::Flush`]: its pages can now be read back.
     Flushed(Flushed),
     /// The scrub has read these pages, and they did not have their saved hashes.

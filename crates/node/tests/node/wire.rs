@@ -167,6 +167,8 @@ fn samples() -> Vec<(&'static str, Message)> {
                 rank: Rank { view: View(98), height: Height(99) },
             },
         ),
+        ("fetch-remains", Message::FetchRemains { around: Position(100), time: Time(101) }),
+        ("remains", Message::Remains { time: Time(102), block: vec![103, 104] }),
         ("relayers", Message::Relayers { epoch, seats: vec![seat] }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),

@@ -228,7 +228,14 @@ impl Replica {
             Message::FetchEntries { from: first, through, under } => {
                 let request = HistoryRequest::Entries { from: first, through, under };
                 let length = self.catch_up.position();
-                self.serving.on_fetch_entries(&self.peers, from, request, length, &mut self.out)
+                self.serving.on_fetch_history(&self.peers, from, request, length, &mut self.out)
+            }
+            Message::FetchRemains { around, time } => {
+                let (request, length) = (HistoryRequest::Remains { around, time }, self.catch_up.position());
+                self.serving.on_fetch_history(&self.peers, from, request, length, &mut self.out)
+            }
+            Message::Remains { time, block } => {
+                self.catch_up.backfill().mending.on_remains(from, time, block)
             }
             Message::Entries { from: first, under, proved } => {
                 self.catch_up.on_entries(now, from, (first, under), proved, &mut self.peers, &mut self.out)
@@ -334,6 +341,13 @@ impl Replica {
                     );
                 }
             },
+            TaskResult::Remains { requester, time, block, bytes_read } => {
+                let Requester::Peer(peer) = requester else { unreachable!("only peers ask for remains") };
+                let (now, found) = (self.cx.now, block.map(|block| Message::Remains { time, block }));
+                self.serving.on_remains_read(now, peer, found, bytes_read, &mut self.out);
+                self.serving.on_read(now, self.budgets.payer(&self.peers, &peer), bytes_read);
+            }
+            TaskResult::Mending(wanted) => self.catch_up.backfill().mending.on_attempted(wanted),
             TaskResult::Flushed(flushed) => self.out.command(Command::Flushed(flushed)),
             TaskResult::SuspectPages(pages) => self.out.command(Command::Query(Query::Suspects(pages))),
             TaskResult::Gaps(gaps) => {

@@ -20,6 +20,8 @@ pub(crate) enum HistoryRequest {
     Entries { from: Position, through: Position, under: Position },
     /// Up to `limit` consecutive checkpoints.
     Checkpoints { from: Epoch, limit: usize },
+    /// What is left of the block of this time, whose entries are lost `around` a position.
+    Remains { around: Position, time: Time },
 }
 
 impl HistoryRequest {
@@ -88,6 +90,9 @@ impl HistoryServer {
                 }
                 HistoryRequest::Checkpoints { from, limit } => {
                     out.store(Task::ReadCheckpoints { requester, from, limit })
+                }
+                HistoryRequest::Remains { around, time } => {
+                    out.store(Task::ReadRemains { requester, around, time })
                 }
             }
         }

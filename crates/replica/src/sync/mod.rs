@@ -13,6 +13,7 @@ mod catch_up;
 mod gap_fill;
 mod headroom;
 mod history_server;
+mod mending;
 mod mode;
 mod range_fetch;
 mod replay;

@@ -66,7 +66,9 @@ impl Serving {
         let seat_can_wait = match message {
             Message::FetchCheckpoints { .. } => false,
             Message::FetchBlocks { newest, count, .. } => self.block_server.has_sent(&peer, *newest, *count),
-            Message::FetchEntries { .. } | Message::StateSync(StateSyncMessage::Ask { .. }) => true,
+            Message::FetchEntries { .. }
+            | Message::FetchRemains { .. }
+            | Message::StateSync(StateSyncMessage::Ask { .. }) => true,
             _ => return false,
         };
         // A newcomer cannot wait, since it must keep up to answer the roll call.
@@ -129,7 +131,7 @@ impl Serving {
     }
 
     /// What lies beyond the `length` of our log is refused at once.
-    pub fn on_fetch_entries(
+    pub fn on_fetch_history(
         &mut self,
         peers: &Peers,
         peer: PublicKey,
@@ -167,6 +169,18 @@ impl Serving {
         self.history_server.finished(now, peer, bytes);
         out.send(peer, Message::Entries { from, under, proved });
         bytes
+    }
+
+    pub fn on_remains_read(
+        &mut self,
+        now: Time,
+        peer: PublicKey,
+        found: Option<Message>,
+        bytes_read: u64,
+        out: &mut Outbox,
+    ) {
+        self.history_server.finished(now, peer, bytes_read as usize);
+        found.into_iter().for_each(|remains| out.send(peer, remains));
     }
 
     pub fn on_checkpoints_read(
@@ -238,7 +252,7 @@ mod tests {
     fn entries_beyond_the_log_are_refused_without_a_read() {
         let request = HistoryRequest::Entries { from: Position(1), through: Position(9), under: Position(9) };
         let actions = serve(&mut Fixture::new(), |serving, _, peers, out| {
-            serving.on_fetch_entries(peers, node(1), request, Position(5), out)
+            serving.on_fetch_history(peers, node(1), request, Position(5), out)
         });
         let [Action::Send { message: Message::Entries { under, proved: None, .. }, .. }] = actions[..] else {
             panic!("{actions:?}")

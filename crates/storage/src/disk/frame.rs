@@ -180,6 +180,16 @@ pub fn load<T: BorshDeserialize>(file: &dyn DiskFile, offset: u64) -> Result<Opt
     Ok(Frame::read(file, offset)?.and_then(|frame| frame.decode()))
 }
 
+/// The body of a frame that may be damaged, and that begins these bytes of its file. Its length is believed only if it fits them.
+pub fn unchecked_body(file: &dyn DiskFile, within: std::ops::Range<u64>) -> Result<Vec<u8>> {
+    let (mut length, start) = ([0; _], within.start + HEADER_BYTES as u64);
+    file.read_at(within.start + LENGTH.start as u64, &mut length)?;
+    let (length, room) = (u64::from(u32::from_le_bytes(length)), within.end.saturating_sub(start));
+    let mut body = vec![0; if (1..=room).contains(&length) { length } else { room } as usize];
+    file.read_at(start, &mut body)?;
+    Ok(body)
+}
+
 /// Whether a file consists of intact frames from end to end, and is not empty.
 pub fn is_whole(file: &dyn DiskFile) -> Result<bool> {
     let length = intact_length(file)?;

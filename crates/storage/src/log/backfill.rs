@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_protocol::log_tree::{Frontier, NewNodes, cover};
-use epochal_protocol::{Entry, ProvedEntries};
+use epochal_protocol::{Entry, Position, ProvedEntries, Time};
 use parking_lot::RwLock;
 
 use crate::StoreError;
@@ -19,13 +19,17 @@ use crate::log::bridges;
 use crate::log::catalog::Segment;
 use crate::log::index::OpenIndex;
 use crate::log::record::LogRecord;
+use crate::log::remains::{Mender, Outcome};
 
 /// Syncing as it goes keeps the disk's queue short for the votes.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 
 /// The writer of the current fill segment, if there is one.
 #[derive(Default)]
-pub struct Backfill(Option<Filling>);
+pub struct Backfill {
+    filling: Option<Filling>,
+    mender: Mender,
+}
 
 struct Filling {
     segment: SegmentFile,
@@ -56,19 +60,41 @@ impl Backfill {
         Ok(())
     }
 
+    /// Tries to [make](Mender::mend) the entries from a position on, and stores them. Otherwise gives the time of the block that it wants.
+    pub fn mend(
+        &mut self,
+        dir: &DataDir,
+        from: Position,
+        offer: Option<(Time, Vec<u8>)>,
+    ) -> Result<Option<Time>> {
+        match self.mender.mend(dir, from, offer)? {
+            Outcome::Mended(proved) => {
+                tracing::info!(
+                    "the entries from position {from} on were made from the remains of their records"
+                );
+                // They come with no bridge, and no other node has them.
+                Self::keep_bridge(dir)?;
+                self.keep(dir, proved)?;
+                self.finish(dir).map(|()| None)
+            }
+            Outcome::Wants(time) => Ok(Some(time)),
+            Outcome::Nothing => Ok(None),
+        }
+    }
+
     /// Appends entries, starting a new segment unless they continue the current one and it has room.
     pub fn add(&mut self, dir: &DataDir, entries: Vec<Entry>, new_nodes: &NewNodes) -> Result<()> {
         let goes_on = |filling: &Filling| {
             filling.index.read().leaves().end == new_nodes.before().leaves()
                 && filling.frames.end() < dir.options().segment_bytes
         };
-        let filling = match &mut self.0 {
+        let filling = match &mut self.filling {
             Some(filling) if goes_on(filling) => filling,
             _ => {
                 self.finish(dir)?;
                 let segment = dir.create_segment(Kind::Fill)?;
                 let index = Arc::new(RwLock::new(OpenIndex::new(new_nodes.before().clone())));
-                self.0.insert(Filling { frames: Frames::marked(segment.name.marker), segment, index })
+                self.filling.insert(Filling { frames: Frames::marked(segment.name.marker), segment, index })
             }
         };
         filling.index.write().add(filling.frames.end(), &entries, new_nodes);
@@ -83,7 +109,7 @@ impl Backfill {
 
     /// Syncs the segment being filled, and ends it.
     pub fn finish(&mut self, dir: &DataDir) -> Result<()> {
-        if let Some(Filling { segment, mut frames, index }) = self.0.take() {
+        if let Some(Filling { segment, mut frames, index }) = self.filling.take() {
             frames.sync(&*segment.file)?;
             frames.push(&LogRecord::Witness);
             frames.write(&*segment.file)?;

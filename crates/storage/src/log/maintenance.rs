@@ -15,7 +15,7 @@ use crate::log::backfill::Backfill;
 use crate::log::catalog::{Segment, Stage};
 use crate::log::index::OpenIndex;
 use crate::log::scan::{Scan, scan_segment};
-use crate::log::{bridges, seams};
+use crate::log::{bridges, remains, seams};
 
 /// The archived position moves by a whole epoch at once, and flushes must not wait for all those deletions.
 const FORGOTTEN_AT_ONCE: usize = 64;
@@ -71,6 +71,8 @@ pub fn adopt(dir: &DataDir, segment: &SegmentFile, until: u64) -> Result<Scan> {
                 })?;
                 lost.push(next..u64::MAX);
                 seams::bridge(dir, segment.name, &lost)?;
+                let reached = found.head.as_ref().map_or(0, |head| head.position().0);
+                remains::keep(dir, segment, &lost, until.max(reached))?;
                 salvage.finish(dir)?;
             }
             let effects_until =
@@ -187,7 +189,7 @@ pub fn forget_exempt(dir: &DataDir) -> Result<()> {
     Ok(())
 }
 
-/// Deletes discarded segments that hold no effects after `redo_from`, and the manifests of lost segments that peers
+/// Deletes discarded segments that hold no effects after `redo_from`, and the manifests and remains of what peers
 /// have replaced.
 pub fn sweep(dir: &DataDir, redo_from: Position) -> Result<()> {
     let spent = dir.catalog().take_garbage(redo_from);
@@ -205,5 +207,5 @@ pub fn sweep(dir: &DataDir, redo_from: Position) -> Result<()> {
     while let Some(segment) = { dir.catalog().pop_replaced() } {
         dir.disk().remove(&segment.lost_name())?;
     }
-    Ok(())
+    remains::sweep(dir)
 }

@@ -13,7 +13,7 @@
 //! 1. A segment has one writer in its life. Nothing is appended after a restart, so nothing follows a torn tail.
 //! 2. Each log segment stands alone: it begins with the head and with all the blocks that may yet commit.
 //! 3. Damage is never served. A read that meets it tries the segment's parity, and failing that marks the segment as suspect.
-//!    Repair then keeps what is good.
+//!    Repair then keeps what is good, and the remains of the rest.
 //! 4. Whatever is missing is reported as a gap, which the caller fills from peers.
 //!
 //! Inside this module entries are numbered as leaves of the log tree: position `p` is leaf `p - 1`.
@@ -29,11 +29,13 @@ pub mod open_segment;
 pub mod protect;
 pub mod reader;
 pub mod record;
+pub mod remains;
 pub mod reread;
 pub mod scan;
 pub mod scrub;
 pub mod seam_finder;
 pub mod seams;
 pub mod sender_ranges;
+pub mod splicing;
 pub mod tail;
 pub mod writer;

@@ -18,7 +18,7 @@ use epochal_protocol::{
 };
 
 use crate::DiskFile;
-use crate::disk::frame::{self, Frame};
+use crate::disk::frame::{self, Frame, HEADER_BYTES};
 use crate::error::Result;
 
 /// One record of a segment. The order of the variants is part of the format.
@@ -48,10 +48,14 @@ impl LogRecord {
 
     /// A block's requests, unparsed.
     fn requests_in(frame: Frame) -> Option<Skimmed> {
-        let mut rest = frame.body().get(1..).filter(|_| Self::is_block(&frame))?;
+        Self::is_block(&frame).then(|| Self::requests_of(Bytes::from(frame.bytes).slice(HEADER_BYTES..)))?
+    }
+
+    /// The same, from bytes that begin with a block's record.
+    fn requests_of(body: Bytes) -> Option<Skimmed> {
+        let mut rest = body.get(1..)?;
         let (_, length) = <(Proposal, u32)>::deserialize(&mut rest).ok()?;
-        let start = (rest.len() == length as usize).then_some(frame.bytes.len() - rest.len())?;
-        Skimmed::new(Bytes::from(frame.bytes).slice(start..)).ok()
+        Skimmed::new(body.slice_ref(rest.get(..length as usize)?)).ok()
     }
 }
 
@@ -163,6 +167,10 @@ impl Step {
             Some(offset) => Frame::read(segment, offset)?.and_then(LogRecord::requests_in),
             None => Some(Skimmed::default()),
         };
+        Ok(requests.and_then(|requests| self.sources_in(requests)))
+    }
+
+    fn sources_in(&self, requests: Skimmed) -> Option<Sources> {
         let (mut before_lines, mut entries, mut used) = (Vec::with_capacity(self.lines.len()), 0, 0);
         for line in &self.lines {
             before_lines.push((entries, used));
@@ -175,9 +183,22 @@ impl Step {
             (entries, used) = (entries + u64::from(more_entries), used + more_used as usize);
         }
         let adds_up = self.until.0.checked_sub(self.after.0) == Some(entries);
-        Ok(requests
-            .filter(|requests| adds_up && used <= requests.count())
-            .map(|requests| Sources { requests, before_lines }))
+        (adds_up && used <= requests.count()).then_some(Sources { requests, before_lines })
+    }
+
+    /// The offset and the time of its block, if it has one.
+    pub fn block(&self) -> Option<(u64, Time)> {
+        self.block.map(|offset| (offset, self.time))
+    }
+
+    /// The entries that it would have if this were its block's record.
+    pub fn entries_with(&self, block: Option<&[u8]>) -> Option<Vec<Entry>> {
+        let requests = match block {
+            Some(body) => LogRecord::requests_of(Bytes::copy_from_slice(body))?,
+            None => Skimmed::default(),
+        };
+        let sources = self.sources_in(requests)?;
+        self.leaves().map(|leaf| self.entry(&sources, leaf)).collect()
     }
 
     /// The leaf must be one of this step's.

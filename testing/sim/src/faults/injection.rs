@@ -355,6 +355,11 @@ impl World {
 
     /// Flips a bit in the first copy of this request in each segment of its log, which must hold one.
     pub fn corrupt_logged(&mut self, id: MachineId, request: &Request) {
+        self.corrupt_logged_at(id, request, 0);
+    }
+
+    /// The same, in this byte of its signature.
+    pub fn corrupt_logged_at(&mut self, id: MachineId, request: &Request, byte: usize) {
         // Only the signature is stored just as it was sent.
         let signature = &request.bytes()[request.bytes().len() - size_of::<Signature>()..];
         let (disk, mut was_found) = (self.machines[id].data.clone(), false);
@@ -363,7 +368,7 @@ impl World {
             let mut content = vec![0; file.size().expect("it is up") as usize];
             file.read_at(0, &mut content).expect("it is up");
             if let Some(offset) = content.windows(signature.len()).position(|window| window == signature) {
-                self.corrupt_at(id, &name, offset as u64);
+                self.corrupt_at(id, &name, (offset + byte) as u64);
                 was_found = true;
             }
         }

@@ -23,8 +23,8 @@ fn may_carry_a_claim(message: &Message) -> bool {
     }
 }
 
-/// An entry and its parity rot on each disk in turn, so long `apart`.
-fn is_served_after_rot_on_each_disk(apart: Duration) -> Verdict {
+/// An entry and its parity rot on each disk in turn, so long `apart`, and each time so many bytes further on.
+fn is_served_after_rot_on_each_disk(apart: Duration, stride: usize) -> Verdict {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
     let entry = settle(&mut world, None)?;
     let (request, _) = entry.request().expect("a transfer");
@@ -34,7 +34,7 @@ fn is_served_after_rot_on_each_disk(apart: Duration) -> Verdict {
     }
     for id in world.machines() {
         world.lose_parity(id);
-        world.corrupt_logged(id, request);
+        world.corrupt_logged_at(id, request, id * stride);
         world.run_for(apart)?;
     }
     let op = world.look_up(request.id(), None);
@@ -44,13 +44,19 @@ fn is_served_after_rot_on_each_disk(apart: Duration) -> Verdict {
 /// The log is a few hundred kilobytes, so a minute is ample for any scrub. Nobody happens to read the entry meanwhile.
 #[test]
 fn an_entry_that_rots_on_one_disk_after_another_is_repaired_in_between() -> Verdict {
-    is_served_after_rot_on_each_disk(seconds(60))
+    is_served_after_rot_on_each_disk(seconds(60), 0)
 }
 
 #[test]
+fn an_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some() -> Verdict {
+    is_served_after_rot_on_each_disk(Duration::ZERO, 8)
+}
+
+/// Every disk loses the same byte.
+#[test]
 #[epochal_known_bug::known_bug("K501", fails_with = "any node serves the receipt")]
 fn an_entry_that_rots_beyond_its_parity_on_every_disk_at_once_is_still_served() -> Verdict {
-    is_served_after_rot_on_each_disk(Duration::ZERO)
+    is_served_after_rot_on_each_disk(Duration::ZERO, 0)
 }
 
 #[test]

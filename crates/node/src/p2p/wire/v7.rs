@@ -20,6 +20,8 @@ pub const V7: WireVersion = WireVersion {
         | Message::Staying(_)
         | Message::AskHighQc(_)
         | Message::HighQc { .. }
+        | Message::FetchRemains { .. }
+        | Message::Remains { .. }
         | Message::StateSync(
             StateSyncMessage::Ask { want: Want::Salvage(_), .. }
             | StateSyncMessage::Answer { answer: StateSyncAnswer::Salvage(_), .. },

@@ -118,6 +118,11 @@ impl Encoder {
             }
             Task::RestorePages(copies) => self.put((13u8, copies)),
             Task::Backfill(proved) => self.put((9u8, proved)),
+            Task::ReadRemains { requester, around, time } => {
+                self.put((14u8, around, time));
+                self.requester(requester);
+            }
+            Task::Mend { from, offer } => self.put((15u8, from, offer)),
             Task::Policy(policy) => self.put((11u8, policy)),
             Task::Reread(through) => self.put((12u8, through)),
             Task::StateSync(task) => {

@@ -1,0 +1,107 @@
+//! Two nodes that have both lost some entries, and have each piece of them between them.
+
+use std::ops::Range;
+
+use epochal_storage::{Disk, FaultyDisk, Lane, Task, TaskResult};
+
+use crate::chain::BLOCKS;
+use crate::gaps::settled;
+use crate::node::Node;
+
+const BLOCK: u8 = 0;
+const COMMIT: u8 = 3;
+
+/// Where the frames of a segment lie that hold records of this kind.
+fn frames(disk: &FaultyDisk, segment: &str, kind: u8) -> Vec<Range<u64>> {
+    let file = disk.open(segment).unwrap().unwrap();
+    let (mut found, mut offset, mut start) = (Vec::new(), 0, [0; 33]);
+    while offset < file.size().unwrap() {
+        file.read_at(offset, &mut start).unwrap();
+        let end = offset + 32 + u64::from(u32::from_le_bytes(start[24..28].try_into().unwrap()));
+        found.extend((start[32] == kind).then_some(offset..end));
+        offset = end;
+    }
+    found
+}
+
+/// A node that has met and repaired this `damage` to each record of a kind in one segment, and has then lost its power.
+fn damaged(kind: u8, damage: impl Fn(Range<u64>) -> Range<u64>) -> (FaultyDisk, Node) {
+    let (disk, segments) = settled();
+    disk.remove(&format!("parity-{}", segments[2])).unwrap();
+    let file = disk.open(&segments[2]).unwrap().unwrap();
+    for bytes in frames(&disk, &segments[2], kind).into_iter().map(damage) {
+        file.write_at(bytes.start, &vec![0; (bytes.end - bytes.start) as usize]).unwrap();
+    }
+    file.sync().unwrap();
+    let mut node = Node::open(&disk).unwrap();
+    assert!(!node.serves_all(BLOCKS));
+    node.run(Lane::Background, Vec::new()).unwrap();
+    drop(node);
+    disk.lose_power();
+    let node = Node::open(&disk).unwrap();
+    assert!(node.gap.is_some());
+    (disk, node)
+}
+
+/// Has a node mend all that it can with what a peer has left, as `passed_on`.
+fn mend(node: &mut Node, peer: &mut Node, passed_on: impl Fn(Vec<u8>) -> Vec<u8>) {
+    let mut offer = None;
+    for _ in 0..4 * BLOCKS {
+        let Some(from) = node.gap.clone().map(|gap| gap.start) else { return };
+        let results = node.run(Lane::Background, vec![Task::Mend { from, offer: offer.take() }]).unwrap();
+        for result in results {
+            if let TaskResult::Mending(Some((around, time))) = result
+                && let Some(TaskResult::Remains { block, .. }) = peer
+                    .run(Lane::Read, vec![Task::ReadRemains { requester: 0, around, time }])
+                    .unwrap()
+                    .pop()
+            {
+                offer = block.map(|block| (time, passed_on(block)));
+            }
+        }
+    }
+}
+
+fn first_half(frame: Range<u64>) -> Range<u64> {
+    frame.start..frame.start.midpoint(frame.end)
+}
+
+fn second_half(frame: Range<u64>) -> Range<u64> {
+    frame.start.midpoint(frame.end)..frame.end
+}
+
+fn has_remains(disk: &FaultyDisk) -> bool {
+    disk.list().unwrap().iter().any(|name| name.ends_with(".remains"))
+}
+
+#[test]
+fn blocks_that_have_each_lost_another_half_at_two_nodes_give_their_entries() {
+    let ((disk, mut node), (_, mut peer)) = (damaged(BLOCK, first_half), damaged(BLOCK, second_half));
+    assert!(has_remains(&disk));
+    mend(&mut node, &mut peer, |block| block);
+    assert!(node.gap.is_none() && node.serves_all(BLOCKS) && !has_remains(&disk));
+    drop(node);
+    disk.lose_power();
+    assert!(Node::open(&disk).unwrap().serves_all(BLOCKS));
+}
+
+#[test]
+fn the_commits_of_one_node_and_the_blocks_of_another_give_their_entries() {
+    let ((_, mut node), (_, mut peer)) = (damaged(BLOCK, |all| all), damaged(COMMIT, |all| all));
+    mend(&mut node, &mut peer, |block| block);
+    assert!(node.gap.is_none() && node.serves_all(BLOCKS));
+}
+
+#[test]
+fn a_false_copy_of_a_block_gives_no_entry_and_does_not_spoil_a_later_one() {
+    let ((_, mut node), (_, mut peer)) = (damaged(BLOCK, second_half), damaged(BLOCK, first_half));
+    mend(&mut node, &mut peer, |mut block| {
+        // That is in the signature of the last request.
+        let at = block.len() - 10;
+        block[at] ^= 1;
+        block
+    });
+    assert!(node.gap.is_some() && !node.serves_all(BLOCKS));
+    mend(&mut node, &mut peer, |block| block);
+    assert!(node.gap.is_none() && node.serves_all(BLOCKS));
+}
