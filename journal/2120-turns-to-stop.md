@@ -13,8 +13,8 @@
 **The rule.** Once the node looks spare, the command makes an attempt. The node asks its peers who stays, and takes the turn if those who answer make it spare. A node with a turn or an attempt does not answer.
 So of all who have turns, the one whose attempt began last counted none of the others. Peers remember nothing. Attempts that overlap may all fail, and are repeated after a random pause.
 
-An attempt whose command was killed gives way after five seconds, and can then no longer succeed. A turn never lapses. It ends with the process, or by `status --end-turn`.
+An attempt whose command was killed gives way after five seconds, and can then no longer succeed. A turn never lapses. It ends when the operator stops the node, or by `status --end-turn`.
 
 **Who may.** A turn holds up other banks, so it takes the credential that `config.toml` names `own`. Any other is refused, since a yes without a turn would be the bug again.
 
-**Limits.** A node of wire version 7 takes no turn, and counts as staying, or no upgrade from it could go on. A node that restarts by itself has used its turn. A Byzantine member can say that it stays, and stop.
+**Limits.** A node of wire version 7 takes no turn, and counts as staying, or no upgrade from it could go on. A node that restarts by itself [keeps its turn](bugs/D505-a-crash-ends-a-turn.md). A Byzantine member can say that it stays, and stop.

@@ -10,4 +10,4 @@
 
 **Test.** `rot_everywhere::a_repair_does_not_wait_for_entries_that_its_blocks_could_not_give`.
 
-**Cost.** None. If no peer serves those entries, as after their waiver, the repair still waits for a salvage, or for four attempts at one. The tester saw 12 s for one flipped bit, and over 45 s with every page rotten.
+**Cost.** None. If no peer serves those entries, as after their waiver, the repair still waits. That is [C601](C601-a-repair-waits-for-waived-entries.md).

@@ -4,11 +4,11 @@
 
 **Cause.** They read only each volume's header and size.
 
-**Fix.** `verify` now hashes every group of each volume that the node has left to the archives. `backup` hashes the last group, which finds a copy that was broken off.
+**Fix.** Both now hash every group of each volume that the node has left to the archives.
 
-**Still open** for `backup`, where rot before the last group passes until a running node's samples meet it. The same check there is a change of one argument, which we did not keep. Each backup would then download the whole public history from every archive.
-At 30,000 entries a second of about 240 bytes, that history grows by 600 GB a day, so within weeks a nightly backup could never finish, and the bank would have none. The copy itself is sound either way.
+At first `backup` hashed only the last group, since at 30,000 entries a second the public history grows by 600 GB a day, and a nightly backup would soon never finish. It now makes that quick check, completes its copy, and reads the rest afterwards.
+So a run that is cut short there leaves a copy that can be restored, and only a run that has read everything exits 0.
 
-**Tests.** In `safe_copies`, the test of two public archives, and `verify_finds_rot_in_the_middle_of_a_public_volume`. `a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup` is expected to fail.
+**Tests.** In `safe_copies`, the test of two public archives, `verify_finds_rot_in_the_middle_of_a_public_volume` and `a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup`.
 
-**Cost.** For each such volume and each archive, `backup` reads one more group, and `verify` all of it.
+**Cost.** Each backup of a node that relies on public archives downloads all that it relies on, from each of them. That is a heavy cost for a long history. `--allow-gaps` avoids it, and all the other checks of completeness with it.

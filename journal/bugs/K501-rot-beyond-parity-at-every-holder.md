@@ -16,6 +16,6 @@ It votes on each byte, and then tries up to 64 ways of settling the stretches on
 
 In those cases the log goes on, and the governors can waive the gap.
 
-**Tests.** `an_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some`, and the store's tests in `remains`. `an_entry_that_rots_beyond_its_parity_on_every_disk_at_once_is_still_served`, where all lose the same byte, is expected to fail.
+**Tests.** `an_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some`, the store's tests in `remains` and, on real processes, `an_entry_that_rots_in_another_place_at_each_node_is_put_together_again`. `an_entry_that_rots_beyond_its_parity_on_every_disk_at_once_is_still_served`, where all lose the same byte, is expected to fail.
 
 **Cost.** Two messages in wire version 8, sent only for a gap that no peer fills. A repair reads its segment once more, and keeps up to that much on the disk until the gap is filled. Each lost commit takes about eight peer timeouts.

@@ -63,7 +63,19 @@ pub struct Bucket {
     timed_out: Mutex<Option<Instant>>,
 }
 
+fn environment() -> Settings {
+    let variables = std::env::vars_os();
+    Settings::of_environment(
+        variables.filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok())),
+    )
+}
+
 impl Bucket {
+    /// Whether these settings put a bucket at another provider than the environment alone would.
+    pub fn is_elsewhere(settings: &BTreeMap<String, String>) -> io::Result<bool> {
+        Ok(Settings::of_table(settings)?.is_elsewhere(&environment()))
+    }
+
     /// Opens `s3://bucket/prefix` or a folder. S3 is configured from `settings`, such as `endpoint` or `region`, and from those
     /// `AWS_*` variables that belong with them. A folder is out of reach while it lacks the [`MARKER`].
     pub fn open(location: &str, settings: &BTreeMap<String, String>, purpose: Purpose) -> io::Result<Self> {
@@ -71,10 +83,7 @@ impl Bucket {
         let (store, prefix, part_bytes): (Box<dyn ObjectStore>, _, _) = match location.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                let variables = std::env::vars_os()
-                    .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-                let settings =
-                    Settings::of_table(settings)?.over(Settings::of_environment(variables), purpose)?;
+                let settings = Settings::of_table(settings)?.over(environment(), purpose)?;
                 is_anonymous = settings.signs() == Some(false);
                 let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
                 let builder =

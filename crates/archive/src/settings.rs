@@ -88,6 +88,14 @@ impl Settings {
         self.values.get(&Key::Endpoint).map(|url| url.trim_end_matches('/'))
     }
 
+    /// Whether these settings name another endpoint than the environment does.
+    pub fn is_elsewhere(&self, environment: &Self) -> bool {
+        self.endpoint().is_some_and(|own| match environment.endpoint() {
+            Some(other) => !own.eq_ignore_ascii_case(other),
+            None => !is_amazon(own),
+        })
+    }
+
     /// Whether requests are to be signed, if these settings say.
     pub fn signs(&self) -> Option<bool> {
         let skips = self.values.get(&Key::SkipSignature)?.to_ascii_lowercase();
@@ -110,17 +118,15 @@ impl Settings {
 
     /// Completes an archive's own settings from the environment. `docs/storage.md` states these rules.
     pub fn over(mut self, environment: Self, purpose: Purpose) -> io::Result<Self> {
-        let is_same_provider = match (self.endpoint(), environment.endpoint()) {
-            (None, Some(other)) if self.has_credentials() => {
-                return Err(io::Error::other(format!(
-                    "its settings have credentials and no `endpoint`, and the environment names {other}; \
-                     add the `endpoint` that those credentials are for"
-                )));
-            }
-            (None, _) => true,
-            (Some(own), Some(other)) => own.eq_ignore_ascii_case(other),
-            (Some(own), None) => is_amazon(own),
-        };
+        if let (None, Some(other)) = (self.endpoint(), environment.endpoint())
+            && self.has_credentials()
+        {
+            return Err(io::Error::other(format!(
+                "its settings have credentials and no `endpoint`, and the environment names {other}; \
+                 add the `endpoint` that those credentials are for"
+            )));
+        }
+        let is_same_provider = !self.is_elsewhere(&environment);
         let may_borrow = match purpose {
             _ if is_same_provider || self.signs() == Some(true) => true,
             Purpose::Own

@@ -51,6 +51,11 @@ impl VerifyArgs {
         let backup = self.backup.or_else(|| location.take_if(is_backup).map(PathBuf::from));
         let mut archives = home.as_ref().map(Home::archives_to_read).transpose()?.unwrap_or_default();
         if let Some(location) = location {
+            ensure!(
+                !home.as_ref().map_or(Ok(false), |home| home.is_ambiguous(&location))?,
+                "{location} is at one endpoint in the home's `s3` table and at another by the environment; give --archive with no \
+                 location to check the home's, or name the other in that table first"
+            );
             archives.archive = Some(Home::archive_at(&location)?);
         }
         if let Some(backup) = &backup

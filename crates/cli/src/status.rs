@@ -21,7 +21,7 @@ const VOTE_IN_FLIGHT: Duration = Duration::from_millis(500);
 const NEWS_OF_LINKS: Duration = Duration::from_secs(4);
 /// A wait that lasts longer says why.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
-const ANOTHERS_TURN: &str = "too few of the others say that they stay. A bank that has its turn must restart its node, or run `epochal status --end-turn`";
+const ANOTHERS_TURN: &str = "too few of the others say that they stay. A bank that has its turn must stop its node with SIGTERM and start it again, or run `epochal status --end-turn`";
 
 #[derive(clap::Args)]
 #[command(
@@ -86,7 +86,10 @@ fn trouble(status: &Status) -> Option<String> {
         "this node lacks its seat's voting key until the next close; ask the governors for one";
     let lacks_key =
         is_seated(status) && status.role == Role::Observing && status.cosigner == CosignerState::Ready;
-    status.trouble.clone().or_else(|| lacks_key.then(|| NO_KEY.into()))
+    let unproved = status.history.archives.unproved.filter(|_| status.history_gap.is_none()).map(|last| {
+        format!("this node lacks the proofs of positions up to {last}, and asks its peers; if no node serves those entries, the governors must waive them")
+    });
+    status.trouble.clone().or_else(|| lacks_key.then(|| NO_KEY.into())).or(unproved)
 }
 
 impl Args {
@@ -195,9 +198,9 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
         format!("margin      {}", margin(status)),
         format!("cosigner    {}", cosigner(status.cosigner)),
     ];
-    lines.extend(
-        status.turn.map(|_| "turn        this node's, until it stops; other banks may be waiting".into()),
-    );
+    lines.extend(status.turn.map(|_| {
+        "turn        this node's, until you stop it or pass --end-turn; other banks may be waiting".into()
+    }));
     lines.extend(status.roll_call.iter().map(|roll_call| {
         let awaited: Vec<_> =
             roll_call.called.difference(&roll_call.answered).map(|member| member.0).collect();
@@ -214,7 +217,10 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
     lines.extend(status.history_gap.iter().map(|gap| {
         format!("history     still filling in, from position {} to {}", gap.start, gap.end.0 - 1)
     }));
-    if !status.history.archives.is_readable && status.governance.is_some() {
+    if !status.history.archives.is_readable
+        && status.history.archives.unproved.is_none()
+        && status.governance.is_some()
+    {
         lines.push(
             "history     this node's own archive has not shown its pruned segments; see the node's log"
                 .into(),

@@ -209,7 +209,7 @@ fn run_once<M: Machine>(
     let threads = Threads::start(
         config.cores(),
         verifier,
-        store,
+        store.clone(),
         inbox.clone(),
         contention,
         dispatcher.stalls.clone(),
@@ -240,6 +240,12 @@ fn run_once<M: Machine>(
         .into_iter()
         .chain(client_runtimes)
         .for_each(|runtime| runtime.shutdown_timeout(limits::SHUTDOWN));
+    // Only the stop that its operator asked for uses up a turn.
+    if outcome.is_ok()
+        && let Err(error) = store.keep_turn(false)
+    {
+        tracing::warn!(%error, "this node may still have its turn to stop when it starts again");
+    }
     outcome
 }
 

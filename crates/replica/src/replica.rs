@@ -118,7 +118,7 @@ impl Replica {
         let Setup { node_key, trust, seeds, site, tuning, mut rng, entropy, pairing } = setup;
         let trust = trust::starting_trust(trust, &recovered)?;
         let latest = trust.latest().clone();
-        let Recovered { mut signing, state, last_commit, checkpoints, gaps, evidence } = recovered;
+        let Recovered { mut signing, state, last_commit, checkpoints, gaps, evidence, has_turn } = recovered;
         if let Some((keyring, _)) = &mut signing {
             trust.vouched_for().for_each(|checkpoint| keyring.retire_by(checkpoint));
         }
@@ -166,7 +166,7 @@ impl Replica {
             stand_ins: StandIns::default(),
             prober: Prober::default(),
             reach: Reach::default(),
-            turn: Turn::default(),
+            turn: Turn::new(has_turn),
             sweep: Sweep::default(),
             participation: Participation::default(),
             limited: LimitedTime::default(),

@@ -23,7 +23,7 @@ use crate::state::pages;
 use crate::state::redone_root::{MAX_EFFECTS_BYTES, redone_root};
 use crate::state::sync_effects;
 use crate::state::watermarks::Watermarks;
-use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, completeness, disk, recovery};
+use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, completeness, disk, recovery, turn};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -85,16 +85,28 @@ fn write_list(folder: &dyn Disk) -> Result<()> {
 
 /// Backs up a data folder, as [`copy_data`] does. It refuses one that lacks entries or checkpoints which its node must hold,
 /// and the copy then cannot be restored. What it has left to its `archives` must be found there.
+///
+/// Last, it reads all that the copy leaves to the public archives. That can take long, so the copy can be restored meanwhile.
 pub fn copy_whole_data(
     from: &dyn Disk,
     to: Arc<dyn Disk>,
     archives: Options,
     progress: impl FnMut(u64),
 ) -> Result<LedgerHead, StoreError> {
-    copy_if(from, to, archives, progress, |dir, ledger| {
-        let missing = completeness::missing(dir, ledger, crate::public::has_both_ends)?;
+    let refuse = |missing: Vec<String>| {
         if missing.is_empty() { Ok(()) } else { Err(StoreError::Gaps(missing.join(", "))) }
-    })
+    };
+    let head = copy_if(from, to.clone(), archives.clone(), progress, |dir, ledger| {
+        refuse(completeness::missing(dir, ledger, crate::public::has_both_ends)?)
+    })?;
+    if !archives.public_archives.is_empty()
+        && let Err(gaps) = refuse(completeness::missing_history(to.clone(), archives)?)
+    {
+        to.remove(LIST)?;
+        to.sync_dir()?;
+        return Err(gaps);
+    }
+    Ok(head)
 }
 
 /// Copies a data folder into an empty one, gaps and all, and returns the ledger head at which the copy stands.
@@ -132,6 +144,7 @@ fn copy_if(
     let is_wanted = |name: &String| {
         name != LIST
             && name != reread::FILE
+            && name != turn::FILE
             && !name.ends_with(UNFINISHED)
             && !state_file::is_state_file(name)
     };

@@ -15,8 +15,8 @@ use crate::data_dir::DataDir;
 use crate::disk::overlay::Overlay;
 use crate::error::Result;
 use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
+use crate::log::bridge_check::last_unproved;
 use crate::log::bridges;
-use crate::log::reader::Reader;
 use crate::public::{self, Layout, Standing};
 use crate::state::file::StateFile;
 use crate::{Archive, Disk, Options, StoreError, recovery};
@@ -86,7 +86,8 @@ pub(crate) fn missing(dir: &DataDir, ledger: &Ledger, shows: VolumeCheck) -> Res
         }
         gaps => add(gaps?, " (pruned, and not found in its archive)"),
     }
-    missing.extend(last_unproved(dir, policy)?.map(|last| format!("the proofs of positions up to {last} (waiting will not bring them: restore `bridges` or, if no node serves those entries, waive them)")));
+    bridges::load(dir)?;
+    missing.extend(last_unproved(dir, policy)?.map(|last| format!("the proofs of positions up to {last} (a running node asks its peers for them; if no node serves those entries, restore `bridges` or waive them)")));
     let mut later = head.position;
     for epoch in (0..head.epoch.0).rev() {
         let Some(held) = dir.checkpoints().read(Epoch(epoch))? else {
@@ -96,27 +97,6 @@ pub(crate) fn missing(dir: &DataDir, ledger: &Ledger, shows: VolumeCheck) -> Res
         later = held.checkpoint.ledger_head.position;
     }
     Ok(missing)
-}
-
-/// The last entry that is not waived, and has no proof for want of the bridge over the gap after it. If the entry just before a gap can
-/// be proved across it, so can all earlier ones.
-fn last_unproved(dir: &DataDir, policy: &HistoryPolicy) -> Result<Option<Position>> {
-    bridges::load(dir)?;
-    let gaps = dir.catalog().gaps();
-    let under = dir.catalog().written();
-    for last in gaps.iter().rev().filter_map(|gap| last_kept_before(gap.start, policy)) {
-        let is_held = !gaps.iter().any(|gap| gap.contains(&last));
-        if is_held && public::proved_entries(dir, &mut Reader::new(dir), last, under, 1, 0)?.is_none() {
-            return Ok(Some(last));
-        }
-    }
-    Ok(None)
-}
-
-/// The last entry before this position that is not waived. Waived ranges never touch.
-fn last_kept_before(position: Position, policy: &HistoryPolicy) -> Option<Position> {
-    let waiver = policy.waived.iter().find(|waived| waived.start < position && position <= waived.end);
-    Some(Position(waiver.map_or(position, |waived| waived.start).0 - 1)).filter(|last| last.0 > 0)
 }
 
 /// The entries that a folder has pruned, and whose objects the archive does not list at their sizes. The node may be running.
@@ -198,17 +178,4 @@ pub(crate) fn merge(leaves: impl Iterator<Item = Range<u64>>) -> Vec<Range<Posit
         joined
     });
     ranges.into_iter().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1)).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_waiver_that_begins_before_a_gap_leaves_an_earlier_entry_to_prove() {
-        let waived = vec![Position(1)..Position(3), Position(10)..Position(30)];
-        let policy = HistoryPolicy { waived, ..HistoryPolicy::default() };
-        let last = |gap| last_kept_before(Position(gap), &policy).map(|it| it.0);
-        assert_eq!([1, 3, 10, 16, 30, 31].map(last), [None, None, Some(9), Some(9), Some(9), Some(30)]);
-    }
 }

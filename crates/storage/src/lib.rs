@@ -37,6 +37,7 @@ mod signing;
 mod state;
 mod store;
 mod task;
+mod turn;
 mod verify;
 
 pub use archive::archived_log::ArchivedLog;

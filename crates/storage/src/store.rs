@@ -27,6 +27,7 @@ use crate::disk::bad_sectors::BadSectors;
 use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
 use crate::log::backfill::Backfill;
+use crate::log::bridge_check::BridgeCheck;
 use crate::log::catalog::Stage;
 use crate::log::protect::Protector;
 use crate::log::reader::Reader;
@@ -56,7 +57,7 @@ use crate::task::{
     ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
     TaskResult,
 };
-use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, recovery};
+use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, recovery, turn};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
@@ -83,6 +84,7 @@ pub struct Store {
     keepers: Vec<Mutex<Keeper>>,
     scrub: Mutex<Scrub>,
     protector: Mutex<Protector>,
+    bridge_check: Mutex<BridgeCheck>,
     reread: Mutex<Reread>,
     pruned_read_back: Mutex<Reread>,
     public: Mutex<PublicState>,
@@ -111,6 +113,8 @@ struct PublicState {
     /// Whether some page has not been seen to be sound since the start.
     is_reading_pages: bool,
     pruned: PrunedReadBack,
+    /// What the check of the bridges last found.
+    unproved: Option<Position>,
 }
 
 /// How far the segments that the start found pruned have been read back. Any later one was read as it was pruned.
@@ -271,6 +275,7 @@ impl Store {
             keepers,
             scrub: Mutex::default(),
             protector: Mutex::default(),
+            bridge_check: Mutex::default(),
             reread,
             pruned_read_back: Mutex::new(Reread::of_pruned()),
             public: Mutex::new(PublicState { standings, is_reading_pages, pruned, ..PublicState::default() }),
@@ -278,7 +283,9 @@ impl Store {
         store.run_background::<u64>(Vec::new(), |_| ())?;
         // Nobody heard those reports.
         store.public.lock().reported = ArchiveReport::default();
-        let recovered = Recovered { signing, state, last_commit, checkpoints, gaps: store.gaps(), evidence };
+        let has_turn = names.iter().any(|name| name == turn::FILE);
+        let recovered =
+            Recovered { signing, state, last_commit, checkpoints, gaps: store.gaps(), evidence, has_turn };
         Ok((store, recovered))
     }
 
@@ -303,6 +310,11 @@ impl Store {
     pub fn log_head(&self) -> Option<(Position, Option<CommitProof>, Vec<Block>)> {
         let log = self.log.lock();
         log.0.end().map(|(head, blocks)| (head.position(), head.commit_proof.clone(), blocks))
+    }
+
+    /// Durably records whether the node has its turn to stop, which [`Recovered`] then says.
+    pub fn keep_turn(&self, has_turn: bool) -> Result<(), StoreError> {
+        turn::keep(self.dir.disk(), has_turn)
     }
 
     /// Whether an archive is configured, and so whether [`Self::archive`] needs a thread.
@@ -366,9 +378,14 @@ impl Store {
     pub fn protect(&self) -> Result<bool, StoreError> {
         let is_within_reach = self.public.lock().is_own_within_reach;
         let is_busy = self.protector.lock().step(&self.dir, is_within_reach)?;
+        let policy = self.public.lock().policy.clone();
+        // While its archive fails, the node is not readable anyway, and no proof would show a bridge to be at fault.
+        let can_tell = is_within_reach || self.dir.catalog().pruned().next().is_none();
+        let unproved = if can_tell { self.bridge_check.lock().step(&self.dir, &policy)? } else { None };
         let mut read_back = self.page_read_back.lock();
         let suspects = read_back.step(&self.pages)?;
         let mut public = self.public.lock();
+        public.unproved = unproved;
         public.suspect_pages.extend(suspects);
         public.is_reading_pages = !read_back.is_done();
         Ok(is_busy || read_back.has_unread())
@@ -444,14 +461,16 @@ impl Store {
         let exempt = public::exempt(&self.dir, &public.policy, &public.standings);
         catalog.set_exempt(exempt);
         let exempt = if catalog.holds_exempt() { Position(0) } else { exempt };
+        let unproved = public.unproved.filter(|_| catalog.missing().next().is_some());
         let is_readable = catalog.suspects().is_empty()
+            && unproved.is_none()
             && catalog.unmeasured().is_empty()
             && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
         let is_reading_back =
             !catalog.unread().is_empty() || public.is_reading_pages || public.pruned != PrunedReadBack::Done;
         let (archives, gaps) =
-            (ArchiveReport { exempt, is_readable, is_reading_back, ..latest }, catalog.gaps());
+            (ArchiveReport { exempt, is_readable, is_reading_back, unproved, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
         let has_gap = gaps.iter().any(|gap| !public.policy.waives(gap));
         drop((catalog, public));
@@ -643,6 +662,7 @@ impl Store {
                     }
                     self.report_history(true, &mut report);
                 }
+                Task::KeepBridge(proved, under) => bridges::keep_from(&self.dir, proved, under)?,
                 Task::Mend { from, offer } => {
                     let before = self.gaps();
                     let wanted = backfill.mend(&self.dir, from, offer)?;

@@ -122,6 +122,8 @@ pub enum Task<T: Tags> {
     RestorePages(Vec<(PageIndex, Box<Page>)>),
     /// Keeps verified entries that begin in a gap in the history, as far as its end.
     Backfill(ProvedEntries),
+    /// Keeps the bridge from a verified proof of the entry at [`ArchiveReport::unproved`], in the log of this length.
+    KeepBridge(ProvedEntries, Position),
     /// Tries to make entries that no peer serves from the remains of their records. [`TaskResult::Mending`] follows.
     Mend {
         /// Where their gap begins.
@@ -156,6 +158,7 @@ impl<T: Tags> Task<T> {
             Self::Flush(_)
             | Self::RestorePages(_)
             | Self::Backfill(_)
+            | Self::KeepBridge(..)
             | Self::Mend { .. }
             | Self::Policy(_)
             | Self::Reread(_)
@@ -370,6 +373,9 @@ pub struct ArchiveReport {
     /// Whether the node has yet to read back some of what it found at its start. It reads pruned segments only once it is asked to.
     #[serde(default)]
     pub is_reading_back: bool,
+    /// The last entry that is held and not waived, but has no proof for want of the bridge over a later gap. The node is then not readable.
+    #[serde(default)]
+    pub unproved: Option<Position>,
     /// How many public archives the node was given.
     pub configured: usize,
     /// How many of them the ledger names, and have passed its latest samples.
@@ -434,6 +440,8 @@ pub struct Recovered {
     pub gaps: Vec<Range<Position>>,
     /// The evidence that was kept and not discarded.
     pub evidence: Vec<Evidence>,
+    /// Whether the last run ended by itself while it had its turn to stop.
+    pub has_turn: bool,
 }
 
 /// A ledger that was opened at the end of the log, after a start or a state sync.

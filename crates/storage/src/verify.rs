@@ -398,16 +398,20 @@ impl<'a> Audit<'a> {
         Ok(is_intact)
     }
 
-    /// The signatures of a committee from before the trusted checkpoint prove nothing.
     fn is_certified(&self, head: &Head) -> bool {
         let ledger_head = &head.tip.ledger_head;
         let Some(CommitProof::Commit(qc)) = &head.commit_proof else {
             return self.ledger_heads.get(&ledger_head.position) == Some(ledger_head);
         };
-        let seated_by = ledger_head.epoch.0.checked_sub(1).and_then(|epoch| self.later.get(&Epoch(epoch)));
-        let committee = seated_by.and_then(|checkpoint| checkpoint.next_committee().ok());
         qc.vote_data.commits.is_some_and(|commit| commit.ledger_head == *ledger_head)
-            && committee.is_some_and(|committee| (**qc).clone().verify(&committee).is_ok())
+            && self.is_signed(head) == Some(true)
+    }
+
+    /// Whether the committee signed a head's certificate, if that can be told. One from before the trusted checkpoint proves nothing.
+    fn is_signed(&self, head: &Head) -> Option<bool> {
+        let Some(CommitProof::Commit(qc)) = &head.commit_proof else { return None };
+        let seated_by = self.later.get(&Epoch(qc.vote_data.epoch.0.checked_sub(1)?))?;
+        Some((**qc).clone().verify(&seated_by.next_committee().ok()?).is_ok())
     }
 
     /// A proved entry proves the log root before it, and so the run that ends in that root.
@@ -446,6 +450,8 @@ impl<'a> Audit<'a> {
             self.verdict.problems.push("the state's pages do not give the logged state root".into());
         } else if self.is_certified(head) {
             self.verdict.state = Some(head.position());
+        } else if self.is_signed(head) == Some(false) {
+            self.verdict.problems.push("the last commit's certificate is not signed by its committee".into());
         }
         Ok(())
     }

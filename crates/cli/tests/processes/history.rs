@@ -267,6 +267,22 @@ fn set_history(cluster: &Cluster, node: usize, history: History) {
 }
 
 #[test]
+fn verify_refuses_a_location_that_the_home_and_the_environment_put_at_different_providers() {
+    let (cluster, roots) = (Cluster::found(&[1000], ""), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let [(_old, old), (_new, new)] = roots.each_ref().map(|root| s3::serve(root.path()));
+    let archive = Some("s3://history/bank".into());
+    set_history(&cluster, 0, History { archive, s3: s3::settings(new), ..History::default() });
+    for (named, is_refused) in [(old, true), (new, false)] {
+        let variables = s3::settings(named)
+            .into_iter()
+            .map(|(name, value)| (format!("AWS_{}", name.to_uppercase()), value));
+        let mut verify = command::epochal(cluster.path(), "verify --home node-0 --archive s3://history/bank");
+        let said = String::from_utf8(verify.envs(variables).output().unwrap().stderr).unwrap();
+        assert_eq!(said.contains("at another by the environment"), is_refused, "{said}");
+    }
+}
+
+#[test]
 fn pruned_receipts_are_served_from_s3() {
     let (mut cluster, root) = (Cluster::found(&[1000; 4], ""), tempfile::tempdir().unwrap());
     let (_server, address) = s3::serve(root.path());
@@ -367,7 +383,7 @@ fn with_slow_backfill(prunes: bool) -> (Cluster, Traffic) {
     (cluster, traffic)
 }
 
-fn wait_until(cluster: &Cluster, node: usize, condition: &str) {
+pub fn wait_until(cluster: &Cluster, node: usize, condition: &str) {
     let line = format!("status --wait-until {condition} --endpoint {}", cluster.endpoint(node));
     let mut waiting = command::Child(command::epochal(cluster.path(), &line).spawn().unwrap());
     assert!(command::eventually(&line, || waiting.0.try_wait().unwrap()).success());

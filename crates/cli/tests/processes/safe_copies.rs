@@ -203,6 +203,39 @@ fn relying_on_public_archives() -> Cluster {
     cluster
 }
 
+#[test]
+fn a_node_forgets_what_it_has_pruned_once_the_public_archives_hold_it_and_still_serves_it() {
+    let mut cluster = Cluster::found(&[1000], "");
+    let mut config = cluster.home(0).config().unwrap();
+    let (history, archives) = (&mut config.history, vec!["../first".to_owned(), "../second".to_owned()]);
+    (history.segment_kib, history.volume_level, history.forget_pruned) = (32, 4, true);
+    (history.archive, history.keep_segments) = (Some("archive".into()), Some(0));
+    (history.public_archives, history.publish_to) = (archives.clone(), archives.clone());
+    cluster.home(0).set_config(&config).unwrap();
+    cluster.start(0);
+    until("it has started", || cluster.status(0).serving);
+    archives.iter().for_each(|archive| _ = cluster.resolve(&format!("add-archive {archive}")));
+    let traffic = Traffic::start(&cluster, 1);
+    until("segments are archived", || {
+        cluster.path().join("node-0/archive").exists() && sealed(&cluster, "node-0/archive").len() >= 2
+    });
+    let beyond = cluster.status(0).position.0 + 16;
+    until("their last volume is full", || cluster.status(0).position.0 > beyond + 16);
+    let saved = traffic.finish(&cluster);
+    until("the archived position has passed them", || {
+        cluster.close_epoch();
+        cluster.status(0).history.archived.0 >= beyond
+    });
+    // A start brings the state file up to date, so that the segments before it can go.
+    cluster.kill(0);
+    cluster.start(0);
+    let is_of_the_first = |file: &PathBuf| file.to_str().unwrap().contains("log-0000000001-");
+    until("it forgets", || !files(&cluster.home(0).data()).iter().any(is_of_the_first));
+    until("it has started", || cluster.status(0).serving);
+    cluster.assert_serves(0, &saved);
+    assert_eq!(cluster.status(0).history_gap, None);
+}
+
 /// Rots a volume of both public archives at this offset, beyond its parity.
 fn rot_volume(cluster: &Cluster, nth: u64, offset: usize) {
     for archive in ["first", "second"].map(|name| cluster.path().join(name)) {
@@ -237,12 +270,12 @@ fn verify_finds_rot_in_the_hash_with_which_a_public_volume_begins() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("D415", fails_with = "it passes with entries that no archive gives")]
 fn a_public_volume_whose_middle_has_rotted_in_every_archive_gives_no_backup() {
     let cluster = relying_on_public_archives();
     rot_volume(&cluster, 0, FIRST_ENTRY);
     let (status, ..) = crate::command::run(cluster.path(), "backup --home node-0 --to rotten");
     assert_eq!(status, 1, "it passes with entries that no archive gives");
+    assert!(!cluster.path().join("rotten/backup.list").exists());
 }
 
 #[test]

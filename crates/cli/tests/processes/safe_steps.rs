@@ -70,14 +70,13 @@ fn a_turn_passes_on_when_its_node_has_restarted_or_has_given_it_back() {
     take(&cluster, 0);
     cluster.succeeds(&format!("status --end-turn --endpoint {}", cluster.endpoint(0)));
     take(&cluster, 1);
-    cluster.kill(1);
+    cluster.terminate(1);
     cluster.start(1);
     take(&cluster, 2);
 }
 
 /// The first bank's operator does not know of the crash, and stops its node as it was told that it may.
 #[test]
-#[epochal_known_bug::known_bug("D505", fails_with = "a second bank has a turn")]
 fn a_turn_outlives_a_crash_that_comes_before_the_planned_stop() {
     let mut cluster = Cluster::running(&[1000; 4], "");
     let mut first = wait_for_spare(&cluster, 0);
@@ -88,6 +87,27 @@ fn a_turn_outlives_a_crash_that_comes_before_the_planned_stop() {
     let mut second = wait_for_spare(&cluster, 1);
     for _ in 0..1200 {
         assert!(!second.0.try_wait().unwrap().is_some_and(|it| it.success()), "a second bank has a turn");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    cluster.succeeds(&format!("status --end-turn --endpoint {}", cluster.endpoint(0)));
+    assert!(eventually("the second wait ends", || second.0.try_wait().unwrap()).success());
+    cluster.succeeds("backup --home node-1 --to in-its-turn");
+    assert!(!cluster.path().join("in-its-turn/turn").exists());
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    assert_eq!(cluster.status(0).turn, None);
+}
+
+/// The second bank does as 02233261 does, which asks for no turn and goes by the margin alone.
+#[test]
+#[epochal_known_bug::known_bug("V407", fails_with = "a second bank seems spare")]
+fn a_bank_that_takes_no_turns_is_not_spare_while_another_has_its_turn() {
+    let cluster = Cluster::running(&[1000; 4], "");
+    let mut first = wait_for_spare(&cluster, 0);
+    assert!(eventually("the wait ends", || first.0.try_wait().unwrap()).success());
+    for _ in 0..600 {
+        assert!(cluster.status(1).spare_stake().is_none(), "a second bank seems spare");
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
 }

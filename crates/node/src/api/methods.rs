@@ -190,9 +190,16 @@ pub fn status_call(caller: &Caller, request: GetStatusRequest) -> Call {
     Call::Turn(step.into())
 }
 
-/// Reads the node's status by this call. Returns `None` if the replica is stuck or the connection has no credit.
+/// Reads the node's status by this call. Returns `None` if the replica is stuck, the connection has no credit, or a turn cannot be recorded.
 pub async fn get_status(caller: Caller, call: Call, is_brief: bool) -> Option<StatusResponse> {
+    let may_change_turn = matches!(&call, Call::Turn(step) if !matches!(**step, TurnStep::Ask(_)));
     let status = caller.status_by(call).await?;
+    if may_change_turn {
+        // The operator must not hear of a turn that a crash could still end.
+        let (store, has_turn) = (caller.dispatcher.store.upgrade()?, status.turn.is_some());
+        let kept = tokio::task::spawn_blocking(move || store.keep_turn(has_turn)).await.ok()?;
+        kept.inspect_err(|error| tracing::error!(%error, "cannot record the turn to stop")).ok()?;
+    }
     Some(StatusResponse {
         epoch: status.epoch.0,
         position: status.position.0,

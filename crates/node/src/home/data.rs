@@ -114,6 +114,13 @@ impl Home {
         Ok(Arc::new(Bucket::open_copy(location).map_err(StoreError::Archive)?))
     }
 
+    /// Whether this location names one bucket by the home's settings, and another by the environment.
+    pub fn is_ambiguous(&self, location: &str) -> Result<bool> {
+        let History { archive, s3, .. } = self.config()?.history;
+        let is_own = archive.is_some_and(|own| own.trim_end_matches('/') == location.trim_end_matches('/'));
+        Ok(is_own && location.contains("://") && Bucket::is_elsewhere(&s3).map_err(StoreError::Archive)?)
+    }
+
     /// Opens the public archives that the settings name. One that cannot be opened counts as unreachable, since the
     /// loss of any one archive must not keep a node from starting.
     pub fn public_archives(&self, history: &History) -> Vec<PublicArchive> {

@@ -12,7 +12,7 @@ use epochal_protocol::{PublicKey, Time};
 /// An attempt this old gives way to a peer's, since its command may have been killed. That can only make an attempt fail.
 const ABANDONED: Duration = Duration::from_secs(5);
 
-/// Owns this node's turn, and its attempt at one. Both end with the process.
+/// Owns this node's turn, and its attempt at one. The node's shell keeps a turn on the disk.
 #[derive(Debug, Default)]
 pub(crate) struct Turn {
     attempt: Option<Attempt>,
@@ -28,6 +28,11 @@ struct Attempt {
 }
 
 impl Turn {
+    /// A turn that an earlier run took has the number zero, which no attempt has.
+    pub fn new(is_taken: bool) -> Self {
+        Self { attempt: None, taken: is_taken.then_some(0) }
+    }
+
     /// Begins an attempt, in place of any other.
     pub fn begin(&mut self, number: u32, now: Time) {
         self.attempt = Some(Attempt { number, began: now, staying: BTreeSet::new() });

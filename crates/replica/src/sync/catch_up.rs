@@ -38,6 +38,8 @@ pub(crate) struct CatchUp {
     mode: Mode,
     lag: Lag,
     backfill: Backfill,
+    /// What peers [lacked](Replay::lacked) when the last replay ended.
+    lacked: Option<(Position, Time)>,
     repairs: Repairs,
     /// There is one while the node lacks a state, unless it gave up a sound one because that was too old.
     salvager: Option<Salvager>,
@@ -72,6 +74,7 @@ impl CatchUp {
             salvager: mode.executor().is_none().then(|| Salvager::new(cx.now)),
             mode,
             lag: Lag::default(),
+            lacked: None,
             backfill: Backfill::new(gaps, checkpoints, cx.checkpoint.clone()),
             repairs: Repairs::default(),
             last_state_sync: None,
@@ -137,6 +140,7 @@ impl CatchUp {
 
     /// Ends any replay, and looks again at whether the ledger is in this epoch.
     pub fn settle(&mut self, cx: &Context) {
+        self.lacked = self.mode.replay_mut().map_or(self.lacked, |replay| replay.lacked());
         self.mode.settle(cx);
     }
 
@@ -161,7 +165,7 @@ impl CatchUp {
             return None;
         }
         let mut replay = Replay::new(cx, safety, self.mode.position())?;
-        replay.follows_sync = self.has_just_synced;
+        (replay.follows_sync, replay.lacked_before) = (self.has_just_synced, self.lacked);
         Some(replay)
     }
 

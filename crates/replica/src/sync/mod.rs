@@ -9,6 +9,7 @@
 //! After a state sync, `backfill` fetches the entries from before it. None of these takes a retired committee's word.
 
 mod backfill;
+mod bridge_fetch;
 mod catch_up;
 mod gap_fill;
 mod headroom;

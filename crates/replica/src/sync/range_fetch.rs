@@ -125,11 +125,15 @@ impl RangeFetch {
         self.from == from && !self.is_done()
     }
 
-    /// Whether a blocking set of the stake lacks the next page, and the first of them said so `for_at_least` this long.
-    pub fn is_lost(&self, cx: &Context, for_at_least: Duration) -> bool {
+    /// Whether a blocking set of the stake lacks the next page.
+    pub fn is_lost(&self, cx: &Context) -> bool {
         let lacking = self.lacking.iter().filter_map(|peer| cx.committee.seat_of(peer));
-        self.lacking_since.is_some_and(|since| cx.now - since >= for_at_least)
-            && cx.committee.weigh(lacking) >= cx.committee.blocking()
+        cx.committee.weigh(lacking) >= cx.committee.blocking()
+    }
+
+    /// Where the next page begins, and when a peer first said that it lacks that, if one has.
+    pub fn lacked(&self) -> Option<(Position, Time)> {
+        self.lacking_since.map(|since| (self.from, since))
     }
 
     /// Asks a peer for the next page, if it is time to, and says whom. A peer may be silent for `timeout`.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::Safety;
-use epochal_protocol::{CommitProof, Entry, LedgerHead, Position, ProvedEntries, PublicKey, Qc};
+use epochal_protocol::{CommitProof, Entry, LedgerHead, Position, ProvedEntries, PublicKey, Qc, Time};
 
 use super::range_fetch::RangeFetch;
 use crate::context::Context;
@@ -45,6 +45,8 @@ pub(crate) struct Replay {
     /// The node has yet to reach the head after a state sync. Another would leave it as far behind again, so it is not
     /// begun in place of a short replay, however low `far_entries` is set.
     pub follows_sync: bool,
+    /// What peers [lacked](Self::lacked) in the last replay. A close ends a replay, and must not start the wait for lost entries anew.
+    pub lacked_before: Option<(Position, Time)>,
 }
 
 impl Replay {
@@ -75,6 +77,7 @@ impl Replay {
             unassigned: position.next(),
             idle_peers: Vec::new(),
             follows_sync: false,
+            lacked_before: None,
         })
     }
 
@@ -101,7 +104,14 @@ impl Replay {
         let is_far = cx.tuning.copy.prefers_state_sync(behind, state_bytes);
         (is_far && (!self.follows_sync || behind > limits::SHORT_REPLAY))
             || cx.tuning.copy.is_too_heavy_to_replay(behind.saturating_mul(mean_bytes), state_bytes)
-            || self.ranges.front().is_some_and(|(range, _)| range.is_lost(cx, ENTRIES_LOST))
+            || (self.ranges.front().is_some_and(|(range, _)| range.is_lost(cx))
+                && self.lacked().is_some_and(|(_, since)| cx.now - since >= ENTRIES_LOST))
+    }
+
+    /// The first entry that peers have said that they lack, and since when.
+    pub fn lacked(&self) -> Option<(Position, Time)> {
+        let Some((range, _)) = self.ranges.front() else { return self.lacked_before };
+        self.lacked_before.filter(|&(from, _)| range.wants(from)).or(range.lacked())
     }
 
     /// Gathers what has come in order, and begins new ranges in place of those that are done.

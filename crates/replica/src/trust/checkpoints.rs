@@ -276,6 +276,7 @@ mod tests {
             checkpoints,
             gaps: Vec::new(),
             evidence: Vec::new(),
+            has_turn: false,
         }
     }
 

@@ -6,8 +6,8 @@
 //!
 //! They are not trusted: a proof that uses one is verified before it is served.
 
-use epochal_protocol::Hash;
 use epochal_protocol::log_tree::{Subtree, cover};
+use epochal_protocol::{Hash, Position, ProvedEntries};
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
@@ -34,6 +34,17 @@ pub fn keep_over(dir: &DataDir, segment: &Segment) -> Result<()> {
 pub fn keep(dir: &DataDir, nodes: Vec<(Subtree, Hash)>) -> Result<()> {
     let gaps = Vec::from_iter(dir.catalog().missing());
     dir.bridge_file().add_for_gaps(dir.disk(), &gaps, nodes)
+}
+
+/// Keeps those nodes of a peer's verified proof, in the log of length `under`, that end in a gap.
+pub fn keep_from(
+    dir: &DataDir,
+    ProvedEntries { entries, proof }: ProvedEntries,
+    under: Position,
+) -> Result<()> {
+    let Some(last) = entries.last() else { return Ok(()) };
+    let nodes = cover(last.position.0..under.0).zip(proof.after);
+    keep(dir, nodes.filter(|&(subtree, hash)| dir.catalog().bridge_node(subtree) != Some(hash)).collect())
 }
 
 /// Gives the catalog the nodes that end in its gaps.

@@ -376,6 +376,11 @@ impl Catalog {
         self.kept_bridges = nodes;
     }
 
+    /// How many of those there are.
+    pub fn kept_bridge_nodes(&self) -> usize {
+        self.kept_bridges.len()
+    }
+
     /// The segments whose lengths have yet to be checked.
     pub fn unmeasured(&mut self) -> &mut Vec<Segment> {
         &mut self.unmeasured

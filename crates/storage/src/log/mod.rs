@@ -19,6 +19,7 @@
 //! Inside this module entries are numbered as leaves of the log tree: position `p` is leaf `p - 1`.
 
 pub mod backfill;
+pub mod bridge_check;
 pub mod bridge_file;
 pub mod bridges;
 pub mod catalog;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use epochal_known_bug::known_bug;
 use epochal_storage::{
-    Disk, FaultyDisk, Lane, Options, StoreError, Task, TaskResult, copy_data, missing_history, verify_data,
+    ArchiveReport, Disk, FaultyDisk, Lane, Options, StoreError, Task, TaskResult, copy_data, missing_history,
+    verify_data,
 };
 
 use crate::archive::{archived, indexes, pruning};
@@ -146,10 +146,26 @@ fn missing_bridges_over_entries_that_are_lost_are_reported() {
 }
 
 #[test]
-#[known_bug("R506", fails_with = "only its gap keeps it from being whole")]
 fn a_node_that_has_read_back_knows_that_it_has_lost_a_bridge() {
     let (mut node, _) = read_back(&without_bridges(), options());
     assert!(!node.is_readable || unproved(&mut node).is_empty(), "only its gap keeps it from being whole");
+}
+
+#[test]
+fn a_peers_proof_of_the_entry_before_a_gap_brings_its_bridge_back_for_good() {
+    let (disk, under) = (without_bridges(), CHAIN.ledger_head(BLOCKS).position);
+    let (mut node, reports) = read_back(&disk, options());
+    let [TaskResult::Archives(ArchiveReport { unproved: Some(last), .. })] = reports[..] else {
+        panic!("{reports:?}")
+    };
+    let proved = CHAIN.proved_entries(last, last.next(), under.0);
+    node.run(Lane::Background, vec![Task::KeepBridge(proved, under)]).unwrap();
+    node.store.protect().unwrap();
+    node.run(Lane::Background, Vec::new()).unwrap();
+    assert!(node.is_readable && unproved(&mut node).is_empty());
+    drop(node);
+    disk.lose_power();
+    assert!(!is_said_to_lack_proofs(&disk));
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! A validator that loses part of its history while it runs.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use epochal_protocol::{Motion, Operation, Position, Request};
+use epochal_protocol::{Entry, Motion, Operation, Position, Request};
 use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, Plan, Verdict, World, seconds};
 
@@ -465,5 +466,59 @@ fn what_rots_at_every_holder_just_after_a_leaver_is_released_and_erased_is_still
         world.run_for(seconds(60))?;
         assert!((0..3).all(|id| world.status(id).is_some_and(|status| status.whole)));
     }
+    Ok(())
+}
+
+/// Has an entry rot at all its holders, and the governors waive it.
+fn waive(world: &mut World, lost: &Entry, mut holders: Range<usize>) -> Verdict {
+    for id in holders.clone() {
+        world.lose_parity(id);
+        world.corrupt_logged(id, lost.request().expect("a transfer").0);
+    }
+    let gap = |world: &World, id| world.status(id)?.history_gap;
+    world.run_until("all have a gap", seconds(120), |world| {
+        holders.clone().all(|id| gap(world, id).is_some())
+    })?;
+    world.run_for(seconds(10))?;
+    let gap = gap(world, 0).expect("nobody can fill it");
+    carry(world, Motion::WaiveHistory { first: gap.start, last: Position(gap.end.0 - 1) })?;
+    holders.try_for_each(|id| wait_for_role(world, id, Role::Voting))
+}
+
+/// The waiver is in the state that m3 has yet to fetch, and its own blocks might give the entry.
+#[test]
+#[epochal_known_bug::known_bug("C601", fails_with = "m3 has the newest state")]
+fn a_repair_does_not_wait_for_entries_that_are_waived() -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    settle(&mut world, None)?;
+    world.run_for(seconds(5))?;
+    world.crash(3, Crash::Kill);
+    let lost = settle(&mut world, Some(0))?;
+    hand_over(&mut world)?;
+    waive(&mut world, &lost, 0..3)?;
+    world.rot_pages(&[3]);
+    world.corrupt_at(3, "ledger.hashes", 0);
+    world.start(3)?;
+    assert_eq!(world.status(3).expect("running").role, Role::StateSync);
+    world.run_until("m3 has the newest state", seconds(3), |world| {
+        world.status(3).is_some_and(|status| status.position > lost.position)
+    })
+}
+
+#[test]
+fn a_replay_of_waived_entries_gives_way_to_a_state_sync_however_short_the_epochs_are() -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    settle(&mut world, None)?;
+    world.crash(3, Crash::Kill);
+    let lost = settle(&mut world, Some(0))?;
+    hand_over(&mut world)?;
+    waive(&mut world, &lost, 0..3)?;
+    world.start(3)?;
+    let has_passed = |world: &World| world.status(3).is_some_and(|status| status.position > lost.position);
+    for _ in 0..20 {
+        hand_over(&mut world)?;
+        world.run_for(seconds(2))?;
+    }
+    assert!(has_passed(&world), "m3 still waits for an entry that nobody has");
     Ok(())
 }

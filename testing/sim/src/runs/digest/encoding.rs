@@ -123,6 +123,7 @@ impl Encoder {
                 self.requester(requester);
             }
             Task::Mend { from, offer } => self.put((15u8, from, offer)),
+            Task::KeepBridge(proved, under) => self.put((16u8, proved, under)),
             Task::Policy(policy) => self.put((11u8, policy)),
             Task::Reread(through) => self.put((12u8, through)),
             Task::StateSync(task) => {

@@ -144,6 +144,7 @@ impl Signer {
                 checkpoints: None,
                 gaps: Vec::new(),
                 evidence: Vec::new(),
+                has_turn: false,
             },
         )
     }
