@@ -736,6 +736,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2260 | [A read index, from the high QCs of a quorum](2260-a-read-index.md) | |
 | 2410 | [A network's id names the network that it was exported from](2410-an-id-that-names-its-predecessor.md) | |
 | 2261 | [The gateway's leads, and what came of each](2261-the-gateways-leads.md) | |
+| 2420 | [Leads on archives and on rot](2420-leads-on-archives.md) | |
 | 2200 | [Leads on rot, and storms at two validators](2200-leads-on-rot.md) | |
 | 2300 | [The tests that were loosened, and the promises that were weakened](2300-loosened-tests-and-weakened-promises.md) | |
 | 2301 | [Attempts at W21, K20, O145 and O8, none of which was kept](2301-attempts-at-four-stalls.md) | |
