@@ -65,7 +65,8 @@ fn start(signing: (Keyring, SigningRecord)) -> Replica {
         state: Some(RecoveredState { ledger: NETWORK.ledger(), commit_proof, blocks: Vec::new() }),
         checkpoints: None,
         gaps: Vec::new(),
-        evidence: Vec::new(), has_turn: false,
+        evidence: Vec::new(),
+        has_turn: false,
     };
     Replica::new(setup, recovered, NOW).unwrap()
 }
