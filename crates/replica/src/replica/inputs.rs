@@ -228,11 +228,10 @@ impl Replica {
             Message::FetchEntries { from: first, through, under } => {
                 let request = HistoryRequest::Entries { from: first, through, under };
                 let length = self.catch_up.position();
-                self.serving.on_fetch_history(&self.peers, from, request, length, &mut self.out)
+                self.serving.on_fetch_entries(&self.peers, from, request, length, &mut self.out)
             }
             Message::FetchRemains { around, time } => {
-                let (request, length) = (HistoryRequest::Remains { around, time }, self.catch_up.position());
-                self.serving.on_fetch_history(&self.peers, from, request, length, &mut self.out)
+                self.serving.on_fetch_remains(&self.peers, from, around, time)
             }
             Message::Remains { time, block } => {
                 self.catch_up.backfill().mending.on_remains(from, time, block)

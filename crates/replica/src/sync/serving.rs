@@ -131,7 +131,7 @@ impl Serving {
     }
 
     /// What lies beyond the `length` of our log is refused at once.
-    pub fn on_fetch_history(
+    pub fn on_fetch_entries(
         &mut self,
         peers: &Peers,
         peer: PublicKey,
@@ -143,6 +143,10 @@ impl Serving {
             Some(refusal) => out.send(peer, refusal),
             None => self.history_server.ask(peers.sync_flow(&peer), peer, request),
         }
+    }
+
+    pub fn on_fetch_remains(&mut self, peers: &Peers, peer: PublicKey, around: Position, time: Time) {
+        self.history_server.ask(peers.sync_flow(&peer), peer, HistoryRequest::Remains { around, time });
     }
 
     /// Answers what can be answered from memory, and has the disk read the rest.
@@ -252,7 +256,7 @@ mod tests {
     fn entries_beyond_the_log_are_refused_without_a_read() {
         let request = HistoryRequest::Entries { from: Position(1), through: Position(9), under: Position(9) };
         let actions = serve(&mut Fixture::new(), |serving, _, peers, out| {
-            serving.on_fetch_history(peers, node(1), request, Position(5), out)
+            serving.on_fetch_entries(peers, node(1), request, Position(5), out)
         });
         let [Action::Send { message: Message::Entries { under, proved: None, .. }, .. }] = actions[..] else {
             panic!("{actions:?}")
