@@ -165,7 +165,8 @@ impl CatchUp {
             return None;
         }
         let mut replay = Replay::new(cx, safety, self.mode.position())?;
-        (replay.follows_sync, replay.lacked_before) = (self.has_just_synced, self.lacked);
+        replay.follows_sync = self.has_just_synced;
+        replay.lacked_before = self.lacked;
         Some(replay)
     }
 
