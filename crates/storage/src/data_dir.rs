@@ -3,6 +3,8 @@
 //! [`DataDir`] owns the catalog of segments, the checkpoints and the numbering of new segments. No number is given
 //! twice while a file bears it, and a segment's name is synced before anything is written to it.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -12,11 +14,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::archive::cache::ArchiveCache;
 use crate::checkpoints::Checkpoints;
 use crate::error::Result;
-use crate::file_names::{Kind, SegmentName};
+use crate::file_names::{Kind, REMAINS, SegmentName};
 use crate::log::bridge_file::BridgeFile;
 use crate::log::catalog::{Catalog, Segment};
 use crate::log::index::Index;
-use crate::log::remains::Remains;
 use crate::public::ArchiveOrder;
 use crate::{Advice, Archive, Disk, DiskFile, disk};
 
@@ -97,7 +98,7 @@ pub struct DataDir {
     catalog: Mutex<Catalog>,
     checkpoints: Checkpoints,
     bridge_file: BridgeFile,
-    remains: Remains,
+    remains: Mutex<BTreeMap<String, Range<u64>>>,
     /// The next log segment, made ahead of time so that no vote waits for the folder to be synced.
     spare: Mutex<Option<SegmentFile>>,
     /// The segment sealed last, which is left in the page cache for peers that are a little behind.
@@ -118,6 +119,7 @@ pub struct SegmentFile {
 impl DataDir {
     /// Starts with an empty catalog, which recovery fills. `names` lists the files on the disk.
     pub fn new(disk: Arc<dyn Disk>, options: Options, names: &[String]) -> Self {
+        let remains = |name: &String| Some((name.clone(), SegmentName::parse_beside(name, REMAINS)?.1));
         let segments = names.iter().filter_map(|name| SegmentName::parse(name.split('.').next()?));
         Self {
             checkpoints: Checkpoints::new(disk.clone(), names),
@@ -126,7 +128,7 @@ impl DataDir {
             options,
             catalog: Mutex::default(),
             bridge_file: BridgeFile::default(),
-            remains: Remains::new(names),
+            remains: Mutex::new(names.iter().filter_map(remains).collect()),
             spare: Mutex::default(),
             last_sealed: Mutex::default(),
             archive_cache: Arc::default(),
@@ -170,9 +172,9 @@ impl DataDir {
         &self.bridge_file
     }
 
-    /// What is left of lost entries.
-    pub fn remains(&self) -> &Remains {
-        &self.remains
+    /// Locks the list of the files of remains, each with the leaves among which its segment has lost some.
+    pub fn remains(&self) -> MutexGuard<'_, BTreeMap<String, Range<u64>>> {
+        self.remains.lock()
     }
 
     /// The order in which to try the public archives.

@@ -12,13 +12,12 @@ use epochal_ledger::grow_log_tree;
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::log_tree::{Frontier, RangeProof, cover};
 use epochal_protocol::{Entry, Position, ProvedEntries, Time};
-use parking_lot::Mutex;
 
 use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk;
 use crate::disk::frame::{self, Frames};
 use crate::error::Result;
-use crate::file_names::{REMAINS, SegmentName};
+use crate::file_names::REMAINS;
 use crate::log::reader::Reader;
 use crate::log::record::{LogRecord, Step};
 use crate::log::splicing;
@@ -35,17 +34,6 @@ enum Piece {
     Commit(Vec<Step>, Frontier),
     /// The record of the block of this time, and whether it passed its checksum.
     Block(Time, bool, Vec<u8>),
-}
-
-/// The files of remains, each with the leaves among which its segment has lost some.
-pub struct Remains(Mutex<BTreeMap<String, Range<u64>>>);
-
-impl Remains {
-    /// Finds them in a listing of the folder.
-    pub fn new(names: &[String]) -> Self {
-        let parse = |name: &String| Some((name.clone(), SegmentName::parse_beside(name, REMAINS)?.1));
-        Self(Mutex::new(names.iter().filter_map(parse).collect()))
-    }
 }
 
 /// Durably keeps the commits of a damaged segment that lie among the `lost` leaves, and every block that no other commit accounts
@@ -96,7 +84,7 @@ pub fn keep(dir: &DataDir, segment: &SegmentFile, lost: &[Range<u64>], until: u6
         Ok(())
     })?;
     dir.disk().sync_dir()?;
-    dir.remains().0.lock().insert(name, leaves);
+    dir.remains().insert(name, leaves);
     Ok(())
 }
 
@@ -106,13 +94,13 @@ pub fn sweep(dir: &DataDir) -> Result<()> {
     let is_spent = |_: &String, leaves: &mut Range<u64>| {
         !gaps.iter().any(|gap| gap.start < leaves.end && leaves.start < gap.end)
     };
-    let spent = Vec::from_iter(dir.remains().0.lock().extract_if(.., is_spent));
+    let spent = Vec::from_iter(dir.remains().extract_if(.., is_spent));
     Ok(spent.iter().try_for_each(|(name, _)| dir.disk().remove(name))?)
 }
 
 /// Visits the pieces that were kept around a position, and says how many bytes that read.
 fn each_piece(dir: &DataDir, around: Position, mut visit: impl FnMut(Piece)) -> Result<u64> {
-    let (mut names, mut bytes) = (dir.remains().0.lock().clone(), 0);
+    let (mut names, mut bytes) = (dir.remains().clone(), 0);
     names.retain(|_, leaves| leaves.start < around.0 && around.0 <= leaves.end);
     for name in names.keys() {
         let Some(file) = dir.disk().open(name)? else { continue };
