@@ -8,7 +8,7 @@ use epochal_protocol::{
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::stream::Stream;
-use crate::ledger::{Ledger, TIMEOUT};
+use crate::ledger::{Ledger, TIMEOUT, long_bic};
 use crate::order::{Action, Kind, Money, Order, Payee, State};
 use crate::outbox::Outbox;
 use crate::signed::{Draft, Terms};
@@ -89,7 +89,13 @@ impl Drafter<'_> {
         let amount = money.map_or(Ok(0), |money| minor_units(money, currency))?;
         let to = match to {
             Payee::Account(account) => *account,
-            Payee::Bic(bic) => self.ledger.account_at(bic, currency).await?,
+            Payee::Bic(bic) => match self.ledger.account_at(bic, currency).await {
+                Err(Error::Invalid(_)) if long_bic(bic).is_some() => {
+                    self.ledger.see_all_that_is_final().await?;
+                    self.ledger.account_at(bic, currency).await?
+                }
+                account => account?,
+            },
         };
         let derived = || default_reference(self.sender, self.caller.id(), self.key);
         Ok((Transfer { from, to, amount, reference: reference.unwrap_or_else(derived) }, currency))

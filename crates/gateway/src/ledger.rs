@@ -81,6 +81,10 @@ pub(crate) fn ever_had(bank: &MemberListing, bic: &str) -> bool {
         .any(|own| own.as_deref() == Some(bic))
 }
 
+pub(crate) fn too_few_answers() -> Error {
+    Error::Unavailable("too few of the profile's endpoints answer to show how far the log has come".into())
+}
+
 impl Ledger {
     pub(crate) fn new(client: Client) -> Self {
         Self {
@@ -110,9 +114,24 @@ impl Ledger {
         self.accounts.get(id, read).await
     }
 
-    /// The same for an account of the caller's. The error does not show whether anyone else has it.
+    /// The same for a caller who will be told if there is none, which one node that lags cannot decide.
+    async fn named_account(&self, id: AccountId) -> Result<Option<(ClientId, Currency)>, Error> {
+        if let found @ Some(_) = self.account(id).await? {
+            return Ok(found);
+        }
+        self.see_all_that_is_final().await?;
+        self.account(id).await
+    }
+
+    /// No later read lacks anything that was final when this began.
+    pub(crate) async fn see_all_that_is_final(&self) -> Result<(), Error> {
+        let mut any_feed = self.client.feed(ClientId(0), Position(0));
+        if Box::pin(any_feed.ask_quorum()).await { Ok(()) } else { Err(too_few_answers()) }
+    }
+
+    /// The same as [`Self::account`] for one of the caller's. The error does not show whether anyone else has it.
     pub async fn own_account(&self, caller: &Caller, id: AccountId) -> Result<(ClientId, Currency), Error> {
-        match self.account(id).await? {
+        match self.named_account(id).await? {
             Some((owner, currency)) if caller.reaches(id, owner) => Ok((owner, currency)),
             _ => Err(Error::Forbidden(format!(
                 "the caller `{}` has no account {}",
@@ -125,7 +144,7 @@ impl Ledger {
     /// The bank at which an account is kept.
     pub async fn bank_of(&self, account: AccountId) -> Result<MemberId, Error> {
         let unknown = || Error::Invalid(format!("there is no account {}", account.printed()));
-        let (owner, _) = self.account(account).await?.ok_or_else(unknown)?;
+        let (owner, _) = self.named_account(account).await?.ok_or_else(unknown)?;
         self.bank_of_client(owner).await
     }
 

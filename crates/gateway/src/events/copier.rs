@@ -19,8 +19,8 @@ use crate::events::asking::keep_asking;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
 use crate::events::numbers;
-use crate::events::stream::{Asked, Progress, Stream, gone_back, too_few_answers};
-use crate::ledger::{Ledger, TIMEOUT};
+use crate::events::stream::{Asked, Progress, Stream, gone_back};
+use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
 

@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::{Event, Events};
 use crate::events::numbers;
-use crate::ledger::TIMEOUT;
+use crate::ledger::{TIMEOUT, too_few_answers};
 use crate::store::keys::{Direction, Key, Table, Value, count, under};
 use crate::store::transactions::Store;
 
@@ -253,8 +253,4 @@ impl Stream {
 
 pub fn gone_back() -> Error {
     Error::Unavailable("the store has lost events that it had confirmed".into())
-}
-
-pub fn too_few_answers() -> Error {
-    Error::Unavailable("too few of the profile's endpoints answer to show how far the log has come".into())
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::harness::{Gateway, token_of};
+use super::harness::{Gateway, payment, token_of};
 use crate::cluster::Cluster;
 use crate::cut_off::behind_relays;
 
@@ -31,4 +31,20 @@ fn a_site_whose_only_node_is_cut_off_does_not_say_that_a_payment_does_not_exist(
     cluster.use_nodes(0..3);
     cluster.succeeds(&format!("transfer --from 0 --to 1 --amount 70 --reference {reference}"));
     gateway.api().get(503, &search);
+}
+
+#[test]
+fn a_site_whose_only_node_is_cut_off_denies_no_account_and_no_bic() {
+    let (cluster, relays) = behind_relays();
+    let gateway = gateway_at(&cluster, 3);
+    let pay = |to| gateway.api().try_post("/v1/payments", to, &payment("0", to, "1.00")).unwrap().0;
+    let statuses = || {
+        std::thread::scope(|scope| {
+            let account = scope.spawn(|| gateway.api().send("/v1/accounts/99", &[], None).unwrap().0);
+            [pay("BANKDEFF"), account.join().unwrap()]
+        })
+    };
+    assert_eq!(statuses(), [400, 403]);
+    relays.iter().for_each(|relay| relay.abort());
+    assert_eq!(statuses(), [503, 503]);
 }
