@@ -74,4 +74,3 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
 - Twice, soon after a repair, a node that said `whole` gave a retryable `HISTORY_MISSING` for an early entry that was never damaged.
 - `verify` exits 0 on damage to `*.hashes`, `seams-*`, `open-parity-*` and a closed segment's last byte, all of which can be recomputed. After `waive-checkpoints` it can exit 0 with nothing proved, unless it is given a later digest.
-- Cut down to two seats, the storm of rot [still halts now and then](2200-leads-on-rot.md).

@@ -273,11 +273,20 @@ fn a_repair_does_not_wait_for_entries_that_its_blocks_could_not_give() -> Verdic
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn two_validators_heal_from_storms_of_rot_and_read_errors() -> Verdict {
-    [108, 126, 177, 493, 497, 531, 710, 758].into_iter().try_for_each(|seed| {
-        let mut plan = Family::Rot.plan(seed);
-        plan.stakes.truncate(2);
-        RotStorm::run(&mut World::new(plan)?)
-    })
+    [108, 126, 177, 497, 531, 710, 758].into_iter().try_for_each(storm_at_two_validators)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("C603", fails_with = "a transfer is saved after the rot")]
+fn two_validators_heal_from_a_storm_that_leaves_each_with_a_gap_and_no_state() -> Verdict {
+    storm_at_two_validators(493)
+}
+
+fn storm_at_two_validators(seed: u64) -> Verdict {
+    let mut plan = Family::Rot.plan(seed);
+    plan.stakes.truncate(2);
+    RotStorm::run(&mut World::new(plan)?)
 }
 
 /// Two validators that have just started. m1 has the only block of a commit, and has lost every word of the pages that it changes.
