@@ -6,6 +6,8 @@
 
 **Cause.** A store reads every request that it did not sign before it signs any, and that one's receipt is gone.
 
-**Why it is open.** The waived request was the only trace of its key, so any key may be that one. A gateway that passed it by could pay twice, and no rule of its own can tell. An operator could be asked to accept that risk, as the outbox's `since` does, but that has not been built. The bank can give the gateway a new client, whose keys all count as new.
+**Fix.** The waived request was the only trace of its key, so no rule of the gateway's own can make it safe to go on. It still signs nothing, but its error now names the run of sequences that no endpoint has. The operator gives that run up with `lost_sequences`, and every request outside it is read as before. See [the design](../2440-a-gateway-after-a-waiver.md).
 
-**Test.** The expected failure `a_gateway_takes_new_orders_though_an_earlier_one_was_waived`.
+**Test.** `a_gateway_takes_new_orders_once_it_is_told_which_of_its_requests_are_lost`. It replaces an expected failure which asked for a new order to be paid with no word from the operator, since that could pay a key twice. The tester's script needs the same step.
+
+**Cost.** Nothing for each order. Once the run is given up, a repeat of one of its keys pays again, as the guide and the error say. The requests after it count as possibly untagged until the next fence, so a like order with the same reference gets 409.

@@ -6,6 +6,8 @@
 
 **Cause.** Each feed is copied from its start, and all are copied abreast.
 
-**Why it is open.** No proof shows a waiver, so a gateway that passed the gap on a node's word would let one liar hide payments. It would also take a waived payment's UETR for unused. The operator would have to name the gap, and that has not been built. Keep a store that has the events, or take out the caller whose feed it is.
+**Fix.** A feed that stalls at a missing entry is left out of the rounds and tried again apart, so other callers keep their events and their page. It passes a waiver only if the operator names that in `waived_through`. The store then keeps the gap, and each reader who comes to it gets 400 with the cursor from which to go on. See [the design](../2440-a-gateway-after-a-waiver.md).
 
-**Test.** The expected failure `events_go_on_past_a_payment_that_was_waived`.
+**Test.** `a_waived_movement_stops_only_its_own_callers_who_are_told_of_it_once_events_go_on`. It replaces an expected failure which asked for the gap to be passed in silence. The tester's script needs the setting for its pacs.008.
+
+**Cost.** Each page of events reads one more table, which is empty until there is a gap. Finding a stall or passing a gap holds all feeds up once, for about ten seconds. Until the setting is made, ISO 20022 waits for every caller, since the stalled feed may have any UETR.

@@ -28,6 +28,12 @@ pub struct Config {
     /// The public halves of those that are gone for good. Nothing waits for what is sealed to them.
     #[serde(default)]
     pub(crate) lost_keys: Vec<EncryptionKey>,
+    /// The first and the last of each run of its client's sequences whose entries are gone for good. Their keys count as new.
+    #[serde(default)]
+    pub(crate) lost_sequences: Vec<[u64; 2]>,
+    /// The last position of each waiver past which events are to go on.
+    #[serde(default)]
+    pub(crate) waived_through: Vec<u64>,
     pub(crate) callers: Vec<CallerConfig>,
 }
 
@@ -105,6 +111,10 @@ impl Config {
             self.tls.is_some() || self.listen.ip().is_loopback(),
             "callers' tokens would cross the network in the clear; add `tls`, or listen on 127.0.0.1"
         );
+        ensure!(
+            self.lost_sequences.iter().all(|[first, last]| first <= last),
+            "each of `lost_sequences` is [FIRST, LAST]"
+        );
         let mut names = BTreeSet::new();
         for CallerConfig { name, accounts, clients, .. } in &self.callers {
             ensure!(is_name(name), "a caller's name is 1 to 64 printable bytes");
@@ -175,6 +185,7 @@ mod tests {
             ("'data'", "'$DATABASE_URL'", "postgres://"),
             ("EP95-1", "EP95-2", "typing error"),
             ("[0, 'EP95-1']", "[]", "some `accounts`"),
+            ("store =", "lost_sequences = [[2, 1]]\nstore =", "[FIRST, LAST]"),
             ("accounts", "acounts", "unknown field"),
         ] {
             let error = Config::parse(&SOUND.replace(right, wrong), Path::new("")).err().unwrap();

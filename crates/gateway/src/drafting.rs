@@ -122,7 +122,7 @@ impl Drafter<'_> {
         if let Some(found) = self.if_incoming(find().await?).await? {
             return Ok(found);
         }
-        self.stream.catch_up().await?;
+        self.stream.catch_up_for(self.caller).await?;
         let unknown = || {
             Error::NotFound(format!("no account of the caller `{}` has received {what}", self.caller.name()))
         };

@@ -22,6 +22,7 @@ use crate::config::Config;
 use crate::delivery_ids::DeliveryIds;
 use crate::error::Error;
 use crate::events::copier::Copier;
+use crate::events::gaps::Crossing;
 use crate::events::stream::Stream;
 use crate::events::{Cursor, Event, Events};
 use crate::former_store::FormerStore;
@@ -100,8 +101,16 @@ impl Gateway {
         let store = Store::open(&config.store, network, id).await?;
         let former_stores = FormerStore::open_all(config, network, id).await?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
-        let outbox =
-            Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
+        let outbox = Outbox::start(
+            store.clone(),
+            client,
+            (sender, key),
+            &callers.all,
+            config.lost_sequences.clone(),
+            metrics.clone(),
+            tasks,
+        )
+        .await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.client().clone()));
         let whole_bank = Caller::whole_bank(&callers.all, id);
         let (records, writer) = Records::new(store.clone());
@@ -109,6 +118,10 @@ impl Gateway {
         let copier = Copier {
             stream: stream.clone(),
             ledger: ledger.clone(),
+            crossing: Crossing {
+                ledger: ledger.clone(),
+                waived_through: config.waived_through.clone().into(),
+            },
             metrics: metrics.clone(),
             owners: whole_bank.clients().clone(),
             accounts: whole_bank.accounts().clone(),
@@ -236,7 +249,7 @@ impl Gateway {
         }
     }
 
-    /// Up to `limit` of the caller's events after a cursor. It waits so long for the first.
+    /// Up to `limit` of the caller's events after a cursor. It waits so long for the first, and fails where some are lost.
     pub async fn events(
         &self,
         caller: &Caller,
@@ -247,13 +260,13 @@ impl Gateway {
         let (stream, until) = (&self.0.stream, Instant::now() + wait);
         let mut grown = stream.grown.subscribe();
         self.check_cursor(caller, after).await?;
-        let mut page = stream.page(caller, None, after, limit).await?;
+        let mut page = stream.page_to_gap(caller, after, limit).await?;
         while page.events.is_empty() {
             tokio::select! {
                 biased;
                 () = sleep_until(until) => break,
                 () = self.stopping() => break,
-                _ = grown.changed() => page = stream.page(caller, None, page.next, limit).await?,
+                _ = grown.changed() => page = stream.page_to_gap(caller, page.next, limit).await?,
             }
         }
         Ok(page)
@@ -263,7 +276,7 @@ impl Gateway {
     pub(crate) async fn check_cursor(&self, caller: &Caller, cursor: Cursor) -> Result<(), Error> {
         let is_unseen = || cursor.position() > self.ledger().client().seen();
         if is_unseen() && cursor > self.horizon(caller).await? {
-            self.catch_up().await?;
+            self.catch_up_for(caller).await?;
             if is_unseen() {
                 let shown = cursor.shown(self.network());
                 return Err(Error::Invalid(format!(
@@ -309,6 +322,11 @@ impl Gateway {
         self.0.stream.catch_up().await
     }
 
+    /// The same for one caller's events, so that a feed which is not the caller's cannot make it fail.
+    pub async fn catch_up_for(&self, caller: &Caller) -> Result<(), Error> {
+        self.0.stream.catch_up_for(caller).await
+    }
+
     /// Waits until the directory has every change that is final now. No message is rejected on an older copy.
     pub(crate) async fn refresh_directory(&self) -> Result<(), Error> {
         self.catch_up().await?;
@@ -318,7 +336,7 @@ impl Gateway {
     /// Whether the stream has caught up once, and the ledger has answered since.
     pub(crate) fn is_following(&self) -> bool {
         let progress = self.0.stream.progress.borrow();
-        progress.as_of.is_some() && progress.failure.is_none()
+        progress.as_of.is_some() && progress.failure.is_none() && progress.stalled.is_empty()
     }
 
     /// Opens an event's details, if it has any.
@@ -346,7 +364,7 @@ impl Gateway {
 
     /// All the caller's events with this reference that are final now.
     pub async fn search(&self, caller: &Caller, reference: Reference) -> Result<Vec<Event>, Error> {
-        self.catch_up().await?;
+        self.catch_up_for(caller).await?;
         self.search_so_far(caller, reference).await
     }
 
@@ -377,7 +395,7 @@ impl Gateway {
 
     /// The events that placed the caller's holds which are open now, incoming and outgoing.
     pub async fn open_holds(&self, caller: &Caller) -> Result<Vec<Event>, Error> {
-        self.catch_up().await?;
+        self.catch_up_for(caller).await?;
         self.0.stream.open_holds(caller).await
     }
 

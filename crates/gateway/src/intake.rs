@@ -94,7 +94,7 @@ impl Gateway {
         match self.status(caller, key, wait).await? {
             Some(status) => Ok(status),
             None if strays::has_keyless(self.store()).await? => Err(Error::InDoubt(
-                "the store lacks the keys of some orders from before there were tags, and this may be one; repeat the order itself".into(),
+                "the store lacks the keys of some orders that were waived or are from before there were tags, and this may be one; repeat the order itself".into(),
             )),
             None => Err(Error::NotFound(format!("the caller `{}` has no order with the key `{key}`", caller.name()))),
         }

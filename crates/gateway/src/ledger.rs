@@ -27,6 +27,11 @@ const DIRECTORY_LIFE: Duration = Duration::from_secs(1);
 const DIRECTORY_GAP: Duration = Duration::from_millis(20);
 const MAX_FACTS: usize = 1 << 20;
 
+/// Whether a read has failed because the endpoints say that they lack an entry. Nothing proves that.
+pub(crate) fn is_missing(error: &epochal_client::Error) -> bool {
+    matches!(error, epochal_client::Error::Unknown { code: Some(Code::HistoryMissing), .. })
+}
+
 /// The ledger, as the gateway has verified it. Its public calls do not ask who the caller is.
 pub struct Ledger {
     client: Client,
@@ -266,16 +271,20 @@ impl Ledger {
     /// The entry at a position. No proof shows a waiver, so a node's word for one counts only once no endpoint has given the entry.
     pub(crate) async fn entry_unless_waived(&self, position: Position) -> Result<Option<Entry>, Error> {
         let missing = match self.client.log(position, 1, TIMEOUT).await {
-            Err(error @ epochal_client::Error::Unknown { code: Some(Code::HistoryMissing), .. }) => error,
+            Err(error) if is_missing(&error) => error,
             entries => return Ok(entries?.pop()),
         };
-        let detail: serde_json::Value = self.client.status(TIMEOUT).await?.detail.parse().unwrap_or_default();
-        let waived = Vec::<Range<Position>>::deserialize(&detail["history"]["policy"]["waived"]);
-        if waived.is_ok_and(|all| all.iter().any(|range| range.contains(&position))) {
+        if self.waived().await?.iter().any(|range| range.contains(&position)) {
             Ok(None)
         } else {
             Err(missing.into())
         }
+    }
+
+    /// The positions that the governors have waived, on one node's word.
+    pub(crate) async fn waived(&self) -> Result<Vec<Range<Position>>, Error> {
+        let detail: serde_json::Value = self.client.status(TIMEOUT).await?.detail.parse().unwrap_or_default();
+        Ok(Vec::deserialize(&detail["history"]["policy"]["waived"]).unwrap_or_default())
     }
 
     /// The payment with this id, if it was made.

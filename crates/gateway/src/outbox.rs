@@ -89,6 +89,7 @@ impl Outbox {
         client: Client,
         (sender, key): (Sender, SigningKey),
         callers: &[Caller],
+        lost_sequences: Vec<[u64; 2]>,
         metrics: Arc<Metrics>,
         tasks: &mut JoinSet<()>,
     ) -> anyhow::Result<Arc<Self>> {
@@ -98,7 +99,8 @@ impl Outbox {
             (mpsc::channel(MAX_BATCH), mpsc::channel(64 * MAX_BATCH));
         let group_limit = if matches!(key, SigningKey::Local(_)) { MAX_BATCH } else { 1 }.into();
         let signer = Signer { network: client.network().id(), sender, key };
-        let recovery = Recovery::new(store.clone(), client.clone(), signer.clone(), metrics.clone());
+        let recovery =
+            Recovery::new(store.clone(), client.clone(), signer.clone(), lost_sequences, metrics.clone());
         let outbox = Arc::new(Self {
             store,
             client,

@@ -8,7 +8,8 @@
 //! - A gateway commits such a fence before it first signs, and again whenever its store may have gone back.
 //! - A store goes on only above a fence that it signed itself, and no floor above its [`Counter`] counts. So another store's fence
 //!   voids all that this one can sign, until this one has fenced in its turn.
-//! - Nothing is signed until every request below the fence that the store did not sign is among the [strays].
+//! - Nothing is signed until every request below the fence that the store did not sign is among the [strays], or the
+//!   operator has named it as lost.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -17,13 +18,13 @@ use std::time::Duration;
 use epochal_client::{Client, VerifiedReceipt};
 use epochal_protocol::limits::FENCE_STEP;
 use epochal_protocol::{Fenced, Operation, Outcome, Request, Sequence, codec};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::counter::Counter;
 use crate::error::Error;
-use crate::ledger::TIMEOUT;
+use crate::ledger::{TIMEOUT, is_missing};
 use crate::metrics::Metrics;
 use crate::order::State;
 use crate::signed::{Signed, request_of};
@@ -37,11 +38,16 @@ const BATCH: usize = 256;
 const SCAN_PAGE: usize = 4096;
 /// Two stores that fence each other out each wait for a random part of this, so that one gets its orders through.
 const MAX_BACKOFF_MILLIS: u64 = 500;
+/// How long each receipt is asked for in the search for the end of a lost run. A slow answer only makes the run look shorter.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBES: u64 = 64;
 
 pub struct Recovery {
     store: Store,
     client: Client,
     signer: Signer,
+    /// The first and the last of each run of sequences that the operator has given up.
+    lost: Vec<[u64; 2]>,
     metrics: Arc<Metrics>,
     known: Mutex<Known>,
     migrated: tokio::sync::Mutex<Migrated>,
@@ -83,8 +89,14 @@ impl Known {
 }
 
 impl Recovery {
-    pub fn new(store: Store, client: Client, signer: Signer, metrics: Arc<Metrics>) -> Self {
-        Self { store, client, signer, metrics, known: Mutex::default(), migrated: Default::default() }
+    pub fn new(
+        store: Store,
+        client: Client,
+        signer: Signer,
+        lost: Vec<[u64; 2]>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self { store, client, signer, lost, metrics, known: Mutex::default(), migrated: Default::default() }
     }
 
     /// Takes note of the counter, which never falls unless the store has gone back.
@@ -260,12 +272,21 @@ impl Recovery {
 
     /// Reads the first of the unread sequences, all of which are used or voided.
     async fn read_strays(&self, from: u64, counter: Counter) -> Result<(), Error> {
-        let receipt = |sequence| async move {
-            let missing =
-                || Error::Unavailable(format!("no validator has given the entry of sequence {sequence}"));
-            let receipt =
-                self.client.receipt(self.signer.id(sequence), TIMEOUT).await?.ok_or_else(missing)?;
-            Ok::<_, Error>((sequence, receipt))
+        if let Some([_, last]) = self.lost.iter().find(|[first, last]| (first..=last).contains(&&from)) {
+            return self.give_up(from, last.saturating_add(1).min(counter.next)).await;
+        }
+        let firsts = self.lost.iter().map(|&[first, _]| first);
+        let bound = firsts.filter(|&first| first > from).fold(counter.next, u64::min);
+        let ask = |sequence| async move {
+            (sequence, self.client.receipt(self.signer.id(sequence), TIMEOUT).await)
+        };
+        let check = async |(sequence, answer)| match answer {
+            Ok(Some(receipt)) => Ok((sequence, receipt)),
+            Ok(None) => {
+                Err(Error::Unavailable(format!("no validator has given the entry of sequence {sequence}")))
+            }
+            Err(error) if is_missing(&error) => Err(self.explain_loss(sequence, bound).await),
+            Err(error) => Err(Error::from(error)),
         };
         let mut migrated = self.migrated.lock().await;
         if from < counter.migrated_at {
@@ -273,18 +294,56 @@ impl Recovery {
         } else {
             *migrated = Migrated::default();
         }
-        let mut unread = (from..counter.next).filter(|each| !migrated.sequences.contains(each));
-        let Some(first) = unread.next() else { return self.record(from, counter.next, &[]).await };
-        let first = receipt(first).await?;
+        let mut unread = (from..bound).filter(|each| !migrated.sequences.contains(each));
+        let Some(first) = unread.next() else { return self.record(from, bound, &[]).await };
+        let first = check(ask(first).await).await?;
         let mut rest = unread.filter(|&each| !first.1.entry.fences(self.signer.id(each)));
-        let (batch, end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(counter.next));
-        let read = try_join_all(batch.into_iter().map(receipt)).await?;
+        let (batch, end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(bound));
+        let mut read = Vec::new();
+        for answer in join_all(batch.into_iter().map(ask)).await {
+            read.push(check(answer).await?);
+        }
         // For a voided sequence, the receipt is that of the fence.
         let entries = [first].into_iter().chain(read).filter(|(sequence, it)| sequence_of(it) == *sequence);
         let entries = Vec::from_iter(
             entries.map(|(_, receipt)| receipt).filter(|it| !migrated.explains(request_of(it))),
         );
         self.record(from, end, &entries).await
+    }
+
+    /// Says which run of sequences below `end` no endpoint has. It only advises, since nothing proves that.
+    async fn explain_loss(&self, first: u64, mut end: u64) -> Error {
+        let lacks = |sequence| async move {
+            self.client
+                .receipt(self.signer.id(sequence), PROBE_TIMEOUT)
+                .await
+                .is_err_and(|error| is_missing(&error))
+        };
+        let mut last = first;
+        while last + 1 < end {
+            let step = (end - last).div_ceil(PROBES);
+            let probes = Vec::from_iter((last + step..end).step_by(step as usize));
+            let answers = join_all(probes.iter().copied().map(lacks)).await;
+            let lacking = answers.into_iter().take_while(|&is_lacking| is_lacking).count();
+            last += step * lacking as u64;
+            end = probes.get(lacking).copied().unwrap_or(end);
+        }
+        Error::Unavailable(format!(
+            "no endpoint has this client's requests {first} to {last}, which may have had any key; if they are gone for good, and \
+             no caller will repeat an order of that time, add [{first}, {last}] to the gateway's `lost_sequences`"
+        ))
+    }
+
+    /// Passes lost sequences, unless another gateway has. One may have been the fence of a signer that gives orders no tag.
+    async fn give_up(&self, from: u64, end: u64) -> Result<(), Error> {
+        let (transaction, counter) = Counter::lock(&self.store).await?;
+        if counter.unread_from != Some(from) {
+            return transaction.commit([].into()).await;
+        }
+        tracing::warn!(from, end, "passing lost requests, whose keys now count as new");
+        let counter =
+            Counter { unread_from: (end < counter.next).then_some(end), is_untagged: true, ..counter };
+        transaction.commit([counter.write(), (Table::Keyless.key(&[]), Some(Vec::new()))].into()).await
     }
 
     /// Stores the entries of the sequences from `from` up to `end`, which are in order, unless another gateway has.

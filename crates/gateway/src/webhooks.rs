@@ -190,7 +190,7 @@ impl Webhook {
         let ends = numbers::ends(self.gateway.store()).await?;
         let end = Cursor::before(ends.values().copied().max().unwrap_or_default());
         let (records, id) = (self.gateway.records("unnumbered webhooks"), self.caller.id().as_bytes());
-        self.gateway.catch_up().await?;
+        self.gateway.catch_up_for(&self.caller).await?;
         loop {
             let mut record = records.get(id).await?;
             let after = record.as_deref().map(codec::decode).transpose()?.unwrap_or_default();

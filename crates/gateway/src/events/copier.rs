@@ -1,7 +1,8 @@
 //! Copies the feeds of the clients that own the callers' accounts into the store.
 //!
 //! A feed's position is written with its events, under one lock. So each event is stored once and in order, however many gateways copy it.
-//! The feeds are copied abreast, since a caller gets no event before all its feeds have come so far.
+//! The feeds are copied abreast, since a caller gets no event before all its feeds have come so far. One that has *stalled* at
+//! an entry which no endpoint has is left out, so that it holds up only its own callers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,18 +10,20 @@ use std::time::Duration;
 
 use epochal_client::{Feed, FeedItem};
 use epochal_protocol::{AccountId, ClientId, Entry, Movement, MovementKind, Notice, Position, codec};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Error;
 use crate::events::asking::keep_asking;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
+use crate::events::gaps::{self, Crossing, Page};
 use crate::events::numbers;
 use crate::events::stream::{Asked, Progress, Stream, gone_back};
-use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
+use crate::ledger::{Ledger, too_few_answers};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
 
@@ -37,6 +40,7 @@ const READS_AT_ONCE: usize = 8;
 pub struct Copier {
     pub stream: Arc<Stream>,
     pub ledger: Arc<Ledger>,
+    pub crossing: Crossing,
     pub metrics: Arc<Metrics>,
     pub owners: BTreeSet<ClientId>,
     /// Accounts whose owners are to be followed too, once they are known.
@@ -49,6 +53,9 @@ struct Source {
     /// The position before which the store has all its events.
     from: Position,
     events: Vec<Event>,
+    /// The position after each gap that it has passed.
+    gaps: Vec<Position>,
+    stall: Option<Error>,
 }
 
 impl Source {
@@ -77,22 +84,34 @@ impl Copier {
     async fn copy_rounds(mut self) {
         let (mut sources, mut busy_until) = (BTreeMap::new(), Instant::now());
         let (mut asked, mut grown) = (self.stream.asked.subscribe(), self.stream.grown.subscribe());
+        let (mut stalled, mut retries) = (BTreeMap::new(), JoinSet::new());
         loop {
+            while let Some(owner) = retries.try_join_next() {
+                stalled.remove(&owner.expect("a retry does not panic"));
+            }
             let Asked { last: as_of, confirmed, has_failed } = *asked.borrow_and_update();
-            if let Err(error) = self.round(&mut sources).await {
+            if let Err(error) = self.round(&mut sources, &stalled).await {
                 tracing::warn!(%error, "cannot read new events");
                 self.stream.progress.send_modify(|progress| progress.failure = Some(error));
                 // A feed may have gone past events that were not stored.
-                sources.clear();
+                for (owner, source) in std::mem::take(&mut sources) {
+                    if let Some(why) = source.stall {
+                        stalled.insert(owner, why);
+                        retries.spawn(self.crossing.clone().await_page(owner, source.feed));
+                    }
+                }
                 sleep(FAILURE_GAP).await;
                 continue;
             }
             self.stream.progress.send_replace(Progress {
                 as_of,
                 confirmed,
+                stalled: stalled.clone(),
                 failure: has_failed.then(too_few_answers),
             });
-            if let Some(as_of) = as_of {
+            if let Some(as_of) = as_of
+                && stalled.is_empty()
+            {
                 let clock = Duration::from_micros(epochal_client::now().0);
                 self.metrics.events_as_of.set(clock.saturating_sub(as_of.elapsed()).as_secs() as i64);
             }
@@ -123,8 +142,12 @@ impl Copier {
     }
 
     /// Brings the sources up to what the store has, which may be another gateway's work.
-    async fn resume(&self, sources: &mut BTreeMap<ClientId, Source>) -> Result<(), Error> {
-        let keys = self.owners.iter().map(|owner| Table::Feeds.at(owner.0.into()));
+    async fn resume(
+        &self,
+        sources: &mut BTreeMap<ClientId, Source>,
+        owners: &[ClientId],
+    ) -> Result<(), Error> {
+        let keys = owners.iter().map(|owner| Table::Feeds.at(owner.0.into()));
         let keys = Vec::from_iter(keys.chain([Table::LastNumber.key(&[])]));
         let mut stored = self.stream.store.get_many(keys.clone()).await?;
         while numbers::is_due(stored.pop().flatten())? {
@@ -132,7 +155,7 @@ impl Copier {
             stored = self.stream.store.get_many(keys.clone()).await?;
         }
         let mut has_grown = false;
-        for (&owner, stored) in self.owners.iter().zip(stored) {
+        for (&owner, stored) in owners.iter().zip(stored) {
             let source = sources.entry(owner).or_insert_with(|| self.source(owner, Position(0)));
             has_grown |= self.skip_to(owner, source, Position(count(stored)?))?;
         }
@@ -149,6 +172,7 @@ impl Copier {
         source.from = stored;
         self.stream.has_reached(owner, stored);
         source.events.retain(|event| event.position >= stored);
+        source.gaps.retain(|&end| end > stored);
         if stored > source.feed.position().max(source.feed.through().next()) {
             *source = self.source(owner, stored);
         }
@@ -156,20 +180,27 @@ impl Copier {
     }
 
     /// Copies each feed at least as far as the client has seen the log come.
-    async fn round(&mut self, sources: &mut BTreeMap<ClientId, Source>) -> Result<(), Error> {
+    async fn round(
+        &mut self,
+        sources: &mut BTreeMap<ClientId, Source>,
+        stalled: &BTreeMap<ClientId, Error>,
+    ) -> Result<(), Error> {
         let goal = self.ledger.client().seen();
         self.find_owners(goal).await?;
-        self.resume(sources).await?;
+        let owners = Vec::from_iter(self.owners.iter().copied().filter(|owner| !stalled.contains_key(owner)));
+        self.resume(sources, &owners).await?;
         let mut due = Vec::from_iter(sources.iter_mut());
         loop {
-            try_join_all(due.into_iter().map(|(&owner, source)| self.read_page(owner, source))).await?;
+            let reads = join_all(due.into_iter().map(|(&owner, source)| self.read_page(owner, source))).await;
+            reads.into_iter().collect::<Result<(), _>>()?;
             let through = sources.values().map(|source| source.feed.through()).min().unwrap_or(goal);
             let ready: usize = sources.values().map(|source| source.ready(through)).sum();
             // A feed with no events must still come abreast of the others, or it would hold its callers back.
             let ends = BTreeSet::from_iter(sources.values().map(|source| source.from.min(through.next())));
             let has_gone_back =
                 sources.iter().any(|(&owner, source)| source.from < self.stream.reached(owner));
-            if ready >= MAX_BATCH || (through >= goal && (ready > 0 || ends.len() > 1 || has_gone_back)) {
+            let has_news = ready > 0 || sources.values().any(|source| !source.gaps.is_empty());
+            if ready >= MAX_BATCH || (through >= goal && (has_news || ends.len() > 1 || has_gone_back)) {
                 self.commit(sources, through).await?;
             }
             if through >= goal {
@@ -184,11 +215,21 @@ impl Copier {
     }
 
     fn source(&self, owner: ClientId, from: Position) -> Source {
-        Source { feed: self.ledger.client().feed(owner, from), from, events: Vec::new() }
+        Source {
+            feed: self.ledger.client().feed(owner, from),
+            from,
+            events: Vec::new(),
+            gaps: Vec::new(),
+            stall: None,
+        }
     }
 
     async fn read_page(&self, owner: ClientId, source: &mut Source) -> Result<(), Error> {
-        for notice in source.feed.next_page(TIMEOUT).await? {
+        let notices = match self.crossing.next_page(owner, &mut source.feed, &mut source.gaps).await? {
+            Page::Notices(notices) => notices,
+            Page::Stalled(why) => return Err(source.stall.insert(why).clone()),
+        };
+        for notice in notices {
             self.add_events(owner, &notice, &mut source.events).await?;
         }
         Ok(())
@@ -246,6 +287,7 @@ impl Copier {
             self.skip_to(owner, source, Position(count(stored)?))?;
             if source.from <= through {
                 events.extend(source.events.drain(..source.ready(through)));
+                writes.extend(source.gaps.drain(..).map(|end| gaps::row(owner, end)));
                 source.from = through.next();
                 writes.insert(key, Some(codec::encode(&source.from)));
             }

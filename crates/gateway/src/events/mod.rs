@@ -4,6 +4,7 @@ mod asking;
 pub mod copier;
 mod cursor;
 mod event;
+pub mod gaps;
 pub mod numbers;
 pub mod stream;
 

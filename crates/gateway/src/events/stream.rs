@@ -16,6 +16,7 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::{Event, Events};
+use crate::events::gaps::{self, Gaps};
 use crate::events::numbers;
 use crate::ledger::{TIMEOUT, too_few_answers};
 use crate::store::keys::{Direction, Key, Table, Value, count, under};
@@ -62,6 +63,8 @@ pub struct Progress {
     pub as_of: Option<Instant>,
     /// It has every event that was final by then.
     pub confirmed: Option<Instant>,
+    /// Neither holds for these feeds, each of which cannot go on for that reason.
+    pub stalled: BTreeMap<ClientId, Error>,
     /// Why the copier's last round failed.
     pub failure: Option<Error>,
 }
@@ -86,10 +89,22 @@ impl Stream {
 
     /// Waits until the store has every event that is final now.
     pub async fn catch_up(&self) -> Result<(), Error> {
+        self.catch_up_with(|_| true).await
+    }
+
+    /// The same for one caller's events.
+    pub async fn catch_up_for(&self, caller: &Caller) -> Result<(), Error> {
+        self.catch_up_with(|owner| self.feeds_of(caller).0.contains(owner)).await
+    }
+
+    async fn catch_up_with(&self, is_needed: impl Fn(&ClientId) -> bool) -> Result<(), Error> {
         let (now, mut progress) = (Some(Instant::now()), self.progress.subscribe());
         self.hurry.notify_one();
-        if timeout(TIMEOUT, progress.wait_for(|progress| progress.confirmed >= now)).await.is_ok() {
-            return Ok(());
+        if let Ok(Ok(progress)) =
+            timeout(TIMEOUT, progress.wait_for(|progress| progress.confirmed >= now)).await
+        {
+            let stall = progress.stalled.iter().find(|(owner, _)| is_needed(owner));
+            return stall.map_or(Ok(()), |(_, why)| Err(why.clone()));
         }
         let failure = self.progress.borrow().failure.clone();
         Err(failure
@@ -150,7 +165,7 @@ impl Stream {
         let (mut page, wanted) = (Events { events: Vec::new(), next: after }, limit.max(MIN_SCAN));
         if after.is_number() && self.progress.borrow().as_of.is_none() {
             // Where the numbered events end depends on who owns the caller's accounts.
-            self.catch_up().await?;
+            self.catch_up_for(caller).await?;
         }
         let horizon = self.horizon(caller).await?;
         while page.next < horizon {
@@ -179,6 +194,25 @@ impl Stream {
             }
         }
         Ok(page)
+    }
+
+    /// A page of all the caller's events that does not pass the end of a gap. There it fails, and says how to go on.
+    pub async fn page_to_gap(&self, caller: &Caller, after: Cursor, limit: usize) -> Result<Events, Error> {
+        let page = self.page(caller, None, after, limit).await?;
+        let Some(end) = self.gaps(caller).await?.after(after).min() else { return Ok(page) };
+        // Only a page that is read after this shows that nothing is left before the gap.
+        let is_reached = self.horizon(caller).await? >= end;
+        let Events { mut events, .. } = self.page(caller, None, after, limit).await?;
+        let end = self.gaps(caller).await?.after(after).fold(end, Cursor::min);
+        events.retain(|event| event.cursor < end);
+        match events.last() {
+            None if is_reached => Err(gaps::notice(end, self.client.network().id())),
+            last => Ok(Events { next: last.map_or(after, |event| event.cursor), events }),
+        }
+    }
+
+    pub async fn gaps(&self, caller: &Caller) -> Result<Gaps, Error> {
+        Gaps::read(&self.store, &self.feeds_of(caller).0).await
     }
 
     /// The values in a range. It fails unless the store had all the caller's events up to the horizon at the very moment of reading.
@@ -245,7 +279,11 @@ impl Stream {
         // The store may have gone on meanwhile.
         self.horizon(caller).await?;
         let mut open: Vec<Event> = rows.iter().map(|event| codec::decode(event)).collect::<Result<_, _>>()?;
-        open.retain(|event| caller.reaches(event.account, event.owner));
+        // A hold may have ended in a gap.
+        let gaps = self.gaps(caller).await?;
+        open.retain(|event| {
+            caller.reaches(event.account, event.owner) && gaps.is_whole_from(event.owner, event.position)
+        });
         open.sort_by_key(|event| event.cursor);
         Ok(open)
     }

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::{self, Cursor};
+use crate::events::{self, Cursor, gaps};
 use crate::gateway::Gateway;
 use crate::http::Problem;
 use crate::json::input::{self, Options, field, number, optional};
@@ -155,10 +155,18 @@ pub async fn list_events(
     let (after, limit, wait) = asked.read(&gateway)?;
     let mut page = gateway.events(&caller, after, limit, wait).await?;
     if page.events.is_empty() || (wait.is_zero() && page.events.len() < limit) {
-        gateway.catch_up().await?;
-        let rest = gateway.events(&caller, page.next, limit - page.events.len(), Duration::ZERO).await?;
-        page.events.extend(rest.events);
-        page.next = rest.next;
+        gateway.catch_up_for(&caller).await?;
+        let is_at_gap = !page.events.is_empty()
+            && gateway.stream().gaps(&caller).await?.after(page.next).next().is_some();
+        match gateway.events(&caller, page.next, limit - page.events.len(), Duration::ZERO).await {
+            // The next call is told of the gap, once the caller has the events before it.
+            Err(Error::Invalid(_)) if is_at_gap => {}
+            rest => {
+                let rest = rest?;
+                page.events.extend(rest.events);
+                page.next = rest.next;
+            }
+        }
     }
     Events::new(&gateway, page).await
 }
@@ -229,8 +237,11 @@ pub async fn search(
 ) -> Result<Json<Events>, Error> {
     let reference = field("reference", &asked.reference, parse_reference)?;
     let (after, limit) = (cursor(&gateway, &asked.after)?, limit(asked.limit)?);
-    gateway.catch_up().await?;
+    gateway.catch_up_for(&caller).await?;
     gateway.check_cursor(&caller, after).await?;
+    if let Some(end) = gateway.stream().gaps(&caller).await?.after(after).max() {
+        return Err(gaps::notice(end, gateway.network()));
+    }
     Events::new(&gateway, gateway.search_page(&caller, reference, after, limit).await?).await
 }
 

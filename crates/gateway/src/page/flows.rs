@@ -92,10 +92,10 @@ pub async fn flows(
         // The store may be unable to go on from a number of format 1, and the sums follow from the stream.
         count = Count::default();
     }
-    gateway.catch_up().await?;
+    gateway.catch_up_for(&caller).await?;
     let (from, goal, began) = (count.through, gateway.horizon(&caller).await?, Instant::now());
     while count.through < goal && began.elapsed() < PATIENCE {
-        let page = gateway.events(&caller, count.through, PAGE, Duration::ZERO).await?;
+        let page = gateway.stream().page(&caller, None, count.through, PAGE).await?;
         for event in &page.events {
             count.add(&gateway, &caller, event).await?;
         }

@@ -1,7 +1,6 @@
 //! How a caller's accounts stand now: positions, open holds, queued payments and limits.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -47,13 +46,13 @@ pub async fn overview(State(gateway): State<Gateway>, caller: Caller) -> Result<
 /// The ledger is read in several calls, and moves on between them. So the events since the first call bring the rest back to it.
 async fn at_one_position(gateway: &Gateway, caller: &Caller) -> Result<(Vec<Balance>, Vec<Event>), Error> {
     if !gateway.is_following() {
-        gateway.catch_up().await?;
+        gateway.catch_up_for(caller).await?;
     }
     let before = gateway.horizon(caller).await?;
     let holds = gateway.open_holds(caller).await?;
     let mut balances = gateway.balances(caller).await?;
     let Some(position) = balances.iter().map(|it| it.position).min() else { return Ok((balances, holds)) };
-    gateway.catch_up().await?;
+    gateway.catch_up_for(caller).await?;
 
     let place = |event: &Event| (event.movement.hold, event.account);
     let mut holds = BTreeMap::from_iter(holds.into_iter().map(|event| (place(&event), event)));
@@ -81,7 +80,7 @@ async fn at_one_position(gateway: &Gateway, caller: &Caller) -> Result<(Vec<Bala
 async fn events_since(gateway: &Gateway, caller: &Caller, mut after: Cursor) -> Result<Vec<Event>, Error> {
     let mut events = Vec::new();
     loop {
-        let page = gateway.events(caller, after, PAGE, Duration::ZERO).await?;
+        let page = gateway.stream().page(caller, None, after, PAGE).await?;
         let is_last = page.events.len() < PAGE;
         after = page.next;
         events.extend(page.events);

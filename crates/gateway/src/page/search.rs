@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::caller::Caller;
 use crate::error::Error;
+use crate::events::Cursor;
 use crate::gateway::Gateway;
 use crate::json::input::Options;
 use crate::ledger::TIMEOUT;
@@ -38,7 +39,7 @@ pub async fn search(
     Options(question): Options<Question>,
 ) -> Result<Json<Found>, Error> {
     let text = question.text.trim().to_lowercase();
-    gateway.catch_up().await?;
+    gateway.catch_up_for(&caller).await?;
     let id = gateway.delivery_ids().line_in(&text).ok();
     let reference = match id {
         Some(id) => reference_of(&gateway, id).await?,
@@ -51,6 +52,7 @@ pub async fn search(
     let reference = reference.filter(|_| id.is_none_or(|id| events.iter().any(|event| event.id() == id)));
     // A payment's own ids may look like a reference too.
     let (latest, mut is_complete) = gateway.latest_events(&caller, MAX_SCANNED).await?;
+    is_complete &= gateway.stream().gaps(&caller).await?.after(Cursor(0)).next().is_none();
     events.extend(latest);
     events.sort_by_key(|event| event.cursor);
     events.dedup_by_key(|event| event.cursor);

@@ -34,7 +34,7 @@ pub enum Table {
     Doubts = b'd',
     /// A key in `Orders` whose request has lost its sequence, and waits for its caller's word.
     Undecided = b'w',
-    /// One row, once any stray may be an order with no tag. Its key could be any that the store lacks.
+    /// One row, once any stray may be an order with no tag, or any request is lost. Its key could be any that the store lacks.
     Keyless = b'K',
     /// A sequence, to the last fence that this store signed under it.
     Fences = b'g',
@@ -48,6 +48,8 @@ pub enum Table {
     Numbers = b'e',
     /// A client, to the position from which its feed has yet to be copied.
     Feeds = b'F',
+    /// A client and the position after a [gap](crate::events::gaps) in its feed, to the same.
+    Gaps = b'G',
     /// A cursor, to its event.
     Events = b'E',
     /// A reference and a cursor, to that cursor.
@@ -97,6 +99,7 @@ impl Table {
             Self::NumberedFeeds,
             Self::Numbers,
             Self::Feeds,
+            Self::Gaps,
             Self::Events,
             Self::References,
             Self::Holds,

@@ -1,0 +1,114 @@
+//! The *gaps* of the stream: where a feed had entries that are lost and waived.
+//!
+//! No proof shows a waiver, so a feed is followed past one only if the operator has named it. The store then keeps where the gap
+//! ends, and no reader passes that place without being told.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochal_client::Feed;
+use epochal_protocol::{ClientId, NetworkId, Notice, Position, codec};
+
+use crate::error::Error;
+use crate::events::cursor::Cursor;
+use crate::ledger::{Ledger, TIMEOUT, is_missing};
+use crate::store::keys::{Key, Table, Value, under};
+use crate::store::transactions::Store;
+
+/// Reads feeds past the waivers that the operator has named.
+#[derive(Clone)]
+pub struct Crossing {
+    pub ledger: Arc<Ledger>,
+    /// The last position of each.
+    pub waived_through: Arc<[u64]>,
+}
+
+pub enum Page {
+    Notices(Vec<Notice>),
+    /// No endpoint has the next entry, and the feed may not pass it.
+    Stalled(Error),
+}
+
+impl Crossing {
+    /// The feed's next page. The position after each gap that it passes is added to `ends`.
+    pub async fn next_page(
+        &self,
+        owner: ClientId,
+        feed: &mut Feed,
+        ends: &mut Vec<Position>,
+    ) -> Result<Page, Error> {
+        loop {
+            let from = match feed.next_page(TIMEOUT).await {
+                Err(error) if is_missing(&error) => feed.position(),
+                notices => return Ok(Page::Notices(notices?)),
+            };
+            let waived = self.ledger.waived().await?.into_iter().filter(|range| !range.is_empty());
+            let advice = match waived.map(|range| range.end).filter(|&end| end > from).min() {
+                Some(end) if self.waived_through.contains(&(end.0 - 1)) => {
+                    tracing::warn!(%owner, %from, %end, "passing waived history, whose events are lost");
+                    *feed = self.ledger.client().feed(owner, end);
+                    ends.push(end);
+                    continue;
+                }
+                Some(end) => format!(
+                    "if its events there are lost for good, add {} to the gateway's `waived_through`",
+                    end.0 - 1
+                ),
+                None => "it needs an endpoint that has that history and its statements".into(),
+            };
+            let why = format!("no endpoint gives the feed of client {owner} from position {from}; {advice}");
+            return Ok(Page::Stalled(Error::Unavailable(why)));
+        }
+    }
+
+    /// Returns once a feed that had stalled can go on.
+    pub async fn await_page(self, owner: ClientId, mut feed: Feed) -> ClientId {
+        while !matches!(self.next_page(owner, &mut feed, &mut Vec::new()).await, Ok(Page::Notices(_))) {
+            tokio::time::sleep(TIMEOUT).await;
+        }
+        owner
+    }
+}
+
+/// The row which says that a feed lacks some events before a position.
+pub fn row(owner: ClientId, end: Position) -> (Key, Option<Value>) {
+    let gap = codec::encode(&(owner, end));
+    (Table::Gaps.key(&[&gap]), Some(gap))
+}
+
+/// The gaps of some feeds, each as the position after it.
+pub struct Gaps(BTreeMap<ClientId, BTreeSet<Position>>);
+
+impl Gaps {
+    /// A gap is stored before any event that follows it, so read the gaps second.
+    pub async fn read(store: &Store, owners: &BTreeSet<ClientId>) -> Result<Self, Error> {
+        let mut gaps = BTreeMap::<_, BTreeSet<_>>::new();
+        for (_, gap) in store.scan(under(Table::Gaps.key(&[]), None), usize::MAX).await? {
+            let (owner, end): (ClientId, Position) = codec::decode(&gap)?;
+            if owners.contains(&owner) {
+                gaps.entry(owner).or_default().insert(end);
+            }
+        }
+        Ok(Self(gaps))
+    }
+
+    /// The places at which those end that a cursor has not passed. No event has such a place.
+    pub fn after(&self, cursor: Cursor) -> impl Iterator<Item = Cursor> {
+        self.0.values().flatten().map(|&end| Cursor::before(end)).filter(move |&end| end > cursor)
+    }
+
+    /// Whether a feed has every event from this position on.
+    pub fn is_whole_from(&self, owner: ClientId, position: Position) -> bool {
+        self.0.get(&owner).and_then(BTreeSet::last).is_none_or(|&end| end <= position)
+    }
+}
+
+/// What a reader is told who comes to the end of a gap.
+pub fn notice(end: Cursor, network: NetworkId) -> Error {
+    Error::Invalid(format!(
+        "some of the caller's events up to position {} are lost with waived history; once the bank's own records have made up \
+         for them, go on with after={}",
+        end.position(),
+        end.shown(network)
+    ))
+}
