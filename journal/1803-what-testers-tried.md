@@ -70,6 +70,7 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 
 ## Leads
 
+- Nothing ends a gateway's order that [waits for its caller's word](2441-leads-on-the-gateway.md) and is found to be a repeat, so it stays overdue.
 **The log and the operator's tools**
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
 - Twice, soon after a repair, a node that said `whole` gave a retryable `HISTORY_MISSING` for an early entry that was never damaged.

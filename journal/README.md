@@ -745,6 +745,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2400 | [Which like payments an outbox doubts](2400-which-like-payments-are-doubted.md) | |
 | 2401 | [The leads about the clients, and what came of each](2401-the-leads-about-the-clients.md) | |
 | 2440 | [A gateway passes waived history only on its operator's word](2440-a-gateway-after-a-waiver.md) | |
+| 2441 | [Five leads on the gateway and the command](2441-leads-on-the-gateway.md) | |
 
 ## Where the replaced designs are
 

@@ -249,8 +249,8 @@ pub enum Refusal {
     /// There is no such hold.
     #[error("there is no such hold")]
     UnknownHold,
-    /// Only the payee of a hold may accept or reject it.
-    #[error("only the payee of a hold may accept or reject it")]
+    /// Only the payee may accept or reject a hold, or return a payment.
+    #[error("only the payee may accept or reject a hold, or return a payment")]
     NotPayee,
     /// The hold is already resolved. The state remembers which of its recent holds expired, so a hold that
     /// expired long ago is refused this way too.

@@ -104,3 +104,15 @@ fn a_return_under_a_chosen_sequence_needs_the_payment_proved_first() {
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_000);
     cluster.succeeds("audit genesis.json");
 }
+
+#[test]
+fn a_return_by_another_client_is_refused_in_words_that_fit_a_return() {
+    let folder = TempDir::new().unwrap();
+    let ((_localnet, ..), here) = (localnet::start(folder.path()), folder.path());
+    let key = command::succeeds(here, "keygen other.key");
+    let register = format!("member register-client {key} --as 1 --key localnet/operator-1.key");
+    let other = command::json(here, &register)["outcome"]["created"].take();
+    let paid = command::json(here, "transfer --from 0 --to 1 --amount 1.00")["position"].take();
+    let (status, out, why) = command::run(here, &format!("return {paid} --as {other} --key other.key"));
+    assert!(status != 0 && format!("{out}{why}").contains("or return a payment"), "{out}{why}");
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::ops::Range;
 
 use epochal_node::{Config, Statements};
 use epochal_replica::Role;
@@ -22,11 +23,11 @@ fn after_losing(segments: usize, taken: Option<&str>) -> Cluster {
 
 /// The same, where each of these commands has a segment.
 pub fn after_losing_some_of(lines: [&str; 3], segments: usize, taken: Option<&str>) -> Cluster {
-    after_losing_work(|cluster, nth| _ = cluster.succeeds(lines[nth]), segments, taken)
+    after_losing_work(|cluster, nth| _ = cluster.succeeds(lines[nth]), 0..segments, taken)
 }
 
-/// The same, where `work` is given the number of each of the three segments that it fills.
-pub fn after_losing_work(work: impl Fn(&Cluster, usize), segments: usize, taken: Option<&str>) -> Cluster {
+/// The same, where `work` is given the number of each of the three segments that it fills, and those in `lost` are lost.
+pub fn after_losing_work(work: impl Fn(&Cluster, usize), lost: Range<usize>, taken: Option<&str>) -> Cluster {
     let mut cluster = Cluster::found(&[1000], "");
     let statements = Some(Statements { genesis: "../genesis.json".into(), accounts_csv: None });
     let home = cluster.home(0);
@@ -44,7 +45,7 @@ pub fn after_losing_work(work: impl Fn(&Cluster, usize), segments: usize, taken:
         .map(|file| file.unwrap().file_name().into_string().unwrap());
     let indexes =
         BTreeSet::from_iter(files.filter(|name| name.starts_with("log-") && name.ends_with(".index")));
-    for index in indexes.iter().take(segments) {
+    for index in indexes.iter().take(lost.end).skip(lost.start) {
         fs::remove_file(home.data().join(index.split('.').next().unwrap())).unwrap();
     }
     fs::rename(home.path().join("statements"), home.path().join("kept")).unwrap();
@@ -53,7 +54,7 @@ pub fn after_losing_work(work: impl Fn(&Cluster, usize), segments: usize, taken:
     cluster.await_role(0, Role::Rebuilding);
     let gap = eventually("it shows its gap", || cluster.status(0).history_gap);
     cluster.close_epoch();
-    assert_eq!(cluster.resolve(&format!("waive-history 1 {}", gap.end.0 - 1)), "done");
+    assert_eq!(cluster.resolve(&format!("waive-history {} {}", gap.start.0.max(1), gap.end.0 - 1)), "done");
     cluster.await_role(0, Role::Voting);
     cluster
 }

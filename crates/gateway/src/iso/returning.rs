@@ -95,6 +95,16 @@ impl Sender {
         Ok(false)
     }
 
+    /// Whether a return fits a settled payment that the caller has now.
+    async fn could_return_another(&self, message: &Transaction) -> Result<bool, Error> {
+        for payment in self.candidates(message, Side::Payee).await? {
+            if payment.acceptance().is_some() && self.desk.fits_agents(message, &payment).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The status of a return, if the log now has one of the bank's with its UETR and its `RtrId`.
     async fn settled_return(&self, message: &Transaction, ids: &Ids) -> Result<Option<Status>, Stop> {
         let desk = &self.desk;
@@ -115,6 +125,10 @@ impl Sender {
                         desk.details(&payment.placed)?;
                         let problem = "another return under this UETR has it, and stands as it was";
                         return Err(message.flaw("AM05", "RtrId", problem).into());
+                    }
+                    if !desk.reaches(&payment) && Box::pin(self.could_return_another(message)).await? {
+                        let problem = "it has returned a payment that is not this caller's; to return the caller's own, give another";
+                        return Err(Stop::Ambiguous(message.flaw("AM05", "RtrId", problem)));
                     }
                     let (ids, line) = (ids.clone(), Some(stamp(event)));
                     return Ok(Some(Status { ids, state: State::Settled, reasons: Vec::new(), line }));

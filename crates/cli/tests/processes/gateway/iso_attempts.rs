@@ -97,6 +97,18 @@ fn repeating_a_return_that_was_rejected_for_one_caller_does_not_end_anothers() {
 }
 
 #[test]
+fn a_return_is_not_said_to_have_settled_because_another_callers_like_one_has() {
+    let (banks, gateway) = paid_to_one_of_two_callers();
+    let (other, back) = (gateway.as_caller("other"), |id| pacs004(id, &uetr(1), "1.00"));
+    assert_eq!(send(&gateway.api(), &back("R-1")), "ACSC");
+    offer_from_a_third_bank(&banks);
+    assert_eq!(send(&other, &pacs002(&[uetr(1)], None)), "ACSC");
+    let paid = banks.balance(5);
+    assert_eq!([send(&other, &back("R-1")), send(&gateway.api(), &back("R-1"))], ["PDNG AM05", "ACSC"]);
+    assert_eq!((send(&other, &back("R-2")).as_str(), banks.balance(5)), ("ACSC", paid - 100));
+}
+
+#[test]
 fn what_was_rejected_for_one_caller_stays_so_once_that_caller_has_the_account() {
     let (banks, mut gateway) = paid_to_one_of_two_callers();
     let messages = [pacs004("R-1", &uetr(1), "1.00"), one(2, "5.00")];

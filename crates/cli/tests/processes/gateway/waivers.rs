@@ -2,13 +2,14 @@
 
 use std::fs;
 
+use epochal_known_bug::known_bug;
 use serde_json::Value;
 
 use super::harness::{Gateway, column, payment, text, token_of};
 use super::lone_endpoint::{gateway_at, gateway_with};
 use crate::cluster::Cluster;
 use crate::command::eventually;
-use crate::waived_statements::after_losing_work;
+use crate::waived_statements::{after_losing_some_of, after_losing_work};
 
 /// What an answer's message has between two texts.
 fn advice<'a>(answer: &'a Value, before: &str, after: &str) -> Option<&'a str> {
@@ -24,8 +25,8 @@ fn a_gateway_takes_new_orders_once_it_is_told_which_of_its_requests_are_lost() {
         assert_eq!(pay(&gateway_at(cluster, 0), &nth.to_string()).0, 200);
         fs::remove_dir_all(cluster.path().join("store")).unwrap();
     };
-    let cluster = after_losing_work(work, 1, Some("index-2"));
-    let balance = || cluster.succeeds("statement 1 --from 4 --csv").lines().count();
+    let cluster = after_losing_work(work, 0..1, Some("index-2"));
+    let lines = || cluster.succeeds("statement 1 --from 4 --csv").lines().count();
 
     let gateway = gateway_at(&cluster, 0);
     let lost = eventually("it names the lost sequences", || {
@@ -35,21 +36,21 @@ fn a_gateway_takes_new_orders_once_it_is_told_which_of_its_requests_are_lost() {
     });
     drop(gateway);
 
-    let (gateway, before) = (gateway_with(&cluster, 0, &format!("lost_sequences = [{lost}]")), balance());
+    let (gateway, before) = (gateway_with(&cluster, 0, &format!("lost_sequences = [{lost}]")), lines());
     for kept in ["1", "2"] {
         let (status, answer) = pay(&gateway, kept);
         assert_eq!(status, 200, "{answer}");
     }
-    assert_eq!(balance(), before, "a key that the log still has was paid again");
+    assert_eq!(lines(), before, "a key that the log still has was paid again");
     assert_eq!(pay(&gateway, "new").0, 200);
-    assert_eq!(balance(), before + 1);
+    assert_eq!(lines(), before + 1);
     gateway.api().get(409, "/v1/orders/0");
 }
 
 #[test]
 fn a_waived_movement_stops_only_its_own_callers_who_are_told_of_it_once_events_go_on() {
     let work = |cluster: &Cluster, _| _ = cluster.succeeds("transfer --from 0 --to 1 --amount 5");
-    let cluster = after_losing_work(work, 1, Some("index-2"));
+    let cluster = after_losing_work(work, 1..2, Some("index-2"));
     drop(gateway_at(&cluster, 0));
     fs::write(cluster.path().join("other.token"), token_of("other")).unwrap();
     let start = |more: &str| {
@@ -72,17 +73,29 @@ fn a_waived_movement_stops_only_its_own_callers_who_are_told_of_it_once_events_g
     drop(gateway);
 
     let gateway = start(&format!("waived_through = [{last}]"));
-    let (status, gap) =
+    let (_, page) =
         eventually("the feed goes on", || Some(events(&gateway, "bank", "0")).filter(|it| it.0 != 503));
-    assert_eq!(status, 400, "{gap}");
+    assert_eq!(page["events"].as_array().map(Vec::len), Some(2), "it lacks those before the gap: {page}");
+    let at_gap = format!("/v1/events?after={}", text(&page["next"]));
+    let gap = gateway.api().get(400, &at_gap);
     let (status, page) = events(&gateway, "bank", advice(&gap, "after=", " ").unwrap());
     assert_eq!(status, 200, "{page}");
-    assert_eq!(column(page["events"].as_array().unwrap(), "kind"), ["transfer"; 4]);
+    assert_eq!(column(page["events"].as_array().unwrap(), "kind"), ["transfer"; 2]);
     gateway.api().get(400, &format!("/v1/search?reference={}", "3".repeat(32)));
     assert_eq!(events(&gateway, "other", "0").0, 200);
     drop(gateway);
 
     let gateway = start("");
-    assert_eq!(text(&gateway.api().get(400, "/v1/events")["message"]), text(&gap["message"]));
+    assert_eq!(text(&gateway.api().get(400, &at_gap)["message"]), text(&gap["message"]));
     gateway.api().get(200, "/treasury/overview");
+}
+
+#[test]
+#[known_bug("G623", fails_with = "the page has no overview")]
+fn the_overview_is_shown_while_a_payment_waits_whose_queuing_was_waived() {
+    let pay = "transfer --from 0 --to 1 --amount 5";
+    let cluster =
+        after_losing_some_of(["queue add --from 0 --to 1 --amount 5", pay, pay], 1, Some("index-2"));
+    let (status, page) = gateway_at(&cluster, 0).api().send("/treasury/overview", &[], None).unwrap();
+    assert_eq!(status, 200, "the page has no overview: {page}");
 }
