@@ -26,7 +26,7 @@ fn a_gateway_takes_new_orders_once_it_is_told_which_of_its_requests_are_lost() {
         fs::remove_dir_all(cluster.path().join("store")).unwrap();
     };
     let cluster = after_losing_work(work, 0..1, Some("index-2"));
-    let lines = || cluster.succeeds("statement 1 --from 4 --csv").lines().count();
+    let balance = || cluster.json("balance 1")["balance"].as_u64().unwrap();
 
     let gateway = gateway_at(&cluster, 0);
     let lost = eventually("it names the lost sequences", || {
@@ -36,14 +36,14 @@ fn a_gateway_takes_new_orders_once_it_is_told_which_of_its_requests_are_lost() {
     });
     drop(gateway);
 
-    let (gateway, before) = (gateway_with(&cluster, 0, &format!("lost_sequences = [{lost}]")), lines());
+    let (gateway, before) = (gateway_with(&cluster, 0, &format!("lost_sequences = [{lost}]")), balance());
     for kept in ["1", "2"] {
         let (status, answer) = pay(&gateway, kept);
         assert_eq!(status, 200, "{answer}");
     }
-    assert_eq!(lines(), before, "a key that the log still has was paid again");
+    assert_eq!(balance(), before, "a key that the log still has was paid again");
     assert_eq!(pay(&gateway, "new").0, 200);
-    assert_eq!(lines(), before + 1);
+    assert_eq!(balance(), before + 500);
     gateway.api().get(409, "/v1/orders/0");
 }
 
@@ -91,7 +91,7 @@ fn a_waived_movement_stops_only_its_own_callers_who_are_told_of_it_once_events_g
 }
 
 #[test]
-#[known_bug("G623", fails_with = "the page has no overview")]
+#[known_bug("G623", fails_with = "does not hold that part of the history")]
 fn the_overview_is_shown_while_a_payment_waits_whose_queuing_was_waived() {
     let pay = "transfer --from 0 --to 1 --amount 5";
     let cluster =
