@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochal_client::Feed;
 use epochal_protocol::{ClientId, NetworkId, Notice, Position, codec};
@@ -14,6 +15,8 @@ use crate::events::cursor::Cursor;
 use crate::ledger::{Ledger, TIMEOUT, is_missing};
 use crate::store::keys::{Key, Table, Value, under};
 use crate::store::transactions::Store;
+
+const RETRY_GAP: Duration = Duration::from_secs(1);
 
 /// Reads feeds past the waivers that the operator has named.
 #[derive(Clone)]
@@ -64,7 +67,7 @@ impl Crossing {
     /// Returns once a feed that had stalled can go on.
     pub async fn await_page(self, owner: ClientId, mut feed: Feed) -> ClientId {
         while !matches!(self.next_page(owner, &mut feed, &mut Vec::new()).await, Ok(Page::Notices(_))) {
-            tokio::time::sleep(TIMEOUT).await;
+            tokio::time::sleep(RETRY_GAP).await;
         }
         owner
     }

@@ -142,7 +142,7 @@ impl Page {
 
 /// Read the caller's events from a cursor
 ///
-/// Each comes once, and those of one account come in the log's order. An empty page shows that you have all that was final when the call began. Without `wait`, so does any page that is not full.
+/// Each comes once, and those of one account come in the log's order. An empty page shows that you have all that was final when the call began. Without `wait`, so does any page that is not full, unless events after it are lost with waived history. The next call then gets 400, with the cursor from which to go on.
 #[utoipa::path(get, path = "/v1/events", tag = "events", params(Page), responses(
     (status = 200, description = "A page of events", body = Events),
     (status = "default", description = "No answer", body = Problem),

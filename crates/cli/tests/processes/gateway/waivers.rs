@@ -13,7 +13,7 @@ use crate::waived_statements::{after_losing_some_of, after_losing_work};
 
 /// What an answer's message has between two texts.
 fn advice<'a>(answer: &'a Value, before: &str, after: &str) -> Option<&'a str> {
-    Some(answer["message"].as_str()?.rsplit_once(before)?.1.split(after).next()?)
+    answer["message"].as_str()?.rsplit_once(before)?.1.split(after).next()
 }
 
 #[test]
