@@ -9,3 +9,4 @@ So a thief whose answer comes first has the seat from the next close, and needs 
 
 **Why it is open.** A bank that has lost its cosigner has exactly what the thief has, and its operator key. [A fix that asks for that key](../2220-answers-need-the-cosigner.md) was built, and a tester broke it: a bank that had lost its site could no longer vote until it had the whole history.
 That is an ordinary fault, and this bug takes a theft, so the fix was left out.
+[A second attempt](../2431-a-second-attempt-at-n401.md) mended that. It was left out because a test of the simulator that rests on one seed fails with it.
