@@ -5,8 +5,6 @@ import ssl
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 
-import pytest
-
 from epochal import limits
 from epochal.batcher import Batcher
 from epochal.endpoint import Endpoint, Problem
@@ -68,7 +66,7 @@ class Stalled:
 
     def __init__(self) -> None:
         self._endpoints = [Endpoint("http://127.0.0.1:1", None, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))]
-        self._flow, self.is_over, self.sizes = Flow(1), asyncio.Event(), list[int]()
+        self.flow, self.is_over, self.sizes = Flow(1), asyncio.Event(), list[int]()
 
     async def ask_one(self, endpoint: Endpoint, question: int, /) -> int:
         await self.ask_all(endpoint, {0: question}, lambda *_: None)
@@ -83,14 +81,13 @@ class Stalled:
             tell(tag, question)
 
     def retry_loop(self, attempt: Callable[[Endpoint], Awaitable[None]], /) -> RetryLoop[None]:
-        return RetryLoop(self._endpoints, 0, attempt, self._flow)
+        return RetryLoop(self._endpoints, 0, attempt, self.flow)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug A601")
 def test_calls_that_waited_for_a_place_in_an_outage_leave_in_batches() -> None:
     async def run() -> list[int]:
         stalled, calls = Stalled(), []
-        batcher = Batcher[int, int](lambda: stalled, 10_000)
+        batcher = Batcher[int, int](lambda: stalled, 10_000, stalled.flow.width)
         for call in range(2 * limits.MAX_CONNECTIONS):
             calls.append(asyncio.create_task(batcher.ask(call, 1, 600)))
             await asyncio.sleep(2 * limits.MAX_GATHER)
@@ -99,3 +96,18 @@ def test_calls_that_waited_for_a_place_in_an_outage_leave_in_batches() -> None:
         return stalled.sizes
 
     assert len(asyncio.run(run())) <= limits.MAX_CONNECTIONS + 2
+
+
+def test_a_call_that_waits_leaves_when_a_batch_whose_callers_gave_up_has_ended() -> None:
+    async def run() -> int:
+        stalled = Stalled()
+        batcher = Batcher[int, int](lambda: stalled, 10_000, 1)
+        first = asyncio.create_task(batcher.ask(0, 1, 600))
+        await asyncio.sleep(2 * limits.MAX_GATHER)
+        second = asyncio.create_task(batcher.ask(1, 1, 60))
+        first.cancel()
+        await asyncio.sleep(2 * limits.MAX_GATHER)
+        stalled.is_over.set()
+        return await second
+
+    assert asyncio.run(run()) == 1

@@ -57,9 +57,12 @@ class _Call(Generic[Q, A]):
 class Batcher(Generic[Q, A]):
     """Calls leave in the order in which they began. One that finds none under way does not wait."""
 
-    def __init__(self, begin: Callable[[], Method[Q, A]], window: int) -> None:
-        """`begin` is called for each batch after all its calls began. `window` bounds the units under way."""
-        self._begin, self._room = begin, window
+    def __init__(self, begin: Callable[[], Method[Q, A]], window: int, places: float = math.inf) -> None:
+        """`begin` is called for each batch after all its calls began. `window` bounds the units under way.
+
+        Only `places` batches can be sent at once. No more are cut, so calls that wait leave together.
+        """
+        self._begin, self._room, self._places = begin, window, places
         self._queue = deque[_Call[Q, A]]()
         self._batches: dict[asyncio.Task[None], list[_Call[Q, A]]] = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -107,7 +110,9 @@ class Batcher(Generic[Q, A]):
 
     def _send_queued(self, loop: asyncio.AbstractEventLoop) -> None:
         self._timer, self._last_left = None, loop.time()
-        while self._queue and self._room > 0:
+        while self._queue and self._queue[0].answer.done():
+            self._queue.popleft()  # Calls that end unsent must not pile up in a long outage.
+        while self._queue and self._room > 0 and len(self._batches) < self._places:
             calls, units = [], 0
             while self._queue and units + self._queue[0].units <= limits.BATCH_UNITS:
                 if not (call := self._queue.popleft()).answer.done():
@@ -129,7 +134,11 @@ class Batcher(Generic[Q, A]):
             call.retry_loop = retry_loop
         batch = asyncio.create_task(self._run(retry_loop, calls))
         self._batches[batch] = calls
-        batch.add_done_callback(self._batches.pop)
+        batch.add_done_callback(self._on_ended)
+
+    def _on_ended(self, batch: asyncio.Task[None]) -> None:
+        del self._batches[batch]
+        self._schedule(batch.get_loop())
 
     async def _run(self, retry_loop: RetryLoop[None], calls: list[_Call[Q, A]]) -> None:
         try:

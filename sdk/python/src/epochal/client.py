@@ -123,7 +123,9 @@ class AsyncClient:
         self._catching_up = defaultdict[Sender, asyncio.Lock](asyncio.Lock)
         retry_loop = functools.partial(self._retry_loop, flow=self._flow)
         self._submitting = Submitting(retry_loop, self._verify_log, self._has_verified)
-        self._submissions = Batcher[Request, Receipt](lambda: self._submitting, SUBMIT_WINDOW)
+        self._submissions = Batcher[Request, Receipt](
+            lambda: self._submitting, SUBMIT_WINDOW, self._flow.width
+        )
         self._reads = Batcher[int, Record](self._reading, READ_WINDOW)
 
     @property

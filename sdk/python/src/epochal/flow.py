@@ -14,7 +14,9 @@ class Flow:
     """All times are those of `time.monotonic`."""
 
     def __init__(self, endpoints: int) -> None:
-        self.places = asyncio.Semaphore(limits.MAX_CONNECTIONS * min(endpoints, limits.MAX_SPREAD))
+        self.width = limits.MAX_CONNECTIONS * min(endpoints, limits.MAX_SPREAD)
+        """How many places there are."""
+        self.places = asyncio.Semaphore(self.width)
         """A submission holds one while it is under way. The rest wait in the order in which they began."""
         self._latency = self._deviation = 0.0
         self._newest_answered = self._last_probe = -math.inf
