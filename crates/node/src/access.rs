@@ -35,7 +35,7 @@ impl FromIterator<Option<ClientId>> for Scope {
     }
 }
 
-/// A read that shows balances or payments.
+/// A read that shows balances, payments or how many requests a sender has made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "read", rename_all = "snake_case")]
 pub enum Read {
@@ -52,6 +52,9 @@ pub enum Read {
         client: ClientId,
     },
     Receipt {
+        sender: Sender,
+    },
+    Sequence {
         sender: Sender,
     },
     Log,
@@ -77,7 +80,7 @@ impl Need {
         match *call {
             // A used sequence gets its receipt before any signature is checked, so a submission can read too.
             Call::Submit(ref request) => Self::Sender(request.id().sender),
-            Call::Slot { slot: Slot::Window(sender), .. } => Self::Sender(sender),
+            Call::Slot { slot: Slot::Window(sender), .. } => Self::Read(Read::Sequence { sender }),
             Call::Receipt { id, .. } => Self::Read(Read::Receipt { sender: id.sender }),
             // A supply account's leaf has only currencies. Any other has fifteen more accounts, whoever owns this one.
             Call::Balance { account, .. } if account.0 >= FIRST_ACCOUNT => Self::Nothing,
@@ -193,7 +196,10 @@ impl Access {
             (
                 Scope::Pay(clients),
                 Need::Sender(Sender::Client(client))
-                | Need::Read(Read::Receipt { sender: Sender::Client(client) }),
+                | Need::Read(
+                    Read::Receipt { sender: Sender::Client(client) }
+                    | Read::Sequence { sender: Sender::Client(client) },
+                ),
             ) if clients.contains(&client) => {}
             (Scope::All, Need::Operator) if *self.name == *crate::Credential::OWN => {}
             (Scope::Pay(_), _) | (_, Need::Operator) => return Err(CallError::Forbidden),

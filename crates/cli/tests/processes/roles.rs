@@ -150,6 +150,28 @@ fn the_access_log_has_each_read_of_another_bank_once_and_none_of_the_readers_own
 }
 
 #[test]
+fn the_access_log_has_a_read_of_another_banks_sequences() {
+    let cluster = network();
+    let options = Options { token: fs::read_to_string(cluster.path().join("bank.token")).ok(), ca_pem: None };
+    let network = epochal_protocol::LightClient::new(cluster.home(0).trusted().unwrap().checkpoint).unwrap();
+    let client = Client::new(epochal_client::Network::new(network), vec![cluster.endpoint(1)], options);
+    cluster.runtime.block_on(async {
+        for sender in ["client:1", "operator:0", "client:2", "operator:1"] {
+            client.sequences(sender.parse().unwrap(), DEADLINE).await.unwrap();
+        }
+        client.balance(AccountId(6), DEADLINE).await.unwrap();
+    });
+    let text = || fs::read_to_string(cluster.home(1).access_log()).unwrap_or_default();
+    until("the last read is logged", || text().contains(r#""read":"balance""#));
+    let gist = |line| {
+        let line: Value = serde_json::from_str(line).unwrap();
+        json!([line["read"], line["of_member"]])
+    };
+    let (text, expected) = (text(), json!([["sequence", 1], ["sequence", 1], ["balance", 1]]));
+    assert_eq!(Value::from_iter(text.lines().map(gist)), expected);
+}
+
+#[test]
 fn a_service_gets_no_receipt_of_its_own_client_that_holds_the_payments_of_others() {
     let cluster = network();
     fs::write(cluster.path().join("rows.csv"), "from,to,amount_minor\n0,4,1\n0,6,2\n").unwrap();

@@ -65,11 +65,13 @@ async fn whose(read: Read, caller: &Caller) -> Option<MemberId> {
             let Ok(Response::Balance(balance, _)) = reply.answer else { return None };
             member_of(balance.proof.owner_of(account)?, caller).await
         }
-        Read::Feed { client }
-        | Read::Accounts { client }
-        | Read::Receipt { sender: Sender::Client(client) } => member_of(client, caller).await,
-        Read::Receipt { sender: Sender::Operator(member) | Sender::Recovery(member) } => Some(member),
-        Read::Receipt { .. } | Read::Log | Read::Records | Read::TooManyToList => None,
+        Read::Feed { client } | Read::Accounts { client } => member_of(client, caller).await,
+        Read::Receipt { sender } | Read::Sequence { sender } => match sender {
+            Sender::Client(client) => member_of(client, caller).await,
+            Sender::Operator(member) | Sender::Recovery(member) => Some(member),
+            _ => None,
+        },
+        Read::Log | Read::Records | Read::TooManyToList => None,
     }
 }
 
