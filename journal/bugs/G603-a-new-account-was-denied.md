@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [S425](S425-a-lone-endpoint-that-is-cut-off.md) covered payments and events, and not these.
 
-**Fix.** Before it denies either, it has its nodes ask a quorum, and reads again. An unknown currency is still refused on one node's word.
+**Fix.** Before it denies either, it has its nodes ask a quorum, and reads again. [A622](A622-a-new-currency-was-denied.md) did the same for currencies.
 
 **Test.** `a_site_whose_only_node_is_cut_off_denies_no_account_and_no_bic`.
 

@@ -163,8 +163,13 @@ impl Ledger {
 
     /// A currency as it was when it was first read, so only its decimals can be relied on.
     pub async fn currency(&self, code: Currency) -> Result<CurrencyStatus, Error> {
-        let found = self.currencies.get(code, || self.client.currency(code, TIMEOUT)).await?;
-        found.ok_or_else(|| Error::Invalid(format!("the ledger has no currency {code}")))
+        let read = || self.currencies.get(code, || self.client.currency(code, TIMEOUT));
+        if let Some(found) = read().await? {
+            return Ok(found);
+        }
+        // One node that lags cannot decide that there is none.
+        self.see_all_that_is_final().await?;
+        read().await?.ok_or_else(|| Error::Invalid(format!("the ledger has no currency {code}")))
     }
 
     /// Reads an amount in major units, such as `2.50`. It never rounds.

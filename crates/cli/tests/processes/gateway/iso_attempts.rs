@@ -8,17 +8,41 @@ use super::iso_whose::with_other;
 use super::iso20022::{A, B, STRANGER, inbox, one, send, set_bic, to, two_banks};
 use crate::command::{json, succeeds};
 
+/// Has this caller of bank 1 accept the first UETR, and calls that off. Its gateway must then restart, with a new key.
+fn call_off_an_acceptance(banks: &Banks, b: &Api) -> String {
+    let (accept, run) = (pacs002(&[uetr(1)], None), |line: &str| succeeds(banks.path(), line));
+    let last = b.post(200, "/v1/payments?wait=60", "before", &payment("10", "3", "1.00"))["sequence"].take();
+    run(&format!("member rotate-client 1 {} --as 1 --key localnet/operator-1.key", run("keygen new.key")));
+    assert_eq!(send(b, &accept), "PDNG NARR");
+    run(&format!("void client:1 {} --key new.key", last.as_u64().unwrap() + 1));
+    std::fs::copy(banks.path().join("new.key"), banks.path().join("client-1.key")).unwrap();
+    accept
+}
+
+#[test]
+#[epochal_known_bug::known_bug("A623", fails_with = "it settled after its call-off")]
+fn an_acceptance_that_was_called_off_stays_so_once_its_caller_has_left() {
+    let (banks, [_payer, mut payee], [a, _]) = two_banks();
+    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
+    payee.kill();
+    let mut payee = with_other(&banks, 1, "clients = [1]");
+    let accept = call_off_an_acceptance(&banks, &payee.as_caller("other"));
+    payee.kill();
+    payee.start();
+    assert_eq!(send(&payee.api(), &accept), "ACSP DS02");
+    payee.kill();
+    let payee = banks.gateway_with(1, "store = 'store-1'");
+    let status = send(&payee.api(), &accept);
+    assert_ne!(status, "ACSC", "it settled after its call-off");
+    assert_eq!(status, "ACSP DS02");
+}
+
 #[test]
 fn an_acceptance_that_was_called_off_stays_so_and_one_with_a_new_id_settles() {
     let (banks, [_payer, mut payee], [a, b]) = two_banks();
-    let (accept, run) = (pacs002(&[uetr(1)], None), |line: &str| succeeds(banks.path(), line));
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
-    let last = b.post(200, "/v1/payments?wait=60", "before", &payment("10", "3", "1.00"))["sequence"].take();
-    run(&format!("member rotate-client 1 {} --as 1 --key localnet/operator-1.key", run("keygen new.key")));
-    assert_eq!(send(&b, &accept), "PDNG NARR");
-    run(&format!("void client:1 {} --key new.key", last.as_u64().unwrap() + 1));
+    let accept = call_off_an_acceptance(&banks, &b);
     payee.kill();
-    std::fs::copy(banks.path().join("new.key"), banks.path().join("client-1.key")).unwrap();
     let payee = with_other(&banks, 1, "clients = [1]");
     let b = payee.api();
     assert_eq!(send(&payee.as_caller("other"), &accept), "ACSP DS02");

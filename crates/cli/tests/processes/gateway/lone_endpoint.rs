@@ -48,3 +48,14 @@ fn a_site_whose_only_node_is_cut_off_denies_no_account_and_no_bic() {
     relays.iter().for_each(|relay| relay.abort());
     assert_eq!(statuses(), [503, 503]);
 }
+
+#[test]
+fn a_site_whose_only_node_is_cut_off_denies_no_currency() {
+    let (cluster, relays) = behind_relays();
+    let (gateway, mut order) = (gateway_at(&cluster, 3), payment("0", "1", "1.00"));
+    order["currency"] = "CHF".into();
+    let status = || gateway.api().try_post("/v1/payments", "francs", &order).unwrap().0;
+    assert_eq!(status(), 400);
+    relays.iter().for_each(|relay| relay.abort());
+    assert_eq!(status(), 503);
+}
