@@ -19,3 +19,6 @@ We ran its workload with more seeds, to see whether that is [K226](bugs/K226-a-s
 | With it | 12 | 25 | 51 | 11 | 2.14 s |
 
 Chance explains those differences well enough, so the fault is most likely in a test that rests on one seed. But a replacement that is as strict asks for as many good seeds as there are without the change, and the change has fewer in each column.
+
+A reader who had not written it refused a replacement that asked for 10 good seeds of 16. The least count that is nowhere looser than the old test is 13, and the change has 12. A bare count also puts no bound on the seeds that miss.
+Whoever takes this up should fix the seeds, the count and a bound on the long waits before measuring, or mend K226 first. The code is commit 5b254317, an ancestor that changes nothing.
