@@ -14,7 +14,7 @@ The long waits come from overload, with or without the freeze, so a test of them
 
 **What does show a wait.** The existing scenario of a frozen region passes only with some seeds. With seed 1 a transfer waits 7.4 s, against 2.5 s without the freeze. We did not trace it, so it may not have the cause of the 21 s.
 
-**Test.** `slow_machines_stay_prompt_when_a_region_freezes_in_a_less_lucky_run`, which is expected to fail.
+**Test.** `slow_machines_always_stay_prompt_when_a_region_freezes_in_a_roll_call`, which is expected to fail.
 
 **A long wait, traced.** Two of 21 later runs waited over 7 s, and the others under 4 s. In the one that we traced, the next leader's single core is busy, and its pong leaves 0.36 s after the ping.
 Eight seats of one region time out before its first block. With 28% frozen the view then has no quorum, and the eight are too few for the others to follow, so those wait 2.6 s for their own timers. The next view fails too.

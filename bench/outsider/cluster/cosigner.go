@@ -28,7 +28,7 @@ func (n *Node) setUpCosigner() (flags []any) {
 	return n.initCosigner()
 }
 
-// ReplaceCosigner follows "A cosigner's disk is lost", up to the start of the node. The node may be running.
+// ReplaceCosigner follows "A cosigner's disk is lost", up to the naming of the node key. The node may be running.
 func (n *Node) ReplaceCosigner() {
 	Kill(n.Cosigner)
 	Must(os.RemoveAll(n.Cosigner.Home))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"outsider/cluster"
+	"outsider/proof"
 )
 
 // steadyLoad has the large client add a thousand requests a second, for two minutes at the default -bulk.
@@ -196,6 +197,8 @@ func (s *script) cosignerFaults() {
 				defer s.impair(n)()
 				s.say("%v loses its disk, and is replaced", n.Cosigner)
 				n.ReplaceCosigner()
+				key, possession := n.PresentKey()
+				s.do(s.n.Operators[n.Number], proof.Body{Op: proof.OpRotateNodeKey, Key: key, Proof: possession})
 				cluster.Start(n)
 				s.settle()
 			})

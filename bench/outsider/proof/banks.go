@@ -24,6 +24,7 @@ const (
 	OpUnqueue // Number is the position
 	OpSettleNet
 	OpFence
+	OpCosignedAnswer
 )
 
 // Caps are those of an allowance.

@@ -191,7 +191,7 @@ pub enum ValidatorCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
-    /// Replace the validator's node key; from the next close, if it has a seat
+    /// Replace the validator's node key; from the next close, if it has a seat. Naming the present key lets it take a new cosigner
     RotateNodeKey {
         /// The whole line that `epochal keygen --for node:MEMBER` printed
         public_key: OfferedKey,

@@ -168,7 +168,7 @@ fn operation(operation: &Operation) -> String {
         CancelKeyChange => "withdraws its change of key".into(),
         Approve(motion) => format!("approves {motion}"),
         RequestRekey { .. } => "asks for a close that renews the voting keys".into(),
-        Answer { .. } => "answers the roll call".into(),
+        Answer { .. } | CosignedAnswer { .. } => "answers the roll call".into(),
         Close { .. } => "says close".into(),
         VouchArchives { .. } => "vouches for the public archives".into(),
         HoldHistory { through, .. } if through.0 == 0 => "withdraws its claim to hold the history".into(),

@@ -7,7 +7,7 @@
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{Fenced, MemberId, Operation, Request, Sender, Sequence, Time};
 
-use crate::epoch::{evidence, history, roll_call};
+use crate::epoch::{cosigners, evidence, history, roll_call};
 use crate::layout::Records;
 use crate::operations::clients::{self, Client};
 use crate::operations::quota;
@@ -24,7 +24,8 @@ pub enum Skip {
     Used,
     /// The ledger has no such client, member or governor.
     UnknownSender,
-    /// The request is not signed with the sender's current key, or the sender has been revoked.
+    /// The request is not signed with the sender's current key, or the sender has been revoked. An answer to the roll call
+    /// must be endorsed by the cosigner of that key too.
     WrongKey,
     /// The sequence is too far above the sender's lowest unused one for the replay window to track.
     BeyondWindow,
@@ -122,6 +123,13 @@ fn judge_node(
     let may_be_old = !matches!(operation, Operation::Answer { .. } | Operation::RequestRekey { .. });
     if request.key() != member.answering_key() && !(may_be_old && request.key() == member.node_key) {
         return Ok(Err(Skip::WrongKey));
+    }
+    let endorser = request.endorsement().map(|endorsement| endorsement.cosigner);
+    if matches!(operation, Operation::Answer { .. }) && !cosigners::accepts(registry, id, endorser) {
+        return Ok(Err(Skip::WrongKey));
+    }
+    if request.version() > registry.header.version {
+        return Ok(Err(Skip::LaterVersion));
     }
     let matters = match operation {
         Operation::Answer { epoch, .. } => roll_call::awaits_answer(registry, id, epoch),

@@ -17,7 +17,7 @@ use epochal_protocol::{
 use crate::context::{ExecutionContext, Failure, Verdict};
 use crate::eligibility::{self, Pass, Skip};
 use crate::epoch::disaster::{self, FreshKeys};
-use crate::epoch::{evidence, history, roll_call};
+use crate::epoch::{cosigners, evidence, history, roll_call};
 use crate::member::Offer;
 use crate::operations::{
     accounts, clients, details, holds, keys, listings, motions, netting, nodes, returns, spending, stake,
@@ -318,6 +318,9 @@ impl<'a> Run<'a> {
         {
             let log = self.log_so_far();
             return returns::prove(&mut self.context, client, *index, entry, proof, &log);
+        }
+        if let (Sender::Node(member), Some(endorsement)) = (sender, request.endorsement()) {
+            cosigners::bind(self.context.edit(), member, endorsement.cosigner);
         }
         perform(&mut self.context, position, sender, operation, request.deadline())
     }

@@ -295,6 +295,8 @@ impl Genesis {
             demand!(self.version >= TAGS_FROM_VERSION.into(), "tags take `\"version\": {TAGS_FROM_VERSION}`");
             demand!(tags.is_sound(), "the slots of its tags must be distinct, and in ascending order");
         }
+        let names_cosigners = self.directory.members.iter().any(|listing| listing.cosigner.is_some());
+        demand!(self.version > 2 || !names_cosigners, "a listing's cosigner takes `\"version\": 3`");
         let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
         self.directory.validate(founders.len(), member_of).map_err(BadGenesis)?;
         for (nth, run) in self.accounts.iter().enumerate() {

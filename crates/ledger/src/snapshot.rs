@@ -11,7 +11,7 @@ use epochal_protocol::{
     NetworkId, Position, PublicKey,
 };
 
-use crate::epoch::{history, roll_call};
+use crate::epoch::{cosigners, history, roll_call};
 use crate::operations::motions;
 use crate::registry::Registry;
 use crate::{Contact, Governance, HistoryPolicy, MemberStatus, RollCall};
@@ -101,6 +101,11 @@ impl Snapshot {
     /// The member for which the node with this key answers roll calls, if there is one.
     pub fn answered_for_by(&self, node_key: PublicKey) -> Option<MemberId> {
         self.registry.members().find(|(_, member)| member.answering_key() == node_key).map(|(id, _)| id)
+    }
+
+    /// Whether this member's answer to a roll call would count if that cosigner endorsed it.
+    pub fn accepts_cosigner(&self, member: MemberId, cosigner: PublicKey) -> bool {
+        self.registry.member(member).is_some() && cosigners::accepts(&self.registry, member, Some(cosigner))
     }
 
     /// Each node key that is to replace one of the committee's, and that one. A ledger of an earlier epoch names none, since

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
 use crate::{
-    BatchVerifier, Details, KeyOffer, NetworkId, Operation, PublicKey, RequestVerifier, SecretKey, SeededRng,
-    Sender, Sequence, Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, VotingKey, compact,
-    limits,
+    BatchVerifier, Details, Endorsement, KeyOffer, NetworkId, Operation, PublicKey, RequestVerifier,
+    SecretKey, SeededRng, Sender, Sequence, Signature, SignedMessage, SigningDomain, Time, Transfer,
+    Verified, VotingKey, compact, limits,
 };
 
 /// Names a request. The log holds at most one entry for each, except where the sender is a node.
@@ -158,7 +158,10 @@ impl Request {
             return Err(Malformed("a fence takes no idempotency key".into()));
         }
         let version = operation.version().max(if has_tag { TAGS_FROM_VERSION } else { 0 });
-        let costly = matches!(operation, Operation::Answer { .. } | Operation::Accuse(_));
+        let costly = matches!(
+            operation,
+            Operation::Answer { .. } | Operation::CosignedAnswer { .. } | Operation::Accuse(_)
+        );
         let transfer_count = match operation.bare() {
             Operation::Transfers { transfers, .. } => transfers.len() as u32,
             _ => 0,
@@ -209,9 +212,24 @@ impl Request {
         PublicKey(*self.bytes.first_chunk().expect("parsed"))
     }
 
-    /// Decodes the operation, without any [details](Self::details). So it is never [`Operation::Detailed`].
+    /// Decodes the operation, without any [details](Self::details) or [endorsement](Self::endorsement). So it is never
+    /// [`Operation::Detailed`] or [`Operation::CosignedAnswer`].
     pub fn operation(&self) -> Operation {
-        if self.has_details { self.signed_operation().bare().clone() } else { self.signed_operation() }
+        match self.signed_operation() {
+            Operation::Detailed { operation, .. } => *operation,
+            Operation::CosignedAnswer { epoch, key, possession, newest_version, .. } => {
+                Operation::Answer { epoch, key, possession, newest_version }
+            }
+            bare => bare,
+        }
+    }
+
+    /// Decodes the cosigner's endorsement, if it is an answer that has one.
+    pub fn endorsement(&self) -> Option<Endorsement> {
+        match self.costly.then(|| self.signed_operation())? {
+            Operation::CosignedAnswer { endorsement, .. } => Some(*endorsement),
+            _ => None,
+        }
     }
 
     /// Decodes the reason code and the sealed details, if it has any.
@@ -308,16 +326,21 @@ impl Request {
         verifier.into().all_hold(&signed_messages, network, rng)
     }
 
-    /// Checks the proof of possession in an answer, and the evidence in an accusation.
+    /// Checks the proof of possession and any endorsement in an answer, and the evidence in an accusation.
     pub fn proves_its_claim(&self, network: NetworkId) -> bool {
         !self.costly
             || match (self.id.sender, self.operation()) {
                 (Sender::Node(member), Operation::Answer { epoch, key, possession, .. }) => {
-                    key.is_possessed(&possession, network, member, epoch)
+                    self.has_no_false_endorsement(key, KeyOffer::RollCall(network, member, epoch))
+                        && key.is_possessed(&possession, network, member, epoch)
                 }
                 (_, Operation::Accuse(evidence)) => evidence.verify(network).is_ok(),
                 _ => false,
             }
+    }
+
+    fn has_no_false_endorsement(&self, key: VotingKey, offer: KeyOffer) -> bool {
+        self.endorsement().is_none_or(|endorsement| endorsement.holds(key, offer))
     }
 
     /// Whether each request [proves its claim](Self::proves_its_claim). The answers are checked together.
@@ -327,7 +350,11 @@ impl Request {
             if let (Sender::Node(member), Operation::Answer { epoch, key, possession, .. }) =
                 (request.id.sender, request.operation())
             {
-                offers.push((key, possession, KeyOffer::RollCall(network, member, epoch)));
+                let offer = KeyOffer::RollCall(network, member, epoch);
+                if !request.has_no_false_endorsement(key, offer) {
+                    return false;
+                }
+                offers.push((key, possession, offer));
             } else if !request.proves_its_claim(network) {
                 return false;
             }
@@ -390,9 +417,12 @@ impl BorshDeserialize for Request {
 impl Serialize for Request {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         use serde::ser::SerializeStruct;
+        let endorsement = self.endorsement();
         let mut fields = serializer.serialize_struct(
             "Request",
-            4 + usize::from(self.trailer_len > 0) + usize::from(self.has_details),
+            4 + usize::from(self.trailer_len > 0)
+                + usize::from(self.has_details)
+                + usize::from(endorsement.is_some()),
         )?;
         fields.serialize_field("sender", &self.id.sender)?;
         fields.serialize_field("sequence", &self.id.sequence)?;
@@ -400,6 +430,9 @@ impl Serialize for Request {
         fields.serialize_field("operation", &self.operation())?;
         if let Some(details) = self.details() {
             fields.serialize_field("details", &details)?;
+        }
+        if let Some(endorsement) = endorsement {
+            fields.serialize_field("endorsement", &endorsement)?;
         }
         if let Some(deadline) = self.deadline() {
             fields.serialize_field("deadline", &deadline)?;

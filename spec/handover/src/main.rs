@@ -5,6 +5,7 @@
 mod block_time;
 mod closing;
 mod disaster;
+mod endorsing;
 mod explore;
 mod fences;
 mod gains;
@@ -39,6 +40,7 @@ fn main() -> ExitCode {
     check_seating(&mut cases);
     check_gains(&mut cases);
     check_node_keys(&mut cases);
+    check_endorsing(&mut cases);
     check_keys(&mut cases);
     check_block_time(&mut cases);
     check_unbonding(&mut cases);
@@ -148,6 +150,21 @@ fn check_node_keys(cases: &mut Cases) {
     for (flaw, failure) in [(MoveUnanswered, SPLIT), (OldKeyAnswers, STOLEN), (AnswerOutlivesRotation, SPLIT)]
     {
         cases.check(&format!("node_keys/{flaw:?}"), NodeKeys(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_endorsing(cases: &mut Cases) {
+    use endorsing::{Endorsing, Flaw::*, STOLEN};
+    cases.check("endorsing", Endorsing(None), None);
+    for (flaw, failure) in [
+        (AnyCosignerWillDo, STOLEN),
+        (FounderIsUnbound, STOLEN),
+        (AnswerDoesNotBind, STOLEN),
+        (OneBindingForEachMember, STOLEN),
+        (GoingBackFrees, STOLEN),
+        (NamingDoesNotFree, STALL),
+    ] {
+        cases.check(&format!("endorsing/{flaw:?}"), Endorsing(Some(flaw)), Some(failure));
     }
 }
 

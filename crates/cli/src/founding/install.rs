@@ -103,6 +103,11 @@ fn read_founder(path: &Path, genesis: &Genesis) -> Result<FounderFile> {
         "this genesis lists other endpoints or credentials for member {member} than {} does; have it assembled again",
         path.display()
     );
+    ensure!(
+        genesis.version < 3 || listed.and_then(|it| it.cosigner) == due.cosigner,
+        "this genesis does not list the cosigner of member {member} as {} does; have it assembled again",
+        path.display()
+    );
     Ok(file)
 }
 

@@ -209,10 +209,12 @@ impl Drill {
         self.cluster.fails("audit genesis.json --log log.bin", 1, "after position 0");
     }
 
-    /// Bank 3 has only its node key and an old backup. Bank 4 restores a backup from after the recovery.
+    /// Bank 3 has only its node key, its operator key and an old backup. Bank 4 restores a backup from after the recovery.
     fn the_lost_members_rejoin(&mut self, digest: Hash, saved: &[VerifiedReceipt]) {
         let path = self.cluster.path().to_owned();
         fs::rename(path.join("node-3/node.key"), path.join("node-3.key")).unwrap();
+        let node_key = self.cluster.keygen_for("node-3", "node:3 --show");
+        self.cluster.as_operator(3, &format!("validator rotate-node-key {node_key}"));
         fs::remove_dir_all(path.join("node-3")).unwrap();
         self.cluster.join(3, 0);
 

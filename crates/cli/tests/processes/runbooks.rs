@@ -175,6 +175,8 @@ impl Banks {
         self.awaits(E, "cosigner    UNREACHABLE");
         self.run("rm -r cosigner-1 cosigner-1.pairing");
         let pairing = self.set_up_cosigner(E);
+        let node_key = self.step("keygen DIR/node.key", &[("DIR", "node-1"), ("MEMBER", "1")]);
+        self.step("validator rotate-node-key", &[("PUBLIC_KEY", &node_key), AS_E]);
         self.restart_after("observing", |this| {
             this.step(
                 "cosigner pair --home DIR --cosigner FILE --replace",

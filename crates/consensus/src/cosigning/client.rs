@@ -3,8 +3,8 @@
 //! It owns the stamps. It knows nothing of the safety rules, and is given the record whenever it needs one.
 
 use epochal_protocol::{
-    BlsKey, BlsMessage, Domain, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare, Timeout, Vote,
-    VotingKey,
+    BlsKey, BlsMessage, Domain, Endorsement, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare,
+    Timeout, Vote, VotingKey,
 };
 
 use super::messages::{Answer, Batch, Fence, Half, Pairing, Reply, Request, Save};
@@ -41,8 +41,8 @@ pub(crate) enum Outcome {
     Checked,
     /// The cosigner allows no more proposals in this one's view.
     TermEnded(Fence),
-    /// Its half of the key that was asked for, and that half's proof.
-    Half(BlsKey, SignatureShare),
+    /// Its half of the key that was asked for, that half's proof, and its endorsement of the whole.
+    Half(BlsKey, SignatureShare, Box<Endorsement>),
 }
 
 #[derive(Debug)]
@@ -331,8 +331,8 @@ impl Client {
                 };
                 None
             }
-            ((Asked { request: Request::MakeHalf { .. }, .. }, _), Reply::Half(key, proof)) => {
-                Some(Outcome::Half(key, proof))
+            ((Asked { request: Request::MakeHalf { .. }, .. }, _), Reply::Half(key, proof, endorsement)) => {
+                Some(Outcome::Half(key, proof, endorsement))
             }
             _ => None,
         }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    BlockRef, BlsKey, BlsMessage, Domain, Epoch, Hash, Header, KeyOffer, NetworkId, PublicKey, SecretKey,
-    Signature, SignatureShare, SignedMessage, SigningDomain, View, VotingKey, codec,
+    BlockRef, BlsKey, BlsMessage, Domain, Endorsement, Epoch, Hash, Header, KeyOffer, NetworkId, PublicKey,
+    SecretKey, Signature, SignatureShare, SignedMessage, SigningDomain, View, VotingKey, codec,
 };
 
 use crate::SigningRecord;
@@ -135,8 +135,8 @@ pub enum Reply {
         /// The halves that are left.
         halves: Vec<Half>,
     },
-    /// To a request for a half: its public key, and its part of the proof of possession.
-    Half(BlsKey, SignatureShare),
+    /// To a request for a half: its public key, its part of the proof of possession, and the endorsement of the whole key.
+    Half(BlsKey, SignatureShare, Box<Endorsement>),
     /// Another copy of the node holds the cosigner, so the request was not looked at.
     Busy,
     /// The request has changed nothing.

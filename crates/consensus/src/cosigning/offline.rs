@@ -50,7 +50,7 @@ pub(crate) fn split_key<E>(
     exchange: impl FnMut(&Request) -> Result<Answer, E>,
 ) -> Result<(VotingSecret, BlsSignature), Error<E>> {
     match ask(pairing, &Request::MakeHalf { key: secret.own_half(), offered_for, offer }, exchange)?.reply {
-        Reply::Half(half, proof) => secret.accept_half(half, &proof, offer).ok_or(Error::Invalid),
+        Reply::Half(half, proof, _) => secret.accept_half(half, &proof, offer).ok_or(Error::Invalid),
         _ => Err(Error::Invalid),
     }
 }

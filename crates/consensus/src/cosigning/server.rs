@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Entropy, Epoch, Hash, KeyOffer, SecretKey, SeededRng, Time, VotingKey, VotingSecret};
+use epochal_protocol::{
+    Endorsement, Entropy, Epoch, Hash, KeyOffer, SecretKey, SeededRng, Time, VotingKey, VotingSecret,
+};
 
 use super::halves::{Halves, HeldHalf};
 use super::messages::{Answer, Fence, Half, Refusal, Reply, Request, Save, SealedRecord};
@@ -206,7 +208,8 @@ impl Cosigner {
                 (key, secret)
             }
         };
-        Ok(Reply::Half(secret.public().bls, secret.prove_half(key, offer)))
+        let endorsement = Box::new(Endorsement::sign(&self.key, key, offer));
+        Ok(Reply::Half(secret.public().bls, secret.prove_half(key, offer), endorsement))
     }
 
     /// Whole keys can sign with no cosigner. If one that was in use took them, any old backup could be brought back.

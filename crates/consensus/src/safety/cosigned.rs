@@ -100,13 +100,14 @@ impl Safety {
                 let refused = self.last_signed.proposal.as_mut().filter(|rank| rank.view == fence.view);
                 refused.into_iter().for_each(forbid_more);
             }
-            Some(Outcome::Half(half, proof)) => {
+            Some(Outcome::Half(half, proof, endorsement)) => {
                 if let Some(Answering::Splitting(member, secret)) = &self.answering
                     && let Some((secret, possession)) = secret.accept_half(half, &proof, self.offer(*member))
+                    && endorsement.holds(secret.public(), self.offer(*member))
                 {
                     let clearance = self.clearance.as_mut().expect("a half is asked for in an open session");
                     clearance.signed_in.insert(secret.public(), Epoch(0));
-                    self.answering = Some(Answering::Split(*member, secret, possession));
+                    self.answering = Some(Answering::Split(*member, secret, possession, endorsement));
                 }
             }
         }
@@ -233,6 +234,11 @@ impl Safety {
     pub fn recorded_close(&self) -> Option<&QuorumSignature> {
         let close = self.client.held().last_close.as_ref()?;
         (close.epoch == self.committee.epoch()).then_some(&close.quorum)
+    }
+
+    /// The key of the cosigner with which this node is paired.
+    pub fn cosigner(&self) -> Option<PublicKey> {
+        self.client.pairing().map(|pairing| pairing.cosigner)
     }
 
     /// How far this node has got with its cosigner.

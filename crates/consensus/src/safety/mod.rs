@@ -7,10 +7,10 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy,
-    Epoch, Hash, Header, Height, KeyOffer, MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request,
-    RequestId, SeatIndex, SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote,
-    VoteData, VotingKey, VotingSecret,
+    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Endorsement,
+    Entropy, Epoch, Hash, Header, Height, KeyOffer, MemberId, Operation, Proposal, PublicKey, Qc, Rank,
+    Request, RequestId, SeatIndex, SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified,
+    View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use self::clearance::{Clearance, Settled};
@@ -97,8 +97,8 @@ enum Answering {
     Called(MemberId),
     /// The cosigner has been asked for the other half of this key.
     Splitting(MemberId, VotingSecret),
-    /// The key, and its proof of possession.
-    Split(MemberId, VotingSecret, BlsSignature),
+    /// The key, its proof of possession, and the cosigner's endorsement.
+    Split(MemberId, VotingSecret, BlsSignature, Box<Endorsement>),
 }
 
 impl Safety {
@@ -383,9 +383,11 @@ impl Safety {
         };
         let answer =
             match self.answering.take_if(|step| is_open && !matches!(step, Answering::Splitting(..)))? {
-                Answering::Split(member, secret, possession) => {
+                Answering::Split(member, secret, possession, endorsement) => {
                     let (key, newest_version) = (secret.public(), epochal_protocol::VERSION);
-                    let answer = sign(member, Operation::Answer { epoch, key, possession, newest_version });
+                    let answer = Operation::Answer { epoch, key, possession, newest_version };
+                    let is_endorsed = self.checkpoint().checkpoint.next_version >= 3;
+                    let answer = sign(member, answer.endorsed(is_endorsed.then_some(*endorsement)));
                     self.keyring.offer(secret, epoch.next(), answer.clone());
                     self.keyring_changed = true;
                     answer
@@ -398,7 +400,7 @@ impl Safety {
                         self.answering = Some(Answering::Splitting(member, secret));
                         return None;
                     };
-                    sign(member, answer.operation())
+                    sign(member, answer.operation().endorsed(answer.endorsement()))
                 }
             };
         Some(Pledge { signed: Signed::Answer(answer), ..self.save() })

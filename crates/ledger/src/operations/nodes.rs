@@ -3,6 +3,7 @@
 use epochal_protocol::{MemberId, Outcome, PublicKey, Refusal};
 
 use crate::context::{ExecutionContext, Verdict, require};
+use crate::epoch::cosigners;
 use crate::limits::MAX_OBSERVERS;
 use crate::member::Member;
 
@@ -12,7 +13,8 @@ pub fn set_address(context: &mut ExecutionContext, id: MemberId, address: String
     move_unless_named(member)
 }
 
-/// Schedules a new node key. Rotating to the current key cancels a pending rotation.
+/// Schedules a new node key. Rotating to the current key cancels a pending rotation. Any other naming of a key
+/// frees it from its [cosigner](cosigners), which is how a bank replaces that.
 ///
 /// Naming one of the member's own observers does what removing it and then naming its key would. A standby is thus never
 /// shut out between the two, when it may be its bank's only way to the ledger.
@@ -23,7 +25,11 @@ pub fn rotate_key(context: &mut ExecutionContext, id: MemberId, key: PublicKey) 
     let member = &context.registry[id];
     let is_own = member.node_key == key || member.next_node_key == Some(key);
     let changes_answerer = key != member.answering_key();
+    let only_cancels = changes_answerer && key == member.node_key;
     require(is_own || !context.registry.uses_node_key(key), Refusal::KeyInUse)?;
+    if !only_cancels {
+        cosigners::free(context.edit(), id, key);
+    }
     let member = &mut context.edit()[id];
     if let Some(call) = member.call.as_mut().filter(|_| changes_answerer) {
         // The voting key that was offered is on a node to which the seat will not go.

@@ -64,6 +64,14 @@ pub fn requests() -> Vec<Value> {
         (governor(3), Approve(Motion::SetQuota { member: MemberId(2), quota: Quota::default() })),
         (governor(3), Approve(Motion::AllowVersion { version: 2 })),
         (node(4), Answer { epoch, key: voting, possession, newest_version: 1 }),
+        (
+            node(4),
+            Answer { epoch, key: voting, possession, newest_version: 3 }.endorsed(Some(Endorsement::sign(
+                &key("cosigner"),
+                voting,
+                KeyOffer::RollCall(NETWORK, MemberId(4), epoch),
+            ))),
+        ),
         (node(4), Close { epoch }),
         (node(4), VouchArchives { epoch, revision: 3 }),
         (node(4), HoldHistory { epoch, through: Position(12), revision: 2 }),

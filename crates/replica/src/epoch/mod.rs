@@ -20,4 +20,5 @@ mod reconfiguration;
 mod roll_call;
 
 pub(crate) use lagging::{Laggards, Lagging, Standing};
+pub(crate) use own_requests::check_cosigner;
 pub(crate) use reconfiguration::Reconfiguration;

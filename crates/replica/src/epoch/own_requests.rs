@@ -46,6 +46,18 @@ fn is_answer(request: &Request) -> bool {
     matches!(request.operation(), Operation::Answer { .. })
 }
 
+/// Fails if the ledger would skip this node's answers. It must then not spend its member's one request for a rekeying close.
+pub(crate) fn check_cosigner(cx: &Context, safety: &Safety, ledger: &Snapshot) -> Result<(), &'static str> {
+    match ledger.answered_for_by(cx.node_key.public()).zip(safety.cosigner()) {
+        Some((member, cosigner)) if !ledger.accepts_cosigner(member, cosigner) => Err(
+            "the ledger has another cosigner for this node key, so this node can get no new voting key. If you have replaced the \
+             cosigner and have yet to name the key again, do so with `epochal validator rotate-node-key`. Otherwise the key is \
+             stolen, so name a new one, and never this one",
+        ),
+        _ => Ok(()),
+    }
+}
+
 impl OwnRequests {
     pub fn member(&self) -> Option<MemberId> {
         self.member
@@ -148,6 +160,7 @@ impl OwnRequests {
     pub fn ask_for_rekeying(&mut self, cx: &Context, safety: &Safety, ledger: &Snapshot, out: &mut Outbox) {
         let epoch = cx.epoch();
         if !self.has_asked_for_rekeying
+            && check_cosigner(cx, safety, ledger).is_ok()
             && self.answers_for(safety).is_some_and(|member| ledger.allows_rekey(member, epoch))
         {
             self.has_asked_for_rekeying = true;

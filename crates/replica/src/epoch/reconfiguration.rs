@@ -110,8 +110,11 @@ impl Reconfiguration {
             behind <= limits::SHORT_REPLAY
                 && !cx.tuning.copy.prefers_state_sync(behind, executor.state_bytes())
         };
-        let is_called = is_ready && roll_call.take_call(member);
-        if is_called || (is_awake && roll_call.take_summons(cx, is_near)) {
+        // A node answers only once, so it waits while the ledger would skip that.
+        let may_answer = (roll_call.open().is_some() || roll_call.is_summoned(cx, is_near))
+            && super::check_cosigner(cx, safety, executor.committed()).is_ok();
+        let is_called = may_answer && is_ready && roll_call.take_call(member);
+        if is_called || (may_answer && is_awake && roll_call.take_summons(cx, is_near)) {
             safety.answer(member);
         }
         if let Some(pledge) = safety.poll_answer(&cx.node_key, &mut out.rng, self.entropy) {

@@ -7,6 +7,7 @@ use epochal_protocol::{Checkpoint, TrustError};
 
 use super::Replica;
 use crate::context::Context;
+use crate::epoch::check_cosigner;
 use crate::execution::ExecutorHandle;
 use crate::mempool::{Leader, Route};
 use crate::ordering;
@@ -187,7 +188,12 @@ impl Replica {
             trouble: trust::check_version(cx)
                 .err()
                 .or(self.trust.trouble().map(String::from))
-                .or(self.on_conflict().as_ref().map(ToString::to_string)),
+                .or(self.on_conflict().as_ref().map(ToString::to_string))
+                .or_else(|| {
+                    // An old ledger may know only of the cosigner before this one.
+                    let ledger = ledger.filter(|_| is_serving)?;
+                    check_cosigner(cx, &self.safety, ledger).err().map(String::from)
+                }),
             cosigner: self.cosigner.state(cx.now, &self.safety),
             committee,
             quorum: cx.committee.quorum(),

@@ -782,6 +782,19 @@ class Fence:
     """Voids every unused sequence below its own, which must be a multiple of 2^17."""
 
 
+@dataclass(frozen=True)
+class Endorsement:
+    cosigner: Key
+    signature: Annotated[bytes, fixed(64)]
+
+
+@dataclass(frozen=True)
+class CosignedAnswer(Answer):
+    """An answer to the roll call whose key the node's cosigner has signed."""
+
+    endorsement: Endorsement
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Banking = Detailed | Message | ProvePayment
 _Netting = Queue | Unqueue | SettleNet
@@ -814,7 +827,7 @@ OperatorOperation = (
 )
 RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
-NodeOperation = _Handover | VouchArchives | RequestRekey
+NodeOperation = _Handover | VouchArchives | RequestRekey | CosignedAnswer
 # The order gives the variants their numbers.
 Operation = (
     Void
@@ -837,4 +850,5 @@ Operation = (
     | ApprovePayment
     | _Netting
     | Fence
+    | CosignedAnswer
 )

@@ -104,6 +104,14 @@ impl World {
         (id, self.submit(Sender::Operator(member), &operator, &operation))
     }
 
+    /// The member that runs this validator names its present node key, which lets that take a new cosigner.
+    pub fn name_node_key_again(&mut self, validator: MachineId) -> RequestId {
+        let member = self.member(validator).expect("only a member has a node key");
+        let bank = &self.participants.banks[self.machines[validator].bank];
+        let (operator, operation) = (bank.operator.clone(), Operation::rotate_node_key(member, &bank.node));
+        self.submit(Sender::Operator(member), &operator, &operation)
+    }
+
     /// Whether a machine's member has asked for a node key to replace this machine's.
     pub fn is_replaced(&self, id: MachineId) -> bool {
         self.participants.banks[self.machines[id].bank].is_moving

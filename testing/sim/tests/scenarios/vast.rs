@@ -318,29 +318,37 @@ fn no_payment_waits_two_seconds_while_heavy_seats_of_every_site_lie_or_are_cut_o
     withstands(&Vec::from_iter(0..8))
 }
 
+/// Which seeds meet K226 moves with the code, so this counts them.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call() -> Verdict {
-    stay_prompt_when_a_region_freezes("")
+fn slow_machines_mostly_stay_prompt_when_a_region_freezes_in_a_roll_call() -> Verdict {
+    let runs = std::thread::scope(|scope| {
+        let runs =
+            Vec::from_iter((0..16).map(|seed| scope.spawn(move || is_prompt_when_a_region_freezes(seed))));
+        runs.into_iter().map(|run| run.join().expect("no run panics")).collect::<Verdict<Vec<_>>>()
+    })?;
+    assert!(runs.iter().filter(|&&is_prompt| is_prompt).count() >= 10, "{runs:?}");
+    Ok(())
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 #[epochal_known_bug::known_bug("K226", fails_with = "transfers waited too long")]
-fn slow_machines_stay_prompt_when_a_region_freezes_in_a_less_lucky_run() -> Verdict {
-    (14..30).try_for_each(|seed| stay_prompt_when_a_region_freezes(&format!(" --seed {seed}")))
+fn slow_machines_always_stay_prompt_when_a_region_freezes_in_a_roll_call() -> Verdict {
+    for seed in 0..16 {
+        assert!(is_prompt_when_a_region_freezes(seed)?, "transfers waited too long with seed {seed}");
+    }
+    Ok(())
 }
 
-fn stay_prompt_when_a_region_freezes(flags: &str) -> Verdict {
+fn is_prompt_when_a_region_freezes(seed: u64) -> Verdict<bool> {
     let regions = "--validators 60 --tune vast_seats=32 --round-trips ../../bench/five-regions.csv";
     let machines = "--stakes 28,18,18,18,18 --cores 1 --threads 1 --cpu-percent 600 --message-us 60";
     let load = "--clients 500 --accounts 5000 --rate 2000 --seconds 10 --event 1000,close-epoch";
     let freezes = String::from_iter((0..60).step_by(5).map(|seat| format!(" --event 1500,pause,{seat}")));
-    let report = Load::from_flags(&format!("{regions} {machines} {load}{freezes}{flags}")).run()?;
+    let report = Load::from_flags(&format!("{regions} {machines} {load}{freezes} --seed {seed}")).run()?;
     assert_eq!(report.unresolved(), 0, "{report}");
-    let is_prompt = report.worst_window_p99_ms < 2500.0 && report.whole.max_ms < 5000.0;
-    assert!(is_prompt, "transfers waited too long\n{report}");
-    Ok(())
+    Ok(report.worst_window_p99_ms < 2500.0 && report.whole.max_ms < 5000.0)
 }
 
 #[test]

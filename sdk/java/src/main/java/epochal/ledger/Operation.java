@@ -342,6 +342,16 @@ public sealed interface Operation {
     @SentBy(Role.CLIENT)
     record Fence() implements Operation {}
 
+    /** A node answers the roll call, with a key that its cosigner has signed. */
+    @Variant(48)
+    @SentBy(Role.NODE)
+    record CosignedAnswer(
+            long epoch, VotingKey key, @Fixed(48) Bytes possession, int newestVersion, Endorsement endorsement)
+            implements Operation {}
+
+    /** A cosigner's key, and its signature on a voting key. */
+    record Endorsement(@Fixed(32) Bytes cosigner, @Fixed(64) Bytes signature) {}
+
     /** A payment, with the position at which it was queued. */
     record QueuedPayment(long position, Transfer transfer) {}
 }
