@@ -12,6 +12,6 @@ At first that was only a setting, so the tester's script still paid twice. Now [
 
 **Still open.** A key pays again if the former store is an old copy, or if it is lost and the operator says so with `no_store_in`. A network that 02233261 founded from an export has no such id, so nothing there demands the setting. The gateway's tags are only in the log, which no survivor need hold. To close this, each of its orders would have to put a tag into the ledger's state, as the command's keys do. That has not been built.
 
-**Test.** `after_an_export_a_gateway_does_not_start_without_its_former_store`, `each_export_needs_a_store_or_a_waiver_of_its_own` and `no_key_of_a_former_store_pays_again`. The expected failure is `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind`. The tester's script now stops where its gateway refuses to start on an empty store. A copy that names the old store passes.
+**Test.** `after_an_export_a_gateway_does_not_start_without_its_former_store`, `each_export_needs_a_store_or_a_waiver_of_its_own` and `no_key_of_a_former_store_pays_again`. The expected failures are `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind` and `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_lost`. The tester's script now stops where its gateway refuses to start on an empty store. A copy that names the old store passes.
 
 **Cost.** After an export, each order reads the former store too, and even a new bank's gateway needs one of the two settings.

@@ -61,11 +61,20 @@ impl Drafter<'_> {
             (reason, Some(text)) => {
                 let banks = [self.ledger.bank_of(from).await?, self.ledger.bank_of(to).await?];
                 let network = self.ledger.client().network().id();
-                let sealed = self.ledger.consult(|directory| {
-                    seal(network, self.sender, bare.clone(), reason.clone(), text, directory, banks)
-                        .map_err(|error| error.to_string())
-                });
-                sealed.await?
+                let sealed = || {
+                    self.ledger.consult(|directory| {
+                        seal(network, self.sender, bare.clone(), reason.clone(), text, directory, banks)
+                            .map_err(|error| error.to_string())
+                    })
+                };
+                match sealed().await {
+                    // One node that lags cannot decide that a bank has no key.
+                    Err(Error::Invalid(_)) => {
+                        self.ledger.see_all_that_is_final().await?;
+                        sealed().await?
+                    }
+                    operation => operation?,
+                }
             }
         };
         let terms = Some(Terms { fingerprint: fingerprint(order), kind, transfer, currency });

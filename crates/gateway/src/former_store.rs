@@ -12,6 +12,7 @@ use crate::history::{Finding, History, Query};
 use crate::owners::Owners;
 use crate::signed::Signed;
 use crate::store::keys::{Key, Table, Writes, under};
+use crate::store::records::Records;
 use crate::store::transactions::{Store, Transaction};
 use crate::tag::parts_of;
 
@@ -50,6 +51,12 @@ impl FormerStore {
 
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// One space of its records, which takes no write.
+    pub fn records(&self, space: &str) -> Records {
+        let (all, _writer) = Records::new(self.store.clone());
+        all.space(space)
     }
 
     /// The request that a key had there, whether the store signed it or read it from the log.

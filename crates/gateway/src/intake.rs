@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochal_protocol::Refusal;
+use epochal_protocol::{Operation, Refusal};
 use tokio::time::sleep;
 
 use crate::caller::Caller;
@@ -74,17 +74,19 @@ impl Gateway {
         Ok(Some(status))
     }
 
-    /// How a key of this caller's own stands, for another order that must not be given if it has one.
+    /// How a key of this caller's own stands, if it has this operation. In JSON a caller can give any order under such a key.
     ///
     /// Its `None` is no answer for a caller. It is as sure as the check that each order gets before it is signed.
     pub(crate) async fn peek(
         &self,
         caller: &Caller,
         key: &str,
+        operation: &Operation,
         wait: Duration,
     ) -> Result<Option<State>, Error> {
         let call = Call::new(self, caller, key, wait).await?;
-        let Some(signed) = self.outbox().peek(&call.place).await? else { return Ok(None) };
+        let found = self.outbox().peek(&call.place).await?;
+        let Some(signed) = found.filter(|it| it.request.operation() == *operation) else { return Ok(None) };
         let (signed, delay) = call.await_outcome(signed, false).await?;
         Ok(Some(call.status(&signed, delay).await?.state))
     }

@@ -38,7 +38,7 @@ async fn attempt(gateway: &Gateway) -> Result<(), Error> {
         outbox.settle(place, signed, false, TIMEOUT).await
     };
     let mut failure = None;
-    for some in Vec::from_iter(rejections::read_all(gateway).await?).chunks(PAGE) {
+    for some in Vec::from_iter(rejections::read_all(gateway.records(rejections::SPACE)).await?).chunks(PAGE) {
         let endings = some.iter().map(|(key, code)| log(place_of("", key.as_bytes()), Draft::ending(*code)));
         failure = join_all(endings).await.into_iter().find_map(Result::err).or(failure);
     }

@@ -12,11 +12,14 @@ use tokio::sync::OnceCell;
 
 use crate::error::Error;
 use crate::gateway::{Gateway, SHARED};
+use crate::store::records::Records;
 
 /// The log has each code as its index here, so add new ones at the end.
 const CODES: [&str; 11] =
     ["NARR", "FF01", "AG01", "RC01", "CNOR", "NOOR", "AM01", "AM03", "AM05", "AM09", "AM12"];
 const PAGE: usize = 10_000;
+/// The records in which release 02233261 kept its rejections.
+pub const SPACE: &str = "rejections";
 
 pub fn payment_key(uetr: Uetr) -> String {
     format!("{SHARED}iso20022/pay/{uetr}")
@@ -43,6 +46,8 @@ pub fn rejected_before(number: u8) -> Flaw {
 }
 
 /// The rejections that release 02233261 kept in the store alone, by the key that each ends. None is added, so they are read once.
+///
+/// Those of the former stores count too, since no log may ever have had them.
 #[derive(Clone, Default)]
 pub struct StoredRejections(Arc<OnceCell<HashMap<String, u8>>>);
 
@@ -52,14 +57,22 @@ type StoredAttempt =
 
 impl StoredRejections {
     pub async fn of(&self, gateway: &Gateway, key: &str) -> Result<Option<Flaw>, Error> {
-        let all = self.0.get_or_try_init(|| Box::pin(read_all(gateway))).await?;
+        let read = async || {
+            let mut all = HashMap::new();
+            for store in gateway.former_stores() {
+                all.extend(read_all(store.records(SPACE)).await?);
+            }
+            all.extend(read_all(gateway.records(SPACE)).await?);
+            Ok::<_, Error>(all)
+        };
+        let all = self.0.get_or_try_init(|| Box::pin(read())).await?;
         Ok(all.get(key).copied().map(rejected_before))
     }
 }
 
 /// The number with which each stored rejection ends its key.
-pub async fn read_all(gateway: &Gateway) -> Result<HashMap<String, u8>, Error> {
-    let (records, mut all, mut after) = (gateway.records("rejections"), HashMap::new(), None);
+pub async fn read_all(records: Records) -> Result<HashMap<String, u8>, Error> {
+    let (mut all, mut after) = (HashMap::new(), None);
     loop {
         let mut rows = records.list(&[], after.as_deref(), PAGE).await?;
         for (attempt, why) in &rows {

@@ -1,9 +1,10 @@
 //! The transactions that take no money from their sender: answers to holds, recalls, and answers to recalls.
 
 use epochal_iso20022::{Flaw, Ids, Kind, Message, Stamp, State, Status, Transaction};
-use epochal_protocol::{MovementKind, Refusal};
+use epochal_protocol::{HoldId, MovementKind, Operation, Refusal};
 use futures_util::future::try_join_all;
 
+use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::SHARED;
 use crate::intake::ACCEPTANCES;
@@ -72,7 +73,7 @@ impl Sender {
             }
         };
         let earlier =
-            if is_own && state == State::Settled { self.earlier_acceptance(&key).await? } else { None };
+            if is_own && state == State::Settled { self.earlier_acceptance(&key, hold).await? } else { None };
         let outcome = match earlier {
             Some(outcome) => outcome,
             None => self.say(&key, &order, &payment).await?,
@@ -98,17 +99,35 @@ impl Sender {
     /// How the same acceptance stands if another caller gave it. Each has a key of its own, so that only a payment's callers learn of it.
     ///
     /// One that has failed counts only if none of them can still settle.
-    async fn earlier_acceptance(&self, key: &str) -> Result<Option<order::State>, Error> {
+    async fn earlier_acceptance(&self, key: &str, hold: HoldId) -> Result<Option<order::State>, Error> {
         let gateway = &self.desk.gateway;
         if gateway.callers().len() == 1 {
             return Ok(None);
         }
-        let peeks = gateway.callers().iter().map(|caller| Box::pin(gateway.peek(caller, key, self.wait())));
+        let peeks = gateway.callers().iter().map(|caller| Box::pin(self.acceptance_by(caller, key, hold)));
         Ok(try_join_all(peeks).await?.into_iter().flatten().min_by_key(|state| match state {
             order::State::Done(_) => 0,
             order::State::Pending => 1,
             _ => 2,
         }))
+    }
+
+    /// How a caller's key stands, if its order accepts this hold. One that is in doubt is left to [`Self::say`], which gives it anew.
+    async fn acceptance_by(
+        &self,
+        caller: &Caller,
+        key: &str,
+        hold: HoldId,
+    ) -> Result<Option<order::State>, Error> {
+        match self
+            .desk
+            .gateway
+            .peek(caller, key, &Operation::Accept { hold, exchange: None }, self.wait())
+            .await
+        {
+            Err(Error::InDoubt(_)) => Ok(None),
+            state => state,
+        }
     }
 
     async fn present_status(&self, payment: Payment) -> Result<Status, Error> {
@@ -187,15 +206,19 @@ impl Sender {
             let outcome = if self.desk.reaches(payment) {
                 self.submit(key, order).await
             } else {
-                Box::pin(self.said(key)).await
+                Box::pin(self.said(key, order)).await
             };
             let outcome = match outcome {
                 // An earlier release sent its like. But the log has been searched for a message, and a hold ends only once.
                 Err(Error::InDoubt(_)) => self.submit(key, &Order { is_new: true, ..order.clone() }).await,
                 // The key follows from what it means, so only its spelling differs.
-                Err(Error::KeyReused) => Box::pin(self.said(key)).await,
+                Err(Error::KeyReused) => Box::pin(self.said(key, order)).await,
                 outcome => outcome,
             };
+            if outcome == Err(Error::KeyReused) {
+                let problem = format!("another order has the key `{key}`, so give this one a new StsId");
+                return Err(Stop::Ambiguous(Flaw::new("", problem).coded("NARR")));
+            }
             match outcome.map_err(Stop::of_order)? {
                 order::State::Refused(logged, Refusal::WrongRecipients) => {
                     seals += usize::from(logged.position > began);
@@ -209,11 +232,15 @@ impl Sender {
     }
 
     /// How the order under a key stands. A shared key follows from words and an id that their sender chose.
-    async fn said(&self, key: &str) -> Result<order::State, Error> {
+    async fn said(&self, key: &str, order: &Order) -> Result<order::State, Error> {
         let gateway = &self.desk.gateway;
         let asker = if key.starts_with(SHARED) { gateway.whole_bank() } else { &self.desk.caller };
         let status = gateway.status(asker, key, self.wait()).await?;
-        Ok(status.ok_or_else(|| Error::NotFound("it was not sent before".into()))?.state)
+        let state = status.ok_or_else(|| Error::NotFound("it was not sent before".into()))?.state;
+        match order.action {
+            Action::Accept { hold } => self.acceptance_by(asker, key, hold).await?.ok_or(Error::KeyReused),
+            _ => Ok(state),
+        }
     }
 
     /// The payment's own details are hashed too, so that nobody but its two banks can confirm a guess of the words.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_iso20022::{Flaw, Ids, Kind, Reason, Stamp, State, Status, Transaction};
-use epochal_protocol::{AccountId, PaymentId, Refusal};
+use epochal_protocol::{AccountId, Operation, PaymentId, Refusal};
 use tokio::time::Instant;
 
 use crate::error::Error;
@@ -120,7 +120,8 @@ impl Sender {
     }
 
     async fn rejected_alone(&self, key: &str) -> Result<Option<Flaw>, Error> {
-        match Box::pin(self.desk.gateway.peek(&self.desk.caller, callers_own(key), self.wait())).await {
+        let Desk { gateway, caller, .. } = &self.desk;
+        match Box::pin(gateway.peek(caller, callers_own(key), &Operation::Void, self.wait())).await {
             Err(Error::Ended(number)) => Ok(Some(rejected_before(number))),
             other => other.map(|_| None),
         }

@@ -39,13 +39,29 @@ fn an_acceptance_that_was_called_off_stays_so_once_its_caller_has_left() {
 
 #[test]
 fn an_acceptance_that_was_called_off_stays_so_and_one_with_a_new_id_settles() {
+    repeat_a_called_off_acceptance(|_, mut payee, _| {
+        payee.start();
+        payee
+    });
+}
+
+#[test]
+fn an_acceptance_that_was_called_off_stays_so_for_a_second_caller_too() {
+    repeat_a_called_off_acceptance(|banks, _, accept| {
+        let payee = with_other(banks, 1, "clients = [1]");
+        assert_eq!(send(&payee.as_caller("other"), accept), "ACSP DS02");
+        payee
+    });
+}
+
+/// `restart` is given the payee's stopped gateway and the acceptance.
+fn repeat_a_called_off_acceptance(restart: impl FnOnce(&Banks, Gateway, &str) -> Gateway) {
     let (banks, [_payer, mut payee], [a, b]) = two_banks();
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
     let accept = call_off_an_acceptance(&banks, &b);
     payee.kill();
-    let payee = with_other(&banks, 1, "clients = [1]");
+    let payee = restart(&banks, payee, &accept);
     let b = payee.api();
-    assert_eq!(send(&payee.as_caller("other"), &accept), "ACSP DS02");
     let anew = accept.replace("<OrgnlUETR>", "<StsId>2</StsId><OrgnlUETR>");
     assert_eq!(
         [&accept, &accept, &anew, &accept].map(|it| send(&b, it)),

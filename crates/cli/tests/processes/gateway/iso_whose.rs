@@ -26,6 +26,32 @@ fn a_watched_account_at_another_bank_makes_no_payment_of_the_banks_own() {
 }
 
 #[test]
+fn no_other_order_under_the_key_of_an_acceptance_answers_for_it() {
+    let (banks, [mut payer, _payee], [_, b]) = two_banks();
+    payer.kill();
+    let gateway = with_other(&banks, 0, "accounts = [5]");
+    let (a, other) = (gateway.api(), gateway.as_caller("other"));
+    for number in 0..4 {
+        assert_eq!(send(&b, &pacs009(&uetr(number), "1.00", B, A)), "ACSP");
+    }
+    let (key, accept) = (|hold| format!("iso20022/accept/{hold}"), |it| pacs002(&[uetr(it)], None));
+    other.post(200, "/v1/payments?wait=60", &key(0), &payment("5", "6", "0.01"));
+    other.post(402, "/v1/payments?wait=60", &key(1), &payment("5", "6", "99999.00"));
+    let hold = with(payment("6", "5", "0.01"), json!({ "seconds": 600 }));
+    let own = a.post(200, "/v1/holds?wait=60", "own", &hold)["hold"].take();
+    other.post(200, &format!("/v1/holds/{}/accept?wait=60", text(&own)), &key(2), &json!({}));
+    assert_eq!(send(&other, &accept(0)), "RJCT NOOR");
+    let before = banks.balance(2);
+    assert_eq!([0, 1, 2].map(|it| send(&a, &accept(it))), ["ACSC"; 3]);
+    assert_eq!(banks.balance(2), before + 300);
+
+    a.post(200, "/v1/payments?wait=60", &key(3), &payment("5", "6", "0.01"));
+    assert_eq!(send(&a, &accept(3)), "PDNG NARR");
+    assert_eq!(send(&a, &accept(3).replace("<OrgnlUETR>", "<StsId>2</StsId><OrgnlUETR>")), "ACSC");
+    assert_eq!(banks.balance(2), before + 400);
+}
+
+#[test]
 fn a_caller_without_the_account_ends_neither_a_return_nor_a_uetr() {
     let (banks, [mut payer, _payee], [_, b]) = two_banks();
     payer.kill();

@@ -34,6 +34,17 @@ fn a_site_whose_only_node_is_cut_off_does_not_say_that_a_payment_does_not_exist(
 }
 
 #[test]
+fn a_site_whose_only_node_is_cut_off_denies_no_encryption_key() {
+    let (cluster, relays) = behind_relays();
+    let (gateway, mut order) = (gateway_at(&cluster, 3), payment("0", "1", "1.00"));
+    order["details"] = "June".into();
+    let problem = gateway.api().post(400, "/v1/payments", "sealed", &order);
+    assert!(problem.to_string().contains("no encryption key"), "{problem}");
+    relays.iter().for_each(|relay| relay.abort());
+    gateway.api().post(503, "/v1/payments", "sealed", &order);
+}
+
+#[test]
 fn a_site_whose_only_node_is_cut_off_denies_no_account_and_no_bic() {
     let (cluster, relays) = behind_relays();
     let gateway = gateway_at(&cluster, 3);

@@ -1,6 +1,8 @@
 //! A gateway and its callers move to a new network with the same clients and accounts, as they do after an export.
 
+use std::cell::OnceCell;
 use std::fs;
+use std::path::Path;
 
 use epochal_iso20022::samples::{pacs002, pacs008, pacs009, transfer, uetr};
 use tempfile::TempDir;
@@ -19,8 +21,11 @@ const PAY: &str = "/v1/payments?wait=60";
 
 /// A bank's gateway in the new network, which is told that it had no store in the old one.
 fn newcomer(old: &Banks, new: &Banks, bank: usize) -> Gateway {
-    let trust = json(old.path(), "trust show");
-    new.gateway_with(bank, &format!("store = 'store-{bank}'\nno_store_in = '{:.8}'", text(&trust["network"])))
+    new.gateway_with(bank, &format!("store = 'store-{bank}'\n{}", no_store_in(old.path())))
+}
+
+fn no_store_in(network: &Path) -> String {
+    format!("no_store_in = '{:.8}'", text(&json(network, "trust show")["network"]))
 }
 
 #[test]
@@ -75,7 +80,12 @@ fn no_delivery_has_the_id_of_an_earlier_networks() {
     a.get(200, &format!("/v1/accounts/0/receipts/{id}"));
 
     gateway.kill();
-    assert_eq!(inbox(&newcomer(&old, &new, 0).api())[0], messages[0]);
+    gateway.start();
+    assert_eq!(inbox(&a), messages);
+    gateway.kill();
+    let waiver = no_store_in(old.path());
+    assert_eq!(inbox(&new.gateway_with(0, &format!("{waiver}\n{settings}")).api()), messages);
+    assert_eq!(inbox(&newcomer(&old, &new, 0).api()), messages);
 }
 
 #[test]
@@ -182,5 +192,17 @@ fn a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind() 
         assert_eq!(pay_rent(&gateway_at(old, 0)), 200);
     });
     pay_rent(&gateway_with(&new, 0, &format!("former_stores = [{:?}]", kept.path().join("store"))));
+    assert_eq!(new.json("balance 1")["balance"], 1_000_500, "the key paid again");
+}
+
+#[test]
+#[epochal_known_bug::known_bug("A501", fails_with = "the key paid again")]
+fn a_key_does_not_pay_again_after_an_export_though_its_former_store_is_lost() {
+    let waiver = OnceCell::new();
+    let new = refounded(|old| {
+        assert_eq!(pay_rent(&gateway_at(old, 0)), 200);
+        waiver.set(no_store_in(old.path())).unwrap();
+    });
+    pay_rent(&gateway_with(&new, 0, waiver.get().unwrap()));
     assert_eq!(new.json("balance 1")["balance"], 1_000_500, "the key paid again");
 }

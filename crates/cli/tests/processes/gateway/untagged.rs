@@ -2,13 +2,15 @@
 
 use epochal_client::{VerifiedReceipt, reference_of};
 use epochal_gateway::{Action, Kind, Logged, Money, Order, Payee, State};
-use epochal_iso20022::samples::uetr;
+use epochal_iso20022::samples::{pacs002, pacs009, uetr};
 use epochal_protocol::limits::FENCE_STEP;
-use epochal_protocol::{AccountId, ClientId, Operation, Reference, Request, Transfer, codec};
+use epochal_protocol::{
+    AccountId, ClientId, Currency, HoldId, Operation, Reference, Request, Transfer, codec,
+};
 use serde_json::{Value, json};
 
 use super::harness::{Api, Banks, payment, text, with};
-use super::iso20022::{one, send};
+use super::iso20022::{A, B, one, send};
 use super::outside::Outsider;
 use super::postgres::Postgres;
 use crate::command::until;
@@ -60,6 +62,13 @@ fn old_order(key: &str, to: u64, request: Request, state: State) -> Vec<(Vec<u8>
     let mut rows = vec![(place, codec::encode(&(terms, request, state)))];
     rows.extend((state == State::Pending).then_some(pending));
     rows
+}
+
+/// The row that format 1 has for a rejection of the first UETR.
+fn old_rejection() -> (Vec<u8>, Vec<u8>) {
+    // The caller, the UETR, and seven fields that are absent.
+    let attempt = codec::encode(&("bank", epochal_input::parse_reference(&uetr(1)).unwrap(), [0_u8; 7]));
+    ([&b"urejections\0"[..], &attempt].concat(), b"CNOR no bank".into())
 }
 
 fn old_store(old: &Outsider, next: u64, mut rows: Vec<(Vec<u8>, Vec<u8>)>) -> Postgres {
@@ -171,6 +180,41 @@ fn a_call_off_and_a_rejection_of_format_1_outlast_the_store_once_it_has_been_mig
 }
 
 #[test]
+fn a_rejection_in_a_former_store_of_format_1_stands_after_an_export() {
+    let old = Banks::start();
+    let postgres = old_store(&Outsider::new(&old), FIRST, vec![old_rejection()]);
+    let (new, former) = (old.successor(), postgres.setting().replace("store = ", ""));
+    let gateway = new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{former}]"));
+    assert_eq!(
+        [1, 1, 2].map(|it| send(&gateway.api(), &one(it, "5.00"))),
+        ["RJCT CNOR", "RJCT CNOR", "ACSP"]
+    );
+}
+
+#[test]
+fn an_old_pending_acceptance_that_is_in_doubt_settles_at_a_gateway_with_two_callers() {
+    let banks = Banks::start();
+    let (old, hold) = (Outsider::new(&banks), HoldId(0));
+    assert_eq!(send(&banks.gateway(1).api(), &pacs009(&uetr(1), "1.00", B, A)), "ACSP");
+    for fence in [FENCE_STEP, 3 * FENCE_STEP] {
+        old.send(fence, &Operation::Fence);
+    }
+    old.send(3 * FENCE_STEP + 1, &Operation::Void);
+    let reference = epochal_input::parse_reference(&uetr(1)).unwrap();
+    let held = Transfer { from: AccountId(10), ..transfer(0, reference) };
+    let fingerprint = *blake3::hash(&codec::encode(&Order::from(Action::Accept { hold }))).as_bytes();
+    let terms = (fingerprint, Kind::Accept, held, "EUR".parse::<Currency>().unwrap(), [0_u8; 2]);
+    let request = old.sign(FIRST, &Operation::Accept { hold, exchange: None });
+    let place = b"kbank\0iso20022/accept/0".to_vec();
+    let pending = ([&b"p"[..], &FIRST.to_be_bytes()].concat(), place.clone());
+    let rows = vec![(place, codec::encode(&(terms, request, State::Pending))), pending];
+    let postgres = old_store(&old, FIRST + 1, rows);
+    let other = banks.caller("other", "accounts = [5]");
+    let gateway = banks.gateway_with(0, &format!("{}\n{other}", postgres.setting()));
+    assert_eq!(send(&gateway.api(), &pacs002(&[uetr(1)], None)), "ACSC");
+}
+
+#[test]
 fn a_damaged_order_of_format_1_keeps_no_later_call_off_from_the_log() {
     let damaged = (b"kbank\0damaged".to_vec(), b"?".to_vec());
     old_outcomes_reach_the_log(vec![damaged.clone()]);
@@ -184,9 +228,7 @@ fn old_outcomes_reach_the_log(mut rows: Vec<(Vec<u8>, Vec<u8>)>) {
     let void = old.send(FIRST, &Operation::Void);
     let state = State::CalledOff(Logged { position: void.entry.position, time: void.entry.time, hold: None });
     rows.extend(old_order("off", 3, old.sign(FIRST, &pay(3, RUN)), state));
-    // The caller, the UETR, and seven fields that are absent.
-    let attempt = codec::encode(&("bank", epochal_input::parse_reference(&uetr(1)).unwrap(), [0_u8; 7]));
-    rows.push(([&b"urejections\0"[..], &attempt].concat(), b"CNOR no bank".into()));
+    rows.push(old_rejection());
     let postgres = old_store(&old, FIRST + 1, rows);
     let migrated = banks.gateway_with(0, &postgres.setting());
     until("both are in the log", || {
