@@ -10,4 +10,4 @@
 
 **Tests.** `payroll::a_payroll_is_paid_from_anothers_account_if_all_of_it_is_allowed` and `payroll::a_treasury_sweeps_anothers_account_in_a_payroll`.
 
-**Cost.** Each run reads the limits of each payer that is another's. Payees are still not looked up, so the ledger refuses a treasury's row to an account that is not its own.
+**Cost.** Each run reads the limits of each payer that is another's. The ledger refuses a treasury's row to an account that is not its own, unless it has an allowance too ([S624](S624-a-treasurys-allowance-was-not-checked.md)).

@@ -1,5 +1,7 @@
 """A key pays once although the ledger has no tag for it."""
 
+import base64
+import json
 import shutil
 from pathlib import Path
 
@@ -7,12 +9,14 @@ import epochal
 import pytest
 from epochal.used import reference_of
 
-from clients import Client, Command
+from clients import Answer, Client, Command
 from network import PAYEE, PAYER, Net, running
 from test_other_folders import pay_untagged, sign_for_later
 from test_outbox import OWN_REFERENCE, TRANSFER, file_of, position_of
 
 pytestmark = pytest.mark.protocol(2)
+
+LONG_AGO = "2000-01-01T00:00:00Z"
 
 
 def test_a_file_that_settled_after_the_move_is_found_by_another_folder(net: Net, payer: Client) -> None:
@@ -110,6 +114,67 @@ def test_a_return_with_no_key_does_not_hold_up_an_equal_one_with_a_key(net: Net,
     net.run(f"return {paid} --amount 100minor")
     position_of(payer, "refund", reference=OWN_REFERENCE, returns=paid, returned="100")
     assert net.paid() == -100
+
+
+def refund(payer: Client, paid: str, returned: int) -> Answer:
+    return payer.pay("refund", reference=OWN_REFERENCE, returns=paid, returned=str(returned))
+
+
+@pytest.mark.protocol(2, 3)
+def test_a_refused_return_does_not_hold_up_its_retry_with_a_key(net: Net, payer: Client) -> None:
+    """S621."""
+    paid = receive_300(net)
+    late = Command(net.profile("second")).run(f"return {paid} --amount 100minor --deadline {LONG_AGO}")
+    assert (late.reason, refund(payer, paid, 0).verdict, net.paid()) == ("late", "done", -200)
+
+
+def test_a_refused_acceptance_does_not_hold_up_its_retry_with_a_key(net: Net, command: Command) -> None:
+    """S621."""
+    line = f"accept {place_hold(net)}"
+    assert Command(net.profile("second")).run(f"{line} --deadline {LONG_AGO}").reason == "late"
+    assert (command.run(f"{line} --idempotency-key deal").verdict, net.paid()) == ("done", 100)
+
+
+@pytest.mark.protocol(2, 3)
+def test_a_folder_does_not_doubt_its_own_return_with_a_deadline_and_no_key(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S621."""
+    paid = receive_300(net)
+    command.run(f"return {paid} --amount 100minor --deadline 1h")
+    assert (refund(payer, paid, 100).verdict, net.paid()) == ("done", -100)
+
+
+def test_a_keyed_return_with_a_deadline_does_not_hold_up_another_key(net: Net, payer: Client) -> None:
+    """S622."""
+    paid = receive_300(net)
+    net.run(f"return {paid} --amount 100minor --idempotency-key first --deadline 1h")
+    assert (refund(payer, paid, 100).verdict, net.paid()) == ("done", -100)
+
+
+@pytest.mark.known_bug("S622")
+def test_a_keyed_return_with_a_deadline_holds_up_no_key_after_a_rotation(net: Net, command: Command) -> None:
+    """An outbox cannot tell that the old key was in no hardware module."""
+    paid = receive_300(net)
+    net.run(f"return {paid} --amount 100minor --idempotency-key first --deadline 1h")
+    net.run(f"member rotate-client 0 {net.run('keygen new.key')['proved_key']} --as 0 --key operator-0.key")
+    shutil.copy(net.home / "new.key", command.profile.with_name("client.key"))
+    assert refund(command, paid, 100).verdict == "done"
+
+
+def test_a_folders_own_return_does_not_hide_an_earlier_one(net: Net, payer: Client, command: Command) -> None:
+    """S623. An earlier release made three, and the folder has only the last. The error names the first."""
+    position_of(command, "wages")
+    paid, first = receive_300(net), net.next_sequence()
+    for sequence in range(first, first + 3):
+        net.run(f"return {paid} --amount 50minor --sequence {sequence} --sign-to {sequence}.json")
+        net.run(f"submit {sequence}.json")
+    last = json.loads((net.home / f"{first + 2}.json").read_text())["request"]
+    file_of(command, "last").write_bytes(base64.b64decode(last))
+    answer = payer.pay("refund", 50, reference=OWN_REFERENCE, returns=paid, returned="150")
+    assert (answer.verdict, net.paid()) == ("unknown", -50)
+    assert f"write {first + 1} into" in answer.said
+    assert "another folder has paid, can pay twice" in answer.said
 
 
 def test_a_payment_with_no_key_does_not_hold_up_an_equal_one_with_a_key(net: Net, payer: Client) -> None:

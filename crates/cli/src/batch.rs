@@ -23,7 +23,7 @@ const COLUMNS: &[Column] = &[
     Column::optional("reference"),
 ];
 /// How many payers' accounts are read at once.
-const READS_AT_ONCE: usize = 256;
+pub const READS_AT_ONCE: usize = 256;
 
 pub struct Batch {
     pub path: PathBuf,

@@ -20,7 +20,7 @@ use epochal_protocol::{Operation, Sender, Transfer};
 use serde_json::{Value, json};
 
 use self::end::End;
-use self::payers::{check_payers, limits_of_others};
+use self::payers::{Rights, check_payers};
 use self::register::{Name, Record, Register};
 use self::results::Results;
 use self::sending::{PARTS_AT_ONCE, Sending, Sent};
@@ -126,7 +126,7 @@ impl Payroll {
         if is_begun {
             sent::record(Some(Unsettled::Unfinished));
         }
-        let limits = limits_of_others(session, &payers, client).await?;
+        let rights = Rights::read(session, &transfers, &payers, client).await?;
         let check_new = || {
             let mut unsigned = Vec::new();
             for (part, transfers) in parts.iter().zip(transfers.chunks(MAX_TRANSFERS)) {
@@ -134,7 +134,7 @@ impl Payroll {
                     unsigned.extend_from_slice(transfers);
                 }
             }
-            check_payers(&unsigned, &payers, &limits, client).context(batch::unusable(&batch.path))
+            check_payers(&unsigned, &payers, &rights, client).context(batch::unusable(&batch.path))
         };
         let record = register.begin(new, check_new, output)?;
         // Other options make other parts, and a finished payroll stays finished when they are refused.
@@ -226,12 +226,12 @@ pub async fn preview(batch: &Batch, signing: SigningArgs, output: Output) -> Res
     let client = signing.client()?;
     let read = async |session: &Session| {
         let payers = batch.payers(session).await?;
-        Ok((limits_of_others(session, &payers, client).await?, payers))
+        let transfers = batch.transfers_of(&payers, |given, nth| signing.reference(given, nth))?;
+        Ok((Rights::read(session, &transfers, &payers, client).await?, transfers, payers))
     };
-    let (limits, payers) = signing.network.session(read).await?;
-    let transfers = batch.transfers_of(&payers, |given, nth| signing.reference(given, nth))?;
+    let (rights, transfers, payers) = signing.network.session(read).await?;
     let totals = batch.add_up(&transfers, &payers)?;
-    check_payers(&transfers, &payers, &limits, client).context(batch::unusable(&batch.path))?;
+    check_payers(&transfers, &payers, &rights, client).context(batch::unusable(&batch.path))?;
     output.show(totals_json(&totals), format!("{totals}. Nothing was signed."))
 }
 

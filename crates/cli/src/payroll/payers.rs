@@ -1,26 +1,61 @@
 //! Whether the client may pay a payroll's rows, and its accounts can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use epochal_client::{AccountLimits, Allowance};
+use epochal_client::{AccountLimits, Allowance, Code, Error};
 use epochal_protocol::{AccountId, ClientId, CurrencyStatus, Transfer};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::batch::Payers;
+use crate::batch::{Payers, READS_AT_ONCE};
 use crate::output::money;
 use crate::session::Session;
 
-type Limits = BTreeMap<AccountId, AccountLimits>;
+/// What lets the client pay from the accounts of others.
+#[derive(Default)]
+pub struct Rights {
+    /// Those of each payer that is known to be another client's.
+    limits: BTreeMap<AccountId, AccountLimits>,
+    /// The payees that are known to be its own, to which a treasury pays with no allowance.
+    own_payees: BTreeSet<AccountId>,
+}
 
-/// The limits of each payer that is known to be another client's.
-pub async fn limits_of_others(session: &Session, payers: &Payers, client: ClientId) -> Result<Limits> {
-    let mut limits = Limits::new();
-    for (&id, (account, _)) in payers {
-        if account.is_some_and(|account| account.owner != client) {
-            limits.insert(id, session.client.limits(id, session.timeout).await?);
+impl Rights {
+    /// Payees are looked up only where a treasury's allowance would not cover all of a payer's rows.
+    pub async fn read(
+        session: &Session,
+        transfers: &[Transfer],
+        payers: &Payers,
+        client: ClientId,
+    ) -> Result<Self> {
+        let (mut rights, mut payees) = (Self::default(), BTreeSet::new());
+        for (&id, (account, currency)) in payers {
+            if account.is_some_and(|account| account.owner != client) {
+                let limits = session.client.limits(id, session.timeout).await?;
+                let rows = transfers.iter().filter(|it| it.from == id);
+                if limits.treasury == Some(client)
+                    && allowance_of(&limits, client)
+                        .is_some_and(|it| check_caps(rows.clone(), id, it, currency).is_err())
+                {
+                    payees.extend(rows.map(|it| it.to));
+                }
+                rights.limits.insert(id, limits);
+            }
         }
+        let if_own = async |id| match session.client.balance(id, session.timeout).await {
+            Ok(read) => Ok(read.account.is_some_and(|it| it.owner == client).then_some(id)),
+            // A credential that reads the payer also reads its own client's accounts.
+            Err(Error::Declined { code: Code::Forbidden, .. }) => Ok(None),
+            Err(error) => Err(error),
+        };
+        let own: Vec<_> = stream::iter(payees).map(if_own).buffered(READS_AT_ONCE).try_collect().await?;
+        rights.own_payees.extend(own.into_iter().flatten());
+        Ok(rights)
     }
-    Ok(limits)
+}
+
+fn allowance_of(limits: &AccountLimits, client: ClientId) -> Option<&Allowance> {
+    limits.allowances.iter().find(|it| it.client == client)
 }
 
 /// Refuses a payroll that would stop halfway, as far as the credential can tell. The rows are paid in their order, so a
@@ -28,17 +63,24 @@ pub async fn limits_of_others(session: &Session, payers: &Payers, client: Client
 pub fn check_payers(
     transfers: &[Transfer],
     payers: &Payers,
-    limits: &Limits,
+    rights: &Rights,
     client: ClientId,
 ) -> Result<()> {
     let mut balances = BTreeMap::<AccountId, i128>::new();
     for (id, (account, _)) in payers {
         let Some(account) = account else { continue };
-        if let Some(limits) = limits.get(id).filter(|limits| limits.treasury != Some(client)) {
-            let Some(allowance) = limits.allowances.iter().find(|it| it.client == client) else {
-                bail!("account {id} belongs to client {}, and {client} has no allowance", account.owner);
-            };
-            check_caps(transfers, *id, allowance, &payers[id].1)?;
+        if let Some(limits) = rights.limits.get(id) {
+            let is_treasury = limits.treasury == Some(client);
+            let is_sweep = |row: &Transfer| is_treasury && rights.own_payees.contains(&row.to);
+            let mut drawn = transfers.iter().filter(|it| it.from == *id && !is_sweep(it));
+            match allowance_of(limits, client) {
+                Some(allowance) => check_caps(drawn, *id, allowance, &payers[id].1)?,
+                None => ensure!(
+                    is_treasury || drawn.next().is_none(),
+                    "account {id} belongs to client {}, and {client} has no allowance",
+                    account.owner
+                ),
+            }
         }
         balances.insert(*id, account.balance.into());
     }
@@ -60,13 +102,13 @@ pub fn check_payers(
     Ok(())
 }
 
-fn check_caps(
-    transfers: &[Transfer],
+fn check_caps<'a>(
+    rows: impl Iterator<Item = &'a Transfer> + Clone,
     id: AccountId,
     allowance: &Allowance,
     currency: &CurrencyStatus,
 ) -> Result<()> {
-    let amounts = transfers.iter().filter(|it| it.from == id).map(|it| i128::from(it.amount));
+    let amounts = rows.map(|it| i128::from(it.amount));
     let Allowance { caps, spent_today, .. } = *allowance;
     for (asked, most, span) in [
         (amounts.clone().max().unwrap_or(0), caps.per_payment, "in one row"),

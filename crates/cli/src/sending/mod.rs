@@ -247,7 +247,8 @@ impl Draft {
                         )));
                     }
                 }
-                result => return result.inspect(|settled| outbox.note(&settled.saved)),
+                result if keyed.is_some() => return result.inspect(|settled| outbox.note(&settled.saved)),
+                result => return result.inspect(|settled| outbox.note_without_key(&settled.saved)),
             }
         }
     }

@@ -82,6 +82,35 @@ fn a_treasury_sweeps_anothers_account_in_a_payroll() {
     assert_eq!(paid(&cluster), 1025);
 }
 
+/// S624. Account 1 is the treasury's own, and account 5 is not.
+#[test]
+fn a_treasurys_allowance_must_cover_its_rows_to_others_and_no_more() {
+    let cluster = Cluster::running(&[1000], "");
+    cluster.as_operator(0, "limit set-treasury 0");
+    let rows = format!("from,to,amount\n4,1,50.00\n{}", "4,5,0.01\n".repeat(1025));
+    fs::write(cluster.path().join("payroll.csv"), rows).unwrap();
+    let allow = "limit allow 4 --client 0 --as 1 --key client-1.key --per-payment 0.01 --per-day";
+    cluster.succeeds(&format!("{allow} 10.24"));
+    cluster.fails(PAY, 1, "10.25 EUR from account 4 today, for which the allowance leaves 10.24 EUR");
+    cluster.succeeds(&format!("{allow} 10.25"));
+    cluster.succeeds(PAY);
+    assert_eq!(paid(&cluster), 5000);
+}
+
+/// S641.
+#[test]
+fn a_paid_payroll_needs_no_allowance_in_a_new_folder() {
+    let cluster = Cluster::running(&[1000], "");
+    let pay = format!("{PAY} --as 1 --key client-1.key --idempotency-key march");
+    save(&cluster, "payroll.csv", 1024, "0,1,1.00");
+    cluster.succeeds("limit allow 0 --client 1 --per-payment 1.00 --per-day 31.00");
+    cluster.succeeds(&pay);
+    cluster.succeeds("limit revoke 0 --client 1");
+    fs::remove_dir_all(cluster.path().join("outbox")).unwrap();
+    cluster.succeeds(&pay);
+    assert_eq!(paid(&cluster), 1124);
+}
+
 #[test]
 fn a_payroll_that_is_killed_again_and_again_pays_each_row_once() {
     const ROWS: usize = 200_000;

@@ -77,9 +77,8 @@ impl OutboxError {
     fn untagged(logged: &Request, folder: &Path) -> Self {
         Self::InDoubt(format!(
             "{logged:?} is the same payment, is not in the folder, and does not show its key; only if your books show \
-             that it was another payment, and the folder has lost no key up to there, write {} into {}",
-            logged.id().sequence.next(),
-            folder.join("since").display()
+             that it was another payment, {}",
+            advice_to_skip(logged.id().sequence, folder)
         ))
     }
 
@@ -512,6 +511,15 @@ fn first_free(reserved: &BTreeSet<Sequence>, used: Sequences) -> Sequence {
         .chain(above)
         .find(|sequence| !reserved.contains(sequence))
         .unwrap_or(used.floor)
+}
+
+fn advice_to_skip(sequence: Sequence, folder: &Path) -> String {
+    format!(
+        "write {} into {}; after that, any key from up to there that the folder has lost, or that another folder has \
+         paid, can pay twice",
+        sequence.next(),
+        folder.join("since").display()
+    )
 }
 
 /// A link to a volume that is not mounted is not absent.

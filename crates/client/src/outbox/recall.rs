@@ -10,10 +10,10 @@ use epochal_protocol::limits::SEQUENCE_WINDOW;
 use epochal_protocol::{Operation, Request, RequestId, Sequence, TagsKept};
 use futures_util::future::join_all;
 
-use super::tag::{Place, Tag, is_peculiar};
-use super::{Likeness, Outbox, OutboxError, file_name, is_absent, unknown};
+use super::tag::{Place, Tag, is_answer, is_peculiar};
+use super::{Likeness, Outbox, OutboxError, advice_to_skip, file_name, is_absent, unknown};
 use crate::durable::{read_if_any, replace_privately};
-use crate::{Client, Code, Error, Sequences, VerifiedReceipt};
+use crate::{Client, Code, Error, Sequences, SigningKey, VerifiedReceipt};
 
 const RECEIPTS_AT_ONCE: usize = 64;
 
@@ -60,10 +60,8 @@ impl Outbox {
                 return self.locked(timeout, || Ok(self.write_sequence("since", unread.next())?));
             }
             Some(unread) => format!(
-                "; if the receipt of sequence {unread} is gone for good, and the folder has lost no key up to there, \
-                 write {} into {}",
-                unread.next(),
-                self.folder.join("since").display()
+                "; if the receipt of sequence {unread} is gone for good, {}",
+                advice_to_skip(unread, &self.folder)
             ),
             None => String::new(),
         };
@@ -249,7 +247,8 @@ impl Outbox {
             .filter(|logged| logged.request().nonce() == Some(tag.0)))
     }
 
-    /// The last request for this payment that shows no key, unless the folder has it under some key.
+    /// The last request for this payment that shows no key, unless the folder has it under some key. Of answers, it is the
+    /// first that the folder lacks, so that a `since` just above it hides no other.
     ///
     /// Programs may repeat a payment that is not [peculiar](is_peculiar), so that counts only where the folder may have lost its own.
     async fn like_payment(
@@ -265,9 +264,24 @@ impl Outbox {
             true => bound("since")?..Sequence(u64::MAX),
             false => bound("since")?.max(bound("known")?)..bound("began")?,
         };
-        let sequence = self.used.lock().find(Place::Payment, tag).rfind(|sequence| past.contains(sequence));
-        let Some(logged) = self.logged(client, sequence, timeout).await? else { return Ok(None) };
-        Ok(self.find_stored(|stored| stored == logged.request())?.is_empty().then_some(logged))
+        let like = Vec::from_iter(self.used.lock().find(Place::Payment, tag).filter(|it| past.contains(it)));
+        let is_answer = is_answer(operation);
+        for &sequence in &like[if is_answer { 0 } else { like.len().saturating_sub(1) }..] {
+            if let Some(logged) = self.logged(client, Some(sequence), timeout).await?
+                && !(is_answer && self.has_keys_nonce(logged.request()))
+                && self.find_stored(|stored| stored == logged.request())?.is_empty()
+            {
+                return Ok(Some(logged));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Only an external key signs a random nonce, and a key that this process can read is not one.
+    fn has_keys_nonce(&self, request: &Request) -> bool {
+        request.nonce().is_some()
+            && matches!(self.key, SigningKey::Local(_))
+            && request.key() == self.key.public()
     }
 
     async fn logged(
@@ -288,6 +302,16 @@ impl Outbox {
     pub fn note(&self, saved: &VerifiedReceipt) {
         if saved.request().id().sender == self.sender && saved.request().tag().is_none() {
             self.used.lock().note(saved.request(), saved.outcome());
+        }
+    }
+
+    /// As [`Self::note`], for a request that the caller signed with no key. The folder then takes no such answer for a key's.
+    pub fn note_without_key(&self, saved: &VerifiedReceipt) {
+        let request = saved.request();
+        if request.id().sender == self.sender && is_answer(&request.operation()) {
+            self.used.lock().note_without_key(request.id().sequence);
+        } else {
+            self.note(saved);
         }
     }
 

@@ -24,7 +24,7 @@ pub fn is_peculiar(idempotency_key: &str, operation: &Operation) -> bool {
 }
 
 /// A payroll ends by rejecting a hold that cannot exist, which answers nothing.
-fn is_answer(operation: &Operation) -> bool {
+pub fn is_answer(operation: &Operation) -> bool {
     use Operation::{Accept, Reject, Return};
     let bare = operation.bare();
     matches!(bare, Accept { .. } | Reject { .. } | Return { .. })

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use epochal_protocol::{Outcome, Request, Sequence};
 
 use super::lines;
-use super::tag::{Place, Tag};
+use super::tag::{Place, Tag, is_answer};
 
 /// What a request has in each of [`Place::ALL`].
 type Tags = [Option<Tag>; 2];
@@ -67,9 +67,16 @@ impl Used {
         }
         let tags = match outcome {
             Outcome::Repeated { .. } => Tags::default(),
+            // It did nothing, so the same answer may follow under any key.
+            Outcome::Refused(_) if is_answer(&request.operation()) => [Place::Nonce.tag_of(request), None],
             _ => Place::ALL.map(|place| place.tag_of(request)),
         };
         self.append(own.0..own.0 + 1, tags);
+    }
+
+    /// Takes in a used sequence whose request is known to have had no key.
+    pub fn note_without_key(&mut self, sequence: Sequence) {
+        self.append(sequence.0..sequence.0 + 1, Tags::default());
     }
 
     /// Stops asking for a sequence. No receipt backs that, so it stays out of the file.

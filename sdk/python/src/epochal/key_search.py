@@ -14,7 +14,7 @@ from .operations import Operation
 from .outbox import Outbox
 from .request import Request
 from .slots import Sequences, TagsKept
-from .used import Place, is_peculiar, tag_of_key, tag_of_payment
+from .used import Place, is_answer, is_peculiar, tag_of_key, tag_of_payment
 
 if TYPE_CHECKING:
     from .client import AsyncClient
@@ -73,15 +73,19 @@ class KeySearch:
         """The last request for this payment that shows no key, unless the folder has it under some key.
 
         Programs may repeat a payment that is not peculiar, so that counts only within `past`.
+        Of answers, it is the first that the folder lacks, so that a `since` just above it hides no other.
         """
         tag = tag_of_payment(operation)
         if is_peculiar(key, operation):
             past = range(self.outbox.since(), 2**64)
         found = [each for each in self.outbox.used.find(Place.PAYMENT, tag) if each in past] if tag else []
-        logged = await self._logged(found[-1], is_used=True) if found else None
-        if logged is None or await asyncio.to_thread(self.outbox.holds, logged):
-            return None
-        return logged
+        for sequence in found if is_answer(operation) else found[-1:]:
+            logged = await self._logged(sequence, is_used=True)
+            if logged is None or (is_answer(operation) and self.outbox.has_keys_nonce(logged)):
+                continue
+            if not await asyncio.to_thread(self.outbox.holds, logged):
+                return logged
+        return None
 
     async def _read_receipts(self, since: int, end: int, floor: int) -> None:
         async with self.catching_up:

@@ -18,7 +18,7 @@ from .errors import KeyReused, Malformed, OutcomeUnknown
 from .limits import DEADLINE
 from .operations import Detailed, Details, Operation, Void, bare
 from .record_lock import Turn
-from .request import Request, Sender, SigningKey, sign_tagged
+from .request import Request, SecretKey, Sender, SigningKey, sign_tagged
 from .sealing import text_digest
 from .used import Place, Used, checked_line, reference_of, sound_lines, tag_of_key
 
@@ -100,6 +100,11 @@ class Outbox:
     def holds(self, request: Request) -> bool:
         """Whether it is stored under some key. This reads the whole folder."""
         return any(_bytes_of(path) == bytes(request) for path in self._folder.glob("*.request"))
+
+    def has_keys_nonce(self, request: Request) -> bool:
+        """Only an external key signs a random nonce, and a key that this process can read is not one."""
+        is_local = isinstance(self._key, SecretKey) and request.key == self.public_key
+        return is_local and request.nonce is not None
 
     def recall(
         self,
@@ -198,7 +203,10 @@ class Outbox:
 
     def _advice_to_skip(self, sequence: int) -> str:
         since = self._folder / "since"
-        return f"and the folder has lost no key up to there, write {sequence + 1} into {since}"
+        return (
+            f"write {sequence + 1} into {since}; after that, any key from up to there "
+            "that the folder has lost, or that another folder has paid, can pay twice"
+        )
 
     def _sign(self, idempotency_key: str, sequence: int, operation: Operation, until: int | None) -> Request:
         tag = tag_of_key(idempotency_key) if self.ended() is None else reference_of(idempotency_key)

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .codec import encode
-from .entry import Entry, Fenced, Repeated
+from .entry import Entry, Fenced, Refused, Repeated
 from .operations import Accept, Hold, Issue, Operation, Queue, Redeem, Reject, Return, Transfers, Void, bare
 from .record_lock import Turn
 from .request import NO_DEADLINE, NO_KEY, Request
@@ -63,7 +63,11 @@ def is_peculiar(idempotency_key: str, operation: Operation) -> bool:
     That is so if it has the key's reference, or answers one hold or payment.
     """
     has_reference = reference_of(idempotency_key) in encode(operation, Operation)
-    return has_reference or isinstance(bare(operation), _Answer)
+    return has_reference or is_answer(operation)
+
+
+def is_answer(operation: Operation) -> bool:
+    return isinstance(bare(operation), _Answer)
 
 
 def checked_line(text: str) -> bytes:
@@ -101,6 +105,9 @@ class Used:
         own, tags, runs = entry.request.sequence, [place.tag_of(entry.request) for place in Place], []
         if isinstance(entry.outcome, Repeated):
             tags = [None] * len(Place)
+        if isinstance(entry.outcome, Refused) and is_answer(entry.request.operation):
+            # It did nothing, so the same answer may follow under any key.
+            tags = [Place.NONCE.tag_of(entry.request), None]
         if isinstance(found := entry.outcome, Fenced):
             bits = (64 * word.index + bit for word in found.used for bit in range(64) if word.bits >> bit & 1)
             used = [found.floor + bit for bit in bits if found.floor + bit < own]

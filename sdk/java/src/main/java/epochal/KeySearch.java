@@ -30,15 +30,17 @@ final class KeySearch {
     private static final long SEQUENCE_WINDOW = 1 << 19;
 
     private final Client client;
+    private final SigningKey key;
     private final Sender sender;
     private final OutboxFolder folder;
     private final UsedSequences used;
     /** Held while receipts are read, so that concurrent calls fetch each only once. */
     private final Lock turn = new ReentrantLock();
 
-    KeySearch(Client client, Sender sender, OutboxFolder folder, UsedSequences used) {
+    KeySearch(Client client, SigningKey key, Sender sender, OutboxFolder folder, UsedSequences used) {
         this.folder = folder;
         this.client = client;
+        this.key = key;
         this.sender = sender;
         this.used = used;
     }
@@ -115,23 +117,36 @@ final class KeySearch {
 
     /**
      * Returns the last request for this payment that shows no key, unless the folder has it under some key. Programs
-     * may repeat a payment that is not peculiar, so that counts only where the folder may have lost its own.
+     * may repeat a payment that is not peculiar, so that counts only where the folder may have lost its own. Of
+     * answers, it is the first that the folder lacks, so that a {@code since} just above it hides no other.
      */
     Optional<Request> likePayment(UUID reference, Operation operation) throws IOException {
         boolean isPeculiar = UsedSequences.isPeculiar(operation, reference);
         long start = Math.max(folder.numberIn("since").orElse(0L), isPeculiar ? 0 : known());
         long end = isPeculiar ? Long.MAX_VALUE : folder.numberIn("began").orElse(0L);
-        Long sequence = used.find(Place.PAYMENT, UsedSequences.tagOf(operation)).lower(end);
-        if (sequence == null || sequence < start) {
-            return Optional.empty();
+        NavigableSet<Long> like =
+                used.find(Place.PAYMENT, UsedSequences.tagOf(operation)).subSet(Math.min(start, end), true, end, false);
+        boolean isAnswer = UsedSequences.isAnswer(operation.bare());
+        for (long sequence : isAnswer || like.isEmpty() ? like : List.of(like.last())) {
+            Request logged = logged(sequence);
+            if (!(isAnswer && hasKeysNonce(logged)) && !folder.holds(logged)) {
+                return Optional.of(logged);
+            }
         }
-        Request logged = logged(sequence);
-        return folder.holds(logged) ? Optional.empty() : Optional.of(logged);
+        return Optional.empty();
+    }
+
+    /** Only an external key signs a random nonce, and a key that this process can read is not one. */
+    private boolean hasKeysNonce(Request request) {
+        return request.nonce().isPresent()
+                && key instanceof SecretKey
+                && request.key().equals(key.publicKey());
     }
 
     String adviceToSkip(long sequence) {
-        return "and the folder has lost no key up to there, write " + (sequence + 1) + " into "
-                + folder.resolve("since");
+        return "write " + (sequence + 1) + " into " + folder.resolve("since")
+                + "; after that, any key from up to there that the folder has lost, or that another folder has paid,"
+                + " can pay twice";
     }
 
     /**

@@ -63,7 +63,7 @@ public final class Outbox {
         DurableFiles.syncFolder(folder.resolve(".."));
         DurableFiles.syncFolder(folder.resolve("../.."));
         used = new UsedSequences(folder.resolve("used"));
-        search = new KeySearch(client, sender, folder, used);
+        search = new KeySearch(client, key, sender, folder, used);
     }
 
     /** Returns a reference that follows from an idempotency key, so that a rerun builds the same operation. */

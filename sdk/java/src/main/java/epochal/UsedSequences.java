@@ -101,7 +101,7 @@ final class UsedSequences {
                 || encoded.contains(reference.toString().replace("-", ""));
     }
 
-    private static boolean isAnswer(Operation bare) {
+    static boolean isAnswer(Operation bare) {
         return bare instanceof Operation.Accept || bare instanceof Operation.Reject || bare instanceof Operation.Return;
     }
 
@@ -133,7 +133,10 @@ final class UsedSequences {
             append(start, own, NO_TAG, NO_TAG);
         }
         String nonce = receipt.outcome() instanceof Outcome.Repeated ? NO_TAG : Place.NONCE.tagIn(receipt.request());
-        append(own, own + 1, nonce, Place.PAYMENT.tagIn(receipt.request()));
+        // Such an answer did nothing, so the same may follow under any key.
+        boolean isRefusedAnswer = receipt.outcome() instanceof Outcome.Refused
+                && isAnswer(receipt.request().operation().bare());
+        append(own, own + 1, nonce, isRefusedAnswer ? NO_TAG : Place.PAYMENT.tagIn(receipt.request()));
     }
 
     /** Stops asking for a sequence. No receipt backs that, so it stays out of the file. */
