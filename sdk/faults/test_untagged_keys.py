@@ -140,9 +140,10 @@ def test_a_folder_does_not_doubt_its_own_return_with_a_deadline_and_no_key(
     net: Net, payer: Client, command: Command
 ) -> None:
     """S621."""
+    position_of(payer, "wages")
     paid = receive_300(net)
     command.run(f"return {paid} --amount 100minor --deadline 1h")
-    assert (refund(payer, paid, 100).verdict, net.paid()) == ("done", -100)
+    assert (refund(payer, paid, 100).verdict, net.paid()) == ("done", 0)
 
 
 def test_a_keyed_return_with_a_deadline_does_not_hold_up_another_key(net: Net, payer: Client) -> None:
@@ -167,7 +168,8 @@ def test_a_folders_own_return_does_not_hide_an_earlier_one(net: Net, payer: Clie
     position_of(command, "wages")
     paid, first = receive_300(net), net.next_sequence()
     for sequence in range(first, first + 3):
-        net.run(f"return {paid} --amount 50minor --sequence {sequence} --sign-to {sequence}.json")
+        line = f"return {paid} --amount 50minor --already-returned {50 * (sequence - first)}minor"
+        net.run(f"{line} --sequence {sequence} --sign-to {sequence}.json")
         net.run(f"submit {sequence}.json")
     last = json.loads((net.home / f"{first + 2}.json").read_text())["request"]
     file_of(command, "last").write_bytes(base64.b64decode(last))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use epochal_client::{AccountLimits, Allowance, Code, Error};
+use epochal_client::{AccountLimits, Allowance};
 use epochal_protocol::{AccountId, ClientId, CurrencyStatus, Transfer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -42,11 +42,9 @@ impl Rights {
                 rights.limits.insert(id, limits);
             }
         }
-        let if_own = async |id| match session.client.balance(id, session.timeout).await {
-            Ok(read) => Ok(read.account.is_some_and(|it| it.owner == client).then_some(id)),
-            // A credential that reads the payer also reads its own client's accounts.
-            Err(Error::Declined { code: Code::Forbidden, .. }) => Ok(None),
-            Err(error) => Err(error),
+        let if_own = async |id| {
+            let read = session.client.balance(id, session.timeout).await;
+            read.map(|read| read.account.is_some_and(|it| it.owner == client).then_some(id))
         };
         let own: Vec<_> = stream::iter(payees).map(if_own).buffered(READS_AT_ONCE).try_collect().await?;
         rights.own_payees.extend(own.into_iter().flatten());
