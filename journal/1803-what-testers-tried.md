@@ -70,6 +70,9 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 
 ## Leads
 
+- A gateway does not look in its former stores for a key that begins with `iso20022/accept/` or `iso20022/withhold/`. By the code, a JSON payment under such a key pays again after an export. It was not run.
+- After two exports, a `no_store_in` that names the second network keeps the gateway from demanding the first one's store. It was read and not run.
+- In a halt, a gateway gives 503 for an unknown account and 403 for another's, which shows that it exists. It was read and not run.
 - Nothing ends a gateway's order that [waits for its caller's word](2441-leads-on-the-gateway.md) and is found to be a repeat, so it stays overdue.
 **The log and the operator's tools**
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
