@@ -698,6 +698,12 @@ impl Store {
             (public.reread.take(), public.reread_left.take())
         };
         let repaired = maintenance::repair(&self.dir, backfill)?;
+        // Peers give back the entries, but not their effects.
+        if let Some(through) = repaired
+            && state_file.hurry_through(through)
+        {
+            report(TaskResult::EffectsLost(through));
+        }
         let is_all_repaired = self.dir.catalog().suspects().is_empty();
         match left {
             Some(left) if is_all_repaired => reread::save(&self.dir, &left)?,
@@ -714,7 +720,7 @@ impl Store {
         let taken_back = maintenance::take_back(&self.dir, backfill)?;
         maintenance::measure(&self.dir)?;
         bridges::load(&self.dir)?;
-        self.report_history(repaired || taken_back, &mut report);
+        self.report_history(repaired.is_some() || taken_back, &mut report);
         self.dir.prepare_spare()?;
         self.dir.checkpoints().file()?;
         if self.dir.checkpoints().take_loss() {
@@ -726,9 +732,8 @@ impl Store {
             sender_ranges::summarise(&self.dir)?;
         }
         // A sync may lose its servers, and a salvage then needs the effects. So none is spent until there is a state again.
-        let redo_from = state_file.redo_from().unwrap_or_default();
-        sync_effects::sweep(self.dir.disk(), redo_from)?;
-        maintenance::sweep(&self.dir, redo_from)
+        sync_effects::sweep(self.dir.disk(), state_file.redo_from().unwrap_or_default())?;
+        maintenance::sweep(&self.dir, state_file.spent())
     }
 
     fn run_state_sync<T: Tags>(

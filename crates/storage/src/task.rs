@@ -347,6 +347,8 @@ pub enum TaskResult<T: Tags> {
     Mending(Option<(Position, Time)>),
     /// Answers [`Task::Flush`]: its pages can now be read back.
     Flushed(Flushed),
+    /// The log may have lost effects up to this position that the state's files lack. The ledger should flush them at once.
+    EffectsLost(Position),
     /// The scrub has read these pages, and they did not have their saved hashes.
     SuspectPages(Vec<PageIndex>),
     /// The gaps in the history, ascending. It follows [`Task::Backfill`], and also comes unasked after a repair or a loss

@@ -302,6 +302,11 @@ impl State {
         self.next_flush(now, is_crowded)
     }
 
+    /// Has the next flushes write every change up to a position without delay, since the log may have lost their effects.
+    pub fn hurry_through(&mut self, position: Position) {
+        self.write_back.hurry_through(position.min(self.position));
+    }
+
     /// Passes every committed change to `write` at once, for a replay that has no clock to pace it.
     pub fn flush_all(&mut self, mut write: impl FnMut(&Flush)) {
         while let Some(flush) = self.next_flush(Time(0), true) {

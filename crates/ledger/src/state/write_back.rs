@@ -2,8 +2,8 @@
 //!
 //! The log holds every block's effects, so a page need not be written promptly. A cursor sweeps the dirty
 //! pages in file order, once per [`CYCLE`]. However often a page changes, it is written once per cycle, and a
-//! restart redoes about one cycle of effects. The cursor speeds up only when the cache is short of room, or
-//! when a full cycle would leave too much to redo.
+//! restart redoes about one cycle of effects. The cursor speeds up only when the cache is short of room,
+//! when a full cycle would leave too much to redo, or when the log has lost effects.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -99,6 +99,8 @@ pub(super) struct WriteBack {
     cycle: Option<Cycle>,
     redo_from: Position,
     redo_moved: Time,
+    /// Changes up to here may be in memory alone.
+    unlogged: Position,
 }
 
 struct Cycle {
@@ -124,6 +126,7 @@ impl WriteBack {
             cycle: None,
             redo_from: at,
             redo_moved: Time(0),
+            unlogged: at,
         }
     }
 
@@ -142,6 +145,11 @@ impl WriteBack {
         self.cycle.iter_mut().for_each(|cycle| cycle.records += records as u64);
     }
 
+    /// Makes pages due at once, until recovery needs no effects up to a position.
+    pub fn hurry_through(&mut self, position: Position) {
+        self.unlogged = self.unlogged.max(position);
+    }
+
     /// Takes the pages that are due, up to `most`. The caller reports each to [`Self::cleaned`].
     pub fn due(&mut self, now: Time, hurry: bool, most: usize) -> Vec<PageIndex> {
         if self.ahead.is_empty() {
@@ -154,7 +162,7 @@ impl WriteBack {
         }
         let cycle = self.cycle.get_or_insert(Cycle { began: now, records: 0, paced: 0.0 });
         let gone = cycle.share_gone(now);
-        let count = if hurry || gone >= 1.0 {
+        let count = if hurry || gone >= 1.0 || self.redo_from < self.unlogged {
             cycle.paced = gone;
             most
         } else {
@@ -177,10 +185,11 @@ impl WriteBack {
         }
     }
 
-    /// A later position from which recovery can redo, if there is one and [`REDO_INTERVAL`] has passed.
+    /// A later position from which recovery can redo, if there is one and [`REDO_INTERVAL`] has passed or it ends a hurry.
     pub fn redo_from(&mut self, now: Time, committed: Position) -> Option<Position> {
         let oldest = self.ages.keys().next().map_or(committed, |&after| after);
-        (oldest > self.redo_from && now - self.redo_moved >= REDO_INTERVAL).then(|| {
+        let ends_hurry = self.redo_from < self.unlogged && self.unlogged <= oldest;
+        (oldest > self.redo_from && (ends_hurry || now - self.redo_moved >= REDO_INTERVAL)).then(|| {
             (self.redo_from, self.redo_moved) = (oldest, now);
             oldest
         })

@@ -46,6 +46,8 @@ pub enum Command {
     Draft(ChunkRequest, ChunkIndex, Held),
     /// The store has written the last [`Report::Flush`].
     Flushed(Flushed),
+    /// Flushes every change up to a position without delay.
+    FlushThrough(Position),
 }
 
 /// A read that may need pages from the disk.

@@ -217,6 +217,10 @@ impl Executor {
                     self.fail(fatal);
                 }
             }
+            (Command::FlushThrough(position), Some(open)) => {
+                open.ledger.state().hurry_through(position);
+                open.next_flush = Time(0);
+            }
             (Command::Flushed(flushed), Some(open)) => {
                 open.ledger.state().flushed(flushed);
                 open.next_flush = Time(0);

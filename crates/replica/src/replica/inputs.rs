@@ -348,6 +348,7 @@ impl Replica {
             }
             TaskResult::Mending(wanted) => self.catch_up.backfill().mending.on_attempted(wanted),
             TaskResult::Flushed(flushed) => self.out.command(Command::Flushed(flushed)),
+            TaskResult::EffectsLost(through) => self.out.command(Command::FlushThrough(through)),
             TaskResult::SuspectPages(pages) => self.out.command(Command::Query(Query::Suspects(pages))),
             TaskResult::Gaps(gaps) => {
                 self.catch_up.backfill().on_gaps(gaps);

@@ -103,9 +103,9 @@ pub fn measure(dir: &DataDir) -> Result<()> {
     Ok(())
 }
 
-/// Rebuilds the segments in which reads met damage. Says whether there were any.
-pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
-    let mut repaired = false;
+/// Rebuilds the segments in which reads met damage. Says where the last of them ended, if there were any.
+pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<Option<Position>> {
+    let mut repaired = None;
     let suspects = dir.catalog().suspects();
     for start in suspects {
         backfill.finish(dir)?;
@@ -139,7 +139,7 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
             }
         }
         bridges::keep(dir, nodes)?;
-        repaired = true;
+        repaired = repaired.max(Some(Position(segment.leaves.end)));
     }
     Ok(repaired)
 }

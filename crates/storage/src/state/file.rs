@@ -70,6 +70,8 @@ pub struct StateFile {
     redo: DoubleSlot,
     /// As last saved, or `None` if the pages are not a valid state.
     marks: Option<Watermarks>,
+    /// See [`Self::spent`].
+    spent: Position,
     /// There is one for as long as a ledger is open on the file.
     write_back: Option<WriteBack>,
     unsynced_pages: usize,
@@ -87,6 +89,7 @@ impl StateFile {
             hash_journal: HashJournal::find(names),
             redo,
             marks: marks.and_then(|bytes| decode(&bytes)),
+            spent: Position(0),
             write_back: None,
             unsynced_pages: 0,
         })
@@ -100,6 +103,12 @@ impl StateFile {
     /// The position up to which the files hold every effect, or `None` if they are not a valid state.
     pub fn redo_from(&self) -> Option<Position> {
         self.marks.map(|marks| marks.oldest())
+    }
+
+    /// The position up to which a damaged segment's effects may be deleted. A salvage needs them, here or at a peer, so it follows
+    /// [`Self::redo_from`] only once the pages have given a state, and a [hurry](Self::hurry_through) does not move it.
+    pub fn spent(&self) -> Position {
+        self.spent
     }
 
     /// Ends any write-back, syncs the files, and then sets every watermark to `position`. No word may be dirty.
@@ -129,7 +138,10 @@ impl StateFile {
     fn save(&mut self, marks: Option<Watermarks>) -> Result<()> {
         self.sync()?;
         self.redo.save(&encode(marks))?;
-        self.marks = marks;
+        let before = std::mem::replace(&mut self.marks, marks).map(|marks| marks.oldest());
+        if self.write_back.as_ref().zip(before).is_none_or(|(it, before)| before >= it.unlogged) {
+            self.spent = self.redo_from().unwrap_or_default();
+        }
         Ok(())
     }
 
@@ -213,6 +225,12 @@ impl StateFile {
             write_back.flushed(position);
         }
         self.settle()
+    }
+
+    /// Hastens the write-back if a start would still need effects up to a position, and says whether it did.
+    pub fn hurry_through(&mut self, position: Position) -> bool {
+        let lagging = self.write_back.as_mut().filter(|write_back| write_back.marks.oldest() < position);
+        lagging.map(|write_back| write_back.hurry_through(position)).is_some()
     }
 
     /// Writes as many of the dirty words as are due, and saves the watermarks if they have moved.

@@ -30,6 +30,8 @@ const PAGES_PER_COMMIT: f64 = 8.0;
 /// a page. At full load either is about a flush cycle.
 const COMMITS_TO_DRAIN: f64 = 16_000.0;
 const CHANGES_TO_DRAIN: f64 = 20_000_000.0;
+/// In a hurry, rounds advance by so many more pages each time that the lane runs. A flush waits for no more than that.
+const HURRIED_PAGES: f64 = 2048.0;
 
 /// Carries what blocks changed from the log lane to the background lane, which empties it whenever it runs. It is inert
 /// while there is no ledger.
@@ -96,6 +98,8 @@ pub struct WriteBack {
     held: [bool; BANDS],
     /// How many pages the rounds are due to advance.
     owed: f64,
+    /// The words that changed up to here may be in memory alone.
+    pub unlogged: Position,
     buffer: ChunkBuffer,
 }
 
@@ -120,6 +124,7 @@ impl WriteBack {
             visited: marks.bands,
             held: [false; BANDS],
             owed: 0.0,
+            unlogged: Position(0),
             buffer,
         }
     }
@@ -138,6 +143,15 @@ impl WriteBack {
                 least
             }
         };
+        // A held band has had its round, and more haste would not make its page readable.
+        if (0..BANDS).any(|band| self.marks.bands[band].max(self.visited[band]) < self.unlogged) {
+            self.owed += HURRIED_PAGES;
+        }
+    }
+
+    /// Hastens the rounds until each band has had one that began at or after a position.
+    pub fn hurry_through(&mut self, position: Position) {
+        self.unlogged = self.unlogged.max(position);
     }
 
     /// Turns the effects up to `to` into dirty words, instead of writing a flush's pages. It must go no further than the

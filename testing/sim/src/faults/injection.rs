@@ -9,6 +9,7 @@ use epochal_replica::{Event, Message, Milestone, Tuning};
 use epochal_storage::Disk;
 use epochal_storage::FaultyDisk;
 
+use super::rot::files;
 use crate::checkers::safety::Sessions;
 use crate::cluster::cosigner::CosignerMachine;
 use crate::cluster::network::Filter;
@@ -363,10 +364,7 @@ impl World {
         // Only the signature is stored just as it was sent.
         let signature = &request.bytes()[request.bytes().len() - size_of::<Signature>()..];
         let (disk, mut was_found) = (self.machines[id].data.clone(), false);
-        for name in disk.list().expect("it is up").into_iter().filter(|name| name.starts_with("log-")) {
-            let file = disk.open(&name).expect("it is up").expect("just listed");
-            let mut content = vec![0; file.size().expect("it is up") as usize];
-            file.read_at(0, &mut content).expect("it is up");
+        for (name, content) in files(&disk, |name| name.starts_with("log-") || name.starts_with("fill-")) {
             if let Some(offset) = content.windows(signature.len()).position(|window| window == signature) {
                 self.corrupt_at(id, &name, (offset + byte) as u64);
                 was_found = true;

@@ -19,7 +19,7 @@ pub(super) struct Commit {
     pub until: Position,
 }
 
-fn files(disk: &FaultyDisk, chosen: impl Fn(&str) -> bool) -> Vec<(String, Vec<u8>)> {
+pub(super) fn files(disk: &FaultyDisk, chosen: impl Fn(&str) -> bool) -> Vec<(String, Vec<u8>)> {
     let read = |name: String| {
         let file = disk.open(&name).expect("it is up").expect("just listed");
         let mut content = vec![0; file.size().expect("it is up") as usize];

@@ -24,8 +24,7 @@ fn may_carry_a_claim(message: &Message) -> bool {
     }
 }
 
-/// An entry and its parity rot on each disk in turn, so long `apart`, and each time so many bytes further on.
-fn is_served_after_rot_on_each_disk(apart: Duration, stride: usize) -> Verdict {
+fn with_an_old_transfer() -> Verdict<(World, Request)> {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
     let entry = settle(&mut world, None)?;
     let (request, _) = entry.request().expect("a transfer");
@@ -33,13 +32,28 @@ fn is_served_after_rot_on_each_disk(apart: Duration, stride: usize) -> Verdict {
         world.pay_in_bulk(0);
         world.run_for(seconds(1))?;
     }
+    Ok((world, request.clone()))
+}
+
+/// An entry and its parity rot on each disk in turn, so long `apart`, and each time so many bytes further on.
+fn rot_on_each_disk(world: &mut World, request: &Request, apart: Duration, stride: usize) -> Verdict {
     for id in world.machines() {
         world.lose_parity(id);
         world.corrupt_logged_at(id, request, id * stride);
         world.run_for(apart)?;
     }
+    Ok(())
+}
+
+fn is_served(world: &mut World, request: &Request) -> Verdict {
     let op = world.look_up(request.id(), None);
-    wait(&mut world, "any node serves the receipt", |world| world.is_finished(op))
+    wait(world, "any node serves the receipt", |world| world.is_finished(op))
+}
+
+fn is_served_after_rot_on_each_disk(apart: Duration, stride: usize) -> Verdict {
+    let (mut world, request) = with_an_old_transfer()?;
+    rot_on_each_disk(&mut world, &request, apart, stride)?;
+    is_served(&mut world, &request)
 }
 
 /// The log is a few hundred kilobytes, so a minute is ample for any scrub. Nobody happens to read the entry meanwhile.
@@ -58,6 +72,18 @@ fn an_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_le
 #[epochal_known_bug::known_bug("K501", fails_with = "any node serves the receipt")]
 fn an_entry_that_rots_beyond_its_parity_on_every_disk_at_once_is_still_served() -> Verdict {
     is_served_after_rot_on_each_disk(Duration::ZERO, 0)
+}
+
+/// Each node has replaced its record of the entry with one that holds no block and no commit.
+#[test]
+#[epochal_known_bug::known_bug("C621", fails_with = "any node serves the receipt")]
+fn a_repaired_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some() -> Verdict
+{
+    let (mut world, request) = with_an_old_transfer()?;
+    rot_on_each_disk(&mut world, &request, seconds(60), 0)?;
+    world.machines().try_for_each(|id| serves_every_receipt(&mut world, id))?;
+    rot_on_each_disk(&mut world, &request, Duration::ZERO, 8)?;
+    is_served(&mut world, &request)
 }
 
 #[test]

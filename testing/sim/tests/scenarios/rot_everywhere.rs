@@ -273,20 +273,37 @@ fn a_repair_does_not_wait_for_entries_that_its_blocks_could_not_give() -> Verdic
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn two_validators_heal_from_storms_of_rot_and_read_errors() -> Verdict {
-    [108, 126, 177, 497, 531, 710, 758].into_iter().try_for_each(storm_at_two_validators)
+    [108, 126, 177, 395, 493, 497, 531, 710, 758].into_iter().try_for_each(|seed| {
+        let mut plan = Family::Rot.plan(seed);
+        plan.stakes.truncate(2);
+        RotStorm::run(&mut World::new(plan)?)
+    })
 }
 
+/// Fetched entries bring no effects, so until the state's files have those of the rotten commit, they are only in memory.
 #[test]
-#[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("C603", fails_with = "a transfer is saved after the rot")]
-fn two_validators_heal_from_a_storm_that_leaves_each_with_a_gap_and_no_state() -> Verdict {
-    storm_at_two_validators(493)
-}
-
-fn storm_at_two_validators(seed: u64) -> Verdict {
-    let mut plan = Family::Rot.plan(seed);
-    plan.stakes.truncate(2);
-    RotStorm::run(&mut World::new(plan)?)
+fn a_node_that_has_found_a_commit_rotten_keeps_its_state_through_a_power_cut() -> Verdict {
+    for has_restarted in [false, true] {
+        let mut plan = Plan { load: None, audit: 0, ..Plan::calm(&[50; 2]) };
+        // A start then leaves what it has redone in memory.
+        plan.store.rewritten_pages = 0;
+        let mut world = running(plan)?;
+        (0..12).try_for_each(|_| settle(&mut world, None).map(drop))?;
+        world.run_for(ms(500))?;
+        if has_restarted {
+            stop_everyone(&mut world);
+            heals(&mut world, &ALL[..2])?;
+        }
+        world.rot_commit(0, 4);
+        world.lose_parity(0);
+        serves_every_receipt(&mut world, 0)?;
+        world.run_for(seconds(1))?;
+        world.machines().for_each(|id| world.crash(id, Crash::PowerLoss));
+        world.start(0)?;
+        assert_ne!(world.status(0).expect("running").role, Role::StateSync, "it has lost its state");
+        heals(&mut world, &ALL[..2])?;
+    }
+    Ok(())
 }
 
 /// Two validators that have just started. m1 has the only block of a commit, and has lost every word of the pages that it changes.
