@@ -77,4 +77,5 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 **The log and the operator's tools**
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
 - Twice, soon after a repair, a node that said `whole` gave a retryable `HISTORY_MISSING` for an early entry that was never damaged.
+- With the file of bridges lost, a client was told that no receipt is left for an entry that was not waived, although restoring that file should bring it back. That was before a node could fetch a lost bridge, and it was not tried again.
 - `verify` exits 0 on damage to `*.hashes`, `seams-*`, `open-parity-*` and a closed segment's last byte, all of which can be recomputed. After `waive-checkpoints` it can exit 0 with nothing proved, unless it is given a later digest.
