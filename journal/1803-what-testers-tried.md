@@ -68,13 +68,39 @@ That record broke P72, P74 and P77 across an export, and P40 with four nodes on 
 | Seating | [Three faults](2220-answers-need-the-cosigner.md#why-it-was-left-out) in a fix that was then left out | N411 on real processes |
 | Salvage, public volumes and payrolls | C521 to C523 | 14 repairs among pruned peers and peers of 02233261. The cases of N432 and N433 themselves were not run |
 
+## On 52de6fde
+
+| Tester | Found | What held |
+|---|---|---|
+| The core, with a record held against the promises | A601 | 46 minutes with TLS, 346 rounds of faults, 272 closes, 32 joins and two evictions. 53 rounds with no room, inodes or open files. No fork, lost receipt, double payment or wrong answer. The checker caught 8 of 8 planted faults |
+| The clients and connectors | Q601 to Q610 | An upgrade under load with 55 faults, seven failovers of PostgreSQL that lost writes, and the bundlers through 34 kills |
+| The operator's tools | U601, U602 | The fixed parts of N432 in over 60 rounds, and of N433 in eight. 5bb2b4e9 lost an entry and halted under the same faults |
+
+That record found 102 promises held and 40 held in part, and did not exercise 23, most of which the other two took. P61 missed its 2 s once, with 2.9, at a load average of over 100.
+
+## On the fixes after 52de6fde
+
+| Tester | Found | What held |
+|---|---|---|
+| Seating | Two small faults in a fix that was [left out for another reason](2431-a-second-attempt-at-n401.md) | Its runbooks, and six of the outside checker's scripts |
+| The outboxes | S621 to S624 | Payrolls of up to 40,000 rows under an allowance |
+| The gateway after an export | J601 to J603 | Two exports in a row, and 33,000 reads among nodes of both releases |
+| Storage | C621 | 28 entries that rotted at every node came back, through kills and a rollback |
+| The gateway after a waiver | J641, J642, J645, J646 | 1,943 orders on stores of 02233261, and events across two waivers |
+
 ## Leads
 
+**The gateway**
+- A restored store's pending order stays pending if its entry was waived. It is not paid again.
+- After an export, a payer gets `PDNG` for good for a hold that was open, though it has the money back.
+- `queue list --account` and the page still list a payment whose key was replaced.
 - A gateway does not look in its former stores for a key that begins with `iso20022/accept/` or `iso20022/withhold/`. By the code, a JSON payment under such a key pays again after an export. It was not run.
 - After two exports, a `no_store_in` that names the second network keeps the gateway from demanding the first one's store. It was read and not run.
 - In a halt, a gateway gives 503 for an unknown account and 403 for another's, which shows that it exists. It was read and not run.
 - Nothing ends a gateway's order that [waits for its caller's word](2441-leads-on-the-gateway.md) and is found to be a repeat, so it stays overdue.
+
 **The log and the operator's tools**
+- A node that is killed in its turn to stop, rolled back to 02233261 and later upgraded would start with that turn. It was read and not run.
 - A node with `forget_pruned` said `BUSY` to reads for 40 s, with no fault under way.
 - Twice, soon after a repair, a node that said `whole` gave a retryable `HISTORY_MISSING` for an early entry that was never damaged.
 - With the file of bridges lost, a client was told that no receipt is left for an entry that was not waived, although restoring that file should bring it back. That was before a node could fetch a lost bridge, and it was not tried again.
