@@ -91,7 +91,7 @@ def read_again(bank: Bank) -> Iterator[str]:
 
 
 def check(network: Network, banks: list[Bank]) -> Iterator[str]:
-    """Loses every store, and then asks about every order that had an outcome, and repeats it and every message."""
+    """Loses every store, asks about every order that had an outcome, and repeats it and every message."""
     for bank in banks:
         yield from call_off(network, bank)
     gateways = [server for name, server in network.processes.items() if name.startswith("gateway")]
