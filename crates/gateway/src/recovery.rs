@@ -272,11 +272,18 @@ impl Recovery {
 
     /// Reads the first of the unread sequences, all of which are used or voided.
     async fn read_strays(&self, from: u64, counter: Counter) -> Result<(), Error> {
-        if let Some([_, last]) = self.lost.iter().find(|[first, last]| (first..=last).contains(&&from)) {
-            return self.give_up(from, last.saturating_add(1).min(counter.next)).await;
-        }
-        let firsts = self.lost.iter().map(|&[first, _]| first);
-        let bound = firsts.filter(|&first| first > from).fold(counter.next, u64::min);
+        // A run that is named as lost is read like any other up to its first missing request, since the setting may be stale.
+        let named = self.lost.iter().find(|[first, last]| (first..=last).contains(&&from));
+        let bound = match named {
+            Some([_, last]) => last.saturating_add(1).min(counter.next),
+            None => self
+                .lost
+                .iter()
+                .map(|&[first, _]| first)
+                .filter(|&first| first > from)
+                .fold(counter.next, u64::min),
+        };
+        let is_lost = |answer: &Result<_, _>| named.is_some() && answer.as_ref().is_err_and(is_missing);
         let ask = |sequence| async move {
             (sequence, self.client.receipt(self.signer.id(sequence), TIMEOUT).await)
         };
@@ -296,11 +303,19 @@ impl Recovery {
         }
         let mut unread = (from..bound).filter(|each| !migrated.sequences.contains(each));
         let Some(first) = unread.next() else { return self.record(from, bound, &[]).await };
-        let first = check(ask(first).await).await?;
+        let first = ask(first).await;
+        if is_lost(&first.1) {
+            return self.give_up(from, bound).await;
+        }
+        let first = check(first).await?;
         let mut rest = unread.filter(|&each| !first.1.entry.fences(self.signer.id(each)));
-        let (batch, end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(bound));
+        let (batch, mut end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(bound));
         let mut read = Vec::new();
         for answer in join_all(batch.into_iter().map(ask)).await {
+            if is_lost(&answer.1) {
+                end = answer.0;
+                break;
+            }
             read.push(check(answer).await?);
         }
         // For a voided sequence, the receipt is that of the fence.
