@@ -97,7 +97,11 @@ impl Copier {
                 for (owner, source) in std::mem::take(&mut sources) {
                     if let Some(why) = source.stall {
                         stalled.insert(owner, why);
-                        retries.spawn(self.crossing.clone().await_page(owner, source.feed));
+                        retries.spawn(self.crossing.clone().await_page(
+                            self.stream.store.clone(),
+                            owner,
+                            source.feed,
+                        ));
                     }
                 }
                 sleep(FAILURE_GAP).await;

@@ -13,7 +13,7 @@ use epochal_protocol::{ClientId, NetworkId, Notice, Position, codec};
 use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::ledger::{Ledger, TIMEOUT, is_missing};
-use crate::store::keys::{Key, Table, Value, under};
+use crate::store::keys::{Key, Table, Value, count, under};
 use crate::store::transactions::Store;
 
 const RETRY_GAP: Duration = Duration::from_secs(1);
@@ -64,9 +64,13 @@ impl Crossing {
         }
     }
 
-    /// Returns once a feed that had stalled can go on.
-    pub async fn await_page(self, owner: ClientId, mut feed: Feed) -> ClientId {
+    /// Returns once a feed that had stalled can go on, or another gateway has stored what it stalled at.
+    pub async fn await_page(self, store: Store, owner: ClientId, mut feed: Feed) -> ClientId {
         while !matches!(self.next_page(owner, &mut feed, &mut Vec::new()).await, Ok(Page::Notices(_))) {
+            let stored = store.get(Table::Feeds.at(owner.0.into())).await.and_then(|it| Ok(count(it)?));
+            if stored.is_ok_and(|stored| Position(stored) > feed.position()) {
+                break;
+            }
             tokio::time::sleep(RETRY_GAP).await;
         }
         owner
