@@ -237,8 +237,14 @@ async fn ending(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
 
 /// pacs.004. The money has come, so a false message is not withheld, but replaced with what the ledger proves.
 async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Option<Delivery>, Error> {
-    let Some(payment) = desk.settled_as(original, event.movement.reference, Side::Payer).await? else {
-        return Ok(None);
+    let payment = match desk.settled_as(original, event.movement.reference, Side::Payer).await {
+        Ok(Some(payment)) => payment,
+        Ok(None) => return Ok(None),
+        Err(Error::Unavailable(_)) if is_given_up(desk, event, original).await? => {
+            let problem = format!("money was returned for {original}, which is lost with waived history");
+            return Ok(Delivery::withheld(desk, event, problem));
+        }
+        Err(error) => return Err(error),
     };
     let Some((ids, _)) = desk.told_ids(&payment).await? else { return Ok(None) };
     let (unit, amount) = (desk.unit(event.currency).await?, event.movement.amount);
@@ -260,6 +266,13 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     // This names the banks, if they had BICs.
     _ = Stop::verdict(desk.check_sequel(&mut message, &payment, When::At(event.position)).await)?;
     forward(desk, event, &payment, message).await
+}
+
+/// Whether a payment is waived. A node's word for that counts only before the end of a gap that the operator has named.
+async fn is_given_up(desk: &Desk, event: &Event, payment: PaymentId) -> Result<bool, Error> {
+    let gaps = desk.gateway.stream().gaps(&desk.caller).await?;
+    Ok(!gaps.is_whole_from(event.owner, payment.position)
+        && desk.gateway.ledger().waived().await?.iter().any(|range| range.contains(&payment.position)))
 }
 
 /// camt.056 and camt.029. Anyone can send a message to any account, and only the payment's other account is heard.
