@@ -94,7 +94,7 @@ That record found 102 promises held and 40 held in part, and did not exercise 23
 - A restored store's pending order stays pending if its entry was waived. It is not paid again.
 - After an export, a payer gets `PDNG` for good for a hold that was open, though it has the money back.
 - `queue list --account` and the page still list a payment whose key was replaced.
-- A gateway does not look in its former stores for a key that begins with `iso20022/accept/` or `iso20022/withhold/`. By the code, a JSON payment under such a key pays again after an export. It was not run.
+- A camt.053 or camt.054 that has the return of a waived payment reads that payment from the log, as the inbox did in [J645](bugs/J645-the-inbox-stops-after-a-gap.md), so it should give 503. It was read and not run.
 - After two exports, a `no_store_in` that names the second network keeps the gateway from demanding the first one's store. It was read and not run.
 - In a halt, a gateway gives 503 for an unknown account and 403 for another's, which shows that it exists. It was read and not run.
 - Nothing ends a gateway's order that [waits for its caller's word](2441-leads-on-the-gateway.md) and is found to be a repeat, so it stays overdue.

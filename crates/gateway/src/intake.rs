@@ -144,7 +144,7 @@ impl<'a> Call<'a> {
         }
         let owner = if key.starts_with(SHARED) { "" } else { caller.id() };
         let call = Self { gateway, caller, key, place: place_of(owner, key.as_bytes()), wait };
-        if !gateway.former_stores().is_empty() && !BY_HOLD.iter().any(|start| key.starts_with(start)) {
+        if !gateway.former_stores().is_empty() {
             Box::pin(call.check_former_stores()).await?;
         }
         Ok(call)
@@ -153,6 +153,7 @@ impl<'a> Call<'a> {
     async fn check_former_stores(&self) -> Result<(), Error> {
         for store in self.gateway.former_stores() {
             if let Some(earlier) = store.find(&self.place).await?
+                && !self.is_about_a_former_hold(&earlier)
                 && self.gateway.outbox().find(&self.place).await?.is_none()
             {
                 return Err(Error::InDoubt(format!(
@@ -162,6 +163,15 @@ impl<'a> Call<'a> {
             }
         }
         Ok(())
+    }
+
+    /// In JSON a caller can give any order under a key that looks like one of those, so the earlier request decides.
+    fn is_about_a_former_hold(&self, earlier: &Signed) -> bool {
+        BY_HOLD.iter().any(|start| self.key.starts_with(start))
+            && matches!(
+                earlier.request.operation(),
+                Operation::Accept { .. } | Operation::Reject { .. } | Operation::Void
+            )
     }
 
     fn purpose(&self, signed: &Signed) -> Option<Purpose> {

@@ -39,6 +39,10 @@ fn no_key_of_a_former_store_pays_again() {
     fs::remove_dir_all(old.path().join("store-0")).unwrap();
     gateway.start();
     a.post(200, PAY, "stored", &body);
+    let keys = ["iso20022/accept/900", "iso20022/withhold/900"];
+    for key in keys {
+        a.post(200, PAY, key, &body);
+    }
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
     gateway.kill();
 
@@ -46,6 +50,9 @@ fn no_key_of_a_former_store_pays_again() {
     let gateway =
         new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{:?}]", old.path().join("store-0")));
     let a = gateway.api();
+    for key in keys {
+        a.post(409, PAY, key, &body);
+    }
     for key in ["forgotten", "stored"] {
         a.get(409, &format!("/v1/orders/{key}"));
         a.post(409, PAY, key, &body);
