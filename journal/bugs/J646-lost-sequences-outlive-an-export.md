@@ -8,7 +8,7 @@
 
 **Fix.** A named run is read like any other. Only at a request that no endpoint has is the rest of the run given up.
 
-**What is left.** The setting is still the operator's word. If it is stale, and the history is also out of reach while a store is rebuilt, the rest of the run is given up. So the guide says to remove it after an export.
+**What is left** is [J662](J662-a-run-that-is-named-too-widely.md).
 
 **Test.** `requests_that_are_named_as_lost_are_read_if_the_log_has_them`.
 

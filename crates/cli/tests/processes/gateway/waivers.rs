@@ -116,6 +116,27 @@ fn requests_that_are_named_as_lost_are_read_if_the_log_has_them() {
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_500, "the key paid again");
 }
 
+#[test]
+#[known_bug("J662", fails_with = "a key that the log still has was paid again")]
+fn a_run_that_is_named_as_lost_keeps_the_keys_after_its_first_missing_request() {
+    let pay = |gateway: &Gateway, nth: usize| {
+        gateway
+            .api()
+            .try_post("/v1/payments?wait=60", &nth.to_string(), &payment("0", "1", "5.00"))
+            .unwrap()
+            .0
+    };
+    let work = |cluster: &Cluster, nth| {
+        assert_eq!(pay(&gateway_at(cluster, 0), nth), 200);
+        fs::remove_dir_all(cluster.path().join("store")).unwrap();
+    };
+    let cluster = after_losing_work(work, 0..1, Some("index-2"));
+    let balance = || cluster.json("balance 1")["balance"].clone();
+    let (gateway, before) = (gateway_with(&cluster, 0, "lost_sequences = [[0, 9000000]]"), balance());
+    eventually("it takes orders", || (pay(&gateway, 2) == 200).then_some(()));
+    assert_eq!(balance(), before, "a key that the log still has was paid again");
+}
+
 /// A network whose second of three payments is waived.
 fn without_a_payment() -> Cluster {
     let work = |cluster: &Cluster, _| _ = cluster.succeeds("transfer --from 0 --to 1 --amount 5");
