@@ -87,6 +87,7 @@ That record found 102 promises held and 40 held in part, and did not exercise 23
 | The gateway after an export | J601 to J603 | Two exports in a row, and 33,000 reads among nodes of both releases |
 | Storage | C621 | 28 entries that rotted at every node came back, through kills and a rollback |
 | The gateway after a waiver | J641, J642, J645, J646 | 1,943 orders on stores of 02233261, and events across two waivers |
+| The outboxes, the repair of the state, the gateway and Python | Nothing | C603 on real nodes, and 6,962 requests through outages and cancelled calls. The fixes of J641, J645, J646 and J661 came later, and had no tester |
 
 ## Leads
 

@@ -747,6 +747,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2401 | [The leads about the clients, and what came of each](2401-the-leads-about-the-clients.md) | |
 | 2440 | [A gateway passes waived history only on its operator's word](2440-a-gateway-after-a-waiver.md) | |
 | 2441 | [Five leads on the gateway and the command](2441-leads-on-the-gateway.md) | |
+| 2450 | [The last checks of the fixes](2450-the-last-checks.md) | Measured |
 
 ## Where the replaced designs are
 
