@@ -290,7 +290,7 @@ impl Banks {
         self.governors("governor set-spare-stake", &[("STAKE", "77")]);
         let status: serde_json::Value = serde_json::from_str(&self.step("status --json", &[])).unwrap();
         assert_eq!(status["spare_stake"], 77);
-        self.governors("governor allow-version", &[("VERSION", "4")]);
+        self.governors("governor allow-version", &[("VERSION", "5")]);
         self.awaits(A, "the governors allow 4");
     }
 
