@@ -279,7 +279,7 @@ a transfer's. The files and types that they name may have moved.
 ## Bugs and their fixes
 
 One entry for each bug: how it showed, its cause, the fix, the test and the cost. Those from 230 on were found by attacking the earlier fixes.
-What remains of some is among [the known issues](../README.md#known-issues).
+What remains of some is among [the known issues](../docs/known-issues.md).
 
 | | Entry | Since then |
 |---|---|---|

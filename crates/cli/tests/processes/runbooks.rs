@@ -291,7 +291,7 @@ impl Banks {
         let status: serde_json::Value = serde_json::from_str(&self.step("status --json", &[])).unwrap();
         assert_eq!(status["spare_stake"], 77);
         self.governors("governor allow-version", &[("VERSION", "5")]);
-        self.awaits(A, "the governors allow 4");
+        self.awaits(A, "the governors allow 5");
     }
 
     fn govern_the_history(&self) {

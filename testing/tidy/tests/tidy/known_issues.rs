@@ -1,4 +1,4 @@
-//! The README's known issues are just the bugs that a test is expected to fail on.
+//! The known issues are just the bugs that a test is expected to fail on.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -20,12 +20,11 @@ fn each_known_issue_has_a_marked_test_and_each_mark_a_known_issue() {
         let marks = ["known_bug", "known bug"].into_iter().flat_map(|mark| text.split(mark).skip(1));
         marked.extend(marks.filter_map(|rest| name_at(rest.trim_start_matches(['(', '"', ' ', '\n']))));
     }
-    let readme = fs::read_to_string(root().join("README.md")).unwrap();
-    let section = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap();
-    let listed = BTreeSet::from_iter(section.lines().filter_map(|row| name_at(row.strip_prefix("| [")?)));
+    let page = fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
+    let listed = BTreeSet::from_iter(page.lines().filter_map(|row| name_at(row.strip_prefix("| [")?)));
     let [unlisted, unmarked] = [&marked - &listed, &listed - &marked];
     assert!(
         unlisted.is_empty() && unmarked.is_empty(),
-        "the README lacks {unlisted:?}, and no test has {unmarked:?}"
+        "docs/known-issues.md lacks {unlisted:?}, and no test has {unmarked:?}"
     );
 }
