@@ -53,6 +53,8 @@ mod feed;
 #[cfg(feature = "transport")]
 mod follower;
 #[cfg(feature = "transport")]
+mod imported;
+#[cfg(feature = "transport")]
 mod limits;
 #[cfg(feature = "transport")]
 mod notes;
@@ -92,6 +94,7 @@ pub use {
     error::{Error, Rejection, Stage},
     feed::{Feed, FeedItem},
     follower::Follower,
+    imported::{import_operation, imported_sequence},
     notes::{AccountLimits, Allowance},
     outbox::{Outbox, OutboxError, Pick, deadline_without_key, reference_of},
     record_lock::set_lock_timeout,
