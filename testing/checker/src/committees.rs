@@ -9,7 +9,7 @@ use crate::History;
 use crate::members::Members;
 use crate::violation::{Findings, found};
 
-pub(crate) fn check(history: &History, findings: &mut Findings) {
+pub(crate) fn check<T>(history: &History<T>, findings: &mut Findings) {
     for (before, certified) in history.chain().zip(&history.checkpoints) {
         if let Err(why) = before.next_committee().and_then(|retiring| certified.clone().verify(&retiring)) {
             let epoch = before.epoch().next();

@@ -8,7 +8,7 @@ use epochal_protocol::log_tree::Frontier;
 use crate::violation::{Findings, found};
 use crate::{History, Stretch};
 
-pub(crate) fn check(history: &History, findings: &mut Findings) {
+pub(crate) fn check<T>(history: &History<T>, findings: &mut Findings) {
     let mut ledger_heads = history.chain().skip(1).map(|checkpoint| checkpoint.ledger_head).peekable();
     let (mut tree, mut previous) = (Frontier::default(), Position(0));
     for entry in history.log.entries() {

@@ -8,8 +8,20 @@ use epochal_protocol::{
 
 use crate::{Export, Log};
 
+/// The offered transfers of a run, which may be too many for memory.
+pub trait Offers: Sync {
+    /// Reads them all. Any order gives the same verdict, and one that is near the log's takes the least memory.
+    fn each(&self) -> impl Iterator<Item = Offer>;
+}
+
+impl Offers for Vec<Offer> {
+    fn each(&self) -> impl Iterator<Item = Offer> {
+        self.iter().cloned()
+    }
+}
+
 /// All that was recorded of one run.
-pub struct History {
+pub struct History<T = Vec<Offer>> {
     /// The accounts at genesis, numbered from 0, all in one currency.
     pub opening: Vec<Accounts>,
     /// The rest of genesis that bears on payments.
@@ -23,7 +35,7 @@ pub struct History {
     /// The digests of each validator's log.
     pub exports: Vec<Export>,
     /// The transfers that were offered. If a client appears here, all of its transfers must.
-    pub transfers: Vec<Offer>,
+    pub transfers: T,
     /// The receipts that came for transfers that were sent again.
     pub resends: Vec<Resend>,
     /// The balances that clients read during the run.
@@ -142,6 +154,12 @@ impl Offer {
     }
 }
 
+/// What a request's outcome means for one of its transfers.
+pub fn outcome_at(outcome: &Outcome, index: u32) -> Outcome {
+    let Outcome::PartlyRefused(refused) = outcome else { return outcome.clone() };
+    refused.iter().find(|(at, _)| *at == index).map_or(Outcome::Done, |&(_, why)| Outcome::Refused(why))
+}
+
 /// The receipt for a transfer that was sent again, byte for byte.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Resend {
@@ -201,7 +219,7 @@ pub enum Fault {
     },
 }
 
-impl History {
+impl<T> History<T> {
     /// Converts a block's time to microseconds from [`Self::zero`].
     pub fn micros(&self, time: Time) -> i64 {
         time.0.wrapping_sub(self.zero.0).cast_signed()

@@ -3,7 +3,7 @@
 //!
 //! It depends on the protocol's types and not on the ledger, whose rules it restates in `books/` and
 //! `members.rs`. So a bug in the ledger cannot hide itself. Each check makes its own pass over the log, on its own
-//! thread.
+//! thread. None keeps the log or the offers in memory.
 
 #![warn(missing_docs)]
 
@@ -28,7 +28,7 @@ pub use violation::{Kind, Violation};
 use violation::Findings;
 
 /// Runs every check, and returns one [`Violation`] for each kind that occurred. An empty result is a pass.
-pub fn check(history: &History) -> Vec<Violation> {
+pub fn check<T: Offers>(history: &History<T>) -> Vec<Violation> {
     let checks =
         [receipts::check, replay::check, forks::check, committees::check, reads::check, progress::check];
     std::thread::scope(|scope| {

@@ -6,12 +6,12 @@ use std::ops::Range;
 use epochal_protocol::{PublicKey, Seat, VotingKey};
 
 use crate::violation::{Findings, found};
-use crate::{Fate, Fault, History};
+use crate::{Fate, Fault, History, Offers};
 
 /// How long a quorum may be up, with transfers waiting, before it must have committed one.
 pub const PATIENCE_US: i64 = 15_000_000;
 
-pub(crate) fn check(history: &History, findings: &mut Findings) {
+pub(crate) fn check(history: &History<impl Offers>, findings: &mut Findings) {
     for (at_us, fault) in &history.faults {
         if let Fault::Crashed { how, .. } = fault {
             found!(findings, Crash, "at {:.1} s, {how}", seconds(*at_us));
@@ -30,7 +30,7 @@ pub(crate) fn check(history: &History, findings: &mut Findings) {
         let (from, to) = (seconds(silence.start), seconds(silence.end));
         found!(findings, Stall, "a quorum was up, and no receipt came from {from:.1} s to {to:.1} s");
     }
-    for offer in history.transfers.iter().filter(|offer| matches!(offer.fate, Fate::Unanswered)) {
+    for offer in history.transfers.each().filter(|offer| matches!(offer.fate, Fate::Unanswered)) {
         if outlasts_patience(&(offer.due_us..history.end_us)) {
             let (client, sequence, due) = (offer.client, offer.sequence, seconds(offer.due_us));
             found!(findings, SilentDrop, "client:{client}#{sequence}, due at {due:.1} s, was never answered");
@@ -43,16 +43,21 @@ fn seconds(micros: i64) -> f64 {
 }
 
 /// The spans of at least [`PATIENCE_US`] in which some transfer was waiting and no receipt came.
-fn silences(history: &History) -> Vec<Range<i64>> {
-    let mut waits: Vec<_> = (history.transfers.iter())
-        .map(|offer| (offer.receipt().map_or(history.end_us, |receipt| receipt.done_us), offer.due_us))
-        .collect();
-    waits.sort_unstable();
-    let mut longest_waiting = i64::MAX;
-    let mut silences = Vec::new();
-    for (nth, &(done_us, due_us)) in waits.iter().enumerate().rev() {
+fn silences(history: &History<impl Offers>) -> Vec<Range<i64>> {
+    // No silence fits between two receipts of one slice of time. So each slice needs only its first and last receipt, and the
+    // earliest time at which any of its transfers was due.
+    let mut slices = BTreeMap::new();
+    for offer in history.transfers.each() {
+        let done_us = offer.receipt().map_or(history.end_us, |receipt| receipt.done_us);
+        let (first, last, due) =
+            slices.entry(done_us.div_euclid(PATIENCE_US)).or_insert((done_us, done_us, offer.due_us));
+        (*first, *last, *due) = (done_us.min(*first), done_us.max(*last), offer.due_us.min(*due));
+    }
+    let (mut longest_waiting, mut silences) = (i64::MAX, Vec::new());
+    while let Some((_, (done_us, _, due_us))) = slices.pop_last() {
         longest_waiting = longest_waiting.min(due_us);
-        let since = waits[..nth].last().map_or(longest_waiting, |earlier| earlier.0.max(longest_waiting));
+        let earlier = slices.last_key_value().map(|(_, (_, last, _))| *last);
+        let since = earlier.map_or(longest_waiting, |earlier| earlier.max(longest_waiting));
         if done_us - since >= PATIENCE_US {
             silences.push(since..done_us);
         }
@@ -74,7 +79,7 @@ struct Validator {
 }
 
 /// The spans in which validators with a quorum of the seated stake could vote and hear one another.
-fn quorate_spans(history: &History) -> Vec<Range<i64>> {
+fn quorate_spans<T>(history: &History<T>) -> Vec<Range<i64>> {
     let closes =
         history.chain().skip(1).map(|c| (history.micros(c.ledger_head.time), Change::Seated(&c.next)));
     let mut changes: Vec<_> =

@@ -4,34 +4,47 @@ use std::collections::BTreeMap;
 
 use epochal_protocol::{ClientId, Position};
 
-use crate::History;
 use crate::violation::{Findings, found};
+use crate::{History, Offers};
 
-pub(crate) fn check(history: &History, findings: &mut Findings) {
-    let receipts = history.transfers.iter().filter_map(|offer| Some((offer.client, offer.receipt()?)));
-    let resent = history.resends.iter().map(|resend| (resend.client, &resend.receipt));
-    let sights =
-        (receipts.chain(resent).map(|(client, receipt)| (client, receipt.done_us, receipt.position)))
-            .chain(history.reads.iter().map(|read| (read.client, read.done_us, read.reading.position)));
+/// One read, and the highest position that its client saw between asking for the read before and asking for this one.
+struct Asked {
+    sent_us: i64,
+    position: Position,
+    seen: Position,
+}
 
-    // For each client, the highest position seen by each moment.
-    let mut marks: BTreeMap<ClientId, Vec<(i64, Position)>> = BTreeMap::new();
-    sights.for_each(|(client, at_us, position)| marks.entry(client).or_default().push((at_us, position)));
-    for marks in marks.values_mut() {
-        marks.sort_unstable();
-        marks.dedup_by(|later, kept| later.1 <= kept.1);
-    }
-
+pub(crate) fn check(history: &History<impl Offers>, findings: &mut Findings) {
+    let mut reads: BTreeMap<ClientId, Vec<Asked>> = BTreeMap::new();
     for read in &history.reads {
-        let (client, position) = (read.client, read.reading.position);
-        let marks = &marks[&client];
-        let before = &marks[..marks.partition_point(|&(at_us, _)| at_us < read.sent_us)];
-        if let Some((_, seen)) = before.last().filter(|(_, seen)| position < *seen) {
-            found!(
-                findings,
-                StaleRead,
-                "client {client} had seen position {seen}, and then read at {position}"
-            );
+        let asked = Asked { sent_us: read.sent_us, position: read.reading.position, seen: Position(0) };
+        reads.entry(read.client).or_default().push(asked);
+    }
+    reads.values_mut().for_each(|own| own.sort_unstable_by_key(|asked| asked.sent_us));
+
+    let mut see = |client, at_us, position: Position| {
+        let own = reads.get_mut(&client).map_or(&mut [][..], Vec::as_mut_slice);
+        if let Some(next) = own.get_mut(own.partition_point(|asked| asked.sent_us <= at_us)) {
+            next.seen = next.seen.max(position);
+        }
+    };
+    for offer in history.transfers.each() {
+        offer.receipt().into_iter().for_each(|receipt| see(offer.client, receipt.done_us, receipt.position));
+    }
+    history.resends.iter().for_each(|again| see(again.client, again.receipt.done_us, again.receipt.position));
+    history.reads.iter().for_each(|read| see(read.client, read.done_us, read.reading.position));
+
+    for (client, own) in reads {
+        let mut seen = Position(0);
+        for Asked { position, seen: lately, .. } in own {
+            seen = seen.max(lately);
+            if position < seen {
+                found!(
+                    findings,
+                    StaleRead,
+                    "client {client} had seen position {seen}, and then read at {position}"
+                );
+            }
         }
     }
 }

@@ -1,116 +1,127 @@
 //! Promise 1: what a receipt says stands in the log, at its position, once. Each transfer of a request is judged by itself.
+//!
+//! The log and the offers are read side by side, so only the offers that were waiting at one time are in memory.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 
 use epochal_protocol::{ClientId, Entry, Operation, Outcome, Request, RequestId, Sender, Sequence};
 
 use crate::violation::{Findings, found};
-use crate::{Certified, History, Offer};
+use crate::{Certified, History, Offer, Offers, outcome_at};
 
-/// For each client by its number, the sequence of each of its offers and that offer's place in the history, in order.
-struct Index(Vec<Vec<(Sequence, usize)>>);
+/// A set of sequences, which is small if they come roughly in order.
+#[derive(Default)]
+struct Sequences {
+    /// It has all those below this.
+    floor: u64,
+    above: BTreeSet<u64>,
+}
+
+/// The offers, as far as they have been read.
+struct Reader<I> {
+    unread: I,
+    /// Those that have been read and not yet taken, by their request.
+    waiting: HashMap<(ClientId, Sequence), Vec<Offer>>,
+}
 
 /// Names a transfer in a finding.
 struct Name(ClientId, Sequence, u32);
 
-pub(crate) fn check(history: &History, findings: &mut Findings) {
-    let offers = &history.transfers;
-    let index = Index::new(offers);
+pub(crate) fn check(history: &History<impl Offers>, findings: &mut Findings) {
+    let mut offered = BTreeMap::<_, Sequences>::new();
+    for offer in history.transfers.each() {
+        offered.entry(offer.client).or_default().insert(offer.sequence);
+    }
     let mut resends = BTreeMap::<_, Vec<_>>::new();
     for resend in &history.resends {
-        resends.entry((Sender::Client(resend.client), resend.sequence)).or_default().push(resend);
+        resends.entry((resend.client, resend.sequence)).or_default().push(resend);
     }
-    let (mut is_logged, mut others) = (vec![false; offers.len()], HashSet::new());
+    let mut offers = Reader { unread: history.transfers.each(), waiting: HashMap::new() };
+    let mut logged = HashMap::<_, Sequences>::new();
 
     for entry in history.log.entries() {
         let Some((request, outcome)) = entry.request() else { continue };
-        let (id, position) = (request.id(), entry.position);
-        let repeated = match index.offers_of(id) {
-            None => !matches!(id.sender, Sender::Node(_)) && !others.insert(id),
-            Some(own) if !is_offered(request, own.iter().map(|&(_, nth)| &offers[nth])) => {
-                found!(findings, InventedTransfer, "{request:?}, at position {position}, was never offered");
-                false
-            }
-            Some(own) if is_logged[own[0].1] => true,
-            Some(own) => {
-                for &(_, nth) in own {
-                    let offer = &offers[nth];
-                    is_logged[nth] = true;
-                    if let Some(receipt) = offer.receipt() {
-                        compare(
-                            Name::of(offer),
-                            receipt,
-                            &entry,
-                            &outcome_at(outcome, offer.index),
-                            findings,
-                        );
-                    }
-                }
-                for resend in resends.remove(&(id.sender, id.sequence)).into_iter().flatten() {
-                    compare(
-                        Name(resend.client, resend.sequence, 0),
-                        &resend.receipt,
-                        &entry,
-                        outcome,
-                        findings,
-                    );
-                }
-                false
-            }
-        };
-        if repeated {
+        let (RequestId { sender, sequence }, position) = (request.id(), entry.position);
+        if !matches!(sender, Sender::Node(_)) && !logged.entry(sender).or_default().insert(sequence) {
             found!(findings, DoubleDebit, "{request:?} has a second entry, at position {position}");
+            continue;
+        }
+        let Sender::Client(client) = sender else { continue };
+        // A client with no offers is one whose requests were not recorded.
+        let Some(sequences) = offered.get(&client) else { continue };
+        let own = sequences.contains(sequence).then(|| offers.take(client, request)).flatten();
+        let Some(own) = own else {
+            found!(findings, InventedTransfer, "{request:?}, at position {position}, was never offered");
+            continue;
+        };
+        for offer in &own {
+            if let Some(receipt) = offer.receipt() {
+                compare(Name::of(offer), receipt, &entry, &outcome_at(outcome, offer.index), findings);
+            }
+        }
+        for resend in resends.remove(&(client, sequence)).into_iter().flatten() {
+            compare(Name(client, sequence, 0), &resend.receipt, &entry, outcome, findings);
         }
     }
 
-    let unlogged = offers.iter().zip(is_logged).filter(|(_, is_logged)| !is_logged);
-    let first = unlogged.filter_map(|(offer, _)| Some((Name::of(offer), offer.receipt()?)));
-    let again =
-        resends.values().flatten().map(|resend| (Name(resend.client, resend.sequence, 0), &resend.receipt));
-    for (name, Certified { position, .. }) in first.chain(again) {
+    let mut left = Vec::from_iter(offers.waiting.into_values().flatten());
+    left.sort_unstable_by_key(|offer| (offer.due_us, offer.client, offer.sequence, offer.index));
+    for offer in left.into_iter().chain(offers.unread) {
+        let name = Name::of(&offer);
+        if let Some(Certified { position, .. }) = offer.receipt() {
+            found!(findings, LostTransfer, "{name}, saved at {position}, is not in the log");
+        }
+        if logged.get(&Sender::Client(offer.client)).is_some_and(|own| own.contains(offer.sequence)) {
+            found!(findings, InventedTransfer, "the log has {name}, but not as it was offered");
+        }
+    }
+    for resend in resends.values().flatten() {
+        let (name, position) = (Name(resend.client, resend.sequence, 0), resend.receipt.position);
         found!(findings, LostTransfer, "{name}, saved at {position}, is not in the log");
     }
 }
 
-impl Index {
-    fn new(offers: &[Offer]) -> Self {
-        let clients = offers.iter().map(|offer| offer.client.0 as usize + 1).max().unwrap_or(0);
-        let mut counts = vec![0; clients];
-        offers.iter().for_each(|offer| counts[offer.client.0 as usize] += 1);
-        let mut lists: Vec<_> = counts.into_iter().map(Vec::with_capacity).collect();
-        for (nth, offer) in offers.iter().enumerate() {
-            lists[offer.client.0 as usize].push((offer.sequence, nth));
-        }
-        for list in &mut lists {
-            list.sort_unstable_by(|a, b| {
-                a.0.cmp(&b.0).then_with(|| offers[a.1].index.cmp(&offers[b.1].index))
-            });
-        }
-        Self(lists)
+impl Sequences {
+    fn contains(&self, sequence: Sequence) -> bool {
+        sequence.0 < self.floor || self.above.contains(&sequence.0)
     }
 
-    /// The offers that claim to be in this request, in its order. `None` if its sender's offers were not recorded.
-    fn offers_of(&self, id: RequestId) -> Option<&[(Sequence, usize)]> {
-        let Sender::Client(client) = id.sender else { return None };
-        let list = self.0.get(client.0 as usize).filter(|list| !list.is_empty())?;
-        let rest = &list[list.partition_point(|&(sequence, _)| sequence < id.sequence)..];
-        Some(&rest[..rest.iter().take_while(|&&(sequence, _)| sequence == id.sequence).count()])
+    /// Returns whether it is new.
+    fn insert(&mut self, sequence: Sequence) -> bool {
+        if sequence.0 != self.floor {
+            return sequence.0 > self.floor && self.above.insert(sequence.0);
+        }
+        self.floor += 1;
+        while self.above.remove(&self.floor) {
+            self.floor += 1;
+        }
+        true
     }
 }
 
-/// Whether the request has exactly these transfers.
-fn is_offered<'a>(request: &Request, offers: impl Iterator<Item = &'a Offer>) -> bool {
-    let Operation::Transfers { transfers, .. } = request.operation() else { return false };
-    let logged =
-        (0..).zip(transfers).map(|(index, transfer)| (index, transfer.from, transfer.to, transfer.amount));
-    logged.eq(offers.map(|offer| (offer.index, offer.from, offer.to, offer.amount)))
-}
-
-/// What a request's outcome means for one of its transfers.
-fn outcome_at(outcome: &Outcome, index: u32) -> Outcome {
-    let Outcome::PartlyRefused(refused) = outcome else { return outcome.clone() };
-    refused.iter().find(|(at, _)| *at == index).map_or(Outcome::Done, |&(_, why)| Outcome::Refused(why))
+impl<I: Iterator<Item = Offer>> Reader<I> {
+    /// The offers of this request, in its order, if it has exactly those transfers.
+    fn take(&mut self, client: ClientId, request: &Request) -> Option<Vec<Offer>> {
+        let Operation::Transfers { transfers, .. } = request.operation() else { return None };
+        let name = (client, request.id().sequence);
+        let mut own = self.waiting.remove(&name).unwrap_or_default();
+        while own.len() < transfers.len()
+            && let Some(offer) = self.unread.next()
+        {
+            match (offer.client, offer.sequence) {
+                other if other == name => own.push(offer),
+                other => self.waiting.entry(other).or_insert_with(|| Vec::with_capacity(1)).push(offer),
+            }
+        }
+        own.sort_unstable_by_key(|offer| offer.index);
+        let logged = (0..).zip(transfers).map(|(index, it)| (index, it.from, it.to, it.amount));
+        if logged.eq(own.iter().map(|offer| (offer.index, offer.from, offer.to, offer.amount))) {
+            return Some(own);
+        }
+        self.waiting.insert(name, own);
+        None
+    }
 }
 
 fn compare(name: Name, receipt: &Certified, entry: &Entry, logged: &Outcome, findings: &mut Findings) {

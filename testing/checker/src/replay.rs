@@ -5,7 +5,7 @@ use epochal_protocol::{Account, Content, Entry, Epoch, Position};
 use crate::violation::{Findings, found};
 use crate::{Books, History, Reading};
 
-pub(crate) fn check(history: &History, findings: &mut Findings) {
+pub(crate) fn check<T>(history: &History<T>, findings: &mut Findings) {
     let reads = history.reads.iter().map(|read| (&read.reading, false));
     let mut readings: Vec<_> = reads.chain(history.audit.iter().map(|reading| (reading, true))).collect();
     readings.sort_by_key(|(reading, _)| reading.position);
@@ -38,7 +38,7 @@ struct Model {
 }
 
 impl Model {
-    fn open(history: &History) -> Self {
+    fn open<T>(history: &History<T>) -> Self {
         let books = Books::open(history.terms.clone(), &history.opening, &history.genesis);
         Self { books, epoch: history.genesis.epoch(), is_closed: true }
     }

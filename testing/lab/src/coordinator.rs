@@ -1,7 +1,9 @@
 //! Coordinates the hosts of a run. One of them runs the coordinator, and the others ask it for the few facts
 //! that cannot come from the seed. Every answer is a number, and no host can make another do anything.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +13,16 @@ use epochal_protocol::{Position, codec};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::plan::Plan;
-use crate::records::HostRecord;
+use crate::records::{self, HostRecord};
+use crate::spool::{Contents, Spool};
 
 const MAX_NOTE_BYTES: u64 = 8 << 30;
+const LARGE_NOTE_BYTES: u64 = 64 << 20;
+const LARGE_NOTES_AT_ONCE: usize = 2;
 const RETRY: Duration = Duration::from_millis(200);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 /// A question is put afresh this often, in case its connection died in silence.
@@ -55,19 +60,26 @@ pub struct Board {
     pub recorded: BTreeSet<usize>,
 }
 
-#[derive(Default)]
 pub struct Coordinator {
     board: watch::Sender<Board>,
-    records: Mutex<BTreeMap<usize, HostRecord>>,
+    /// The hosts' records and their transfers, until they are taken.
+    records: Mutex<Option<(BTreeMap<usize, HostRecord>, Spool)>>,
+    /// Large notes are read a few at a time, so that their transfers are never all in memory.
+    large_notes: Semaphore,
 }
 
 impl Coordinator {
-    pub async fn open(plan: &Plan) -> Result<Arc<Self>> {
+    pub async fn open(plan: &Plan, out: &Path) -> Result<Arc<Self>> {
         let address = (plan.layout.listen_on, plan.layout.hosts[plan.layout.gatherer()].coordinator_port);
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address:?}"))?;
-        let (coordinator, fingerprint, hosts) =
-            (Arc::new(Self::default()), plan.fingerprint(), plan.layout.hosts.len());
+        let offers = Spool::new(records::create(out, records::OFFERS)?, Contents::default());
+        let coordinator = Arc::new(Self {
+            board: watch::Sender::default(),
+            records: Some((BTreeMap::new(), offers)).into(),
+            large_notes: Semaphore::new(LARGE_NOTES_AT_ONCE),
+        });
+        let (fingerprint, hosts) = (plan.fingerprint(), plan.layout.hosts.len());
         let shared = coordinator.clone();
         tokio::spawn(async move {
             loop {
@@ -85,6 +97,7 @@ impl Coordinator {
         ensure!(stream.read_u64().await? == fingerprint, "another run's host");
         let (host, len) = (stream.read_u64().await? as usize, stream.read_u64().await?);
         ensure!(host < hosts && len <= MAX_NOTE_BYTES, "out of range");
+        let _turn = self.large_notes.acquire_many((len > LARGE_NOTE_BYTES).into()).await?;
         let mut bytes = Vec::new();
         (&mut stream).take(len).read_to_end(&mut bytes).await?;
         let mut answer = 0;
@@ -95,14 +108,23 @@ impl Coordinator {
             },
             Note::Ready => self.board.send_modify(|board| _ = board.ready.insert(host)),
             Note::Drained(highest) => self.board.send_modify(|board| _ = board.drained.insert(host, highest)),
-            Note::Record(record) => self.record(host, record),
+            Note::Record(record) => self.record(host, record)?,
         }
         Ok(stream.write_u64(answer).await?)
     }
 
-    pub fn record(&self, host: usize, record: HostRecord) {
-        self.records.lock().insert(host, record);
+    pub fn record(&self, host: usize, mut record: HostRecord) -> Result<()> {
+        // A host that missed the answer sends its record again.
+        if let Some((records, offers)) = &mut *self.records.lock()
+            && let Entry::Vacant(place) = records.entry(host)
+        {
+            let mut runs = record.load.iter_mut().flat_map(|load| load.transfers.drain(..));
+            runs.try_for_each(|run| offers.append(run)).context(records::OFFERS)?;
+            drop(runs);
+            place.insert(record);
+        }
         self.board.send_modify(|board| _ = board.recorded.insert(host));
+        Ok(())
     }
 
     pub fn post(&self, fact: Fact, value: u64) {
@@ -117,8 +139,8 @@ impl Coordinator {
         let _ = self.board.subscribe().wait_for(condition).await;
     }
 
-    pub fn take_records(&self) -> BTreeMap<usize, HostRecord> {
-        std::mem::take(&mut self.records.lock())
+    pub fn take_records(&self) -> (BTreeMap<usize, HostRecord>, Spool) {
+        self.records.lock().take().expect("the records are taken once")
     }
 }
 

@@ -139,7 +139,7 @@ impl Director {
             let step = self.after(earlier, name.clone(), self.clone().request(validator, action));
             lanes.requests.insert(validator, step);
         }
-        if self.fleet.holds(validator) {
+        if self.fleet.parts(validator).any(|part| action.befalls(part)) {
             let is_rolling = matches!(action, Action::Upgrade { .. } | Action::Downgrade { .. });
             let earlier =
                 lanes.processes.remove(&validator).into_iter().chain(lanes.upgrade.take_if(|_| is_rolling));
@@ -204,16 +204,17 @@ impl Director {
             Action::Join { .. } if !fleet.homes.exists(validator) => self.welcome(validator).await,
             Action::Start(_) if !fleet.homes.exists(validator) => Ok(()),
             Action::Start(part) => fleet.start(validator, part),
-            Action::Join { .. } => fleet.start_both(validator),
+            Action::Join { .. } => fleet.start_all(validator),
             Action::Pause(part) => fleet.set_paused(validator, part, true).map(drop),
             Action::Resume(part) => fleet.set_paused(validator, part, false).map(drop),
             Action::Upgrade { down_ms } | Action::Downgrade { down_ms } => {
                 ensure!(fleet.homes.exists(validator), "it has not joined");
-                fleet.terminate(validator, Part::Node).await?;
-                fleet.terminate(validator, Part::Cosigner).await?;
+                for part in Vec::from_iter(fleet.parts(validator).rev()) {
+                    fleet.terminate(validator, part).await?;
+                }
                 sleep(Duration::from_millis(down_ms.into())).await;
                 fleet.set_upgraded(validator, matches!(action, Action::Upgrade { .. }));
-                fleet.start_both(validator)?;
+                fleet.start_all(validator)?;
                 while !self.probes.of(validator).status().await.is_some_and(|status| status.serving) {
                     sleep(READY_POLL).await;
                 }
@@ -263,8 +264,10 @@ impl Director {
         };
         let latest = light_client.heard().last().map_or_else(genesis, |heard| heard.as_ref().clone());
         self.fleet.on_homes(move |homes| homes.welcome(newcomer, &latest)).await?;
-        self.fleet.start_both(newcomer)?;
-        tokio::spawn(self.meter.clone().time_join(newcomer));
+        self.fleet.start_all(newcomer)?;
+        if self.fleet.homes.holds(newcomer, Part::Node) {
+            tokio::spawn(self.meter.clone().time_join(newcomer));
+        }
         Ok(())
     }
 

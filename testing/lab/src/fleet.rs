@@ -1,4 +1,4 @@
-//! The processes of one host's validators: a node and a cosigner for each.
+//! The processes that one host runs: its validators' nodes, and their cosigners or those of another host's.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,6 +16,7 @@ use crate::clock::wall_time;
 use crate::homes::Homes;
 use crate::plan::Plan;
 use crate::process;
+use crate::records::Presence;
 use crate::workload::Part;
 
 pub struct Fleet {
@@ -24,9 +25,10 @@ pub struct Fleet {
     logs: PathBuf,
     pairs: BTreeMap<u32, Mutex<Pair>>,
     faults: Mutex<Vec<(Time, Fault)>>,
+    presence: Mutex<Vec<Presence>>,
 }
 
-/// One validator's processes.
+/// One validator's processes. The slot of one that runs on another host stays empty.
 #[derive(Default)]
 struct Pair {
     node: Slot,
@@ -76,18 +78,26 @@ impl Slot {
 }
 
 impl Fleet {
-    pub fn new(plan: Arc<Plan>, homes: Homes, host: usize, out: &Path) -> Self {
-        let pairs =
-            plan.layout.validators_on(host).into_iter().map(|validator| (validator, Mutex::default()));
-        Self { pairs: pairs.collect(), plan, homes, logs: out.join("logs"), faults: Mutex::default() }
+    pub fn new(plan: Arc<Plan>, homes: Homes, out: &Path) -> Self {
+        let is_here = |&validator: &u32| Part::BOTH.into_iter().any(|part| homes.holds(validator, part));
+        let pairs = plan.layout.validators().filter(is_here).map(|it| (it, Mutex::default())).collect();
+        let (faults, presence) = Default::default();
+        Self { pairs, plan, homes, logs: out.join("logs"), faults, presence }
     }
 
+    /// The validators whose nodes run here.
     pub fn validators(&self) -> impl Iterator<Item = u32> {
+        self.tenants().filter(|&validator| self.homes.holds(validator, Part::Node))
+    }
+
+    /// The validators with any process here.
+    pub fn tenants(&self) -> impl Iterator<Item = u32> {
         self.pairs.keys().copied()
     }
 
-    pub fn holds(&self, validator: u32) -> bool {
-        self.pairs.contains_key(&validator)
+    /// A validator's processes that run here, in the order in which they are started.
+    pub fn parts(&self, validator: u32) -> impl DoubleEndedIterator<Item = Part> {
+        Part::BOTH.into_iter().filter(move |&part| self.homes.holds(validator, part))
     }
 
     pub fn logs(&self) -> &Path {
@@ -116,13 +126,14 @@ impl Fleet {
             slot.child = Some(process::spawn_tied(&command, environment, &self.log_of(validator, part))?);
             (slot.paused, slot.earlier_cpu) = (false, slot.gauge.cpu);
             slot.gauge.starts += 1;
-            self.note_presence(validator, &pair);
+            self.note_presence(validator, part, true);
         }
         Ok(())
     }
 
-    pub fn start_both(&self, validator: u32) -> Result<()> {
-        Part::BOTH.into_iter().try_for_each(|part| self.start(validator, part))
+    /// Starts those of its processes that run here.
+    pub fn start_all(&self, validator: u32) -> Result<()> {
+        self.parts(validator).try_for_each(|part| self.start(validator, part))
     }
 
     /// Signals at once, and ends when the process has let go of its ports and files.
@@ -152,8 +163,7 @@ impl Fleet {
     /// Takes a process that is about to be ended.
     fn take(&self, validator: u32, part: Part) -> Option<Child> {
         self.gauge(validator, part);
-        let mut pair = self.pair(validator);
-        pair.slot(part).child.take().inspect(|_| self.note_presence(validator, &pair))
+        self.pair(validator).slot(part).child.take().inspect(|_| self.note_presence(validator, part, false))
     }
 
     /// Returns whether that changed anything.
@@ -163,7 +173,7 @@ impl Fleet {
         let Some(child) = slot.child.as_ref().filter(|_| slot.paused != paused) else { return Ok(false) };
         process::signal(child, if paused { Signal::STOP } else { Signal::CONT })?;
         slot.paused = paused;
-        self.note_presence(validator, &pair);
+        self.note_presence(validator, part, !paused);
         Ok(true)
     }
 
@@ -176,6 +186,7 @@ impl Fleet {
             slot.child = None;
             let how = format!("{part} {validator} ended with {status}: {}", self.last_words(validator, part));
             eprintln!("{how}");
+            self.note_presence(validator, part, false);
             self.note(Fault::Crashed { node: self.plan.node_key(validator), how });
         }
         slot.gauge
@@ -189,11 +200,12 @@ impl Fleet {
         lines[lines.len().saturating_sub(3)..].join(" / ")
     }
 
-    /// A validator counts towards a quorum only while both of its processes run.
-    fn note_presence(&self, validator: u32, pair: &Pair) {
-        let (node, is_up) =
-            (self.plan.node_key(validator), pair.node.is_running() && pair.cosigner.is_running());
-        self.note(if is_up { Fault::Up(node) } else { Fault::Down(node) });
+    fn note_presence(&self, validator: u32, part: Part, is_running: bool) {
+        self.presence.lock().push(Presence { at: wall_time(), validator, part, is_running });
+    }
+
+    pub fn presence(&self) -> Vec<Presence> {
+        self.presence.lock().clone()
     }
 
     pub fn note(&self, fault: Fault) {

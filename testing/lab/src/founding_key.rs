@@ -14,10 +14,9 @@ pub struct FoundingKey {
 }
 
 impl FoundingKey {
-    pub fn from_seed(seed: [u8; 32]) -> Self {
+    /// `identity` is the key of the cosigner that will run.
+    pub fn from_seed(seed: [u8; 32], identity: SecretKey) -> Self {
         let mut rng = SeededRng::from_seed(seed);
-        // A half is not tied to the identity of its cosigner, so this one need not be the one that will run.
-        let identity = SecretKey::generate(&mut rng);
         let pairing = Pairing { cosigner: identity.public(), mac_secret: [0; 32] };
         let mut cosigner = Cosigner::new(identity, None, SeededRng::from_rng(&mut rng), |_| ());
         let mut saved = None;
@@ -40,7 +39,8 @@ mod tests {
 
     #[test]
     fn a_seed_fixes_a_key_of_which_the_node_has_only_half() {
-        let [key, again, other] = [1, 1, 2].map(|byte| FoundingKey::from_seed([byte; 32]));
+        let [key, again, other] =
+            [1, 1, 2].map(|byte| FoundingKey::from_seed([byte; 32], SecretKey::from_seed(&[9; 32])));
         assert_eq!((key.secret.public(), key.possession), (again.secret.public(), again.possession));
         assert_ne!(key.secret.other_half(), other.secret.other_half());
         let half = key.cosigners.0.secret(key.secret.public()).unwrap();

@@ -12,6 +12,7 @@ use epochal_protocol::{
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 
+use crate::access;
 use crate::clock::Clock;
 use crate::plan::{GOVERNOR_THRESHOLD, Holder, Plan, TREASURY, member_name};
 
@@ -55,7 +56,7 @@ impl Governance {
         let known = self.treasuries.lock().get(&validator).copied();
         let account = match known {
             Some(account) => account,
-            None => self.open_treasury(validator).await?,
+            None => tokio::try_join!(self.open_treasury(validator), self.list_endpoint(validator))?.0,
         };
         self.operate(validator, Operation::SetStake { stake: Stake(stake), account }).await.map(drop)
     }
@@ -78,6 +79,15 @@ impl Governance {
 
     pub async fn spare(&self, stake: u64) -> Result<()> {
         self.carry(Motion::SetSpareStake { stake: Stake(stake) }).await.map(drop)
+    }
+
+    /// Lets clients find a newcomer's node.
+    async fn list_endpoint(&self, validator: u32) -> Result<()> {
+        if self.plan.has_directory() {
+            let endpoints = vec![access::listed_endpoint(&self.plan, validator)];
+            self.operate(validator, Operation::SetEndpoints { endpoints }).await?;
+        }
+        Ok(())
     }
 
     /// A newcomer has no genesis balance, so it registers a client, opens an account, and is paid into it.

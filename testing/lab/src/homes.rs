@@ -4,19 +4,22 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use epochal_byzantine::Lie;
 use epochal_ledger::Genesis;
-use epochal_node::{Config, CosignerHome, Home, Statements};
+use epochal_node::{
+    ApiTls, Config, CosignerConfig, CosignerHome, Credential, Grant, Home, LogFormat, Statements, write_key,
+};
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, VotingKey};
 use epochal_replica::SiteName;
 use epochal_storage::{CosignerFolder, FsDisk, Store};
 use rayon::prelude::*;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::founding_key::FoundingKey;
 use crate::options::Machine;
@@ -24,10 +27,13 @@ use crate::plan::{Holder, Plan};
 use crate::proxy::Proxy;
 use crate::slow_syncs::SlowSyncs;
 use crate::workload::{Action, Files, Part};
-use crate::{lying, process};
+use crate::{access, lying, process};
 
 /// The folder in a home, or in a cosigner's folder, that holds the backup of its `data` and `keys`.
 const BACKUP: &str = "backup";
+const ARCHIVE: &str = "archive";
+const CERTIFICATE: &str = "api.pem";
+const CERTIFICATE_KEY: &str = "api.key";
 /// More threads than this only get in each other's way.
 const MOST_THREADS: usize = 8;
 /// The most that a node's `max_clients` may be.
@@ -36,6 +42,7 @@ const MOST_CLIENTS: usize = 1 << 20;
 pub struct Homes {
     plan: Arc<Plan>,
     proxy: Arc<Proxy>,
+    host: usize,
     root: PathBuf,
     binary: PathBuf,
     upgraded_binary: PathBuf,
@@ -50,19 +57,28 @@ impl Homes {
     /// Checks the flags that concern the nodes, and touches nothing.
     pub fn new(plan: Arc<Plan>, proxy: Arc<Proxy>, host: usize, machine: &Machine) -> Result<Self> {
         let local = plan.layout.validators_on(host).len();
+        let is_idle =
+            plan.layout.places.iter().all(|place| place.host != host && place.cosigner_host != host);
         let beside = || std::env::current_exe().map(|lab| lab.with_file_name("epochal"));
         let binary = machine.epochal.clone().map_or_else(beside, Ok)?;
-        ensure!(
-            local == 0 || binary.is_file(),
-            "there is no {}; build it, or give --epochal",
-            binary.display()
-        );
+        ensure!(is_idle || binary.is_file(), "there is no {}; build it, or give --epochal", binary.display());
         let upgraded_binary = machine.upgrade_to.clone().unwrap_or_else(|| binary.clone());
-        ensure!(local == 0 || upgraded_binary.is_file(), "there is no {}", upgraded_binary.display());
+        ensure!(is_idle || upgraded_binary.is_file(), "there is no {}", upgraded_binary.display());
 
         let anywhere = (plan.layout.listen_on, 0).into();
         let mut template = Config::new(anywhere, anywhere);
-        template.localnet = true;
+        template.localnet = !plan.scenario.deployed;
+        if plan.scenario.deployed {
+            template.api_tls = Some(ApiTls { certificate: CERTIFICATE.into(), key: CERTIFICATE_KEY.into() });
+            // An eviction ends the credentials that a bank lists on the ledger, and a liar's clients are to go on paying.
+            let liars =
+                (0..plan.population().validators).filter(|&founder| plan.workload.may_corrupt(founder));
+            let named = liars.map(|founder| (format!("clients-of-{founder}"), Holder::Caller(founder)));
+            for (name, holder) in named.chain([("lab".into(), Holder::Lab)]) {
+                let digest = Credential::digest(&access::credential(&plan, holder));
+                template.credentials.insert(name, Grant { own: true, ..digest.into() });
+            }
+        }
         // All the clients may fail over to one node.
         template.max_clients =
             (2 * plan.population().clients as usize).clamp(template.max_clients, MOST_CLIENTS);
@@ -72,8 +88,8 @@ impl Homes {
         let memory = process::memory_mib().map_or(template.cache_mib, |all| (all / 2 / local.max(1)).max(1));
         template.cache_mib = plan.scenario.cache_mib.unwrap_or(memory);
         template.history.segment_kib = plan.scenario.segment_kib.unwrap_or(template.history.segment_kib);
-        template.history.keep_segments = plan.scenario.keep_segments;
-        template.history.archive = plan.scenario.keep_segments.map(|_| "archive".into());
+        template.history.keep_segments = plan.scenario.kept_segments();
+        template.history.archive = template.history.keep_segments.map(|_| ARCHIVE.into());
         let share = (process::cores() / local.max(1)).clamp(1, MOST_THREADS);
         template.threads = Some(machine.threads.unwrap_or(share));
         let mut tuning = serde_json::to_value(&template.tuning)?;
@@ -89,7 +105,7 @@ impl Homes {
             None => machine.out.join("homes"),
         };
         let mut slow_syncs = None;
-        if local > 0
+        if !is_idle
             && plan.workload.events.iter().any(|event| matches!(event.action, Action::SlowSyncs { .. }))
         {
             let slow_syncs = slow_syncs.insert(SlowSyncs::new(root.join("slow-syncs"))?);
@@ -99,6 +115,7 @@ impl Homes {
         Ok(Self {
             plan,
             proxy,
+            host,
             root,
             binary,
             upgraded_binary,
@@ -130,16 +147,24 @@ impl Homes {
 
     /// Whether the validator has been founded, or has joined.
     pub fn exists(&self, validator: u32) -> bool {
-        self.of(validator).trusted().is_ok()
+        if self.holds(validator, Part::Node) {
+            self.of(validator).trusted().is_ok()
+        } else {
+            self.cosigner_of(validator).config_file().exists()
+        }
+    }
+
+    /// Whether this process runs on this host.
+    pub fn holds(&self, validator: u32, part: Part) -> bool {
+        self.plan.layout.host_of(validator, part) == self.host
     }
 
     pub fn command(&self, validator: u32, part: Part, is_upgraded: bool) -> Vec<OsString> {
         let binary = if is_upgraded { &self.upgraded_binary } else { &self.binary };
         let (home, cosigner) = (self.of(validator).path().into(), self.cosigner_of(validator).path().into());
-        let may_lie = self.plan.workload.events.iter().any(|event| event.may_corrupt(validator));
         match part {
             Part::Cosigner => vec![binary.into(), "cosigner".into(), "--home".into(), cosigner],
-            Part::Node if may_lie => vec![
+            Part::Node if self.plan.workload.may_corrupt(validator) => vec![
                 process::OWN_BINARY.into(),
                 "liar".into(),
                 "--home".into(),
@@ -185,15 +210,17 @@ impl Homes {
     pub fn found(&self, founders: &[u32]) -> Result<Checkpoint> {
         let genesis = self.genesis();
         let found = |&founder: &u32| -> Result<_> {
-            let home = self.create(founder)?;
             let FoundingKey { secret, cosigners: (halves, register), .. } = self.plan.founding_key(founder);
-            let keys = self.cosigner_of(founder).keys();
-            fs::create_dir_all(&keys)?;
-            CosignerFolder::open(&FsDisk::open(keys)?)?.0.save(Some(&halves), &register)?;
-            Ok(home.found(genesis, None, secret)?)
+            if self.holds(founder, Part::Cosigner) {
+                self.create_cosigner(founder, |keys| {
+                    Ok(CosignerFolder::open(&FsDisk::open(keys)?)?.0.save(Some(&halves), &register)?)
+                })?;
+            }
+            let home = self.holds(founder, Part::Node).then(|| self.create(founder)).transpose()?;
+            Ok(home.map(|home| home.found(genesis, None, secret)).transpose()?)
         };
         let missing = founders.par_iter().filter(|&&founder| !self.exists(founder));
-        match missing.map(found).collect::<Result<Vec<_>>>()?.pop() {
+        match missing.map(found).collect::<Result<Vec<_>>>()?.into_iter().flatten().next() {
             Some(checkpoint) => Ok(checkpoint),
             None => genesis.build(std::iter::empty(), |_, _, _| Ok(())),
         }
@@ -201,37 +228,77 @@ impl Homes {
 
     /// A newcomer gets a checkpoint to trust, and any lies that it was told before it joined.
     pub fn welcome(&self, newcomer: u32, trusted: &CertifiedCheckpoint) -> Result<()> {
-        let lies = lying::told(&self.of(newcomer));
-        let home = self.create(newcomer)?;
-        lies.into_iter().try_for_each(|lie| lying::tell(&home, lie))?;
-        Ok(home.trust(trusted)?)
+        if self.holds(newcomer, Part::Cosigner) {
+            self.create_cosigner(newcomer, |_| Ok(()))?;
+        }
+        if self.holds(newcomer, Part::Node) {
+            let lies = lying::told(&self.of(newcomer));
+            let home = self.create(newcomer)?;
+            lies.into_iter().try_for_each(|lie| lying::tell(&home, lie))?;
+            home.trust(trusted)?;
+        }
+        Ok(())
     }
 
-    /// Makes a home, and a cosigner that is paired with it.
+    /// Makes a home, and pairs it with its cosigner.
     fn create(&self, validator: u32) -> Result<Home> {
-        let (home, place, ip) =
-            (self.of(validator), self.plan.layout.place(validator), self.plan.layout.listen_on);
+        let (plan, home) = (&self.plan, self.of(validator));
+        let (place, ip) = (plan.layout.place(validator), plan.layout.listen_on);
         let config = Config {
             peer_listen: (ip, place.peer_port).into(),
             api_listen: (ip, place.api_port).into(),
+            api_url: Some(plan.layout.endpoint(validator)),
             admin_listen: Some((ip, place.admin_port).into()),
-            site: self.plan.declares_sites().then(|| SiteName::numbered(place.site as usize)),
+            site: plan.declares_sites().then(|| SiteName::numbered(place.site as usize)),
             dial_from: self.proxy.dial_from(validator),
             routes: self.proxy.routes(validator),
             ..self.template.clone()
         };
         remove(home.path())?;
-        home.create(&config, &self.plan.key(Holder::Node(validator)))?;
-        if self.plan.scenario.statements {
+        home.create(&config, &plan.key(Holder::Node(validator)))?;
+        if let Some(own) = plan.certificate(validator) {
+            fs::write(home.path().join(CERTIFICATE), own.cert.pem())?;
+            let key = own.signing_key.serialize_pem();
+            epochal_durable::create_secret(&home.path().join(CERTIFICATE_KEY), key.as_bytes())?;
+        }
+        if plan.scenario.has_statements() {
             let file = home.path().join(Statements::GENESIS);
             fs::create_dir_all(file.with_file_name(""))?;
             fs::write(file, serde_json::to_vec(self.genesis())?)?;
         }
-        let (cosigner, address) =
-            (self.cosigner_of(validator), SocketAddr::from((Ipv4Addr::LOCALHOST, place.cosigner_port)));
-        remove(cosigner.path())?;
-        home.pair(&cosigner.create(&address.to_string(), address, None)?)?;
+        if config.history.archive.is_some() {
+            fs::create_dir(home.path().join(ARCHIVE))?;
+            fs::write(home.path().join(ARCHIVE).join(epochal_archive::MARKER), "")?;
+        }
+        let host = if self.holds(validator, Part::Cosigner) {
+            Ipv4Addr::LOCALHOST.to_string()
+        } else {
+            plan.layout.hosts[place.cosigner_host].name.clone()
+        };
+        // No host can hand another the file that `epochal cosigner init` writes, so each makes it from the seed.
+        home.pair(&serde_json::from_value(json!({
+            "format": 1,
+            "address": format!("{host}:{}", place.cosigner_port),
+            "cosigner_key": plan.key(Holder::Cosigner(validator)).public(),
+            "link_secret": hex::encode(plan.key(Holder::CosignerLink(validator)).seed()),
+        }))?)?;
         Ok(home)
+    }
+
+    /// Makes a cosigner's folder, and has `fill` write its keys. Its config comes last, and so shows that it is complete.
+    fn create_cosigner(&self, validator: u32, fill: impl FnOnce(PathBuf) -> Result<()>) -> Result<()> {
+        let (plan, cosigner) = (&self.plan, self.cosigner_of(validator));
+        remove(cosigner.path())?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(cosigner.keys())?;
+        write_key(cosigner.path().join("cosigner.key"), &plan.key(Holder::Cosigner(validator)))?;
+        fill(cosigner.keys())?;
+        let ip = if self.holds(validator, Part::Node) { Ipv4Addr::LOCALHOST } else { plan.layout.listen_on };
+        Ok(cosigner.set_config(&CosignerConfig {
+            listen: (ip, plan.layout.place(validator).cosigner_port).into(),
+            admin_listen: None,
+            node_link_key: plan.key(Holder::CosignerLink(validator)).public(),
+            log_format: LogFormat::default(),
+        })?)
     }
 
     pub fn wipe(&self, validator: u32, files: Files) -> Result<()> {

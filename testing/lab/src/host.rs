@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use epochal_checker::{Export, Reading};
-use epochal_client::{Client, Network, Options};
+use epochal_checker::{Export, Log, Reading};
+use epochal_client::{Client, Network};
 use epochal_protocol::{AccountId, Checkpoint, LightClient, Position, Time, state_tree};
 use futures_util::future::{OptionFuture, join_all};
 use futures_util::{StreamExt, stream};
@@ -27,14 +27,14 @@ use crate::homes::Homes;
 use crate::load::{self, Load};
 use crate::meter::Meter;
 use crate::options::Machine;
-use crate::plan::Plan;
+use crate::plan::{Holder, Plan};
 use crate::probe::Probes;
 use crate::proxy::Proxy;
-use crate::records::{HostRecord, Mark, Records};
+use crate::records::{self, Gathered, HostRecord, Mark, Records};
 use crate::rude::Flood;
 use crate::unfinished::Unfinished;
 use crate::workload::{Action, Call, Part};
-use crate::{export, lying, process, results, settlement};
+use crate::{access, export, lying, process, results, scrape, settlement};
 
 /// How long hosts wait for one another to be ready.
 pub const SETUP_LIMIT: Duration = Duration::from_secs(600);
@@ -82,12 +82,12 @@ pub fn run(
     machine: &Machine,
     resume: bool,
     unfinished: &Unfinished,
-) -> Result<Option<Records>> {
+) -> Result<Option<Gathered>> {
     let plan = Arc::new(plan);
     let proxy =
         Arc::new(Proxy::new(plan.layout.clone(), index, plan.scenario.distances(), &plan.workload.events));
     let homes = Homes::new(plan.clone(), proxy.clone(), index, machine)?;
-    let fleet = Arc::new(Fleet::new(plan.clone(), homes, index, &machine.out));
+    let fleet = Arc::new(Fleet::new(plan.clone(), homes, &machine.out));
     check_file_limit(&plan, index, &proxy)?;
     if !resume {
         fleet.homes.remove_all()?;
@@ -161,10 +161,12 @@ fn check_file_limit(plan: &Plan, index: usize, proxy: &Proxy) -> Result<()> {
 }
 
 impl Host<'_> {
-    async fn take_part(&self, resume: bool) -> Result<Option<Records>> {
+    async fn take_part(&self, resume: bool) -> Result<Option<Gathered>> {
         let plan = &self.plan;
-        let coordinator =
-            OptionFuture::from((self.index == plan.layout.gatherer()).then(|| Coordinator::open(plan))).await;
+        let coordinator = OptionFuture::from(
+            (self.index == plan.layout.gatherer()).then(|| Coordinator::open(plan, self.out)),
+        )
+        .await;
         let coordinator = coordinator.transpose()?;
         let resumed = resume && self.fleet.homes.root().exists();
         let (genesis, network, load) = self.set_up(resumed).await?;
@@ -178,8 +180,9 @@ impl Host<'_> {
         }
 
         let everyone = plan.layout.validators().map(|validator| plan.layout.endpoint(validator));
-        let client = Client::new(network.clone(), everyone.collect(), Options::default());
-        let governors = Client::new(network, seated_endpoints(plan, &client), Options::default());
+        let options = access::options(plan, Holder::Lab, plan.layout.validators());
+        let client = Client::new(network.clone(), everyone.collect(), options.clone());
+        let governors = Client::new(network, seated_endpoints(plan, &client), options);
         let following = coordinator.is_some().then(|| {
             let learner = load.is_none().then(|| client.clone());
             tokio::spawn(follow_committee(plan.clone(), governors.clone(), learner))
@@ -210,12 +213,13 @@ impl Host<'_> {
         let settling = OptionFuture::from(
             settling.map(|((_, governance), rate)| settlement::offer(plan, governance, clock, rate)),
         );
-        let (_, two_phase, flooded, marks, window) = tokio::join!(
+        let (_, two_phase, flooded, marks, window, samples) = tokio::join!(
             offering,
             settling,
             flooding,
             director.run(missed),
-            meter.measure(clock, plan.workload.length_us)
+            meter.measure(clock, plan.workload.length_us),
+            scrape::watch(plan, &self.fleet, clock),
         );
         progress.into_iter().chain(following).for_each(|task| task.abort());
         let two_phase = two_phase.transpose().unwrap_or_else(|error| {
@@ -237,9 +241,10 @@ impl Host<'_> {
             node_threads: self.fleet.homes.threads() as u32,
             load: load.map(|load| load.take_record()),
             rude: flooded.transpose()?,
-            usage: meter.usage(&window),
+            usage: meter.usage(&window, samples?),
             lab_cpu_us: window.lab_cpu().as_micros() as u64,
             faults: self.fleet.faults(),
+            presence: self.fleet.presence(),
             joins: meter.joins(),
             exports,
             failures: director.failures.lock().iter().cloned().chain(window.failed_indexes()).collect(),
@@ -247,9 +252,10 @@ impl Host<'_> {
         self.unfinished.enter("gathering the records");
         match coordinator {
             Some(coordinator) => {
-                coordinator.record(self.index, record);
-                let records = self.gather(&coordinator, &client, genesis, zero, marks, through).await?;
-                Ok(Some(Records { two_phase, ..records }))
+                coordinator.record(self.index, record)?;
+                let mut gathered = self.gather(&coordinator, &client, genesis, zero, marks, through).await?;
+                gathered.records.two_phase = two_phase;
+                Ok(Some(gathered))
             }
             None => {
                 timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record)))
@@ -277,12 +283,13 @@ impl Host<'_> {
         let founders: Vec<_> =
             self.fleet.validators().filter(|&validator| plan.is_founder(validator)).collect();
         eprintln!("seed {}: founding {} validators", plan.scenario.seed.unwrap_or_default(), founders.len());
-        let local = founders.clone();
+        let tenants = Vec::from_iter(self.fleet.tenants().filter(|&validator| plan.is_founder(validator)));
+        let local = tenants.clone();
         let genesis = self.fleet.on_homes(move |homes| homes.found(&local)).await?;
         let network = Network::new(LightClient::new(genesis.clone())?);
         self.proxy.serve(&self.wires)?;
         let started = Instant::now();
-        founders.iter().try_for_each(|&founder| self.fleet.start_both(founder))?;
+        tenants.iter().try_for_each(|&founder| self.fleet.start_all(founder))?;
         // What a resumed host's clients saw is gone, so they cannot carry on.
         if resumed {
             return Ok((genesis, network, None));
@@ -329,8 +336,8 @@ impl Host<'_> {
             if Instant::now() >= give_up {
                 bail!("no validator has got ready for {limit:?}: {}", self.describe_unready(&waiting).await);
             }
-            for founder in self.fleet.validators().filter(|&validator| self.plan.is_founder(validator)) {
-                for part in Part::BOTH {
+            for founder in self.fleet.tenants().filter(|&validator| self.plan.is_founder(validator)) {
+                for part in self.fleet.parts(founder) {
                     ensure!(
                         self.fleet.gauge(founder, part).running,
                         "{part} {founder} did not start: {}",
@@ -351,7 +358,7 @@ impl Host<'_> {
                 Some(status) => format!("is in view {}, at position {}", status.view, status.position),
                 None => format!("does not answer at {}", self.plan.layout.endpoint(validator)),
             };
-            Some(match self.fleet.holds(validator) {
+            Some(match self.fleet.homes.holds(validator, Part::Node) {
                 true => format!(
                     "validator {validator} {said}, and logged: {}",
                     self.fleet.last_words(validator, Part::Node)
@@ -438,8 +445,8 @@ impl Host<'_> {
         if self.fleet.validators().filter(|&validator| self.fleet.homes.stop_lying(validator)).count() > 0 {
             sleep(10 * lying::NOTICE).await;
         }
-        for validator in self.fleet.validators().filter(|&validator| self.fleet.homes.exists(validator)) {
-            for part in Part::BOTH {
+        for validator in self.fleet.tenants().filter(|&validator| self.fleet.homes.exists(validator)) {
+            for part in self.fleet.parts(validator) {
                 self.fleet.homes.slow_syncs(validator, part, 0)?;
                 self.fleet.start(validator, part)?;
                 self.fleet.set_paused(validator, part, false)?;
@@ -471,13 +478,13 @@ impl Host<'_> {
         zero: Time,
         marks: Vec<Mark>,
         through: Position,
-    ) -> Result<Records> {
+    ) -> Result<Gathered> {
         client.has_seen(through);
         let audit = self.audit(client).await;
         let mut sources = self.plan.validators_in(client.network().light_client().committee().seats());
         sources.extend(self.plan.layout.validators());
         eprintln!("copying one log whole");
-        let mut log = Records::create_log(self.out)?;
+        let mut log = Log::in_file(records::create(self.out, records::LOG)?)?;
         let shortfall =
             export::full_copy(&self.probes, &sources, client.seen(), &mut log, &self.wires).await?;
         let epoch = client
@@ -492,11 +499,11 @@ impl Host<'_> {
             coordinator.until(|board| board.drained.keys().all(|host| board.recorded.contains(host)));
         let _ = timeout(EXPORT_LIMIT, all_in).await;
         coordinator.post(Fact::Finished, 0);
-        let hosts = coordinator.take_records();
+        let (hosts, offers) = coordinator.take_records();
         let loaders = self.plan.layout.loaders.clone();
         let lost = loaders.filter(|loader| hosts.get(loader).is_none_or(|record| record.load.is_none()));
         let name = |index: usize| &self.plan.layout.hosts[index].name;
-        Ok(Records {
+        let records = Records {
             conditions: self.plan.conditions().to_string(),
             outside_faults: self.plan.scenario.outside_faults,
             population: self.plan.population().clone(),
@@ -517,8 +524,9 @@ impl Host<'_> {
             genesis,
             checkpoints,
             audit,
-            log,
-        })
+            offers: offers.contents().clone(),
+        };
+        Ok(Gathered { records, log, offers })
     }
 
     /// Reads back the treasuries, and both accounts of a sample of the transfers.

@@ -7,6 +7,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use epochal_protocol::ClientId;
 
+use crate::workload::Part;
+
 /// Below the range from which Linux picks the ports of outgoing connections.
 const LOCAL_PORTS: Range<u16> = 16_384..32_768;
 /// Runs on one machine claim ports a page at a time, by listening on the page's first.
@@ -46,6 +48,7 @@ pub struct Host {
 #[derive(Clone, Copy, Debug)]
 pub struct Place {
     pub host: usize,
+    pub cosigner_host: usize,
     pub site: u32,
     pub peer_port: u16,
     pub api_port: u16,
@@ -61,6 +64,7 @@ pub struct Layout {
     /// The hosts that offer load. The first of them gathers the records.
     pub loaders: Range<usize>,
     pub listen_on: Ipv4Addr,
+    scheme: &'static str,
     sites: u32,
     _claims: Vec<TcpListener>,
 }
@@ -78,7 +82,15 @@ impl Layout {
         let places = (ports[PORTS_PER_HOST..].chunks(PORTS_PER_VALIDATOR).zip(0..validators))
             .map(|(ports, validator)| Place::new(0, validator % sites, |nth| ports[nth]));
         let (hosts, places) = (vec![host], places.collect());
-        Ok(Self { hosts, places, loaders: 0..1, listen_on: Ipv4Addr::LOCALHOST, sites, _claims: claims })
+        Ok(Self {
+            hosts,
+            places,
+            loaders: 0..1,
+            listen_on: Ipv4Addr::LOCALHOST,
+            scheme: "http",
+            sites,
+            _claims: claims,
+        })
     }
 
     /// Deals the validators over `serving` in turn. No two share a port, so hosts may share a machine.
@@ -109,7 +121,34 @@ impl Layout {
         };
         let places = (0..validators as usize).map(place).collect();
         let loaders = loaders(serving, loading);
-        Ok(Self { hosts, places, loaders, listen_on: Ipv4Addr::UNSPECIFIED, sites, _claims: Vec::new() })
+        Ok(Self {
+            hosts,
+            places,
+            loaders,
+            listen_on: Ipv4Addr::UNSPECIFIED,
+            scheme: "http",
+            sites,
+            _claims: Vec::new(),
+        })
+    }
+
+    /// Has the nodes serve clients with TLS. Each cosigner moves to the next host that runs validators, in its own site if
+    /// there is one, unless it `must_stay`.
+    pub fn deploy(&mut self, must_stay: impl Fn(u32) -> bool) {
+        self.scheme = "https";
+        let serving = if self.loaders.start == 0 { self.hosts.len() } else { self.loaders.start };
+        for (place, _) in self.places.iter_mut().zip(0..).filter(|(_, validator)| !must_stay(*validator)) {
+            let others = (place.host + 1..serving).chain(0..place.host);
+            let nearest = others.min_by_key(|&host| self.hosts[host].site != Some(place.site));
+            place.cosigner_host = nearest.unwrap_or(place.host);
+        }
+    }
+
+    pub fn host_of(&self, validator: u32, part: Part) -> usize {
+        match part {
+            Part::Node => self.place(validator).host,
+            Part::Cosigner => self.place(validator).cosigner_host,
+        }
     }
 
     pub fn gatherer(&self) -> usize {
@@ -139,7 +178,7 @@ impl Layout {
 
     pub fn endpoint(&self, validator: u32) -> String {
         let place = self.place(validator);
-        format!("http://{}:{}", self.hosts[place.host].name, place.api_port)
+        format!("{}://{}:{}", self.scheme, self.hosts[place.host].name, place.api_port)
     }
 }
 
@@ -156,6 +195,7 @@ impl Place {
     fn new(host: usize, site: u32, port: impl Fn(usize) -> u16) -> Self {
         Self {
             host,
+            cosigner_host: host,
             site,
             peer_port: port(0),
             api_port: port(1),
@@ -213,6 +253,14 @@ mod tests {
         let error = Layout::local(1, 1, Some(first)).unwrap_err().to_string();
         assert!(error.contains(&format!("cannot have {}", first + 3)), "{error}");
         assert!(Layout::local(1, 1, Some(u16::MAX)).unwrap_err().to_string().contains("lower --port"));
+    }
+
+    #[test]
+    fn a_deployed_cosigner_is_on_another_host_of_its_site_if_there_is_one() {
+        let hosts = ["a@0", "b@1", "c@0"].map(|name| name.parse().unwrap());
+        let mut layout = Layout::split(&hosts, &["x".parse().unwrap()], 4, 2, 10_000).unwrap();
+        layout.deploy(|validator| validator == 3);
+        assert!(layout.validators().map(|it| layout.host_of(it, Part::Cosigner)).eq([2, 2, 0, 0]));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! A run on one machine is a split run with one host. [`host`] takes a host through a run from start to
 //! finish, and is the place to start reading; [`results`] judges what the hosts recorded.
 
+mod access;
 mod administration;
 mod clock;
 mod coordinator;
@@ -27,8 +28,10 @@ mod records;
 mod results;
 mod round_trips;
 mod rude;
+mod scrape;
 mod settlement;
 mod slow_syncs;
+mod spool;
 mod unfinished;
 mod workload;
 
@@ -44,7 +47,7 @@ use epochal_protocol::Time;
 use crate::layout::{HostName, Layout};
 use crate::options::{Machine, Scenario};
 use crate::plan::Plan;
-use crate::records::Records;
+use crate::records::Gathered;
 use crate::unfinished::Unfinished;
 use crate::workload::Workload;
 
@@ -60,6 +63,9 @@ enum Command {
         /// The first port used: two for the lab, then four for each validator [default: any that are free]
         #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
         port: Option<u16>,
+        /// Leaves out transfers.csv and reads.csv, which are large
+        #[arg(long)]
+        brief: bool,
         #[command(flatten)]
         machine: Machine,
         #[command(flatten)]
@@ -141,19 +147,21 @@ impl Command {
     /// Whether the run passed.
     fn run(self) -> Result<bool> {
         match self {
-            Self::Run { port, machine, mut scenario } => {
+            Self::Run { port, brief, machine, mut scenario } => {
                 scenario.count_sites();
                 let now = clock::wall_time();
                 let seed = *scenario.seed.get_or_insert(now.0 % 1_000_000_000);
                 let workload = Workload::new(&scenario, seed, |_| true)?;
                 let layout = Layout::local(workload.everyone(), scenario.sites, port)?;
-                let plan = Plan::new(scenario, workload, layout, now, now);
+                let plan = Plan::new(scenario, workload, layout, now, now)?;
                 let unfinished = Unfinished::new(&machine.out, plan.conditions());
                 unfinished.close(host::run(plan, 0, &machine, false, &unfinished).and_then(|records| {
                     unfinished.enter("checking");
-                    // It is open, and no `merge` will need it.
-                    std::fs::remove_file(machine.out.join(records::LOG))?;
-                    results::judge(records.context("the only host gathers")?, &machine.out, false)
+                    // They are open, and no `merge` will need them.
+                    for name in [records::LOG, records::OFFERS] {
+                        std::fs::remove_file(machine.out.join(name))?;
+                    }
+                    results::judge(records.context("the only host gathers")?, &machine.out, brief)
                 }))
             }
             Self::Host { split, machine, mut scenario } => {
@@ -171,7 +179,7 @@ impl Command {
                 // Validators must be ready before the start, and no block can be older than genesis.
                 let start = Time(u64::from(start_at) * 1_000_000);
                 let founded = Time(start.0.saturating_sub(host::SETUP_LIMIT.as_micros() as u64));
-                let plan = Plan::new(scenario, workload, layout, founded, start);
+                let plan = Plan::new(scenario, workload, layout, founded, start)?;
                 let unfinished = Unfinished::new(&machine.out, plan.conditions());
                 unfinished.close(host::run(plan, index, &machine, resume, &unfinished).and_then(|records| {
                     if let Some(records) = records {
@@ -182,7 +190,7 @@ impl Command {
                 }))
             }
             Self::Merge { records, out, brief } => {
-                results::judge(Records::load(&records)?, &out.unwrap_or(records), brief)
+                results::judge(Gathered::load(&records)?, &out.unwrap_or(records), brief)
             }
             Self::Liar { home, cosigner } => {
                 lying::run(&Home::at(home), &CosignerHome::at(cosigner)).map(|()| true)

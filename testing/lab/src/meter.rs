@@ -15,6 +15,7 @@ use crate::fleet::{Fleet, Gauge};
 use crate::probe::Probes;
 use crate::process;
 use crate::records::{Join, Traffic, Usage};
+use crate::scrape::Sample;
 use crate::workload::Part;
 
 const SAMPLE_US: i64 = SECOND / 2;
@@ -101,7 +102,7 @@ impl Meter {
             node: self.fleet.gauge(validator, Part::Node),
             cosigner: self.fleet.gauge(validator, Part::Cosigner),
         };
-        self.fleet.validators().map(|validator| (validator, gauges(validator))).collect()
+        self.fleet.tenants().map(|validator| (validator, gauges(validator))).collect()
     }
 
     /// Keeps looking, so that no peak of memory and no crash goes unseen.
@@ -139,7 +140,7 @@ impl Meter {
         Snapshot { gauges, details, lab_cpu }
     }
 
-    pub fn usage(&self, window: &Window) -> Vec<Usage> {
+    pub fn usage(&self, window: &Window, mut samples: BTreeMap<u32, Vec<Sample>>) -> Vec<Usage> {
         let usage = |(validator, now): (u32, Gauges)| {
             let (first, last) = (window.first.gauges[&validator], window.last.gauges[&validator]);
             let used_us = |first: Gauge, last: Gauge| last.cpu.saturating_sub(first.cpu).as_micros() as u64;
@@ -152,6 +153,7 @@ impl Meter {
                 cosigner_cpu_us,
                 cosigner_peak_anonymous_kib: now.cosigner.peak_anonymous_kib,
                 statements_lag: window.statements_lag(validator),
+                samples: samples.remove(&validator).unwrap_or_default(),
                 limited_us: window.limited_us(validator),
                 traffic: window.traffic(validator).filter(|_| first.node.starts == last.node.starts),
             }

@@ -9,6 +9,9 @@ use serde::Serialize;
 
 use crate::round_trips::RoundTrips;
 
+/// So few that even a short run prunes.
+const DEPLOYED_SEGMENTS: usize = 2;
+
 /// What is to be measured. Every host of a split run must be given the same.
 #[derive(Args, Clone, Debug, Serialize)]
 pub struct Scenario {
@@ -49,6 +52,19 @@ pub struct Scenario {
     #[arg(long, value_name = "COUNT", default_value_t = 1, conflicts_with = "bundle_ms",
         value_parser = clap::value_parser!(u16).range(1..=MAX_TRANSFERS as i64))]
     pub transfers_per_request: u16,
+    /// Gives every request an idempotency key, which the ledger then keeps
+    #[arg(long, conflicts_with = "bundle_ms")]
+    pub keyed: bool,
+    /// Sends with no SDK, in bulk, and leaves out the reads and resends. It still verifies every receipt
+    // It takes a small part of the SDK's processor time, so one machine can fill a network (journal 2580). It is off because
+    // a bank's clients use the SDK. Turn it on to find a validator's limit.
+    #[arg(long, conflicts_with_all = ["bundle_ms", "storms"])]
+    pub bulk: bool,
+    /// Runs what a bank runs: TLS, credentials, statements, an archive with pruning, a bank's profile for each client, and on
+    /// several hosts each cosigner apart from its node
+    // It is off so that earlier workloads measure what they did. Turn it on for any figure that is quoted (journal 2580).
+    #[arg(long)]
+    pub deployed: bool,
     /// Makes the keys and the built-in load [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -94,7 +110,7 @@ pub struct Scenario {
     /// The size of each node's log segments
     #[arg(long)]
     pub segment_kib: Option<usize>,
-    /// Each node archives to a folder in its home, and prunes all but this many segments
+    /// Each node archives to a folder in its home, and prunes all but this many segments [default: 2 if deployed]
     #[arg(long)]
     pub keep_segments: Option<usize>,
     /// The protocol version with which the network begins
@@ -103,6 +119,16 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Whether the nodes keep the index of statements.
+    pub fn has_statements(&self) -> bool {
+        self.statements || self.deployed
+    }
+
+    /// How many archived segments each node keeps, or `None` if it has no archive.
+    pub fn kept_segments(&self) -> Option<usize> {
+        self.keep_segments.or(self.deployed.then_some(DEPLOYED_SEGMENTS))
+    }
+
     /// The round trips between sites, from whichever flag gave them.
     pub fn distances(&self) -> RoundTrips {
         self.round_trips.clone().unwrap_or(RoundTrips::Even(self.round_trip_ms))

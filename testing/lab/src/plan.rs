@@ -8,12 +8,17 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use anyhow::{Result, ensure};
 use epochal_checker::{Accounts, FirstRules, Terms};
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
-use epochal_protocol::{AccountId, ClientId, MemberId, PublicKey, Quota, Seat, SecretKey, Stake, Time};
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisDirectory, GenesisListing, Rules};
+use epochal_protocol::{
+    AccountId, ClientId, MemberId, PublicKey, Quota, Seat, SecretKey, Stake, TAGS_FROM_VERSION, Time,
+};
 use rayon::prelude::*;
+use rcgen::{CertifiedKey, KeyPair};
 use serde_json::json;
 
+use crate::access;
 use crate::clock::SECOND;
 use crate::founding_key::FoundingKey;
 use crate::layout::Layout;
@@ -39,6 +44,9 @@ pub struct Plan {
     /// The earliest that the clock may start.
     pub start: Time,
     by_node_key: BTreeMap<PublicKey, u32>,
+    /// With `--deployed`, each validator's certificate, and the founder that each client of the workload belongs to.
+    certificates: Vec<CertifiedKey<KeyPair>>,
+    banks: Vec<u32>,
 }
 
 /// Whose key. Validators go by the lab's numbers, which for newcomers need not be their members'.
@@ -52,15 +60,87 @@ pub enum Holder {
     Treasurer(u32),
     /// A client, an operator or a node that `--two-phase` adds.
     Trader(u32),
+    /// A node's client API.
+    Api(u32),
+    /// The credential of a founder's clients.
+    Caller(u32),
+    /// The lab's own credential, which every node's config lists.
+    Lab,
+    /// The key that a cosigner proves, and the one that its node proves to it.
+    Cosigner(u32),
+    CosignerLink(u32),
 }
 
 impl Plan {
-    pub fn new(scenario: Scenario, workload: Workload, layout: Layout, founded: Time, start: Time) -> Self {
-        let layout = Arc::new(layout);
-        let mut plan = Self { scenario, workload, layout, founded, start, by_node_key: BTreeMap::new() };
+    pub fn new(
+        scenario: Scenario,
+        workload: Workload,
+        mut layout: Layout,
+        founded: Time,
+        start: Time,
+    ) -> Result<Self> {
+        if scenario.deployed {
+            // A liar reads the other halves of its keys from its cosigner's folder.
+            layout.deploy(|validator| workload.may_corrupt(validator));
+        }
+        let (layout, by_node_key, certificates, banks) =
+            (Arc::new(layout), BTreeMap::new(), Vec::new(), Vec::new());
+        let mut plan = Self { scenario, workload, layout, founded, start, by_node_key, certificates, banks };
         plan.by_node_key =
             plan.layout.validators().map(|validator| (plan.node_key(validator), validator)).collect();
-        plan
+        let needs_version = if plan.scenario.keyed {
+            TAGS_FROM_VERSION.into()
+        } else {
+            1 + u32::from(plan.scenario.deployed)
+        };
+        ensure!(
+            plan.scenario.protocol_version >= needs_version,
+            "these flags need --protocol-version {needs_version} or later"
+        );
+        if plan.scenario.deployed {
+            let certify = |validator| {
+                let host = &plan.layout.hosts[plan.layout.place(validator).host];
+                access::certify(&plan.key(Holder::Api(validator)), &host.name)
+            };
+            plan.certificates = plan.layout.validators().map(certify).collect::<Result<_>>()?;
+            let (founders, mut banks) = (Vec::from_iter(0..plan.population().validators), BTreeMap::new());
+            plan.spread((0..plan.population().clients).map(ClientId), &founders, &mut banks);
+            plan.banks = banks.into_values().collect();
+        }
+        Ok(plan)
+    }
+
+    /// Gives each of these clients that has no home among the `seated` the least busy of them in its own site.
+    pub fn spread(
+        &self,
+        clients: impl Iterator<Item = ClientId>,
+        seated: &[u32],
+        homes: &mut BTreeMap<ClientId, u32>,
+    ) {
+        homes.retain(|_, home| seated.contains(home));
+        let (mut guests, has_distance) = (vec![0; self.layout.places.len()], self.has_distance());
+        homes.values().for_each(|&home| guests[home as usize] += 1);
+        for client in clients {
+            homes.entry(client).or_insert_with(|| {
+                let site = self.layout.site_of_client(client);
+                let is_far = |validator| has_distance && self.layout.place(validator).site != site;
+                let nearest =
+                    seated.iter().min_by_key(|&&validator| (is_far(validator), guests[validator as usize]));
+                let home = *nearest.expect("a committee has a seat");
+                guests[home as usize] += 1;
+                home
+            });
+        }
+    }
+
+    /// With `--deployed`, the founder whose client this is, and whose profile it has.
+    pub fn bank_of(&self, client: ClientId) -> Option<u32> {
+        self.banks.get(client.0 as usize).copied()
+    }
+
+    /// With `--deployed`, what a validator's node shows to clients.
+    pub fn certificate(&self, validator: u32) -> Option<&CertifiedKey<KeyPair>> {
+        self.certificates.get(validator as usize)
     }
 
     /// Whether nodes name their sites: if the lab keeps those apart, or they are on different hosts.
@@ -126,6 +206,11 @@ impl Plan {
             Holder::Node(validator) => ("node", validator),
             Holder::Treasurer(validator) => ("treasurer", validator),
             Holder::Trader(number) => ("trader", number),
+            Holder::Api(validator) => ("api", validator),
+            Holder::Caller(founder) => ("caller", founder),
+            Holder::Lab => ("lab", 0),
+            Holder::Cosigner(validator) => ("cosigner", validator),
+            Holder::CosignerLink(validator) => ("cosigner link", validator),
         };
         SecretKey::from_seed(&self.derive(&(kind, number)))
     }
@@ -136,7 +221,7 @@ impl Plan {
 
     /// A founder's first voting key. Later ones are random.
     pub fn founding_key(&self, founder: u32) -> FoundingKey {
-        FoundingKey::from_seed(self.derive(&("voting", founder)))
+        FoundingKey::from_seed(self.derive(&("voting", founder)), self.key(Holder::Cosigner(founder)))
     }
 
     fn derive<const N: usize>(&self, name: &impl std::fmt::Debug) -> [u8; N] {
@@ -201,7 +286,8 @@ impl Plan {
 
     fn member_of(&self, client: u32) -> MemberId {
         let population = self.population();
-        MemberId(client.checked_sub(population.clients).unwrap_or(client) % population.validators)
+        let in_turn = client.checked_sub(population.clients).unwrap_or(client) % population.validators;
+        MemberId(self.bank_of(ClientId(client)).unwrap_or(in_turn))
     }
 
     /// What the checker must know of genesis.
@@ -220,6 +306,22 @@ impl Plan {
             },
             client_members: self.founding_clients().map(|client| self.member_of(client)).collect(),
         }
+    }
+
+    /// Whether the ledger can list endpoints from the start. Protocol version 1 has no directory.
+    pub fn has_directory(&self) -> bool {
+        self.scenario.protocol_version > 1
+    }
+
+    fn directory(&self) -> GenesisDirectory {
+        let listing = |founder| GenesisListing {
+            member: MemberId(founder),
+            endpoints: vec![access::listed_endpoint(self, founder)],
+            credentials: Vec::from_iter(access::listed_credential(self, founder)),
+            ..GenesisListing::default()
+        };
+        let founders = if self.has_directory() { self.population().validators } else { 0 };
+        GenesisDirectory { overseer: None, members: (0..founders).map(listing).collect() }
     }
 
     pub fn genesis(&self) -> Genesis {
@@ -253,7 +355,7 @@ impl Plan {
             name: "lab".into(),
             time: self.founded,
             version: self.scenario.protocol_version,
-            directory: Default::default(),
+            directory: self.directory(),
             tags: None,
             predecessor: None,
             rules,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use epochal_api::ledger_client::LedgerClient;
 use epochal_api::problem::Code;
 use epochal_api::{GetCheckpointsRequest, GetLogRequest, GetStatusRequest, StatusResponse};
 use epochal_client::Client;
@@ -14,19 +13,18 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
-use tonic::transport::{Channel, Endpoint};
 
-use crate::plan::Plan;
+use crate::access::{self, Api};
+use crate::plan::{Holder, Plan};
 
 const STATUS_LIMIT: Duration = Duration::from_secs(2);
 const PAGE_LIMIT: Duration = Duration::from_secs(10);
-const MAX_ANSWER_BYTES: usize = 64 << 20;
 /// How many validators are asked who leads, and how many answers are enough. Some are dead or cut off.
 const ASKED: usize = 8;
 const HEARD: usize = 3;
 const LEADER_ROUND: Duration = Duration::from_millis(200);
 
-pub struct Probe(LedgerClient<Channel>);
+pub struct Probe(Api);
 
 pub struct Probes {
     plan: Arc<Plan>,
@@ -71,11 +69,7 @@ impl Probes {
     /// Connects to each validator on first use.
     pub fn new(plan: Arc<Plan>, runtime: &Handle) -> Result<Self> {
         let _inside = runtime.enter();
-        let probe = |validator| -> Result<_> {
-            let endpoint =
-                Endpoint::from_shared(plan.layout.endpoint(validator))?.connect_timeout(STATUS_LIMIT);
-            Ok(Probe(LedgerClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_ANSWER_BYTES)))
-        };
+        let probe = |validator| access::connect(&plan, Holder::Lab, validator).map(Probe);
         Ok(Self { probes: plan.layout.validators().map(probe).collect::<Result<_>>()?, plan })
     }
 

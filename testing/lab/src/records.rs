@@ -1,20 +1,23 @@
 //! What the hosts record, and hand to the one that gathers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_checker::{Export, Fault, Log, Offer, Read, Reading, Resend, Terms};
+use epochal_checker::{Export, Fault, Log, Read, Reading, Resend, Terms};
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, PublicKey, Sequence, Time};
 use serde::Serialize;
 
-use crate::workload::Population;
+use crate::scrape::Sample;
+use crate::spool::{Contents, Run, Spool};
+use crate::workload::{Part, Population};
 
 pub const RECORDS: &str = "records.bin";
 pub const LOG: &str = "log.bin";
+pub const OFFERS: &str = "offers.bin";
 /// The sequence of an offer that no bundler has signed.
 pub const UNSIGNED: Sequence = Sequence(u64::MAX);
 
@@ -44,8 +47,24 @@ pub struct Records {
     pub silent_hosts: Vec<String>,
     /// Why the run cannot pass, whatever the checker says.
     pub failures: Vec<String>,
-    #[borsh(skip)]
+    /// Where the transfers are in their own file.
+    pub offers: Contents,
+}
+
+/// The records, with the two files that are too large for memory.
+pub struct Gathered {
+    pub records: Records,
     pub log: Log,
+    pub offers: Spool,
+}
+
+/// A process was started or resumed, or else it ended or was paused.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Presence {
+    pub at: Time,
+    pub validator: u32,
+    pub part: Part,
+    pub is_running: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -56,6 +75,7 @@ pub struct HostRecord {
     pub load: Option<LoadRecord>,
     pub rude: Option<RudeRecord>,
     pub faults: Vec<(Time, Fault)>,
+    pub presence: Vec<Presence>,
     pub usage: Vec<Usage>,
     /// The lab's own CPU time in the measured window, the proxy's included.
     pub lab_cpu_us: u64,
@@ -66,7 +86,8 @@ pub struct HostRecord {
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct LoadRecord {
-    pub transfers: Vec<Offer>,
+    /// The host that gathers moves them to a file as soon as they come.
+    pub transfers: Vec<Run>,
     pub resends: Vec<Resend>,
     pub reads: Vec<Read>,
     pub failed_reads: u64,
@@ -78,8 +99,7 @@ pub struct LoadRecord {
 
 impl LoadRecord {
     pub fn merge(parts: Vec<Self>) -> Self {
-        let transfers = Vec::with_capacity(parts.iter().map(|part| part.transfers.len()).sum());
-        let mut all = Self { transfers, ..Self::default() };
+        let mut all = Self::default();
         for part in parts {
             all.transfers.extend(part.transfers);
             all.resends.extend(part.resends);
@@ -103,7 +123,7 @@ pub struct RudeRecord {
 }
 
 /// What one validator used in the measured window, node and cosigner together.
-#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     pub validator: u32,
     /// The share of the window for which its node ran.
@@ -116,6 +136,8 @@ pub struct Usage {
     pub cosigner_peak_anonymous_kib: u64,
     /// The entries that its index of statements had yet to reach when the window ended, if it keeps one.
     pub statements_lag: Option<u64>,
+    /// What its metrics said, every second or so.
+    pub samples: Vec<Sample>,
     /// Its traffic with peers, or `None` unless one process ran from the window's start to its end.
     pub traffic: Option<Traffic>,
     /// For how many microseconds each limit held requests back there.
@@ -153,16 +175,57 @@ pub struct Mark {
 }
 
 impl Records {
-    /// An empty log, which is written to the folder as it grows.
-    pub fn create_log(folder: &Path) -> Result<Log> {
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(folder.join(LOG));
-        file.and_then(Log::in_file).context(LOG)
+    /// What each validator used, in their order. Its cosigner's figures may come from another host than its node's.
+    pub fn usage(&self) -> Vec<Usage> {
+        let mut all = Vec::from_iter(self.hosts.iter().flat_map(|host| host.usage.iter().cloned()));
+        all.sort_by_key(|used| {
+            (used.validator, used.cpu_us == used.cosigner_cpu_us && used.samples.is_empty())
+        });
+        all.dedup_by(|cosigner, node| {
+            let is_same = cosigner.validator == node.validator;
+            if is_same {
+                node.cpu_us += cosigner.cpu_us;
+                node.peak_anonymous_kib += cosigner.peak_anonymous_kib;
+                node.cosigner_cpu_us += cosigner.cosigner_cpu_us;
+                node.cosigner_peak_anonymous_kib += cosigner.cosigner_peak_anonymous_kib;
+            }
+            is_same
+        });
+        all
     }
 
-    /// Saves all but the log, which is in the folder already.
+    /// Every fault, in order. A validator counts towards a quorum only while both of its processes run.
+    pub fn faults(&self) -> Vec<(Time, Fault)> {
+        let mut changes = Vec::from_iter(self.hosts.iter().flat_map(|host| &host.presence));
+        changes.sort_by_key(|change| change.at);
+        let mut stopped = BTreeSet::new();
+        let fault = |&Presence { at, validator, part, is_running }| {
+            _ = if is_running {
+                stopped.remove(&(validator, part))
+            } else {
+                stopped.insert((validator, part))
+            };
+            let is_down = Part::BOTH.into_iter().any(|part| stopped.contains(&(validator, part)));
+            let node = self.node_keys[validator as usize];
+            (at, if is_down { Fault::Down(node) } else { Fault::Up(node) })
+        };
+        let mut faults = Vec::from_iter(changes.into_iter().map(fault));
+        faults.extend(self.hosts.iter().flat_map(|host| host.faults.iter().cloned()));
+        faults.sort_by_key(|(at, _)| *at);
+        faults
+    }
+}
+
+/// An empty file of the folder, for the log or the offers.
+pub fn create(folder: &Path, name: &'static str) -> Result<File> {
+    File::options().read(true).write(true).create(true).truncate(true).open(folder.join(name)).context(name)
+}
+
+impl Gathered {
+    /// Saves all but the log and the offers, which are in the folder already.
     pub fn save(&self, folder: &Path) -> Result<()> {
         let mut file = BufWriter::new(File::create(folder.join(RECORDS))?);
-        BorshSerialize::serialize(self, &mut file)?;
+        BorshSerialize::serialize(&self.records, &mut file)?;
         Ok(file.flush()?)
     }
 
@@ -170,7 +233,9 @@ impl Records {
         let file = File::open(folder.join(RECORDS)).with_context(|| {
             format!("{} has no records; they are on the first host that offers load", folder.display())
         })?;
-        let records: Self = borsh::from_reader(&mut BufReader::new(file)).context(RECORDS)?;
-        Ok(Self { log: File::open(folder.join(LOG)).and_then(Log::in_file).context(LOG)?, ..records })
+        let records: Records = borsh::from_reader(&mut BufReader::new(file)).context(RECORDS)?;
+        let log = File::open(folder.join(LOG)).and_then(Log::in_file).context(LOG)?;
+        let offers = Spool::new(File::open(folder.join(OFFERS)).context(OFFERS)?, records.offers.clone());
+        Ok(Self { records, log, offers })
     }
 }

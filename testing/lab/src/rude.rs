@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
-use epochal_api::ledger_client::LedgerClient;
 use epochal_api::{GetBalanceRequest, GetStatusRequest, SubmitRequest};
 use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_protocol::{
@@ -22,6 +21,7 @@ use rayon::prelude::*;
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{sleep, timeout};
 
+use crate::access::{self, Api};
 use crate::clock::{Clock, SECOND};
 use crate::plan::{Holder, Plan, RUDE_CLIENTS};
 use crate::records::RudeRecord;
@@ -96,12 +96,11 @@ impl Flood {
     /// Floods for as long as the measured load lasts, and then waits until what was admitted has settled.
     pub async fn offer(self: Arc<Self>, clock: Clock) -> RudeRecord {
         clock.reach(0).await;
-        let endpoints =
-            (0..self.plan.population().validators).map(|founder| self.plan.layout.endpoint(founder));
-        let flood = |endpoint| {
-            tokio::spawn(timeout(clock.until(self.plan.workload.length_us), self.clone().flood(endpoint)))
+        let founders = 0..self.plan.population().validators;
+        let flood = |founder| {
+            tokio::spawn(timeout(clock.until(self.plan.workload.length_us), self.clone().flood(founder)))
         };
-        join_all(endpoints.flat_map(|endpoint| vec![endpoint; STREAMS]).map(flood)).await;
+        join_all(founders.flat_map(|founder| [founder; STREAMS]).map(flood)).await;
 
         let per_second =
             |count: &AtomicU64| count.load(Relaxed) * SECOND as u64 / self.plan.workload.length_us as u64;
@@ -119,18 +118,18 @@ impl Flood {
     }
 
     /// Floods one node, and connects again after any failure.
-    async fn flood(self: Arc<Self>, endpoint: String) {
+    async fn flood(self: Arc<Self>, founder: u32) {
         loop {
             _ = match self.case {
-                Rudeness::Reads => self.read(endpoint.clone()).await,
-                _ => self.submit(endpoint.clone()).await,
+                Rudeness::Reads => self.read(founder).await,
+                _ => self.submit(founder).await,
             };
             sleep(QUIET / 10).await;
         }
     }
 
     /// A call's tag is its request's index.
-    async fn submit(&self, endpoint: String) -> Result<()> {
+    async fn submit(&self, founder: u32) -> Result<()> {
         let (calls, mut outbox) = unbounded_channel();
         let send = |tag: u64| {
             if let Some(request) = self.requests.get(tag as usize) {
@@ -145,7 +144,7 @@ impl Flood {
             let nth = self.calls.fetch_add(1, Relaxed);
             if self.repeats() { nth % REPEATED } else { nth }
         };
-        let mut api = LedgerClient::connect(endpoint).await?;
+        let mut api = self.connect(founder)?;
         let mut answers =
             api.submit_stream(poll_fn(move |context| outbox.poll_recv(context))).await?.into_inner();
         let weight = if self.case == Rudeness::Batches { BATCH_WEIGHT } else { 1 };
@@ -157,14 +156,14 @@ impl Flood {
         Ok(())
     }
 
-    async fn read(&self, endpoint: String) -> Result<()> {
+    async fn read(&self, founder: u32) -> Result<()> {
         let (calls, mut outbox) = unbounded_channel();
         let send = || {
             let account =
                 self.calls.fetch_add(1, Relaxed).wrapping_mul(7919) % self.plan.population().accounts;
             _ = calls.send(GetBalanceRequest { account, ..GetBalanceRequest::default() });
         };
-        let mut api = LedgerClient::connect(endpoint).await?;
+        let mut api = self.connect(founder)?;
         let mut answers =
             api.balance_stream(poll_fn(move |context| outbox.poll_recv(context))).await?.into_inner();
         (0..self.plan.scenario.rude_depth).for_each(|_| send());
@@ -175,6 +174,11 @@ impl Flood {
         Ok(())
     }
 
+    /// They show the credential of the node's own bank, and so compete with its polite clients for that one's budgets.
+    fn connect(&self, founder: u32) -> Result<Api> {
+        access::connect(&self.plan, Holder::Caller(founder), founder)
+    }
+
     fn count(&self, is_served: bool) {
         let counter = if is_served { &self.served } else { &self.refused };
         counter.fetch_add(1, Relaxed);
@@ -182,7 +186,7 @@ impl Flood {
 
     async fn await_quiet(&self) {
         let position = async |founder| {
-            let mut api = LedgerClient::connect(self.plan.layout.endpoint(founder)).await.ok()?;
+            let mut api = access::connect(&self.plan, Holder::Lab, founder).ok()?;
             Some(
                 api.get_status(GetStatusRequest { brief: true, ..Default::default() })
                     .await

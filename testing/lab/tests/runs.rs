@@ -1,6 +1,7 @@
 //! The lab itself, on real validator processes. Nothing here depends on how fast they are, except for one promised limit
 //! on a pause.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
@@ -8,6 +9,8 @@ use std::process::{Command, Output, Stdio};
 use std::sync::Once;
 use std::time::{Duration, Instant, SystemTime};
 
+use epochal_checker::Log;
+use epochal_protocol::Entry;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -157,11 +160,8 @@ fn the_committee_is_changed_while_most_of_the_validators_that_the_events_name_ar
     assert_eq!(output.status.code(), Some(lacks_a_newcomer.into()), "{summary}");
 }
 
-#[test]
-fn a_split_run_is_gathered_on_one_host_and_merged_there() {
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
-    write_events(folder, "500,kill,leader,\n");
+/// Runs two hosts of validators and one of load, with their results in the folders 0, 1 and 2, and merges those.
+fn summary_of_split_run(folder: &Path, flags: &str) -> Value {
     // Listening on the port below a range keeps other runs of this test out of it.
     let claim =
         (11_000..16_000).step_by(50).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
@@ -170,15 +170,21 @@ fn a_split_run_is_gathered_on_one_host_and_merged_there() {
     let host = |index| {
         let split =
             format!("--hosts 127.0.0.1,127.0.0.1 --load-hosts 127.0.0.1 --port {port} --start-at {now}");
-        let flags =
-            format!("host {split} --index {index} --out {index} --seconds 2 --events events.csv {SMALL}");
+        let flags = format!("host {split} --index {index} --out {index} --events events.csv {SMALL} {flags}");
         lab(folder, &flags).spawn().unwrap()
     };
     for host in [0, 1, 2].map(host) {
         stdout_of(host.wait_with_output().unwrap());
     }
+    summary_of(lab(folder, "merge 2").output().unwrap())
+}
 
-    let summary = summary_of(lab(folder, "merge 2").output().unwrap());
+#[test]
+fn a_split_run_is_gathered_on_one_host_and_merged_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    write_events(folder, "500,kill,leader,\n");
+    let summary = summary_of_split_run(folder, "--seconds 2");
     assert_eq!(summary["checked"]["whole_logs"], 4);
     let killed = summary["events"][0]["validators"][0].as_u64().unwrap() as usize;
     let presence = column(&folder.join("2/validators.csv"), 1);
@@ -440,4 +446,67 @@ fn the_wait_for_a_bundle_counts_as_latency() {
     // Each client has a transfer due every 50 ms, so they wait for 500 ms on average.
     let summary = summary_among_equals("", 4, "--bundle-ms 1000");
     assert!(summary["p50_ms"].as_f64().unwrap() > 400.0, "{summary}");
+}
+
+#[test]
+fn a_deployed_split_run_has_each_cosigner_on_the_other_host_and_seats_a_newcomer() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    write_events(folder, "0,join,4,1000\n200,kill-cosigner,1,\n700,start-cosigner,1,\n4000,close-epoch,,\n");
+    let summary = summary_of_split_run(folder, "--seconds 6 --deployed");
+    assert_eq!(summary["handovers"][0]["joined"], 1);
+    for validator in 0..5 {
+        let log = |host: u32, part: &str| folder.join(format!("{host}/logs/{part}-{validator}.log")).exists();
+        let (own, other) = (validator % 2, 1 - validator % 2);
+        assert!(log(own, "validator") && log(other, "cosigner") && !log(own, "cosigner"), "{validator}");
+    }
+    let memory = column(&folder.join("2/validators.csv"), 10);
+    assert!(memory.len() == 5 && memory.iter().all(|of_cosigner| of_cosigner != "0"), "{memory:?}");
+}
+
+#[test]
+fn a_deployed_run_serves_only_tls_archives_and_reports_its_lags_and_its_changes_of_leader() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, home) = (folder.path(), folder.path().join("out/homes/0"));
+    write_events(folder, "1000,kill,3,\n2000,close-epoch,,\n");
+    let flags = format!(
+        "run --out out --seconds 5 --events events.csv --deployed --keyed --segment-kib 64 --keep {SMALL}"
+    );
+    let summary = summary_of(lab(folder, &flags).output().unwrap());
+
+    assert!(summary["index_lag_ms"].is_number() && summary["archive_lag_ms"].is_number(), "{summary}");
+    let changes = &summary["leader_changes"];
+    assert!(changes["epoch_closed"] == 1 && changes["total"].as_u64() > Some(1), "{changes}");
+    let config = fs::read_to_string(home.join("config.toml")).unwrap();
+    for setting in ["localnet = false", "[api_tls]", "keep_segments = 2"] {
+        assert!(config.contains(setting), "{config}");
+    }
+    let mut archived = fs::read_dir(home.join("archive")).unwrap().map(|file| file.unwrap().file_name());
+    assert!(archived.any(|name| name.to_string_lossy().starts_with("log-")));
+}
+
+#[test]
+fn a_keyed_run_gives_each_request_a_tag_of_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "");
+    let summary = summary_of_split_run(folder.path(), "--seconds 1 --keyed");
+    let log = Log::in_file(fs::File::open(folder.path().join("2/log.bin")).unwrap()).unwrap();
+    let tag =
+        |entry: Entry| entry.request().and_then(|(request, _)| Some((request.id().sender, request.tag()?)));
+    assert_eq!(summary["checked"]["transfers"], BTreeSet::from_iter(log.entries().filter_map(tag)).len());
+}
+
+#[test]
+fn the_bulk_sender_gets_every_receipt_through_a_crash_a_freeze_and_a_close() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "300,kill,1,\n1000,start,1,\n2500,close-epoch,,\n4000,pause,2,\n");
+    let flags = format!(
+        "run --out out --seconds 5 --events events.csv --bulk --deployed --transfers-per-request 3 {SMALL}"
+    );
+    let summary = summary_of(lab(folder.path(), &flags).output().unwrap());
+    assert_eq!((&summary["handovers"][0]["epoch"], &summary["checked"]["reads"]), (&json!(2), &json!(0)));
+    assert!(
+        summary["checked"]["transfers"].as_u64() > Some(300) && summary["retries"].as_u64() > Some(0),
+        "{summary}"
+    );
 }

@@ -5,6 +5,7 @@
 //! connections and timers live too, so that a transfer never wakes another. Only a client that is too large for one thread
 //! gets more, as a real service would.
 
+mod bulk;
 mod script;
 mod shard;
 
@@ -21,11 +22,13 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
+use self::bulk::Bulk;
 use self::shard::Shard;
 pub use self::shard::read;
+use crate::access;
 use crate::clock::{Clock, SECOND};
 use crate::layout::host_of_client;
-use crate::plan::Plan;
+use crate::plan::{Holder, Plan};
 use crate::records::LoadRecord;
 use crate::workload::Step;
 
@@ -33,6 +36,8 @@ use crate::workload::Step;
 const STEPS_PER_THREAD: usize = 15_000;
 /// The same rate when all the steps are one client's. It is higher, because they travel in shared batches.
 const STEPS_PER_THREAD_OF_ONE_CLIENT: usize = 70_000;
+/// The same with `--bulk`.
+const STEPS_PER_BULK_THREAD: usize = 200_000;
 /// For the rush of retries when validators fail. Threads with nothing to do cost nothing.
 const SPARE_THREADS: usize = 4;
 const CONNECTING_AT_ONCE: usize = 128;
@@ -45,6 +50,8 @@ pub struct Load {
     /// For each client, the validator that it prefers.
     homes: Mutex<BTreeMap<ClientId, u32>>,
     shards: Vec<Arc<Shard>>,
+    /// With `--bulk`, what sends in place of the SDK.
+    bulk: Option<Arc<Bulk>>,
 }
 
 /// This host's steps, a second at a time.
@@ -56,7 +63,8 @@ fn seconds(plan: &Plan) -> impl Iterator<Item = &[Step]> {
 pub fn threads_for(plan: &Plan) -> usize {
     let busiest = seconds(plan).map(<[Step]>::len).max().unwrap_or(0)
         / usize::from(plan.scenario.transfers_per_request);
-    (SPARE_THREADS + busiest / STEPS_PER_THREAD).min(crate::process::cores())
+    let per_thread = if plan.scenario.bulk { STEPS_PER_BULK_THREAD } else { STEPS_PER_THREAD };
+    (SPARE_THREADS + busiest / per_thread).min(crate::process::cores())
 }
 
 /// The threads of the first shard, which has the busiest client. One client's work cannot be dealt among shards.
@@ -81,8 +89,19 @@ impl Load {
             Shard::prepare(&plan, is_ours, &network, thread)
         };
         let shards = threads.into_par_iter().enumerate().map(sign).collect();
-        let load = Self { plan, network, homes: Mutex::default(), shards };
+        let bulk = plan.scenario.bulk.then(|| {
+            let founders = 0..plan.population().validators;
+            let options = access::options(&plan, Holder::Lab, founders.clone());
+            let endpoints = founders.map(|founder| plan.layout.endpoint(founder)).collect();
+            Bulk::new(plan.clone(), Client::new(network.clone(), endpoints, options))
+        });
+        let load = Self { plan, network, homes: Mutex::default(), shards, bulk };
         load.spread();
+        if load.bulk.is_some() {
+            let homes = &*load.homes.lock();
+            let home_of = |client| load.plan.bank_of(client).unwrap_or_else(|| homes[&client]);
+            load.shards.par_iter().for_each(|shard| shard.sort_into_lanes(home_of));
+        }
         load
     }
 
@@ -90,32 +109,28 @@ impl Load {
         self.shards.iter().flat_map(|shard| shard.clients())
     }
 
-    /// Gives each client that lacks a seated home the least busy validator of its own site.
+    /// Points each client at the committee, with a near validator first. A deployed one has its bank's profile instead, and
+    /// follows the committee by itself.
     fn spread(&self) {
-        let layout = &self.plan.layout;
+        if self.plan.scenario.deployed {
+            return;
+        }
         let seated = self.plan.validators_in(self.network.light_client().committee().seats());
         let mut homes = self.homes.lock();
-        homes.retain(|_, home| seated.contains(home));
-        let mut guests = vec![0; layout.places.len()];
-        homes.values().for_each(|&home| guests[home as usize] += 1);
+        self.plan.spread(self.clients().map(|(id, _)| id), &seated, &mut homes);
         for (id, client) in self.clients() {
-            let home = *homes.entry(id).or_insert_with(|| {
-                let site = layout.site_of_client(id);
-                let is_far = |validator| self.plan.has_distance() && layout.place(validator).site != site;
-                let nearest =
-                    seated.iter().min_by_key(|&&validator| (is_far(validator), guests[validator as usize]));
-                let home = *nearest.expect("a committee has a seat");
-                guests[home as usize] += 1;
-                home
-            });
+            let home = homes[&id];
             let in_order =
                 std::iter::once(&home).chain(seated.iter().filter(|&&validator| validator != home));
-            client.set_endpoints(in_order.map(|&validator| layout.endpoint(validator)).collect());
+            client.set_endpoints(in_order.map(|&validator| self.plan.layout.endpoint(validator)).collect());
         }
     }
 
     /// Opens every client's connection, so that no first transfer pays for one.
     pub async fn connect(&self) -> Result<()> {
+        if self.bulk.is_some() {
+            return Ok(());
+        }
         let calls = self.shards.iter().flat_map(|shard| {
             let clients = shard.clients().map(|(_, client)| client.clone());
             clients.map(|client| shard.thread.spawn(async move { client.brief_status(CONNECT_LIMIT).await }))
@@ -133,14 +148,30 @@ impl Load {
     }
 
     pub fn highest_seen(&self) -> Position {
-        self.clients().map(|(_, client)| client.seen()).max().unwrap_or_default()
+        let in_bulk = self.bulk.as_ref().map(|bulk| bulk.highest_seen());
+        self.clients().map(|(_, client)| client.seen()).chain(in_bulk).max().unwrap_or_default()
     }
 
     /// Ends when every step has its answer, or at the plan's deadline.
     pub async fn offer(self: Arc<Self>, clock: Clock) {
+        if let Some(bulk) = &self.bulk {
+            return self.offer_in_bulk(bulk, clock).await;
+        }
         let following = tokio::spawn(self.clone().follow_committee());
         join_all(self.shards.iter().map(|shard| shard.thread.spawn(shard.clone().offer(clock)))).await;
         following.abort();
+    }
+
+    async fn offer_in_bulk(&self, bulk: &Arc<Bulk>, clock: Clock) {
+        let offer = |shard: &Arc<Shard>| {
+            let (own, bulk) = (shard.clone(), bulk.clone());
+            shard.thread.spawn(async move {
+                let lane = |(home, cues)| tokio::spawn(bulk.clone().offer(own.clone(), cues, home, clock));
+                join_all(own.take_lanes().into_iter().map(lane)).await;
+                own.end(clock);
+            })
+        };
+        join_all(self.shards.iter().map(offer)).await;
     }
 
     /// When each transfer so far was due, in order, and when it was done.
@@ -151,7 +182,7 @@ impl Load {
     }
 
     pub fn take_record(&self) -> LoadRecord {
-        LoadRecord::merge(self.shards.iter().map(|shard| shard.take_record()).collect())
+        LoadRecord::merge(self.shards.par_iter().map(|shard| shard.take_record()).collect())
     }
 
     async fn follow_committee(self: Arc<Self>) {

@@ -6,14 +6,17 @@ use std::ops::Range;
 
 use epochal_checker::{Fate, Offer};
 use epochal_protocol::{
-    AccountId, NetworkId, Operation, PublicKey, Reference, Request, RequestId, SecretKey, Sender, Sequence,
-    Signature, SigningDomain, Transfer,
+    AccountId, KeyTag, NetworkId, Operation, PublicKey, Reference, Request, RequestId, SecretKey, Sender,
+    Sequence, Signature, SigningDomain, Time, Transfer,
 };
 use rayon::prelude::*;
 
 use crate::options::Scenario;
 use crate::records::UNSIGNED;
 use crate::workload::{Call, Step};
+
+/// A tag follows a deadline, so a keyed request has one that never comes: the year 9000.
+const NEVER: Time = Time(221_845_392_000_000_000);
 
 /// One call of the SDK.
 pub struct Cue {
@@ -37,24 +40,36 @@ pub enum Act {
 #[derive(Clone, Copy)]
 pub struct Signed {
     first: u32,
-    count: u32,
+    count: u16,
+    is_keyed: bool,
     signature: Signature,
 }
 
 impl Signed {
     pub fn offers(&self) -> Range<usize> {
-        self.first as usize..(self.first + self.count) as usize
+        self.first as usize..self.first as usize + usize::from(self.count)
     }
 
     pub fn request(&self, key: PublicKey, offers: &[Offer]) -> Request {
         Request::assemble(key, &self.body(offers), self.signature).expect("the lab's requests are valid")
     }
 
+    /// Whether a request of the log is this one. A quorum has checked its signature, which is valid for no other.
+    pub fn is(&self, request: &Request) -> bool {
+        request.bytes().ends_with(&self.signature.0)
+    }
+
     fn body(&self, offers: &[Offer]) -> Vec<u8> {
         let offers = &offers[self.offers()];
         let id = RequestId { sender: Sender::Client(offers[0].client), sequence: offers[0].sequence };
         let transfers = offers.iter().map(|offer| transfer_of(offer, offer.sequence.0)).collect();
-        Request::body_of(id, &Operation::Transfers { all_or_nothing: false, transfers }, None)
+        let operation = Operation::Transfers { all_or_nothing: false, transfers };
+        if self.is_keyed {
+            // The ledger hashes a tag with its sender, so a plain number is spread as evenly as a real key.
+            Request::body_with_tag(id, &operation, NEVER, KeyTag(u128::from(id.sequence.0).to_le_bytes()))
+        } else {
+            Request::body_of(id, &operation, None)
+        }
     }
 }
 
@@ -72,7 +87,7 @@ pub fn write<'a>(
     scenario: &Scenario,
     network: NetworkId,
 ) -> (Vec<Cue>, Vec<Offer>) {
-    let (most, per_request) = (steps.clone().count(), u32::from(scenario.transfers_per_request));
+    let (most, per_request) = (steps.clone().count(), scenario.transfers_per_request);
     let (mut cues, mut offers) =
         (Vec::<Cue>::with_capacity(most / per_request as usize), Vec::<Offer>::with_capacity(most));
     let mut next = vec![Sequence(0); keys.len()];
@@ -80,6 +95,7 @@ pub fn write<'a>(
         let cue = |act| Cue { at_us, client: place, act };
         let (from, to, amount) = match call {
             Call::Transfer { from, to, amount } => (from, to, amount),
+            Call::Read(_) | Call::Resend if scenario.bulk => continue,
             Call::Read(account) => {
                 cues.push(cue(Act::Read(account)));
                 continue;
@@ -95,14 +111,15 @@ pub fn write<'a>(
                 if (*last_us, *client) == (at_us, place) && open.count < per_request =>
             {
                 open.count += 1;
-                (offers[open.first as usize].sequence, open.count - 1)
+                (offers[open.first as usize].sequence, u32::from(open.count - 1))
             }
             _ if scenario.bundle_ms.is_some() => {
                 cues.push(cue(Act::Bundle(nth)));
                 (UNSIGNED, 0)
             }
             _ => {
-                cues.push(cue(Act::Submit(Signed { first: nth, count: 1, signature: Signature([0; 64]) })));
+                let (is_keyed, signature) = (scenario.keyed, Signature([0; 64]));
+                cues.push(cue(Act::Submit(Signed { first: nth, count: 1, is_keyed, signature })));
                 let next = &mut next[place as usize];
                 (std::mem::replace(next, next.next()), 0)
             }

@@ -1,31 +1,34 @@
 //! The clients of one thread: their calls of the SDK, and the record of what came back.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_checker::{Certified, Fate, Offer, Read, Reading, Resend};
-use epochal_client::{
-    Bundle, BundleError, Bundler, Client, Error, Network, Options, Signer, VerifiedReceipt,
-};
+use epochal_checker::{Certified, Fate, Offer, Read, Reading, Resend, outcome_at};
+use epochal_client::{Bundle, BundleError, Bundler, Client, Error, Network, Signer};
 use epochal_protocol::{
-    AccountId, ClientId, Outcome, PublicKey, Refusal, Request, SecretKey, Sender, Sequence, Transfer,
+    AccountId, ClientId, Entry, Outcome, PublicKey, Refusal, Request, SecretKey, Sender, Sequence, Transfer,
 };
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::script::{self, Act, Cue};
+use super::script::{self, Act, Cue, Signed};
+use crate::access;
 use crate::clock::Clock;
 use crate::plan::{Holder, Plan};
 use crate::records::LoadRecord;
+use crate::spool::Run;
 
 pub struct Shard {
     pub thread: Handle,
     payers: Vec<Payer>,
     /// They are taken when the load begins, and freed when it ends.
     cues: Mutex<Vec<Cue>>,
-    state: Arc<Mutex<State>>,
+    /// With `--bulk`, the same cues by the validator that they go to.
+    lanes: Mutex<BTreeMap<u32, Vec<Cue>>>,
+    pub state: Arc<Mutex<State>>,
     deadline_us: i64,
 }
 
@@ -38,8 +41,9 @@ struct Payer {
 }
 
 #[derive(Default)]
-struct State {
-    /// It has every offer from the start, in the order in which they are due.
+pub struct State {
+    /// Every offer, from the start, in the order in which they are due.
+    transfers: Vec<Offer>,
     record: LoadRecord,
     /// Each client's latest request. It is empty if the shard never resends.
     latest: Vec<Option<Request>>,
@@ -74,14 +78,15 @@ impl Shard {
         // Growing under the lock would stall the shard in mid-run.
         let lags_us = Vec::with_capacity(cues.len());
         let reads = Vec::with_capacity(cues.iter().filter(|cue| matches!(cue.act, Act::Read(_))).count());
-        let record = LoadRecord { transfers, lags_us, reads, ..LoadRecord::default() };
+        let record = LoadRecord { lags_us, reads, ..LoadRecord::default() };
         let resends = cues.iter().any(|cue| matches!(cue.act, Act::Resend));
         let latest = vec![None; if resends { ids.len() } else { 0 }];
-        let state = Arc::new(Mutex::new(State { record, latest, ..State::default() }));
+        let state = Arc::new(Mutex::new(State { transfers, record, latest, ..State::default() }));
 
         let payer = |(place, (id, key)): (usize, (ClientId, SecretKey))| {
-            let (client, public) =
-                (Client::new(network.clone(), Vec::new(), Options::default()), key.public());
+            let (endpoints, options) =
+                plan.bank_of(id).map(|bank| access::profile(plan, bank)).unwrap_or_default();
+            let (client, public) = (Client::new(network.clone(), endpoints, options), key.public());
             let bundler = plan.scenario.bundle_ms.map(|interval_ms| {
                 let (_inside, state) = (thread.enter(), state.clone());
                 let signer = Signer::new(network.id(), key, Sender::Client(id), Sequence(0));
@@ -98,7 +103,14 @@ impl Shard {
             Payer { id, key: public, client, bundler }
         };
         let payers = ids.into_iter().zip(keys).enumerate().map(payer).collect();
-        Arc::new(Self { thread, payers, cues: cues.into(), state, deadline_us: plan.deadline_us() })
+        Arc::new(Self {
+            thread,
+            payers,
+            cues: cues.into(),
+            lanes: Mutex::default(),
+            state,
+            deadline_us: plan.deadline_us(),
+        })
     }
 
     pub fn clients(&self) -> impl Iterator<Item = (ClientId, &Client)> {
@@ -114,18 +126,34 @@ impl Shard {
     /// When each transfer so far was due, and when it was done.
     pub fn times(&self, now_us: i64) -> Vec<(i64, Option<i64>)> {
         let times = |offer: &Offer| (offer.due_us, offer.receipt().map(|receipt| receipt.done_us));
-        self.state
-            .lock()
-            .record
-            .transfers
-            .iter()
-            .take_while(|offer| offer.due_us <= now_us)
-            .map(times)
-            .collect()
+        self.state.lock().transfers.iter().take_while(|offer| offer.due_us <= now_us).map(times).collect()
     }
 
     pub fn take_record(&self) -> LoadRecord {
-        std::mem::take(&mut self.state.lock().record)
+        let State { transfers, record, .. } = std::mem::take(&mut *self.state.lock());
+        LoadRecord { transfers: vec![Run::of(transfers)], ..record }
+    }
+
+    pub fn sort_into_lanes(&self, home_of: impl Fn(ClientId) -> u32) {
+        let (homes, lanes) =
+            (Vec::from_iter(self.payers.iter().map(|it| home_of(it.id))), &mut *self.lanes.lock());
+        for cue in std::mem::take(&mut *self.cues.lock()) {
+            lanes.entry(homes[cue.client as usize]).or_default().push(cue);
+        }
+    }
+
+    pub fn take_lanes(&self) -> BTreeMap<u32, Vec<Cue>> {
+        std::mem::take(&mut self.lanes.lock())
+    }
+
+    /// Puts together a request of the client at this place.
+    pub fn request(&self, state: &State, client: usize, signed: Signed) -> Request {
+        signed.request(self.payers[client].key, &state.transfers)
+    }
+
+    /// Notes that its clients wait for nothing more.
+    pub fn end(&self, clock: Clock) {
+        self.state.lock().record.end_us = clock.now();
     }
 
     /// Begins each call when it is due, and ends when all have ended.
@@ -140,7 +168,7 @@ impl Shard {
         }
         drop(offering);
         all_landed.recv().await;
-        self.state.lock().record.end_us = clock.now();
+        self.end(clock);
     }
 }
 
@@ -148,7 +176,7 @@ impl State {
     /// Stands for a service's database: it learns each transfer's sequence and index before the bundle is sent.
     fn store(&mut self, client: usize, Bundle { request, names }: Bundle<usize>) {
         for (nth, index) in names.into_iter().zip(0..) {
-            let offer = &mut self.record.transfers[nth];
+            let offer = &mut self.transfers[nth];
             (offer.sequence, offer.index) = (request.id().sequence, index);
         }
         self.remember(client, &request);
@@ -167,10 +195,31 @@ impl State {
             .extend((due_us >= 0).then_some((now_us - due_us).clamp(0, u32::MAX.into()) as u32));
     }
 
-    fn certify(&mut self, nth: usize, receipt: &VerifiedReceipt, outcome: Outcome, done_us: i64) {
-        let offer = &mut self.record.transfers[nth];
-        (offer.fate, offer.retries) =
-            (Fate::Certified(certified(receipt, outcome, done_us)), receipt.retries);
+    /// Notes that a request has been sent for the first time, by a sender that notes each later step too.
+    pub fn count_unanswered(&mut self, offers: Range<usize>, due_us: i64, now_us: i64) {
+        self.count_sent(offers.len(), due_us, now_us);
+        self.transfers[offers].iter_mut().for_each(|offer| offer.fate = Fate::Unanswered);
+    }
+
+    pub fn count_put_off(&mut self, offers: Range<usize>) {
+        self.transfers[offers].iter_mut().for_each(|offer| offer.fate = Fate::PutOff);
+    }
+
+    pub fn count_retry(&mut self, offers: Range<usize>) {
+        self.transfers[offers].iter_mut().for_each(|offer| offer.retries += 1);
+    }
+
+    /// Notes the verified entry of a request. The SDK says with it how often the request was sent again.
+    pub fn certify_all(&mut self, offers: Range<usize>, entry: &Entry, retries: Option<u32>, done_us: i64) {
+        let (_, outcome) = entry.request().expect("a receipt's entry has a request");
+        for (nth, index) in offers.zip(0..) {
+            self.certify(nth, certified(entry, outcome_at(outcome, index), done_us), retries);
+        }
+    }
+
+    fn certify(&mut self, nth: usize, receipt: Certified, retries: Option<u32>) {
+        let offer = &mut self.transfers[nth];
+        (offer.fate, offer.retries) = (Fate::Certified(receipt), retries.unwrap_or(offer.retries));
         self.saved += 1;
     }
 }
@@ -183,7 +232,7 @@ impl Offering {
             Act::Submit(signed) => {
                 state.count_sent(signed.offers().len(), cue.at_us, now_us);
                 if is_in_time {
-                    let request = signed.request(shard.payers[client].key, &state.record.transfers);
+                    let request = shard.request(&state, client, signed);
                     state.remember(client, &request);
                     tokio::spawn(self.submit(client, request, signed.offers()));
                 }
@@ -191,7 +240,7 @@ impl Offering {
             Act::Bundle(nth) => {
                 state.count_sent(1, cue.at_us, now_us);
                 if is_in_time {
-                    let transfer = script::transfer_of(&state.record.transfers[nth as usize], nth.into());
+                    let transfer = script::transfer_of(&state.transfers[nth as usize], nth.into());
                     tokio::spawn(self.bundle(client, transfer, nth as usize));
                 }
             }
@@ -212,15 +261,8 @@ impl Offering {
         let answer = self.shard.payers[client].client.submit(&request, self.time_left()).await;
         let (mut state, done_us) = (self.shard.state.lock(), self.clock.now());
         match answer {
-            Ok(saved) if offers.len() == 1 => {
-                state.certify(offers.start, &saved, saved.outcome().clone(), done_us)
-            }
-            Ok(saved) => {
-                for (nth, index) in offers.zip(0..) {
-                    state.certify(nth, &saved, outcome_of(saved.refusal_of(index)), done_us);
-                }
-            }
-            Err(error) => offers.for_each(|nth| state.record.transfers[nth].fate = fate_of(&error)),
+            Ok(saved) => state.certify_all(offers, &saved.entry, Some(saved.retries), done_us),
+            Err(error) => offers.for_each(|nth| state.transfers[nth].fate = fate_of(&error)),
         }
     }
 
@@ -229,8 +271,15 @@ impl Offering {
         let answer = bundler.add(nth, transfer, None).await.outcome(self.time_left()).await;
         let mut state = self.shard.state.lock();
         match answer {
-            Ok(saved) => state.certify(nth, &saved.bundle, outcome_of(saved.refusal), self.clock.now()),
-            Err(BundleError::Call(error)) => state.record.transfers[nth].fate = fate_of(&error),
+            Ok(saved) => {
+                let (receipt, outcome) = (&saved.bundle, outcome_of(saved.refusal));
+                state.certify(
+                    nth,
+                    certified(&receipt.entry, outcome, self.clock.now()),
+                    Some(receipt.retries),
+                );
+            }
+            Err(BundleError::Call(error)) => state.transfers[nth].fate = fate_of(&error),
             Err(BundleError::Stopped(_)) => {}
         }
     }
@@ -240,7 +289,7 @@ impl Offering {
         let answer = payer.client.resend_elsewhere(&request, self.time_left()).await;
         let record = &mut self.shard.state.lock().record;
         let Ok(saved) = answer else { return record.failed_resends += 1 };
-        let receipt = certified(&saved, saved.outcome().clone(), self.clock.now());
+        let receipt = certified(&saved.entry, saved.outcome().clone(), self.clock.now());
         record.resends.push(Resend { client: payer.id, sequence: request.id().sequence, receipt });
     }
 
@@ -261,8 +310,8 @@ fn fate_of(error: &Error) -> Fate {
     if matches!(error, Error::Unknown { code: Some(_), .. }) { Fate::PutOff } else { Fate::Unanswered }
 }
 
-fn certified(saved: &VerifiedReceipt, outcome: Outcome, done_us: i64) -> Certified {
-    Certified { done_us, epoch: saved.entry.epoch, position: saved.entry.position, outcome }
+fn certified(entry: &Entry, outcome: Outcome, done_us: i64) -> Certified {
+    Certified { done_us, epoch: entry.epoch, position: entry.position, outcome }
 }
 
 pub async fn read(client: &Client, account: AccountId, limit: Duration) -> Option<Reading> {

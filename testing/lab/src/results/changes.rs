@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use epochal_checker::History;
 use epochal_protocol::{Checkpoint, PublicKey};
 use serde::Serialize;
 
+use super::History;
 use crate::records::Mark;
 
 #[derive(Debug, Serialize)]

@@ -1,6 +1,8 @@
 //! Turns a run's records into a verdict, figures, tables and a report.
 
 mod changes;
+mod lags;
+mod leaders;
 mod report;
 mod summary;
 mod tables;
@@ -10,20 +12,23 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use epochal_checker::History;
+use epochal_checker::Log;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use self::summary::Summary;
 use self::waits::Waits;
 use crate::plan;
-use crate::records::{self, LoadRecord, Records};
+use crate::records::{self, Gathered, LoadRecord, Records};
+use crate::spool::Spool;
+
+type History = epochal_checker::History<Spool>;
 
 /// Removes what an earlier run left, which would otherwise pass for the results of one that did not finish.
 pub fn remove_earlier(out: &Path) {
     let results =
         ["summary.json", "report.html", "transfers.csv", "reads.csv", "timeline.csv", "validators.csv"];
-    for name in results.into_iter().chain([records::RECORDS, records::LOG]) {
+    for name in results.into_iter().chain([records::RECORDS, records::LOG, records::OFFERS]) {
         _ = fs::remove_file(out.join(name));
     }
 }
@@ -48,10 +53,10 @@ pub fn unchecked(times: &[(i64, Option<i64>)], length_us: i64, now_us: i64, out:
 }
 
 /// Writes the results, prints the summary as the last line, and returns whether the run passed.
-pub fn judge(mut records: Records, out: &Path, brief: bool) -> Result<bool> {
+pub fn judge(Gathered { mut records, log, offers }: Gathered, out: &Path, brief: bool) -> Result<bool> {
     fs::create_dir_all(out).with_context(|| format!("cannot write to {}", out.display()))?;
-    let (history, mut load) = history(&mut records);
-    eprintln!("checking {} transfers against {} entries", history.transfers.len(), history.log.len());
+    let (history, mut load) = history(&mut records, log, offers);
+    eprintln!("checking {} transfers against {} entries", history.transfers.count(), history.log.len());
     let (violations, written) = rayon::join(
         || epochal_checker::check(&history),
         || if brief { Ok(()) } else { tables::write_calls(&history, out) },
@@ -73,20 +78,18 @@ pub fn judge(mut records: Records, out: &Path, brief: bool) -> Result<bool> {
 }
 
 /// Moves what the checker needs out of the records, and returns it with the rest of the load's record.
-fn history(records: &mut Records) -> (History, LoadRecord) {
+fn history(records: &mut Records, log: Log, transfers: Spool) -> (History, LoadRecord) {
     use std::mem::take;
     let mut load = LoadRecord::merge(records.hosts.iter_mut().filter_map(|host| host.load.take()).collect());
-    load.transfers
-        .par_sort_unstable_by_key(|offer| (offer.due_us, offer.client, offer.sequence, offer.index));
     load.reads.par_sort_unstable_by_key(|read| (read.sent_us, read.client));
     let mut history = History {
         opening: plan::opening(&records.population, records.rude_clients),
         terms: records.terms.clone(),
         genesis: records.genesis.clone(),
         checkpoints: take(&mut records.checkpoints),
-        log: take(&mut records.log),
+        log,
         exports: records.hosts.iter_mut().flat_map(|host| take(&mut host.exports)).collect(),
-        transfers: take(&mut load.transfers),
+        transfers,
         resends: take(&mut load.resends),
         reads: take(&mut load.reads),
         audit: take(&mut records.audit),
@@ -95,8 +98,7 @@ fn history(records: &mut Records) -> (History, LoadRecord) {
         zero: records.zero,
         end_us: load.end_us,
     };
-    let faults = records.hosts.iter().flat_map(|host| &host.faults);
-    history.faults = faults.map(|(time, fault)| (history.micros(*time), fault.clone())).collect();
-    history.faults.sort_by_key(|(at_us, _)| *at_us);
+    history.faults =
+        records.faults().into_iter().map(|(time, fault)| (history.micros(time), fault)).collect();
     (history, load)
 }

@@ -73,9 +73,16 @@ fn figures(summary: &Summary) -> String {
         ("Of that CPU, the cosigner", summary.cosigner.cpu_us_per_transfer, "µs"),
         ("Memory, largest cosigner", summary.cosigner.max_rss_mib, "MiB"),
     ];
-    let tiles =
-        figures.map(|(name, value, unit)| format!("<div><dt>{name}<dd>{} {unit}</div>", number(value)));
-    format!("<dl>{}</dl>", tiles.concat())
+    let changes = summary.leader_changes.as_ref();
+    let measured = [
+        ("Lag of the index", summary.index_lag_ms, "ms"),
+        ("Lag of the archive", summary.archive_lag_ms, "ms"),
+        ("The leader changed", changes.map(|it| it.total as f64), "times"),
+        ("Of those, by a timeout", changes.map(|it| it.timed_out as f64), "times"),
+    ];
+    let measured = measured.into_iter().filter_map(|(name, value, unit)| Some((name, value?, unit)));
+    let tile = |(name, value, unit)| format!("<div><dt>{name}<dd>{} {unit}</div>", number(value));
+    format!("<dl>{}</dl>", figures.into_iter().chain(measured).map(tile).collect::<String>())
 }
 
 fn tables(summary: &Summary) -> String {

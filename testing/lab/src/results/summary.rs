@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use epochal_checker::{History, Violation};
+use epochal_checker::{Offers, Violation};
 use epochal_protocol::{Checkpoint, Content, Epoch};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::History;
 use super::changes::{self, Unmet};
+use super::lags::Lag;
+use super::leaders::LeaderChanges;
 use super::waits::{Percentiles, Waits};
 use crate::clock::SECOND;
 use crate::records::{Join, LoadRecord, Mark, Records, RudeRecord, Traffic, UNSIGNED, Usage};
@@ -49,6 +52,11 @@ pub struct Summary {
     /// The most entries by which a node's index of statements was behind when the load ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statements_lag: Option<u64>,
+    /// How far the worst node's index of statements, and its archive, were behind when the load ended. Each is the time in
+    /// which the log had grown by the entries that still waited. A run in which either keeps growing fails.
+    pub index_lag_ms: Option<f64>,
+    pub archive_lag_ms: Option<f64>,
+    pub leader_changes: Option<LeaderChanges>,
     pub generator: Generator,
     /// Their latency runs from when the hold was due until its acceptance was certified. The payee learns of the hold
     /// from the payer's receipt, and not from a feed.
@@ -164,12 +172,20 @@ impl Summary {
         violations: Vec<Violation>,
     ) -> Result<Self> {
         let (whole, hosts, length) = (waits.whole(), &records.hosts, records.length_us as f64);
-        let usage: Vec<_> = hosts.iter().flat_map(|host| &host.usage).collect();
+        let (usage, tally) = (records.usage(), Tally::of(history));
         let per_validator = PerValidator::new(&usage, length);
         let cosigner_cores = mean_cores(&usage, length, |used| used.cosigner_cpu_us);
         let lag = Percentiles::of(load.lags_us.drain(..).map(i64::from).collect());
-        let failures: Vec<_> =
-            records.failures.iter().chain(hosts.iter().flat_map(|host| &host.failures)).collect();
+        let mut failures: Vec<_> =
+            records.failures.iter().chain(hosts.iter().flat_map(|host| &host.failures)).cloned().collect();
+        let index = Lag::of(&usage, records.length_us, |sample| sample.index_lag);
+        let archive = Lag::of(&usage, records.length_us, |sample| sample.archive_lag);
+        for (name, lag) in [("index of statements", &index), ("archive", &archive)] {
+            if let Some(Lag { growing, .. }) = lag.as_ref().filter(|lag| !lag.growing.is_empty()) {
+                failures
+                    .push(format!("the {name} kept falling behind the log, at the validators {growing:?}"));
+            }
+        }
         let mut joins: Vec<_> = hosts.iter().flat_map(|host| host.joins.clone()).collect();
         joins.sort_by_key(|join| join.validator);
         let unmet_changes = changes::unmet(&records.marks, &records.node_keys, history);
@@ -183,15 +199,15 @@ impl Summary {
             settled_per_s: whole.settled_per_s,
             p50_ms: whole.waits.p50,
             p99_ms: whole.waits.p99,
-            transfers_per_signature: transfers_per_signature(history),
+            transfers_per_signature: round(tally.signed as f64 / tally.signatures as f64, 2),
             max_ms: whole.waits.max,
             worst_window_p99_ms: waits.worst_window_p99(),
             longest_gap_ms: waits.longest_gap(0..i64::MAX),
             unresolved: waits.unresolved(),
             violations,
-            failures: failures.into_iter().cloned().collect(),
+            failures,
             unmet_changes,
-            handovers: handovers(history, waits),
+            handovers: handovers(history, &tally.first_receipts, waits),
             joins,
             cpu_us_per_transfer_per_validator: round(per_validator.cores * 1e6 / whole.settled_per_s, 2),
             max_rss_mib: most_mib(&usage, |used| used.peak_anonymous_kib),
@@ -203,6 +219,9 @@ impl Summary {
                 max_rss_mib: most_mib(&usage, |used| used.cosigner_peak_anonymous_kib),
             },
             statements_lag: usage.iter().filter_map(|used| used.statements_lag).max(),
+            index_lag_ms: index.map(|lag| lag.ms),
+            archive_lag_ms: archive.map(|lag| lag.ms),
+            leader_changes: LeaderChanges::of(&usage),
             generator: Generator {
                 fell_behind: lag.p99 > LATE_MS,
                 lag_p99_ms: lag.p99,
@@ -213,7 +232,7 @@ impl Summary {
                 .two_phase
                 .as_ref()
                 .map(|payments| TwoPhase::new(payments, records.length_us, history)),
-            retries: history.transfers.iter().map(|offer| u64::from(offer.retries)).sum(),
+            retries: tally.retries,
             failed_reads: load.failed_reads,
             failed_resends: load.failed_resends,
             rude: hosts.iter().find_map(|host| host.rude),
@@ -258,7 +277,7 @@ impl Summary {
 }
 
 impl PerValidator {
-    fn new(usage: &[&Usage], length_us: f64) -> Self {
+    fn new(usage: &[Usage], length_us: f64) -> Self {
         let traffic: Vec<_> = usage.iter().filter_map(|used| used.traffic).collect();
         let rate = |count: fn(&Traffic) -> u64| {
             (traffic.iter().map(count).sum::<u64>() as f64 * 1e6 / length_us / traffic.len() as f64).round()
@@ -273,20 +292,44 @@ impl PerValidator {
     }
 }
 
-fn transfers_per_signature(history: &History) -> f64 {
-    let signed = history.transfers.iter().filter(|offer| offer.sequence != UNSIGNED);
-    round(signed.clone().count() as f64 / signed.filter(|offer| offer.index == 0).count() as f64, 2)
+/// What one pass over the transfers finds.
+#[derive(Default)]
+struct Tally {
+    /// The transfers that were signed, and the requests that they were in.
+    signed: u64,
+    signatures: u64,
+    retries: u64,
+    /// When the first receipt of each epoch came.
+    first_receipts: BTreeMap<Epoch, i64>,
+}
+
+impl Tally {
+    fn of(history: &History) -> Self {
+        let mut tally = Self::default();
+        for offer in history.transfers.each() {
+            if offer.sequence != UNSIGNED {
+                tally.signed += 1;
+                tally.signatures += u64::from(offer.index == 0);
+            }
+            tally.retries += u64::from(offer.retries);
+            if let Some(receipt) = offer.receipt() {
+                let first = tally.first_receipts.entry(receipt.epoch).or_insert(receipt.done_us);
+                *first = receipt.done_us.min(*first);
+            }
+        }
+        tally
+    }
 }
 
 /// The mean over the validators that were running.
-fn mean_cores(usage: &[&Usage], length_us: f64, cpu_us: fn(&Usage) -> u64) -> f64 {
+fn mean_cores(usage: &[Usage], length_us: f64, cpu_us: fn(&Usage) -> u64) -> f64 {
     let running: f64 = usage.iter().map(|used| used.presence).sum();
-    round(usage.iter().copied().map(cpu_us).sum::<u64>() as f64 / length_us / running, 4)
+    round(usage.iter().map(cpu_us).sum::<u64>() as f64 / length_us / running, 4)
 }
 
 /// The part of the time for which each limit held requests back, at the mean validator. There is one leader at a time, so
 /// its limits are summed over the validators.
-fn limited(usage: &[&Usage], length_us: f64) -> BTreeMap<String, f64> {
+fn limited(usage: &[Usage], length_us: f64) -> BTreeMap<String, f64> {
     let mut parts = BTreeMap::<_, f64>::new();
     for (name, &micros) in usage.iter().flat_map(|used| &used.limited_us) {
         let among = if name.starts_with("leader_") { 1 } else { usage.len() };
@@ -295,8 +338,8 @@ fn limited(usage: &[&Usage], length_us: f64) -> BTreeMap<String, f64> {
     parts.into_iter().map(|(name, part)| (name.clone(), round(part, 2))).collect()
 }
 
-fn most_mib(usage: &[&Usage], kib: fn(&Usage) -> u64) -> f64 {
-    round(usage.iter().copied().map(kib).max().unwrap_or(0) as f64 / 1024.0, 1)
+fn most_mib(usage: &[Usage], kib: fn(&Usage) -> u64) -> f64 {
+    round(usage.iter().map(kib).max().unwrap_or(0) as f64 / 1024.0, 1)
 }
 
 impl Checked {
@@ -305,7 +348,7 @@ impl Checked {
         let partial_logs: Vec<_> = partial.map(|export| export.validator).collect();
         Self {
             entries: history.log.len(),
-            transfers: history.transfers.len(),
+            transfers: history.transfers.count(),
             reads: history.reads.len(),
             resends: history.resends.len(),
             audited_accounts: history.audit.len(),
@@ -317,15 +360,7 @@ impl Checked {
 }
 
 /// A handover's pause is the longest gap from its roll call until the next epoch is under way.
-fn handovers(history: &History, waits: &Waits) -> Vec<Handover> {
-    if history.checkpoints.is_empty() {
-        return Vec::new();
-    }
-    let mut first_receipts = BTreeMap::new();
-    for receipt in history.transfers.iter().filter_map(|offer| offer.receipt()) {
-        let first = first_receipts.entry(receipt.epoch).or_insert(receipt.done_us);
-        *first = receipt.done_us.min(*first);
-    }
+fn handovers(history: &History, first_receipts: &BTreeMap<Epoch, i64>, waits: &Waits) -> Vec<Handover> {
     let members = |seating: &Checkpoint| seating.next.iter().map(|seat| seat.member).collect::<BTreeSet<_>>();
     let handover = |(before, closed): (&Checkpoint, &Checkpoint)| {
         let (old, new, epoch) = (members(before), members(closed), closed.epoch().next());

@@ -6,9 +6,10 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use epochal_checker::{Certified, History, Offer, Read, Reading};
+use epochal_checker::{Certified, Offer, Offers, Read, Reading};
 use epochal_protocol::Outcome;
 
+use super::History;
 use super::waits::{Percentiles, Tick, Waits};
 use crate::clock::SECOND;
 use crate::records::{Records, Traffic, UNSIGNED, Usage};
@@ -34,8 +35,8 @@ fn cell(value: Option<impl Display>) -> String {
 
 pub fn write_calls(history: &History, out: &Path) -> Result<()> {
     let header = "client,sequence,from,to,amount,due_us,done_us,epoch,position,outcome,retries,index";
-    table(&out.join("transfers.csv"), header, &history.transfers, |file, offer| {
-        let Offer { client, sequence, index, from, to, amount, due_us, retries, .. } = offer;
+    table(&out.join("transfers.csv"), header, history.transfers.each(), |file, offer| {
+        let Offer { client, sequence, index, from, to, amount, due_us, retries, .. } = &offer;
         let sequence = cell((*sequence != UNSIGNED).then_some(sequence));
         write!(file, "{client},{sequence},{from},{to},{amount},{due_us},")?;
         let Some(Certified { done_us, epoch, position, outcome }) = offer.receipt() else {
@@ -66,11 +67,9 @@ pub fn write_timeline(waits: &Waits, out: &Path) -> Result<()> {
 }
 
 pub fn write_validators(records: &Records, history: &History, out: &Path) -> Result<()> {
-    let mut usage: Vec<_> = records.hosts.iter().flat_map(|host| &host.usage).collect();
-    usage.sort_by_key(|used| used.validator);
     let header = "validator,presence,cpu_us,rss_kib,entries_compared,\
                   sent_bytes,sent_messages,received_bytes,received_messages,cosigner_cpu_us,cosigner_rss_kib";
-    table(&out.join("validators.csv"), header, usage, |file, used| {
+    table(&out.join("validators.csv"), header, &records.usage(), |file, used| {
         let Usage { validator, presence, cpu_us, peak_anonymous_kib, traffic, .. } = used;
         let export = history.exports.iter().find(|export| export.validator == *validator);
         let entries = export.map_or(0, |export| export.entries());

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use epochal_checker::{History, Offer};
+use epochal_checker::{Offer, Offers};
 use rayon::prelude::*;
 
+use super::History;
 use crate::clock::SECOND;
 
 const WINDOW_US: i64 = 10 * SECOND;
@@ -41,19 +42,18 @@ pub struct Tick {
 impl Waits {
     /// The history's transfers must be in the order in which they were due.
     pub fn new(history: &History, length_us: i64) -> Self {
-        let done = |offer: &Offer| (offer.due_us, offer.receipt().map(|receipt| receipt.done_us));
-        Self::of(history.transfers.iter().map(done), length_us, history.end_us)
+        let done = |offer: Offer| (offer.due_us, offer.receipt().map(|receipt| receipt.done_us));
+        Self::of(history.transfers.each().map(done), length_us, history.end_us)
     }
 
     /// Takes the time at which each payment was due, and the time at which it was done, if it ever was.
-    pub fn of(
-        transfers: impl Iterator<Item = (i64, Option<i64>)> + Clone,
-        length_us: i64,
-        end_us: i64,
-    ) -> Self {
-        let wait = |(due, done): (i64, Option<i64>)| (due, done.map_or(FOREVER, |done| done - due));
-        let (due, waited): (Vec<_>, _) = transfers.clone().map(wait).unzip();
-        let mut receipts: Vec<_> = transfers.filter_map(|(_, done)| done).collect();
+    pub fn of(transfers: impl Iterator<Item = (i64, Option<i64>)>, length_us: i64, end_us: i64) -> Self {
+        let (mut due, mut waited, mut receipts) = (Vec::new(), Vec::new(), Vec::new());
+        for (due_us, done_us) in transfers {
+            due.push(due_us);
+            waited.push(done_us.map_or(FOREVER, |done_us| done_us - due_us));
+            receipts.extend(done_us);
+        }
         receipts.par_sort_unstable();
         let gave_up_us = (receipts.len() < due.len()).then_some(end_us);
         Self { due, waited, receipts, length_us, gave_up_us }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Error, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_byzantine::Lie;
 
 use super::Population;
@@ -44,7 +45,7 @@ pub enum Action {
 }
 
 /// One of a validator's two processes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Part {
     Node,
     Cosigner,
@@ -204,6 +205,21 @@ impl Cast {
 }
 
 impl Action {
+    /// Whether it is done to this one of a validator's processes, or to its files.
+    pub fn befalls(self, process: Part) -> bool {
+        match self {
+            Self::Kill(part)
+            | Self::Start(part)
+            | Self::Pause(part)
+            | Self::Resume(part)
+            | Self::SlowSyncs { part, .. }
+            | Self::Backup(part) => part == process,
+            Self::Wipe(files) | Self::Restore(files) => files.owner() == process,
+            Self::Lie(_) => process == Part::Node,
+            _ => true,
+        }
+    }
+
     /// The stake that it asks the ledger for. To leave is to ask for none.
     pub fn stake(self) -> Option<u64> {
         match self {

@@ -68,6 +68,11 @@ impl Workload {
         named.map(|validator| validator + 1).fold(self.population.validators, u32::max)
     }
 
+    /// Whether some event could make this validator lie.
+    pub fn may_corrupt(&self, validator: u32) -> bool {
+        self.events.iter().any(|event| event.may_corrupt(validator))
+    }
+
     /// How long before 0 the load begins.
     pub fn warm_up_us(&self) -> i64 {
         self.trace.sample.first().map_or(0, |step| -step.at_us.min(0))
