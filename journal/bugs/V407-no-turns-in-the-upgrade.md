@@ -1,13 +1,14 @@
-# V407. R319 remains in the upgrade from 02233261 (open)
+# V407. R319 remained in the upgrade from 02233261
 
 **Found by** a tester of the fixes to trust and to `spare`.
 
 **How it showed.** Two banks waited at once, both were told yes, and the log halted.
 
-**Cause.** Each waits at a node of that release, which knows no turns.
+**Cause.** A node of that release knows no turns. It goes by its margin alone, and an upgraded node counted such a peer as staying, since no upgrade could otherwise go on.
 
-**No fix is possible** in a released node or command. The runbook had promised a turn, and now has the banks agree on their order.
+**Fix.** Nodes no longer speak wire version 7, so a node of 02233261 gets no link and neither side counts on the other. A running network of that release upgrades by way of 486dc0ef.
+The special cases for such peers are gone from the turns, the read index and the command, which now never says yes without a turn.
 
-It also shows if only one of the two banks runs that release, since an upgraded node counts such a peer as staying. It could count them as leaving instead. But then no upgraded node could be stopped, even to roll it back, until a quorum of the others had upgraded, so we did not build that.
+**Test.** `a_member_of_the_release_that_took_no_turns_gets_no_link`. It replaces a marked test which applied that release's rule to today's status, and so could never pass.
 
-**Test.** `a_bank_that_takes_no_turns_is_not_spare_while_another_has_its_turn` is expected to fail. The tests have no binary of that release, so it applies that release's rule to today's status.
+**Cost.** A network that skipped 486dc0ef upgrades twice, or stops all its nodes for the upgrade.

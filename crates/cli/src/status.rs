@@ -143,10 +143,8 @@ impl Args {
                         own_key.is_none_or(|own| own == status.node_key),
                         "{endpoint} is not the node of this profile's home; name the one to wait for with --endpoint"
                     );
-                    // A node of the last release knows no turns, and must still be stopped for its upgrade.
                     let lacks_turn = matches!(self.wait_until, Some(Condition::Spare))
                         && is_seated(&status)
-                        && detail.get("turn").is_some()
                         && status.turn != Some(attempt);
                     match self.wait_until {
                         Some(condition) if !condition.holds(&status, waited) => {

@@ -94,7 +94,7 @@ impl Need {
             | Call::Directory { .. }
             | Call::Status
             | Call::OwnStatus
-            | Call::ReadIndex { .. }
+            | Call::ReadIndex
             | Call::Floor => Self::Nothing,
         }
     }

@@ -36,7 +36,7 @@ pub struct Timeout {
     pub share: Option<SignatureShare>,
 }
 
-/// A [`Timeout`] without its share, as the signing record and wire version 7 have it.
+/// A [`Timeout`] without its share, as the signing record has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Timeout`")]
 pub struct BareTimeout {

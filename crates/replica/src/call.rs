@@ -115,10 +115,7 @@ pub enum Call {
     /// The oldest position as of which this node may answer, for the account index. It is refused whenever a balance would be.
     Floor,
     /// A position that is no earlier than anything that was final when the call came. The replica asks a quorum for it.
-    ReadIndex {
-        /// The peers whose release does not know the question.
-        unasked: Vec<epochal_protocol::PublicKey>,
-    },
+    ReadIndex,
     /// The committed ledger without its accounts, however old, for the node's own use.
     Snapshot,
     /// Takes a step towards this node's turn to stop, and then gives the status.
@@ -136,8 +133,6 @@ pub enum TurnStep {
         attempt: u32,
         /// Only seats that have voted within this time count.
         voted_within: Duration,
-        /// The peers whose wire version lacks the question. They count as staying, or no upgrade from it could go on.
-        unasked: Vec<epochal_protocol::PublicKey>,
     },
     /// Gives the turn back.
     End,

@@ -99,19 +99,6 @@ fn a_turn_outlives_a_crash_that_comes_before_the_planned_stop() {
     assert_eq!(cluster.status(0).turn, None);
 }
 
-/// The second bank does as 02233261 does, which asks for no turn and goes by the margin alone.
-#[test]
-#[epochal_known_bug::known_bug("V407", fails_with = "a second bank seems spare")]
-fn a_bank_that_takes_no_turns_is_not_spare_while_another_has_its_turn() {
-    let cluster = Cluster::running(&[1000; 4], "");
-    let mut first = wait_for_spare(&cluster, 0);
-    assert!(eventually("the wait ends", || first.0.try_wait().unwrap()).success());
-    for _ in 0..600 {
-        assert!(cluster.status(1).spare_stake().is_none(), "a second bank seems spare");
-        std::thread::sleep(std::time::Duration::from_millis(100));
-    }
-}
-
 #[test]
 fn a_seat_that_was_evicted_makes_no_other_spare() {
     let cluster = Cluster::running(&[1000; 4], "");

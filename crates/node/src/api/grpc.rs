@@ -140,7 +140,7 @@ impl Ledger for Grpc {
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<StatusResponse> {
         let status = call(request, async |caller, request: GetStatusRequest| {
-            let call = methods::status_call(&caller, request);
+            let call = methods::status_call(request);
             if matches!(caller.check(&call), Err(CallError::Forbidden)) {
                 return Err(Status::unauthenticated(NOT_THE_OPERATOR));
             }

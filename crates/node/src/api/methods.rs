@@ -48,7 +48,7 @@ pub async fn get_receipt(caller: Caller, call: GetReceiptRequest) -> ReceiptResp
 /// Reads an account, with its proof.
 pub async fn get_balance(caller: Caller, mut call: GetBalanceRequest) -> BalanceResponse {
     if std::mem::take(&mut call.linearizable) {
-        let index = caller.ask(Call::ReadIndex { unasked: peers_of_the_last_release(&caller) }).await;
+        let index = caller.ask(Call::ReadIndex).await;
         let Ok(epochal_replica::Response::Floor(floor)) = index.answer else {
             return BalanceResponse { tag: call.tag, ..responses::balance(AccountId(call.account), index) };
         };
@@ -170,20 +170,13 @@ pub async fn get_records(caller: Caller, call: GetRecordsRequest) -> RecordsResp
     }
 }
 
-/// They know neither turns nor the read index.
-fn peers_of_the_last_release(caller: &Caller) -> Vec<epochal_protocol::PublicKey> {
-    let builds = caller.dispatcher.peers.builds().into_iter();
-    builds.filter(|(_, build)| !build.knows_turns()).map(|(peer, _)| peer).collect()
-}
-
 /// What a request for the status asks of the replica.
-pub fn status_call(caller: &Caller, request: GetStatusRequest) -> Call {
+pub fn status_call(request: GetStatusRequest) -> Call {
     let step = match request {
         GetStatusRequest { end_turn: true, .. } => TurnStep::End,
         GetStatusRequest { ask_turn: attempt @ 1.., .. } => TurnStep::Ask(attempt),
         GetStatusRequest { take_turn: attempt @ 1.., voted_within_ms, .. } => {
-            let unasked = peers_of_the_last_release(caller);
-            TurnStep::Take { attempt, voted_within: Duration::from_millis(voted_within_ms), unasked }
+            TurnStep::Take { attempt, voted_within: Duration::from_millis(voted_within_ms) }
         }
         _ => return Call::Status,
     };

@@ -56,11 +56,6 @@ impl Build {
         Self { wire, oldest_wire, software }
     }
 
-    /// Whether it can say that it stays while another validator stops.
-    pub fn knows_turns(&self) -> bool {
-        self.wire >= 8
-    }
-
     /// Its release, with only the characters of a version number, so that it is safe in a log or a label.
     pub fn software(&self) -> String {
         printable(&self.software)

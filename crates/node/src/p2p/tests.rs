@@ -254,6 +254,17 @@ async fn a_member_with_no_wire_version_in_common_gets_no_link_and_is_told_ours()
     }
 }
 
+/// It would stop without a turn while another validator counted on it. With no link, none counts on it.
+#[tokio::test]
+async fn a_member_of_the_release_that_took_no_turns_gets_no_link() {
+    let (old, mut host) = (Node::of_wire(2, 7).await, Node::start(1).await);
+    host.peers.admit(vec![old.let_in()]);
+    let refusal = old.peers.dial(key(1), &host.target(), Channel::Consensus).await.err().unwrap();
+    assert!(refusal.to_string().contains("and not 6 to 7"), "{refusal}");
+    until(|| host.peers.traffic.refused.load(Relaxed) == 1).await;
+    assert!(host.heard.try_recv().is_err());
+}
+
 #[tokio::test]
 async fn each_link_speaks_the_newest_version_of_both_and_a_message_is_encoded_once_for_each() {
     for class in TrafficClass::ALL {

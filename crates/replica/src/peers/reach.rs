@@ -1,7 +1,7 @@
 //! Which validators cannot reach one another, for the margin. Nothing in the protocol depends on it.
 //!
 //! A node sees only its own links. Others that all vote with its help may be no quorum without it, so each validator
-//! tells its peers whom it cannot reach. A peer of wire version 7 tells nothing, and counts as reaching everyone.
+//! tells its peers whom it cannot reach.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -7,7 +7,6 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use epochal_consensus::ViewCertificate;
 use epochal_protocol::{Epoch, Height, PublicKey, Rank, Time};
 use rand::RngExt;
 
@@ -41,8 +40,6 @@ impl Coverage {
 pub(crate) struct ReadIndex {
     /// Those that came after the last round began.
     waiting: Vec<CallId>,
-    /// The peers whose release does not know the question. They get a challenge instead, whose report has their high QC.
-    unasked: Vec<PublicKey>,
     rounds: VecDeque<Round>,
     next_round: Time,
 }
@@ -73,9 +70,8 @@ impl ReadIndex {
         self.waiting.is_empty() && self.rounds.is_empty()
     }
 
-    pub fn on_call(&mut self, call_id: CallId, unasked: Vec<PublicKey>) {
+    pub fn on_call(&mut self, call_id: CallId) {
         self.waiting.push(call_id);
-        self.unasked = unasked;
     }
 
     /// A seat that is still in an earlier epoch has signed nothing in this one. One in a later epoch vouches for nothing.
@@ -87,24 +83,8 @@ impl ReadIndex {
         }
     }
 
-    /// A peer keeps only the latest challenge, so its report also answers the rounds that began before that one.
-    pub fn on_report(&mut self, cx: &Context, from: PublicKey, nonce: u64, certificates: &[ViewCertificate]) {
-        let rank = |certificate: &ViewCertificate| match certificate {
-            ViewCertificate::Qc(qc) => qc.vote_data.rank(),
-            ViewCertificate::Tc(tc) => tc.high_qc.vote_data.rank(),
-        };
-        let Some(high_qc) = certificates.iter().map(rank).max() else { return };
-        for round in self.rounds.iter_mut().rev().skip_while(|round| round.nonce != nonce) {
-            if round.epoch == cx.epoch() {
-                round.add(cx, from, high_qc);
-            }
-        }
-    }
-
     /// Asks the seats, if calls wait for that. A round of an earlier epoch asked the wrong committee, so it begins again.
-    ///
-    /// A node that is not awake challenges no one here, since that could displace the challenge of its start.
-    pub fn ask(&mut self, cx: &Context, own_high_qc: Rank, is_awake: bool, peers: &Peers, out: &mut Outbox) {
+    pub fn ask(&mut self, cx: &Context, own_high_qc: Rank, peers: &Peers, out: &mut Outbox) {
         while let Some(outdated) = self.rounds.pop_front_if(|round| round.epoch != cx.epoch()) {
             self.waiting.extend(outdated.calls);
         }
@@ -122,12 +102,7 @@ impl ReadIndex {
             covered_stake: 0,
         };
         round.add(cx, cx.me, own_high_qc);
-        let (challenged, asked): (Vec<_>, _) =
-            peers.connected_seats(cx).into_iter().partition(|peer| self.unasked.contains(peer));
-        out.send_all(asked, Message::AskHighQc(round.nonce));
-        if is_awake {
-            out.send_all(challenged, Message::Challenge { epoch: round.epoch, nonce: round.nonce });
-        }
+        out.send_all(peers.connected_seats(cx), Message::AskHighQc(round.nonce));
         self.rounds.push_back(round);
     }
 
@@ -155,7 +130,7 @@ impl ReadIndex {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{Qc, View};
+    use epochal_protocol::View;
 
     use super::*;
     use crate::testing::{Fixture, node};
@@ -169,11 +144,11 @@ mod tests {
     }
 
     /// Begins a round for one call, and returns its nonce.
-    fn ask(f: &mut Fixture, index: &mut ReadIndex, call: u64, unasked: Vec<PublicKey>) -> u64 {
+    fn ask(f: &mut Fixture, index: &mut ReadIndex, call: u64) -> u64 {
         f.connect_all();
         f.advance(4 * GAP_PER_SEAT);
-        index.on_call(CallId(call), unasked);
-        index.ask(&f.cx, rank(1, 5), true, &f.peers, &mut f.out);
+        index.on_call(CallId(call));
+        index.ask(&f.cx, rank(1, 5), &f.peers, &mut f.out);
         index.rounds.back().unwrap().nonce
     }
 
@@ -187,7 +162,7 @@ mod tests {
             (committed(6, None), true),
         ] {
             let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
-            let nonce = ask(&mut f, &mut index, 1, Vec::new());
+            let nonce = ask(&mut f, &mut index, 1);
             for (seat, high_qc) in [(1, rank(1, 5)), (2, rank(2, 6)), (3, rank(99, 99))] {
                 index.on_answer(&f.cx, node(seat), nonce, f.cx.epoch(), high_qc);
             }
@@ -199,7 +174,7 @@ mod tests {
     #[test]
     fn an_answer_counts_once_and_only_for_its_own_round_and_epoch() {
         let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
-        let [first, second] = [1, 2].map(|call| ask(&mut f, &mut index, call, Vec::new()));
+        let [first, second] = [1, 2].map(|call| ask(&mut f, &mut index, call));
         let epoch = f.cx.epoch();
         for (seat, nonce, epoch) in
             [(1, second, epoch), (1, second, epoch), (2, first, epoch), (3, second, epoch.next())]
@@ -210,37 +185,5 @@ mod tests {
         f.advance(PATIENCE);
         let ended = index.take_ended(&f.cx, committed(5, None), &mut f.out);
         assert_eq!((ended, index.is_idle()), (vec![(CallId(1), false), (CallId(2), false)], true));
-    }
-
-    /// The report of a peer whose high QC has this rank.
-    fn report(f: &Fixture, high_qc: Rank) -> [ViewCertificate; 1] {
-        let mut qc = Qc::clone(f.safety.high_qc());
-        (qc.vote_data.view, qc.vote_data.block.height) = (high_qc.view, high_qc.height);
-        [ViewCertificate::Qc(qc.into())]
-    }
-
-    #[test]
-    fn peers_of_the_last_release_count_once_the_ledger_covers_their_reports() {
-        let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
-        let old = vec![node(1), node(2)];
-        let [_, second, _] = [1, 2, 3].map(|call| ask(&mut f, &mut index, call, old.clone()));
-        let is_challenge =
-            |message: &Message| matches!(message, Message::Challenge { nonce, .. } if *nonce == second);
-        assert!(f.sent().iter().any(|(to, message)| to.len() == 2 && is_challenge(message)));
-        for peer in old {
-            index.on_report(&f.cx, peer, second, &report(&f, rank(1, 6)));
-        }
-        assert_eq!(index.take_ended(&f.cx, committed(5, None), &mut f.out), []);
-        let ended = index.take_ended(&f.cx, committed(6, None), &mut f.out);
-        assert_eq!(ended, [(CallId(1), true), (CallId(2), true)]);
-    }
-
-    #[test]
-    fn silent_peers_of_the_last_release_vouch_for_nothing() {
-        let (mut f, mut index) = (Fixture::with_stakes(&[1; 4]), ReadIndex::default());
-        ask(&mut f, &mut index, 1, vec![node(1), node(2)]);
-        f.advance(PATIENCE);
-        let ended = index.take_ended(&f.cx, committed(5, None), &mut f.out);
-        assert_eq!(ended, [(CallId(1), false)], "silent peers were counted");
     }
 }

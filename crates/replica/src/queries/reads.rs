@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochal_flow::Queue;
 use epochal_protocol::meter::{self, Usage};
-use epochal_protocol::{CommitProof, Epoch, Position, PublicKey, Request, RequestId, Time};
+use epochal_protocol::{CommitProof, Epoch, Position, Request, RequestId, Time};
 
 use super::balances::BalanceQuery;
 use super::gate::Gate;
@@ -66,8 +66,8 @@ pub(crate) enum Routed {
     /// For the mempool.
     Submit(Request, ConnectionId),
     Balance(BalanceQuery),
-    /// For the [read index](super::ReadIndex), with the peers that it cannot ask.
-    ReadIndex(Vec<PublicKey>),
+    /// For the [read index](super::ReadIndex).
+    ReadIndex,
 }
 
 impl OpenCall {
@@ -173,11 +173,9 @@ impl Reads {
             Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
             Call::Directory { min_position, .. } => min_position,
             Call::Records { min_position, .. } => min_position,
-            Call::Submit(..)
-            | Call::Log { .. }
-            | Call::Receipts(_)
-            | Call::Floor
-            | Call::ReadIndex { .. } => Position(0),
+            Call::Submit(..) | Call::Log { .. } | Call::Receipts(_) | Call::Floor | Call::ReadIndex => {
+                Position(0)
+            }
         };
         let Some(executor) = executor else { return Routed::Reply(Err(gate.why_not())) };
         let Some(commit_proof) = current_proof(cx, executor) else {
@@ -238,7 +236,7 @@ impl Reads {
                 call_id,
                 connection,
             }),
-            Call::ReadIndex { unasked } if is_fresh => Routed::ReadIndex(unasked),
+            Call::ReadIndex if is_fresh => Routed::ReadIndex,
             Call::Floor => match gate {
                 Gate::Open { floor } => Routed::Reply(Ok(Response::Floor(floor))),
                 Gate::Dormant | Gate::Shut(_) => self.postpone(cx, open, gate),

@@ -61,7 +61,7 @@ impl Replica {
                 }
             }
             Routed::Balance(query) => self.balances.push(query),
-            Routed::ReadIndex(unasked) => self.read_index.on_call(call_id, unasked),
+            Routed::ReadIndex => self.read_index.on_call(call_id),
         }
     }
 
@@ -71,12 +71,11 @@ impl Replica {
                 self.turn.begin(attempt, self.cx.now);
                 self.out.send_all(self.peers.connected(), Message::WhoStays(attempt));
             }
-            TurnStep::Take { attempt, voted_within, unasked } => {
+            TurnStep::Take { attempt, voted_within } => {
                 let mut status = self.status_if(is_fresh);
                 self.turn.decide(attempt, |staying| {
                     for (shown, seat) in status.committee.iter_mut().zip(self.cx.committee.seats()) {
-                        shown.unreliable |=
-                            !staying.contains(&seat.node_key) && !unasked.contains(&seat.node_key);
+                        shown.unreliable |= !staying.contains(&seat.node_key);
                     }
                     status.spare_stake_within(voted_within).is_some()
                 });
@@ -106,7 +105,7 @@ impl Replica {
             return;
         }
         let high_qc = self.safety.high_qc().vote_data.rank();
-        self.read_index.ask(&self.cx, high_qc, self.startup.is_awake(), &self.peers, &mut self.out);
+        self.read_index.ask(&self.cx, high_qc, &self.peers, &mut self.out);
         let (coverage, position) = (self.coverage(), self.catch_up.position());
         for (call_id, is_level) in self.read_index.take_ended(&self.cx, coverage, &mut self.out) {
             self.reply(

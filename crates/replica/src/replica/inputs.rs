@@ -211,7 +211,6 @@ impl Replica {
             }
             Message::Challenge { nonce, .. } => self.serving.on_challenge(flow(), from, nonce),
             Message::Report { nonce, certificates, .. } => {
-                self.read_index.on_report(&self.cx, from, nonce, &certificates);
                 certificates.into_iter().try_for_each(|certificate| {
                     self.order(|ordering, env| ordering.on_certificate(env, from, false, certificate))
                 })?;

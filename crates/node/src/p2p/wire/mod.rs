@@ -18,19 +18,17 @@
 
 #[cfg(any(test, feature = "next-wire"))]
 mod next;
-mod v7;
 mod version;
 
-use self::v7::V7;
 use self::version::CURRENT;
 pub use self::version::WireVersion;
 
-/// The versions that this build speaks, oldest first. The first release, whose validators had no cosigners, spoke 6.
+/// The versions that this build speaks, oldest first. Those before 8 knew no turns to stop, and get no link.
 #[cfg(not(feature = "next-wire"))]
-pub const WIRE_VERSIONS: &[WireVersion] = &[V7, CURRENT];
+pub const WIRE_VERSIONS: &[WireVersion] = &[CURRENT];
 /// The versions that this build speaks, oldest first.
 #[cfg(feature = "next-wire")]
-pub const WIRE_VERSIONS: &[WireVersion] = &[V7, CURRENT, next::NEXT];
+pub const WIRE_VERSIONS: &[WireVersion] = &[CURRENT, next::NEXT];
 
 /// The newest of [`WIRE_VERSIONS`].
 pub const WIRE_VERSION: u16 = WIRE_VERSIONS[WIRE_VERSIONS.len() - 1].number;
