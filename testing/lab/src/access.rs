@@ -1,14 +1,11 @@
 //! How clients reach the nodes. With `--deployed` that takes TLS and a credential, as it does between real banks.
-//!
-//! Every key comes from the run's seed, so each host works out the same certificates without asking another.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use epochal_api::ledger_client::LedgerClient;
 use epochal_client::Options;
-use epochal_protocol::{AccessKey, AccessRole, ApiCertificate, ApiEndpoint, ListedCredential, SecretKey};
-use rcgen::{CertificateParams, CertifiedKey, KeyPair};
+use epochal_protocol::AccessKey;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -20,8 +17,6 @@ use crate::plan::{Holder, Plan};
 const PROFILE_ENDPOINTS: usize = 4;
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const MAX_ANSWER_BYTES: usize = 64 << 20;
-/// What comes before the seed in the PKCS #8 form of an Ed25519 key (RFC 8410).
-const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// The client API of one node, with no SDK in between.
 pub type Api = LedgerClient<InterceptedService<Channel, Bearer>>;
@@ -37,25 +32,6 @@ impl Interceptor for Bearer {
         }
         Ok(request)
     }
-}
-
-/// A node's self-signed certificate. Ed25519 signs with no randomness, so one key always gives the same bytes.
-pub fn certify(key: &SecretKey, host: &str) -> Result<CertifiedKey<KeyPair>> {
-    let signing_key = KeyPair::try_from([PKCS8_PREFIX, &key.seed()[..]].concat())?;
-    let cert = CertificateParams::new([host.into()])?.self_signed(&signing_key)?;
-    Ok(CertifiedKey { cert, signing_key })
-}
-
-/// What a validator's member lists in the directory.
-pub fn listed_endpoint(plan: &Plan, validator: u32) -> ApiEndpoint {
-    let certificate = plan.certificate(validator).map(|own| ApiCertificate { der: own.cert.der().to_vec() });
-    ApiEndpoint { url: plan.layout.endpoint(validator), certificates: Vec::from_iter(certificate) }
-}
-
-/// The credential that a founder lists for its clients, if the run has any. They read balances, so it is a bank's own.
-pub fn listed_credential(plan: &Plan, founder: u32) -> Option<ListedCredential> {
-    let key = plan.key(Holder::Caller(founder)).public();
-    plan.scenario.deployed.then_some(ListedCredential { key, role: AccessRole::Member, expires: None })
 }
 
 /// The text of a credential's file.

@@ -12,7 +12,6 @@ use epochal_protocol::{
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 
-use crate::access;
 use crate::clock::Clock;
 use crate::plan::{GOVERNOR_THRESHOLD, Holder, Plan, TREASURY, member_name};
 
@@ -84,7 +83,7 @@ impl Governance {
     /// Lets clients find a newcomer's node.
     async fn list_endpoint(&self, validator: u32) -> Result<()> {
         if self.plan.has_directory() {
-            let endpoints = vec![access::listed_endpoint(&self.plan, validator)];
+            let endpoints = vec![self.plan.listed_endpoint(validator)];
             self.operate(validator, Operation::SetEndpoints { endpoints }).await?;
         }
         Ok(())

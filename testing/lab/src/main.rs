@@ -5,6 +5,7 @@
 
 mod access;
 mod administration;
+mod certificate;
 mod clock;
 mod coordinator;
 mod director;

@@ -14,8 +14,7 @@ use crate::clock::{Clock, SECOND};
 use crate::fleet::{Fleet, Gauge};
 use crate::probe::Probes;
 use crate::process;
-use crate::records::{Join, Traffic, Usage};
-use crate::scrape::Sample;
+use crate::records::{Join, Sample, Traffic, Usage};
 use crate::workload::Part;
 
 const SAMPLE_US: i64 = SECOND / 2;

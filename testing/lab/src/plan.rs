@@ -12,13 +12,14 @@ use anyhow::{Result, ensure};
 use epochal_checker::{Accounts, FirstRules, Terms};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisDirectory, GenesisListing, Rules};
 use epochal_protocol::{
-    AccountId, ClientId, MemberId, PublicKey, Quota, Seat, SecretKey, Stake, TAGS_FROM_VERSION, Time,
+    AccessRole, AccountId, ApiCertificate, ApiEndpoint, ClientId, ListedCredential, MemberId, PublicKey,
+    Quota, Seat, SecretKey, Stake, TAGS_FROM_VERSION, Time,
 };
 use rayon::prelude::*;
 use rcgen::{CertifiedKey, KeyPair};
 use serde_json::json;
 
-use crate::access;
+use crate::certificate::certify;
 use crate::clock::SECOND;
 use crate::founding_key::FoundingKey;
 use crate::layout::Layout;
@@ -98,11 +99,11 @@ impl Plan {
             "these flags need --protocol-version {needs_version} or later"
         );
         if plan.scenario.deployed {
-            let certify = |validator| {
+            let certificate = |validator| {
                 let host = &plan.layout.hosts[plan.layout.place(validator).host];
-                access::certify(&plan.key(Holder::Api(validator)), &host.name)
+                certify(&plan.key(Holder::Api(validator)), &host.name)
             };
-            plan.certificates = plan.layout.validators().map(certify).collect::<Result<_>>()?;
+            plan.certificates = plan.layout.validators().map(certificate).collect::<Result<_>>()?;
             let (founders, mut banks) = (Vec::from_iter(0..plan.population().validators), BTreeMap::new());
             plan.spread((0..plan.population().clients).map(ClientId), &founders, &mut banks);
             plan.banks = banks.into_values().collect();
@@ -313,11 +314,24 @@ impl Plan {
         self.scenario.protocol_version > 1
     }
 
+    /// What a validator's member lists in the directory.
+    pub fn listed_endpoint(&self, validator: u32) -> ApiEndpoint {
+        let certificate =
+            self.certificate(validator).map(|own| ApiCertificate { der: own.cert.der().to_vec() });
+        ApiEndpoint { url: self.layout.endpoint(validator), certificates: Vec::from_iter(certificate) }
+    }
+
+    /// The credential that a founder lists for its clients, if the run has any. They read balances, so it is a bank's own.
+    fn listed_credential(&self, founder: u32) -> Option<ListedCredential> {
+        let key = self.key(Holder::Caller(founder)).public();
+        self.scenario.deployed.then_some(ListedCredential { key, role: AccessRole::Member, expires: None })
+    }
+
     fn directory(&self) -> GenesisDirectory {
         let listing = |founder| GenesisListing {
             member: MemberId(founder),
-            endpoints: vec![access::listed_endpoint(self, founder)],
-            credentials: Vec::from_iter(access::listed_credential(self, founder)),
+            endpoints: vec![self.listed_endpoint(founder)],
+            credentials: Vec::from_iter(self.listed_credential(founder)),
             ..GenesisListing::default()
         };
         let founders = if self.has_directory() { self.population().validators } else { 0 };

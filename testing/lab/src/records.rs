@@ -11,7 +11,6 @@ use epochal_checker::{Export, Fault, Log, Read, Reading, Resend, Terms};
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, PublicKey, Sequence, Time};
 use serde::Serialize;
 
-use crate::scrape::Sample;
 use crate::spool::{Contents, Run, Spool};
 use crate::workload::{Part, Population};
 
@@ -57,6 +56,9 @@ pub struct Gathered {
     pub log: Log,
     pub offers: Spool,
 }
+
+/// What the checker is given.
+pub type History = epochal_checker::History<Spool>;
 
 /// A process was started or resumed, or else it ended or was paused.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -142,6 +144,23 @@ pub struct Usage {
     pub traffic: Option<Traffic>,
     /// For how many microseconds each limit held requests back there.
     pub limited_us: BTreeMap<String, u64>,
+}
+
+/// One reading of one node's metrics.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Sample {
+    pub at_us: i64,
+    /// How often the node had been started. Its counters begin anew each time.
+    pub starts: u32,
+    pub position: u64,
+    /// The entries that its index of statements has yet to reach, if it keeps one.
+    pub index_lag: Option<u64>,
+    /// The entries of closed segments that wait for its archive, if it has one.
+    pub archive_lag: Option<u64>,
+    pub views: u64,
+    pub timeouts: u64,
+    pub declined_turns: u64,
+    pub epoch: u64,
 }
 
 /// Traffic between validators, counted before encryption.

@@ -9,8 +9,7 @@ use std::fmt;
 use epochal_protocol::{Checkpoint, PublicKey};
 use serde::Serialize;
 
-use super::History;
-use crate::records::Mark;
+use crate::records::{History, Mark};
 
 #[derive(Debug, Serialize)]
 pub struct Unmet {

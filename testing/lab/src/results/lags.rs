@@ -1,8 +1,7 @@
 //! How far the index of statements and the archive are behind the log, and whether they keep falling behind.
 
 use crate::clock::SECOND;
-use crate::records::Usage;
-use crate::scrape::Sample;
+use crate::records::{Sample, Usage};
 
 /// A segment that has just been closed waits for a moment, so the lag at the end is the least of so many last samples.
 const LAST_SAMPLES: usize = 3;

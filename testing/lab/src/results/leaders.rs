@@ -3,8 +3,7 @@
 use serde::Serialize;
 
 use super::lags::ran_throughout;
-use crate::records::Usage;
-use crate::scrape::Sample;
+use crate::records::{Sample, Usage};
 
 /// The changes during the measured load. One node may time out alone, so each reason is the median of what the nodes counted.
 #[derive(Serialize)]

@@ -19,10 +19,8 @@ use serde_json::{Value, json};
 use self::summary::Summary;
 use self::waits::Waits;
 use crate::plan;
-use crate::records::{self, Gathered, LoadRecord, Records};
+use crate::records::{self, Gathered, History, LoadRecord, Records};
 use crate::spool::Spool;
-
-type History = epochal_checker::History<Spool>;
 
 /// Removes what an earlier run left, which would otherwise pass for the results of one that did not finish.
 pub fn remove_earlier(out: &Path) {

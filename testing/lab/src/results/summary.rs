@@ -8,13 +8,12 @@ use epochal_protocol::{Checkpoint, Content, Epoch};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::History;
 use super::changes::{self, Unmet};
 use super::lags::Lag;
 use super::leaders::LeaderChanges;
 use super::waits::{Percentiles, Waits};
 use crate::clock::SECOND;
-use crate::records::{Join, LoadRecord, Mark, Records, RudeRecord, Traffic, UNSIGNED, Usage};
+use crate::records::{History, Join, LoadRecord, Mark, Records, RudeRecord, Traffic, UNSIGNED, Usage};
 
 /// With the slowest 1% of its sends later than this, the generator is part of what was measured.
 const LATE_MS: f64 = 20.0;

@@ -9,10 +9,9 @@ use anyhow::{Context, Result};
 use epochal_checker::{Certified, Offer, Offers, Read, Reading};
 use epochal_protocol::Outcome;
 
-use super::History;
 use super::waits::{Percentiles, Tick, Waits};
 use crate::clock::SECOND;
-use crate::records::{Records, Traffic, UNSIGNED, Usage};
+use crate::records::{History, Records, Traffic, UNSIGNED, Usage};
 
 fn table<T>(
     path: &Path,

@@ -5,8 +5,8 @@ use std::ops::Range;
 use epochal_checker::{Offer, Offers};
 use rayon::prelude::*;
 
-use super::History;
 use crate::clock::SECOND;
+use crate::records::History;
 
 const WINDOW_US: i64 = 10 * SECOND;
 /// The wait of a transfer that never finished.
