@@ -1,7 +1,7 @@
 //! `epochal directory`, and the options that name a BIC or an overseer.
 
 use anyhow::{Result, ensure};
-use epochal_protocol::{EncryptionKey, MemberListing, Overseer, PublicKey, is_bic};
+use epochal_protocol::{EncryptionKey, MemberId, MemberListing, Overseer, PublicKey, is_bic};
 
 use crate::output::Output;
 use crate::profile::NetworkArgs;
@@ -18,10 +18,17 @@ impl Args {
         let read = async |session: &Session| Ok(session.client.directory(session.timeout).await?);
         let directory = self.network.session(read).await?;
         let mut lines = vec![describe_overseer(directory.overseer.as_ref())];
-        for (member, MemberListing { bic, encryption_keys, accounts, endpoints, .. }) in
-            directory.members.iter().enumerate()
-        {
-            lines.push(format!("Member {member}"));
+        let (listed, nothing) = (directory.members.len() as u32, MemberListing::default());
+        let unlisted = directory.removed.iter().copied().filter(|member| member.0 >= listed);
+        for member in (0..listed).map(MemberId).chain(unlisted) {
+            let MemberListing { bic, encryption_keys, accounts, endpoints, .. } =
+                directory.member(member).unwrap_or(&nothing);
+            let remark = if directory.removed.contains(&member) {
+                ": REMOVED, so other banks cannot pay it"
+            } else {
+                ""
+            };
+            lines.push(format!("Member {member}{remark}"));
             lines.extend(bic.iter().map(|bic| format!("  BIC             {bic}")));
             lines.extend(encryption_keys.iter().map(|key| format!("  encryption key  {key}")));
             lines.extend(

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use epochal_input::Amount;
 use epochal_protocol::{
-    AccountId, CounterTransfer, Exchange, HoldId, Operation, Position, Reference, Transfer,
+    AccountId, CounterTransfer, Exchange, HoldId, Operation, Position, Reference, Time, Transfer,
+    UNTIL_DEADLINE,
 };
 
 use crate::details::DetailsArgs;
 use crate::output::Output;
 use crate::sending::SigningArgs;
 use crate::session::Session;
-use crate::values::{parse_payment, parse_reference};
+use crate::values::{parse_deadline, parse_payment, parse_reference};
 
 #[derive(clap::Args)]
 pub struct HoldArgs {
@@ -28,9 +29,13 @@ pub struct HoldArgs {
     /// Your own name for it: a UUID, or 32 hexadecimal digits [default: random]
     #[arg(long, value_parser = parse_reference)]
     reference: Option<Reference>,
-    /// How long the payee has to decide, from 1s to 7days
+    /// How long the payee has to decide once the hold is in the log, from 1s to 7days
     #[arg(long, default_value = "1min", value_name = "DURATION", value_parser = humantime::parse_duration)]
     expires_in: Duration,
+    /// When the hold ends, however late it reaches the log: a time such as 2027-01-31T17:00:00Z, or a duration from now. It takes
+    /// protocol version 4
+    #[arg(long, value_name = "WHEN", value_parser = parse_deadline, conflicts_with_all = ["expires_in", "deadline"])]
+    expires_at: Option<Time>,
     #[command(flatten)]
     counter: CounterArgs,
     #[command(flatten)]
@@ -66,11 +71,16 @@ impl CounterArgs {
 
 impl HoldArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let Self { from, to, signing, .. } = self;
+        let Self { from, to, mut signing, .. } = self;
+        ensure!(self.expires_in.as_secs() > 0, "a hold lasts from 1 second to 7 days");
+        signing.deadline = self.expires_at.or(signing.deadline);
         let amount = signing.network.minor_units(from, self.amount).await?;
         let transfer = Transfer { from, to, amount, reference: signing.reference(self.reference, 0) };
         let counter = self.counter.read(&signing).await?;
-        let seconds = self.expires_in.as_secs().try_into().unwrap_or(u32::MAX);
+        let seconds = match self.expires_at {
+            Some(_) => UNTIL_DEADLINE,
+            None => self.expires_in.as_secs().try_into().unwrap_or(u32::MAX),
+        };
         self.details.send(Operation::Hold { transfer, counter, seconds }, [from, to], signing, output).await
     }
 }

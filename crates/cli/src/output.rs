@@ -9,7 +9,7 @@ use anyhow::Result;
 use epochal_ledger::Rules;
 use epochal_protocol::{
     AccountId, Content, CounterTransfer, CurrencyStatus, Details, Entry, Exchange, Operation, Outcome,
-    Reference, Request, Time, Transfer, deal_of,
+    Reference, Request, Time, Transfer, UNTIL_DEADLINE, deal_of,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -177,7 +177,12 @@ fn operation(operation: &Operation) -> String {
         Issue { to, amount, .. } => format!("issues {amount} to account {to}"),
         Redeem { from, amount, .. } => format!("redeems {amount} from account {from}"),
         Hold { transfer: Transfer { from, to, amount, .. }, counter, seconds } => {
-            format!("holds {amount} of account {from} for account {to}{}, for {seconds} s", against(*counter))
+            let end = if *seconds == UNTIL_DEADLINE {
+                "until its deadline".into()
+            } else {
+                format!("for {seconds} s")
+            };
+            format!("holds {amount} of account {from} for account {to}{}, {end}", against(*counter))
         }
         Accept { hold, exchange: None } => format!("accepts hold {hold}"),
         Accept { hold, exchange: Some(Exchange { to, amount, counter }) } => {

@@ -299,6 +299,7 @@ fn governance(governance: &Governance) -> Vec<String> {
     let mut lines = vec![
         format!("rules       {}", output::rules(&governance.rules)),
         format!("next close  from {}", date(governance.next_roll_call)),
+        format!("day ends    {}", date(governance.rules.next_cutoff(epochal_client::now()))),
     ];
     lines.extend(governance.next_rules.iter().map(|rules| format!("next rules  {}", output::rules(rules))));
     if !governance.motions.is_empty() {

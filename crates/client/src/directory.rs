@@ -20,7 +20,7 @@ impl Client {
                 let page = self.directory_page(MemberId(members.len() as u32), seen, &connection).await?;
                 members.extend(page.listings);
                 if members.len() >= page.digests.len() {
-                    return Ok(MemberDirectory { overseer: page.overseer, members });
+                    return Ok(MemberDirectory { overseer: page.overseer, members, removed: page.removed });
                 }
             }
         };

@@ -12,8 +12,8 @@ use epochal_api::GetRecordsRequest;
 use epochal_protocol::notes::{self, Guard, HeaderPrefix, Key, ProfilePrefix, Queued};
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
-    AccountId, ApprovalRule, Caps, ClientId, DIRECTORY_RECORD, Epoch, Invalid, LedgerHead, PaymentId,
-    Position, RecordRange, Records, Request, Time, codec,
+    AccountId, ApprovalRule, BusinessDays, Caps, ClientId, DIRECTORY_RECORD, Epoch, Invalid, LedgerHead,
+    PaymentId, Position, RecordRange, Records, Request, Time, codec,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -112,6 +112,14 @@ impl Client {
         self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
     }
 
+    /// When the network's business days end, with proof, and a time that the ledger has reached. It takes a credential that may
+    /// read the whole log.
+    pub async fn business_days(&self, deadline: Duration) -> Result<(BusinessDays, Time), Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let (header, head) = self.header(deadline).await?;
+        self.release(admitted_at, Ok((header.business_days(), head.time)))
+    }
+
     /// The request that has the reason code and sealed details of a line of a feed or a statement. For a netted payment, that is
     /// the one that queued it. The ledger's own entries have none.
     pub async fn request_of(&self, id: PaymentId, deadline: Duration) -> Result<Option<Request>, Error> {
@@ -126,8 +134,7 @@ impl Client {
         let found = self.balance(account, deadline).await?.account;
         let owner = found.ok_or_else(|| Error::Usage(format!("there is no account {account}")))?.owner;
         let member = self.member_of(owner, deadline).await?;
-        let (header, head) = self.records(0..DIRECTORY_RECORD, deadline).await?;
-        let header: HeaderPrefix = notes::gather(&header).map_err(unreadable)?;
+        let (header, head) = self.header(deadline).await?;
         let profile = match header.profile_of(member) {
             Some(addresses) => {
                 notes::gather(&self.records(addresses, deadline).await?.0).map_err(unreadable)?
@@ -135,6 +142,11 @@ impl Client {
             None => ProfilePrefix::default(),
         };
         Ok(Bank { owner, profile, cutoff: header.cutoff, head })
+    }
+
+    async fn header(&self, deadline: Duration) -> Result<(HeaderPrefix, LedgerHead), Error> {
+        let (records, head) = self.records(0..DIRECTORY_RECORD, deadline).await?;
+        Ok((notes::gather(&records).map_err(unreadable)?, head))
     }
 
     async fn table(&self, segments: Vec<Range<u64>>, deadline: Duration) -> Result<Vec<Record>, Error> {

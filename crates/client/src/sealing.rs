@@ -176,7 +176,11 @@ mod tests {
             |bank| MemberListing { encryption_keys: vec![key(bank).public()], ..Default::default() };
         let overseer =
             Overseer { name: "O".into(), credentials: Vec::new(), encryption_key: key(OVERSEER).public() };
-        let directory = MemberDirectory { overseer: Some(overseer), members: [0, 1, 2].map(listing).into() };
+        let directory = MemberDirectory {
+            overseer: Some(overseer),
+            members: [0, 1, 2].map(listing).into(),
+            removed: Vec::new(),
+        };
         seal(NETWORK, SENDER, reject(1), Some("AC04".into()), text, &directory, banks.map(MemberId))
     }
 

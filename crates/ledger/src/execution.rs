@@ -23,6 +23,7 @@ use crate::operations::{
     accounts, clients, details, holds, keys, listings, motions, netting, nodes, returns, spending, stake,
     supply,
 };
+use crate::registry::REMOVED_FROM_VERSION;
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
 use crate::{lists, parallel, simd_hash, tags};
@@ -126,6 +127,7 @@ impl<'a> Run<'a> {
 
     pub fn execute(&mut self, requests: &[Request]) -> Result<(), Damage> {
         meter::note(Usage::Execute(requests.len()));
+        let version = self.context.registry.header.version;
         self.entries.reserve(requests.len());
         if self.is_open() {
             self.pass_time()?;
@@ -136,6 +138,7 @@ impl<'a> Run<'a> {
             .step_by(STRIDE)
             .zip(requests.chunks(STRIDE))
             .try_for_each(|(first, stride)| self.stride(first, stride, &mut batch))?;
+        self.list_removals(version);
         lists::extend_feeds(&mut self.context)
     }
 
@@ -148,8 +151,21 @@ impl<'a> Run<'a> {
             let close = disaster::close(&mut self.context, position, keys)?;
             self.append(close);
             self.governs = true;
+            self.list_removals(self.context.registry.header.version);
         }
         lists::extend_feeds(&mut self.context)
+    }
+
+    /// Has the directory name the removed members, from the first entry of protocol version 4 on. `version` is the block's.
+    ///
+    /// The close before cannot do this, since nodes that know only version 3 must reach its root too. Nor can an empty block.
+    fn list_removals(&mut self, version: u32) {
+        if version >= REMOVED_FROM_VERSION
+            && !self.entries.is_empty()
+            && !self.context.registry.header.lists_removals
+        {
+            self.context.edit().header.lists_removals = true;
+        }
     }
 
     /// Appends the entries that are due at the block's time, with which every block begins.
@@ -440,7 +456,7 @@ fn perform(
             supply::redeem(context, id, from, amount, reference)
         }
         (Client(id), Hold { transfer, counter, seconds }) => {
-            holds::place(context, id, transfer, counter, seconds)
+            holds::place(context, id, transfer, counter, seconds, deadline)
         }
         (Client(id), Accept { hold, exchange }) => holds::accept(context, id, hold, exchange),
         (Client(id), Reject { hold }) => holds::reject(context, id, hold),

@@ -44,6 +44,8 @@ struct SlotState {
     /// The member whose quota its latest hold counts against.
     member: MemberId,
     is_open: bool,
+    /// The member of its latest hold's payee, if that hold is [counted](crate::hold_shares).
+    payee: Option<u16>,
 }
 
 /// What follows a [`SlotState`]. The largest fills its records, which is why the salt is no longer.
@@ -121,12 +123,12 @@ impl HoldTable {
         (expires <= now).then(|| state.gather(self.slot_in_use(id) + 1, HOLD_RECORDS)).transpose()
     }
 
-    /// Adds the hold that `with_id` makes, on behalf of a member.
+    /// Adds the hold that `with_id` makes, on behalf of a member. `payee` is kept for [`Self::remove`] to return.
     pub fn insert(
         &mut self,
         state: &mut State,
         heap: &mut Heap,
-        member: MemberId,
+        (member, payee): (MemberId, Option<MemberId>),
         charge: Option<Charge>,
         salt: Option<Salt>,
         with_id: impl FnOnce(HoldId) -> Hold,
@@ -142,7 +144,8 @@ impl HoldTable {
         self.open += 1;
         let (hold, address) = (with_id(id), self.slot_in_use(id));
         let charged_day = charge.map_or(0, |charge| charge.day);
-        let slot = SlotState { member, is_open: true, charged_day, ..state.gather(address, 1)? };
+        let payee = payee.map(|id| u16::try_from(id.0).expect("there are fewer members than that"));
+        let slot = SlotState { member, payee, is_open: true, charged_day, ..state.gather(address, 1)? };
         write(state, address, &slot, 1)?;
         let salt = salt.map(|salt| salt.derive(address).as_chunks().0[0]).unwrap_or_default();
         let kept = Kept { hold, charged: charge.map(|charge| charge.client), salt };
@@ -151,8 +154,13 @@ impl HoldTable {
         Ok(id)
     }
 
-    /// Takes an open hold out of the table, and frees its slot. Returns the member that it was added for.
-    pub fn remove(&mut self, state: &mut State, id: HoldId, has_expired: bool) -> Result<MemberId, Damage> {
+    /// Takes an open hold out of the table, and frees its slot. Returns the members that it was added with.
+    pub fn remove(
+        &mut self,
+        state: &mut State,
+        id: HoldId,
+        has_expired: bool,
+    ) -> Result<(MemberId, Option<MemberId>), Damage> {
         let address = self.slot_in_use(id);
         let slot: SlotState = state.gather(address, 1)?;
         assert!(slot.is_open && slot.generation == id.0 >> SLOT_BITS, "hold {id} resolves only once");
@@ -173,7 +181,7 @@ impl HoldTable {
             self.sift(state, slot.place.into(), last)?;
         }
         self.write_ticket(state, self.open, Ticket { expires: Time(0), id: next })?;
-        Ok(slot.member)
+        Ok((slot.member, slot.payee.map(|id| MemberId(id.into()))))
     }
 
     fn slot(&self, id: HoldId) -> Option<u64> {

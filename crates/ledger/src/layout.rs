@@ -155,6 +155,13 @@ impl<const WIDTH: u64> Table<WIDTH> {
         self.len += 1;
         self.segments[segment] + offset * WIDTH
     }
+
+    /// Adds slots of zeros until there are at least this many.
+    pub fn grow_to(&mut self, len: u64, heap: &mut Heap) {
+        while self.len < len {
+            self.push(heap);
+        }
+    }
 }
 
 /// The table of clients. Each segment is followed by an annex with their lists.

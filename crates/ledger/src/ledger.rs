@@ -325,7 +325,8 @@ impl Ledger {
         let page = profiles.iter().skip(first.0 as usize).take(DIRECTORY_PAGE_LISTINGS);
         let listings = page.map(|(_, profile)| profile.listing().clone()).collect();
         let (overseer, digests) = (profiles.overseer().cloned(), profiles.digests());
-        Ok(DirectoryPage { overseer, digests, first, listings, leaf, commit_proof })
+        let removed = self.committed.registry.listed_removals().to_vec();
+        Ok(DirectoryPage { overseer, digests, first, listings, leaf, commit_proof, removed })
     }
 
     /// One of a client's lists. That of an unknown client is empty.

@@ -23,6 +23,7 @@ mod exporting;
 mod genesis;
 mod genesis_directory;
 mod history_policy;
+mod hold_shares;
 mod hold_table;
 mod layout;
 mod ledger;

@@ -21,6 +21,8 @@ pub const APPROVAL_LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 pub const MAX_UNBONDING_SECONDS: u64 = 366 * 24 * 60 * 60;
 /// The most holds that can be open at once, whatever the members' quotas. It must be a power of two.
 pub const MAX_OPEN_HOLDS: u64 = 1 << 24;
+/// The part of that room which is divided evenly among all pairs of members.
+pub const RESERVED_HOLDS: u64 = MAX_OPEN_HOLDS / 4;
 /// The most holds that expire in one block. Any more wait for the next, oldest first.
 pub const MAX_EXPIRIES_PER_BLOCK: usize = 512;
 /// The most public archives that the ledger can name at once.

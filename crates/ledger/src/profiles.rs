@@ -9,8 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::notes::PROFILE_RECORDS;
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
-    ClientId, DIRECTORY_RECORD, Domain, EncryptionKey, Hash, ListedCredential, MemberId, MemberListing,
-    Overseer, PublicKey, directory_digest,
+    ClientId, Domain, EncryptionKey, Hash, ListedCredential, MemberId, MemberListing, Overseer, PublicKey,
 };
 
 use crate::layout::{Heap, Records, Table, differences, list_differences};
@@ -142,7 +141,6 @@ impl Profiles {
         }
         let old = before.map(|old| &old.members);
         list_differences(table.slots.slots(), PROFILE_RECORDS, &self.members, old, into);
-        differences(DIRECTORY_RECORD, 1, &self.digest(), before.map(Self::digest).as_ref(), into);
     }
 
     pub fn oversight(&self) -> &Oversight {
@@ -181,10 +179,6 @@ impl Profiles {
             self.members.push(empty.clone());
         }
         Arc::make_mut(&mut self.members[id.0 as usize])
-    }
-
-    fn digest(&self) -> Hash {
-        directory_digest(self.overseer(), &self.digests())
     }
 }
 

@@ -10,10 +10,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
 use epochal_protocol::{
-    Account, Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, GOVERNOR_SLOT_RECORDS, Hash, LedgerHead,
-    MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey, Seat, Sender, Slot, Stake, Time,
+    Account, Checkpoint, Currency, CurrencyStatus, DIRECTORY_RECORD, Epoch, Freeze, GOVERNOR_SLOT_RECORDS,
+    Hash, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey, Seat, Sender,
+    Slot, Stake, Time, directory_digest,
 };
 
+use crate::hold_shares::HoldCounts;
 use crate::hold_table::HoldTable;
 use crate::layout::{ClientTable, HEADER_RECORDS, Heap, Records, Table, differences, list_differences};
 use crate::member::Member;
@@ -29,6 +31,9 @@ const MEMBER_RECORDS: u64 = MEMBER_SLOT_RECORDS - MEMBER_WINDOWS;
 const GOVERNOR_RECORDS: u64 = GOVERNOR_SLOT_RECORDS - 1;
 
 const MOTION_RECORDS: u64 = 14;
+
+/// The first protocol version in which other banks cannot pay a removed member.
+pub const REMOVED_FROM_VERSION: u32 = 4;
 
 /// The ledger's global settings and counters, and the locations of its tables. It is stored at address 0.
 /// Clients read it as a [`HeaderPrefix`](epochal_protocol::notes::HeaderPrefix), so new fields go last.
@@ -97,6 +102,10 @@ pub struct Header {
     pub uncounted_micros: u64,
     /// The address of the root of the tree of [tags](crate::tags), or 0 while there is none.
     pub tags: u64,
+    /// How many holds are open between each pair of members.
+    pub hold_counts: HoldCounts,
+    /// Whether the directory names the [removed](Registry::removed) members yet.
+    pub lists_removals: bool,
 }
 
 impl Header {
@@ -158,6 +167,8 @@ pub struct Registry {
     currencies: Arc<Vec<CurrencyStatus>>,
     /// Whether any member is frozen. It follows from the members, and is not stored.
     has_frozen_members: bool,
+    /// See [`Self::removed`]. It follows from the members and the version, and is not stored.
+    removed: Vec<MemberId>,
 }
 
 impl Registry {
@@ -186,6 +197,8 @@ impl Registry {
             least_spare: Stake(0),
             uncounted_micros: 0,
             tags: 0,
+            hold_counts: HoldCounts::default(),
+            lists_removals: false,
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),
@@ -209,6 +222,7 @@ impl Registry {
             enacted: Vec::new(),
             currencies: Arc::default(),
             has_frozen_members: false,
+            removed: Vec::new(),
         }
     }
 
@@ -230,6 +244,7 @@ impl Registry {
         let currencies = Arc::new(currencies);
         let profiles = Arc::new(Profiles::load(&header.profiles, records)?);
         Ok(Self {
+            removed: removed_of(&header, &members),
             header,
             accounts,
             members,
@@ -272,8 +287,16 @@ impl Registry {
                 changes.push((FIRST_CURRENCY + index as u64, status.to_record()));
             }
         }
-        if !before.is_some_and(|old| Arc::ptr_eq(&old.profiles, &self.profiles)) {
+        debug_assert_eq!(self.removed, removed_of(header, &self.members), "a removal was not noted");
+        let has_same_directory = |old: &Self| {
+            Arc::ptr_eq(&old.profiles, &self.profiles) && old.listed_removals() == self.listed_removals()
+        };
+        if !before.is_some_and(has_same_directory) {
             self.profiles.changes(&header.profiles, before.map(|old| &*old.profiles), &mut changes);
+            let digest = |it: &Self| {
+                directory_digest(it.profiles.overseer(), &it.profiles.digests(), it.listed_removals())
+            };
+            differences(DIRECTORY_RECORD, 1, &digest(self), before.map(digest).as_ref(), &mut changes);
         }
         changes
     }
@@ -315,6 +338,22 @@ impl Registry {
 
     pub fn has_frozen_members(&self) -> bool {
         self.has_frozen_members
+    }
+
+    /// The members that other banks cannot pay, in order: those that were removed or evicted, and have no seat any more.
+    #[inline]
+    pub fn removed(&self) -> &[MemberId] {
+        &self.removed
+    }
+
+    /// Those that the directory names. They are the same, but until the first entry after a move to protocol version 4.
+    pub fn listed_removals(&self) -> &[MemberId] {
+        if self.header.lists_removals { &self.removed } else { &[] }
+    }
+
+    /// Must follow whatever removes or evicts a member, lets it back in, ends a seat or changes the version.
+    pub fn note_removals(&mut self) {
+        self.removed = removed_of(&self.header, &self.members);
     }
 
     pub fn freeze_member(&mut self, id: MemberId, freeze: Freeze) {
@@ -452,6 +491,13 @@ impl std::ops::IndexMut<MemberId> for Registry {
     }
 }
 
+fn removed_of(header: &Header, members: &[Arc<Member>]) -> Vec<MemberId> {
+    let is_out = |member: &Member| {
+        header.version >= REMOVED_FROM_VERSION && member.is_expelled() && member.seat.is_none()
+    };
+    (0..).map(MemberId).zip(members).filter(|(_, member)| is_out(member)).map(|(id, _)| id).collect()
+}
+
 fn any_frozen(members: &[Arc<Member>]) -> bool {
     members.iter().any(|member| member.freeze != Freeze::default())
 }
@@ -535,8 +581,11 @@ mod tests {
         let approvals = vec![Approval { motion: Hash::ZERO, expires: Time(1) }; MAX_OPEN_APPROVALS];
         spread(&Governor { key: PublicKey::ZERO, approvals }, GOVERNOR_RECORDS);
 
-        // Nine tables, none of which could double more often than the address space allows, and that of the profiles.
-        let segments = vec![0u64; (9 * FIRST_ACCOUNT.ilog2() + crate::limits::MAX_MEMBERS.ilog2()) as usize];
+        // A table has a segment for each time that it has doubled. Only the address space bounds six of them. The others are the
+        // members and their profiles, the holds and their queue, and the pairs of members.
+        let [members, holds] = [crate::limits::MAX_MEMBERS as u64, crate::limits::MAX_OPEN_HOLDS];
+        let bounded = [members, members, holds, holds, members * (members + 1)].map(u64::ilog2);
+        let segments = vec![0u64; (6 * FIRST_ACCOUNT.ilog2() + bounded.iter().sum::<u32>()) as usize];
         let header = Registry::new(Rules::default(), 1, Stake(1), Time(0)).header;
         let history = HistoryPolicy {
             archives: vec![crate::NamedArchive::at(""); crate::limits::MAX_ARCHIVES],

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Currency, Quota, Refusal, RuleChange, Stake, Time};
+use epochal_protocol::{BusinessDays, Currency, Quota, Refusal, RuleChange, Stake, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_UNBONDING_SECONDS;
 
-const MICROS: u64 = 1_000_000;
 const DAY: u64 = 24 * 60 * 60;
 
 /// The network's rules. Genesis sets them all, and the governors can change those of a [`RuleChange`].
@@ -91,9 +90,10 @@ impl Rules {
 
     /// The first cut-off of a business day that is later than `time`.
     pub fn next_cutoff(&self, time: Time) -> Time {
-        let (now, day) = (u128::from(time.0 / MICROS), u128::from(self.day_seconds));
-        let since_cutoff = (now + day - u128::from(self.cutoff_seconds)) % day;
-        u64::try_from((now + day - since_cutoff) * u128::from(MICROS)).map_or(Time::NEVER, Time)
+        BusinessDays { day_seconds: self.day_seconds, cutoff_seconds: self.cutoff_seconds }
+            .day_of(time)
+            .period
+            .end
     }
 
     /// [`Self::recovery_seconds`] as a duration.

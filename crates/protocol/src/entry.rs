@@ -365,4 +365,13 @@ pub enum Refusal {
         "no such payment is queued, for this set: it may have been settled or cancelled, or its time is up"
     )]
     NotQueued,
+    /// The payee's member was removed or evicted.
+    #[error("the payee's bank has been removed from the network")]
+    PayeeRemoved,
+    /// The payee's member has used up its share of the room for open holds.
+    #[error("the payee's bank has too many holds that it has not answered; other banks can still be paid")]
+    PayeeBacklog,
+    /// A hold that lasts until its request's deadline would last for too long.
+    #[error("a hold lasts 7 days at most, and this one's deadline is further off")]
+    HoldTooLong,
 }

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, HoldId, Time, Transfer};
 
+/// The `seconds` of a hold that lasts until its request's deadline. Seconds count from an entry's time, which a halt can put off
+/// for any length of time, so only this kind of hold keeps a time limit.
+pub const UNTIL_DEADLINE: u32 = 0;
+
 /// What the payee of a hold pays by accepting it, usually in another currency. Both legs settle, or neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct CounterTransfer {

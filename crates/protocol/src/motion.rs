@@ -217,10 +217,16 @@ pub struct Quota {
     pub accounts: u64,
     /// How many of its clients may at once be 64 or more sequences ahead of their floors, at 64 KiB each.
     pub windows: u64,
-    /// How many holds its clients may have open at once as payers, at 160 bytes each.
+    /// How many holds its clients may have open at once as payers, at 160 bytes each. One payee's bank gets half at most.
     pub holds: u64,
 }
 
+impl Quota {
+    /// The quota of holds that a new network is given. Half of it is ten seconds of 200,000 payments a second.
+    pub const HOLDS_OF_NEW_NETWORKS: u64 = 4_000_000;
+}
+
+/// What a genesis file means by leaving a number out, so it never changes.
 impl Default for Quota {
     fn default() -> Self {
         Self { clients: 100_000, accounts: 2_000_000_000, windows: 4_096, holds: 100_000 }

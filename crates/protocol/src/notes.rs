@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::state_tree::Record;
 use crate::{
-    AccountId, ApprovalRule, Caps, ClientId, Hash, Invalid, ListedCredential, MemberId, MemberListing,
-    PaymentId, Position, Quota, Segments, Time,
+    AccountId, ApprovalRule, BusinessDays, Caps, ClientId, Hash, Invalid, ListedCredential, MemberId,
+    MemberListing, PaymentId, Position, Quota, Segments, Time,
 };
 
 /// The records in a member's profile.
@@ -101,13 +101,20 @@ pub fn find<K, T: BorshDeserialize>(
 }
 
 type Table = (u64, Vec<u64>);
-type Rules = ([u8; 40], Quota, [u64; 4]);
+
+#[derive(Debug, BorshDeserialize)]
+struct Rules {
+    _before_the_days: ([u8; 40], Quota),
+    day_seconds: u64,
+    cutoff_seconds: u64,
+    _after_the_days: [u64; 2],
+}
 
 /// The ledger's header, as far as its table of profiles.
 #[derive(Debug, BorshDeserialize)]
 pub struct HeaderPrefix {
     _senders: [Table; 3],
-    _rules: Rules,
+    rules: Rules,
     _threshold_to_since: [u8; 44],
     _roll_call: Phase,
     _forfeited_to_spare_rings: [u8; 32],
@@ -135,6 +142,11 @@ enum Phase {
 }
 
 impl HeaderPrefix {
+    /// When the network's business days end.
+    pub fn business_days(&self) -> BusinessDays {
+        BusinessDays { day_seconds: self.rules.day_seconds, cutoff_seconds: self.rules.cutoff_seconds }
+    }
+
     /// The addresses of a member's profile, if it has one. It never moves.
     pub fn profile_of(&self, member: MemberId) -> Option<Range<u64>> {
         let first = Segments(self.profiles.0, &self.profiles.1).address(member.0, PROFILE_RECORDS)?;

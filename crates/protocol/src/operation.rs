@@ -9,7 +9,8 @@ use crate::log_tree::RangeProof;
 use crate::{
     AccountId, ApiEndpoint, ApprovalRule, BlsSignature, Caps, ClientId, CounterTransfer, Currency, Details,
     EncryptionKey, Epoch, Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion,
-    PaymentId, Position, PublicKey, QueuedPayment, Reference, Signature, Stake, Transfer, VotingKey, limits,
+    PaymentId, Position, PublicKey, QueuedPayment, Reference, Signature, Stake, Transfer, UNTIL_DEADLINE,
+    VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -189,7 +190,8 @@ pub enum Operation {
         transfer: Transfer,
         /// What the payee must pay in return, if anything.
         counter: Option<CounterTransfer>,
-        /// For how long it lasts from its entry's time: 1 to [`limits::MAX_HOLD_SECONDS`].
+        /// For how long it lasts from its entry's time: 1 to [`limits::MAX_HOLD_SECONDS`]. Since protocol version 4 it may
+        /// be [`UNTIL_DEADLINE`].
         seconds: u32,
     },
     /// Settles a hold. The sender must own the account that it pays.
@@ -409,6 +411,11 @@ impl Operation {
         }
     }
 
+    /// Whether it places a hold that lasts [until its request's deadline](UNTIL_DEADLINE).
+    pub fn lasts_until_deadline(&self) -> bool {
+        matches!(self.bare(), Self::Hold { seconds: UNTIL_DEADLINE, .. })
+    }
+
     /// Whether it is between two accounts, to whose banks details can be sealed.
     fn takes_details(&self) -> bool {
         use Operation::*;
@@ -425,6 +432,7 @@ impl Operation {
     pub fn version(&self) -> u8 {
         use Operation::*;
         match self {
+            _ if self.lasts_until_deadline() => 4,
             SetEndpoints { .. }
             | SetSettlementAccounts { .. }
             | SetEncryptionKey { .. }
@@ -492,7 +500,7 @@ impl Operation {
                 Some("a request holds from 1 to 1024 transfers")
             }
             Hold { transfer: Transfer { amount: 0, .. }, .. } => Some("a hold is for more than 0"),
-            Hold { seconds, .. } if !(1..=limits::MAX_HOLD_SECONDS).contains(seconds) => {
+            Hold { seconds, .. } if *seconds > limits::MAX_HOLD_SECONDS => {
                 Some("a hold lasts from 1 second to 7 days")
             }
             Queue { seconds, .. } if !(1..=limits::MAX_HOLD_SECONDS).contains(seconds) => {

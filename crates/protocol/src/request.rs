@@ -150,6 +150,11 @@ impl Request {
         if matches!(id.sender, Sender::Node(_)) && (id.sequence != Sequence(0) || has_deadline) {
             return Err(Malformed("a node's requests have sequence 0, and no deadline".into()));
         }
+        if operation.lasts_until_deadline() && !has_deadline {
+            return Err(Malformed(
+                "a hold lasts from 1 second to 7 days, or else until its request's deadline".into(),
+            ));
+        }
         if matches!(operation, Operation::Fence) && !suits_a_fence(id.sequence) {
             return Err(Malformed("a fence's sequence is a multiple of 2^17, below 2^52".into()));
         }

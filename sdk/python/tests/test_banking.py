@@ -1,7 +1,9 @@
 """What `docs/banking.md` does with the command, in Python, and the vectors that all SDKs share for it."""
 
 import base64
+import datetime
 import json
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
@@ -89,6 +91,35 @@ def test_the_command_opens_what_python_sealed_to_a_bic_and_the_payer_reads_why_i
     )
     request = scene.client.feed(0, rejected.position).items[0].request
     assert request and request.details == epochal.Details("AC04")
+
+
+def test_a_hold_until_its_deadline_ends_then(scene: Scene) -> None:
+    hold = epochal.Hold(Transfer(0, scene.theirs, 1), seconds=epochal.UNTIL_DEADLINE)
+    with pytest.raises(epochal.Malformed):
+        scene.payer.signer.sign(hold)
+    limit = (int(time.time()) + 600) * 10**6
+    placed = scene.client.submit(scene.payer.signer.sign(hold, limit)).entry.hold_placed
+    assert placed and placed.expires == limit
+
+
+def test_a_payment_after_the_cut_off_has_the_next_date(scene: Scene) -> None:
+    assert scene.client.business_days() == epochal.BusinessDays(86_400, 0)
+    days, cutoff = epochal.BusinessDays(86_400, 18 * 3600), 18 * 3600 * 10**6
+    assert [days.date_of(cutoff - 1), days.date_of(cutoff)] == [datetime.date(1970, 1, day) for day in (1, 2)]
+
+
+def test_the_directory_names_a_removed_bank_and_gives_no_account_of_it(scene: Scene) -> None:
+    governor = "--as 0 --key governor.key"
+    scene.net.command(f"governor set-bic 3 BANKITMM {governor}")
+    scene.net.command("validator leave --as 3 --key operator-3.key")
+    scene.net.command(f"governor close {governor}")
+    while "left after epoch" not in scene.net.command("status"):
+        time.sleep(0.1)
+    scene.net.command(f"governor remove 3 {governor}")
+    scene.payer.asks(Transfer(0, 1, 1))
+    assert (directory := scene.client.directory()).removed == (3,)
+    with pytest.raises(LookupError, match="removed"):
+        directory.account_of("BANKITMM", "EUR")
 
 
 def test_python_opens_a_message_that_the_command_sealed(scene: Scene, tmp_path: Path) -> None:

@@ -33,6 +33,8 @@ pub(crate) struct Members {
     capped: BTreeSet<MemberId>,
     /// Those that the governors have decided to remove, and that have not answered since.
     being_removed: BTreeSet<MemberId>,
+    /// Those whose removal has taken effect, and that have had no ceiling since.
+    removed: BTreeSet<MemberId>,
     /// Those of them whose removal was decided before the open roll call, if that is an ordinary one.
     removals_due: BTreeSet<MemberId>,
     /// The newcomers whose joins the open roll call had frozen, and a motion has dropped.
@@ -104,6 +106,11 @@ impl Members {
         }
     }
 
+    /// Those that were removed or evicted, and no longer sit.
+    pub fn shut_out(&self) -> BTreeSet<MemberId> {
+        self.removed.union(&self.evicted).copied().filter(|member| !self.seats.contains_key(member)).collect()
+    }
+
     /// A gain that is made is no longer awaited. Stake that a gain did not wait for, though its ceiling may count on it, is
     /// awaited by every ceiling. A recovery dates all ceilings anew, and lifts the caps of those that it unseats.
     fn settle_gains(&mut self, next: &[Seat]) {
@@ -143,6 +150,7 @@ impl Members {
             if self.seats.contains_key(&member) {
                 self.being_removed.insert(member);
             } else {
+                self.removed.insert(member);
                 self.ceilings.insert(member, Stake(0));
                 self.asked.remove(&member);
             }
@@ -211,10 +219,12 @@ impl Members {
                 if self.seats.contains_key(&member) {
                     self.being_removed.insert(member);
                 } else {
+                    self.removed.insert(member);
                     self.cap(member);
                 }
             }
             (_, Operation::Approve(Motion::SetCeiling { member, ceiling })) => {
+                self.removed.remove(&member);
                 self.capped.remove(&member);
                 self.ceilings.insert(member, ceiling);
                 self.ceiling_dates.insert(member, self.roll_calls + 1);

@@ -98,7 +98,7 @@ pub struct AssembleArgs {
     #[arg(long, value_name = "COUNT", default_value_t = Quota::default().windows)]
     quota_windows: u64,
     /// How many holds each member's clients may have open at once, until the governors raise it
-    #[arg(long, value_name = "COUNT", default_value_t = Quota::default().holds)]
+    #[arg(long, value_name = "COUNT", default_value_t = Quota::HOLDS_OF_NEW_NETWORKS)]
     quota_holds: u64,
     /// A currency with its decimals and, if it has one, the client that issues it. One that is in use and not listed
     /// gets two decimals and no issuer

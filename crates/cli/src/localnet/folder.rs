@@ -10,7 +10,7 @@ use epochal_ledger::{
     AccountRun, Genesis, GenesisClient, GenesisCurrency, GenesisDirectory, GenesisListing, Rules,
 };
 use epochal_node::{Config, CosignerHome, Home, Statements, write_key};
-use epochal_protocol::{ApiEndpoint, ClientId, MemberId, NetworkId, PublicKey, Stake};
+use epochal_protocol::{ApiEndpoint, ClientId, MemberId, NetworkId, PublicKey, Quota, Stake};
 
 use crate::profile::{self, Profile};
 use crate::{files, founding, keygen};
@@ -81,7 +81,7 @@ impl Folder {
         &self,
         validators: usize,
         governors: u8,
-        epoch_length: Duration,
+        [epoch_length, cutoff]: [Duration; 2],
         version: u32,
         predecessor: Option<NetworkId>,
         first: SocketAddr,
@@ -96,12 +96,15 @@ impl Folder {
             epoch_seconds: epoch_length.as_secs(),
             trusting_seconds: TRUSTING_SECONDS,
             unbonding_seconds: TRUSTING_SECONDS + 1,
+            cutoff_seconds: cutoff.as_secs(),
+            quota: Quota { holds: Quota::HOLDS_OF_NEW_NETWORKS, ..Quota::default() },
             ..Rules::default()
         };
         ensure!(
             (1..TRUSTING_SECONDS).contains(&rules.epoch_seconds),
             "an epoch lasts from a second to ten years"
         );
+        ensure!(rules.cutoff_seconds < rules.day_seconds, "the cut-off must be less than 24h");
         let addresses = free_addresses(first, 4 * validators)?;
         fs::create_dir_all(&self.0).with_context(|| format!("cannot create {}", self.0.display()))?;
 

@@ -41,6 +41,9 @@ pub struct Args {
     /// How long an epoch lasts, such as 10s or 1h [default: 1m]
     #[arg(long, value_name = "TIME", value_parser = parse_length)]
     epoch_length: Option<Duration>,
+    /// How long after midnight UTC each business day of a new network ends, such as 17h [default: 0s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    cutoff: Option<Duration>,
     /// The protocol version that it begins with, for tests of an upgrade
     #[arg(long, hide = true, default_value_t = epochal_protocol::VERSION)]
     protocol_version: u32,
@@ -129,7 +132,7 @@ Or pay in plain JSON, through the gateway:
             folder.found(
                 count,
                 self.governors,
-                self.epoch_length.unwrap_or(DEFAULT_EPOCH),
+                [self.epoch_length.unwrap_or(DEFAULT_EPOCH), self.cutoff.unwrap_or_default()],
                 self.protocol_version,
                 self.predecessor,
                 self.listen,
@@ -144,6 +147,10 @@ Or pay in plain JSON, through the gateway:
                 && self.epoch_length.is_none_or(|asked| asked.as_secs() == epoch.as_secs()),
             "{dir} holds a localnet with {count} validators and epochs of {}; delete it, or give another --dir",
             humantime::format_duration(epoch),
+        );
+        ensure!(
+            self.cutoff.is_none_or(|asked| asked.as_secs() == genesis.rules.cutoff_seconds),
+            "{dir} holds a localnet with another cut-off; delete it, or give another --dir"
         );
         if folder.migrate(count)? {
             output.remark("Gave each validator a cosigner, and migrated its home.");

@@ -314,6 +314,13 @@ impl Banks {
         // Unbonding takes three weeks here; `membership` sees it through.
         let withdraw = self.manual.take("validator withdraw", &[("ACCOUNT", "10"), AS_E]);
         assert!(self.run(&format!("! {withdraw}")).contains("no stake has finished unbonding"));
+
+        self.governors("governor set-bic MEMBER", &[("MEMBER", "1"), ("--none", "BANKESMM")]);
+        self.governors("governor set-bic MEMBER", &[("MEMBER", "1")]);
+        self.governors("governor remove", &[("MEMBER", "1")]);
+        let directory = self.step("directory", &[]);
+        assert!(directory.contains("Member 1: REMOVED") && !directory.contains("BANKESMM"), "{directory}");
+        assert!(self.run("! epochal transfer --from 0 --to 10 --amount 1minor").contains("has been removed"));
     }
 
     fn audit(&self) {

@@ -41,7 +41,7 @@ fn state(position: Position, listings: &[MemberListing]) -> ([LeafProof; 4], Has
     accounts.leaf[..32].copy_from_slice(&account.to_record());
     header.leaf[..40]
         .copy_from_slice(&codec::encode(&[8u64, 1].map(|slots| (slots, vec![RECORDS_PER_LEAF]))));
-    directory.leaf[LEAF_BYTES - 32..].copy_from_slice(&directory_digest(None, &digests(listings)).0);
+    directory.leaf[LEAF_BYTES - 32..].copy_from_slice(&directory_digest(None, &digests(listings), &[]).0);
     let top =
         |proof: &LeafProof, levels| climb(Domain::STATE_LEAF.hash(&*proof.leaf), 0, &proof.path[..levels]);
     (header.path[0], windows.path[0]) = (top(&windows, 0), top(&header, 0));
@@ -198,6 +198,7 @@ impl History {
         let [_, _, leaf, _] = state(self.position(), &self.listings).0;
         let (listings, commit_proof) = (self.listings.clone(), self.commit_proof.clone());
         DirectoryPage {
+            removed: Vec::new(),
             overseer: None,
             digests: digests(&listings),
             first: MemberId(0),

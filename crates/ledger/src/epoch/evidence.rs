@@ -119,6 +119,7 @@ pub fn convict(registry: &mut Registry, id: MemberId) {
     member.unbonding.clear();
     member.awaited.forget_withdrawal();
     member.call.iter_mut().for_each(|call| call.frozen = None);
+    registry.note_removals();
 }
 
 /// A digest of both halves of a voting key. If it covered only one, a Byzantine member could copy that half

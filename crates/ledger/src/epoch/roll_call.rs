@@ -232,6 +232,7 @@ pub fn open_next_epoch(
     } else {
         (header.reseated_at, header.closed_at) = (now, position);
     }
+    registry.note_removals();
     let next = registry.seats();
     for (address, record) in evidence::remember_committee(&mut registry.header, &next) {
         context.state.put(address, record)?;

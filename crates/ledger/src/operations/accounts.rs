@@ -128,7 +128,7 @@ pub fn parties(
     let payee = read(context, transfer.to)?;
     require(payer.currency == payee.currency, Refusal::CurrencyMismatch)?;
     check_payer(context, &payer)?;
-    check_payee(context, &payee)?;
+    check_payee(context, payer.owner, &payee)?;
     Ok([payer, payee])
 }
 
@@ -140,12 +140,33 @@ pub fn check_payer(context: &mut ExecutionContext, account: &Account) -> Result<
     Ok(require(!is_frozen, Refusal::DebitsFrozen)?)
 }
 
-/// Checks that a payment may reach the account.
+/// Checks that a payment of this client's money may reach the account.
 #[inline]
-pub fn check_payee(context: &mut ExecutionContext, account: &Account) -> Result<(), Failure> {
+pub fn check_payee(
+    context: &mut ExecutionContext,
+    payer: ClientId,
+    account: &Account,
+) -> Result<(), Failure> {
     require(!account.closed, Refusal::AccountClosed)?;
     let is_frozen = account.frozen.credits || clients::member_freeze(context, account.owner)?.credits;
-    Ok(require(!is_frozen, Refusal::CreditsFrozen)?)
+    require(!is_frozen, Refusal::CreditsFrozen)?;
+    check_not_removed(context, payer, account)
+}
+
+/// Checks that no other bank pays a removed one. It must still pay out its customers, so its money may move among its own
+/// accounts. This costs a read only while some member stands removed.
+#[inline]
+pub fn check_not_removed(
+    context: &mut ExecutionContext,
+    payer: ClientId,
+    payee: &Account,
+) -> Result<(), Failure> {
+    if context.registry.removed().is_empty() {
+        return Ok(());
+    }
+    let bank = clients::member(context, payee.owner)?;
+    let is_removed = context.registry.removed().binary_search(&bank).is_ok();
+    Ok(require(!is_removed || clients::member(context, payer)? == bank, Refusal::PayeeRemoved)?)
 }
 
 pub fn debit(account: Account, amount: u64) -> Result<Account, Refusal> {

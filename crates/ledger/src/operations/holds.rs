@@ -2,31 +2,41 @@
 //!
 //! A hold moves its amount from the payer's `balance` to its `held`. Each resolution takes the hold out of
 //! the table, so there is only one. A freeze is checked when the hold is placed, and does not stop it from
-//! resolving. The counter-transfer is a new payment, and is checked in full when the hold is accepted.
+//! resolving. The removal of the payee's bank does stop its acceptance. The counter-transfer is a new payment, and is checked in full when the hold is accepted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_protocol::limits::MAX_HOLD_SECONDS;
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{
-    Account, ClientId, CounterTransfer, Exchange, Hold, HoldId, Outcome, Refusal, Transfer,
+    Account, ClientId, CounterTransfer, Exchange, Hold, HoldId, Outcome, Refusal, Time, Transfer,
+    UNTIL_DEADLINE,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
+use crate::hold_shares::{self, Pair, SHARED_FROM_VERSION};
 use crate::hold_table::Charge;
 use crate::limits::MAX_EXPIRIES_PER_BLOCK;
 use crate::operations::{accounts, clients, quota, spending};
 use crate::registry::Header;
 use crate::state::Damage;
 
-/// Places a hold, which counts against the quota of the payer's member until it resolves.
+/// Places a hold, which counts against the quota of the payer's member until it resolves. `deadline` is the request's.
 pub fn place(
     context: &mut ExecutionContext,
     client: ClientId,
     transfer: Transfer,
     counter: Option<CounterTransfer>,
     seconds: u32,
+    deadline: Option<Time>,
 ) -> Verdict {
+    let after = |seconds: u32| context.time + Duration::from_secs(seconds.into());
+    let expires = match seconds {
+        UNTIL_DEADLINE => deadline.expect("no such request parses without a deadline"),
+        seconds => after(seconds),
+    };
+    require(expires <= after(MAX_HOLD_SECONDS), Refusal::HoldTooLong)?;
     let [payer, payee] = accounts::parties(context, client, &transfer)?;
     let debited = accounts::debit(payer, transfer.amount)?;
     if let Some(counter) = counter {
@@ -37,15 +47,23 @@ pub fn place(
     }
     let member = clients::member(context, client)?;
     quota::check_hold(&context.registry, member)?;
+    let mut pair = None;
+    if context.registry.header.version >= SHARED_FROM_VERSION {
+        let payee = clients::member(context, payee.owner)?;
+        hold_shares::check(context.state, &context.registry, *pair.insert(Pair { payer: member, payee }))?;
+    }
 
     post_step(context, &transfer, Account { held: payer.held + transfer.amount, ..debited }, payee)?;
     let charge = Charge { client, day: Charge::day_of(context.registry.header.cutoff) };
     let charge = spending::count(context, client, &payer, &transfer)?.then_some(charge);
-    let expires = context.time + Duration::from_secs(seconds.into());
     let registry = Arc::make_mut(&mut context.registry);
     registry[member].usage.holds += 1;
-    let Header { holds, heap, .. } = &mut registry.header;
-    let hold = holds.insert(context.state, heap, member, charge, context.salt, |id| Hold {
+    let Header { holds, hold_counts, heap, .. } = &mut registry.header;
+    if let Some(pair) = pair {
+        hold_counts.add(context.state, heap, pair)?;
+    }
+    let banks = (member, pair.map(|pair| pair.payee));
+    let hold = holds.insert(context.state, heap, banks, charge, context.salt, |id| Hold {
         id,
         transfer,
         counter,
@@ -70,6 +88,7 @@ pub fn accept(
     }
     require(!payee.closed, Refusal::AccountClosed)?;
     let payer = accounts::read(context, from)?;
+    accounts::check_not_removed(context, payer.owner, &payee)?;
     let released = Account { held: payer.held - amount, ..payer };
     let credited = accounts::credit(if from == to { released } else { payee }, amount)?;
     post_step(context, &hold.transfer, if from == to { credited } else { released }, credited)?;
@@ -132,9 +151,9 @@ fn find(context: &mut ExecutionContext, client: ClientId, id: HoldId) -> Result<
 
 fn remove(context: &mut ExecutionContext, id: HoldId, has_expired: bool) -> Result<(), Damage> {
     let registry = Arc::make_mut(&mut context.registry);
-    let member = registry.header.holds.remove(context.state, id, has_expired)?;
-    registry[member].usage.holds -= 1;
-    Ok(())
+    let (payer, payee) = registry.header.holds.remove(context.state, id, has_expired)?;
+    registry[payer].usage.holds -= 1;
+    payee.map_or(Ok(()), |payee| registry.header.hold_counts.remove(context.state, Pair { payer, payee }))
 }
 
 fn give_back(context: &mut ExecutionContext, Hold { id, transfer, .. }: &Hold) -> Result<(), Failure> {

@@ -355,5 +355,6 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion, position:
             oversight.revision += 1;
         }
     }
+    registry.note_removals();
     Outcome::Done
 }

@@ -12,7 +12,7 @@ pub fn issue(context: &mut ExecutionContext, client: ClientId, to: AccountId, am
     let status = currency_of(context, &account);
     require(status.issuer == Some(client), Refusal::NotIssuer)?;
     require(!clients::member_freeze(context, client)?.debits, Refusal::DebitsFrozen)?;
-    accounts::check_payee(context, &account)?;
+    accounts::check_payee(context, client, &account)?;
     let supply = status.supply + u128::from(amount);
     require(supply <= u64::MAX.into(), Refusal::Overflow)?;
     accounts::post(context, to, accounts::credit(account, amount)?)?;

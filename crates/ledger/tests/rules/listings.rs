@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 const BIC: &str = "BANKDEFFXXX";
 
-fn page(net: &mut Net, from: u32) -> (DirectoryPage, Hash) {
+pub fn page(net: &mut Net, from: u32) -> (DirectoryPage, Hash) {
     let head = net.ledger.tip().ledger_head;
     let page = net.ledger.prove_directory(MemberId(from), CommitProof::Checkpoint(Arc::new(head))).unwrap();
     assert_eq!(page.verify(MemberId(from), &head.state_root), Ok(()));

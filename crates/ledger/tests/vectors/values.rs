@@ -108,8 +108,9 @@ pub fn requests() -> Vec<Value> {
         (governor(3), Approve(Motion::Acquit { member: MemberId(2) })),
         (governor(3), Approve(Motion::WaiveCheckpoints { before: Position(9) })),
     ];
-    let with_deadlines = [(client(1), pay(1, 2, 3)), (operator(2), Void)]
-        .map(|(sender, operation)| sign_until(sender, &operation, Some(DEADLINE)));
+    let with_deadlines =
+        [(client(1), pay(1, 2, 3)), (operator(2), Void), (client(1), hold(3, None, UNTIL_DEADLINE))]
+            .map(|(sender, operation)| sign_until(sender, &operation, Some(DEADLINE)));
     let vector = |request: Request| {
         let sender = request.id().sender;
         json!({ "network": NETWORK, "seed": hex::encode(key(sender).seed()), "bytes": hex::encode(request.bytes()), "reads": request })
@@ -265,6 +266,9 @@ pub fn entries() -> Vec<Value> {
         (client(1), settle_net(2), Outcome::Done),
         (client(1), settle_net(2), Outcome::BatchRefused(1, Refusal::NotQueued)),
         (client(1), payment_proof(), Outcome::Pinned),
+        (client(1), pay(1, 2, 3), Outcome::Refused(Refusal::PayeeRemoved)),
+        (client(1), hold(3, None, 1), Outcome::Refused(Refusal::PayeeBacklog)),
+        (client(1), hold(3, None, 1), Outcome::Refused(Refusal::HoldTooLong)),
         (client(1), pay(1, 2, 3).with(sealed_to(&[1, 2], 4)), Outcome::Done),
         (client(1), message(1, 2).with(reason("FRAD")), Outcome::Done),
         (client(1), hold(3, Some(COUNTER), 10), Outcome::Held { hold: HOLD, expires: DEADLINE }),

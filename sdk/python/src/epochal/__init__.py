@@ -6,6 +6,7 @@
 
 from .blocking import Client
 from .bundler import Bundled, BundledReceipt, Bundler, BundlerFull, BundlerStopped, refusal_of
+from .business_days import BusinessDays
 from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead, Seat
 from .client import AsyncClient, VerifiedBalance
 from .codec import decode, encode
@@ -54,6 +55,7 @@ from .movement import Kind, Movement, movements
 from .notes import AccountLimits, Allowance
 from .operations import (
     MAX_TRANSFERS,
+    UNTIL_DEADLINE,
     Accept,
     ApprovePayment,
     Caps,
@@ -109,6 +111,7 @@ __all__ = [
     "Bundler",
     "BundlerFull",
     "BundlerStopped",
+    "BusinessDays",
     "CalledOff",
     "Caps",
     "CertifiedCheckpoint",
@@ -198,6 +201,7 @@ __all__ = [
     "Transfer",
     "Transfers",
     "TrustError",
+    "UNTIL_DEADLINE",
     "Unqueue",
     "VerifiedBalance",
     "Void",

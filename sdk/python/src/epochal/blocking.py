@@ -7,6 +7,7 @@ import threading
 from collections.abc import Coroutine, Iterable, Iterator
 from typing import Any, Self, TypeVar
 
+from .business_days import BusinessDays
 from .client import AsyncClient, VerifiedBalance
 from .codec import require
 from .directory import Directory
@@ -174,6 +175,9 @@ class Client:
         self, account: int, since: Mark | None = None, deadline: float = DEADLINE
     ) -> AccountStatement:
         return self._wait(self._connected(deadline).proved_statement(account, since, deadline))
+
+    def business_days(self, deadline: float = DEADLINE) -> BusinessDays:
+        return self._wait(self._connected(deadline).business_days(deadline))
 
     def currencies(self, deadline: float = DEADLINE) -> Listing[str, CurrencyStatus]:
         return self._wait(self._connected(deadline).currencies(deadline))

@@ -16,6 +16,7 @@ from .address_book import AddressBook
 from .batched import Reading, Record, Submitting, Supply
 from .batched import VerifiedBalance as VerifiedBalance
 from .batcher import Batcher
+from .business_days import BusinessDays
 from .certificates import LedgerHead
 from .codec import decode, encode, require
 from .cross_check import CrossCheck
@@ -40,7 +41,7 @@ from .limits import (
     SUBMIT_WINDOW,
     UNIT_BYTES,
 )
-from .notes import AccountLimits, BankNotes, read_each
+from .notes import AccountLimits, BankNotes, read_business_days, read_each
 from .operations import LogPath, Operation, PaymentId, ProvePayment, SettleNet
 from .outbox import Outbox
 from .paging import Attempt, Page, Readers
@@ -295,7 +296,7 @@ class AsyncClient:
                 self._has_verified(head.position)
                 members += page.listings
                 if len(members) >= len(page.contents.digests):
-                    return Directory(page.contents.overseer, tuple(members))
+                    return Directory(page.contents.overseer, tuple(members), page.removed)
 
         return await self._ask(attempt, deadline)
 
@@ -354,6 +355,11 @@ class AsyncClient:
             require(payment.index < 2 * len(netted.payments), "that set has no such payment")
             (entry,) = await self.log((netted.payments * 2)[payment.index].position, 1, deadline)
         return entry.request
+
+    @_fenced
+    async def business_days(self, deadline: float = DEADLINE) -> BusinessDays:
+        """When the network's business days end, with proof. The credential must be one that may read all."""
+        return await read_business_days(lambda addresses: self._records(addresses, deadline))
 
     async def _notes(self, account: int, deadline: float) -> tuple[BankNotes, int]:
         """Those of the account's bank, and its owner."""

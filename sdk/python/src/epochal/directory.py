@@ -2,15 +2,20 @@
 
 import re
 from dataclasses import dataclass
+from typing import Annotated
 
 from .certificates import LedgerHead
-from .codec import U32, U64, Hash, Key, encode, require
+from .codec import U32, U64, Codec, Hash, Key, encode, read, require
 from .domains import hash_as
 from .errors import Invalid
 from .operations import ApiEndpoint, Currency, Overseer
 from .proofs import CommitProof, LeafProof
 
 _RECORD, _PAGE_LISTINGS = 127, 64
+_MEMBERS_UNLESS_NONE = Codec(
+    lambda members: encode(members, tuple[U32, ...]) if members else b"",
+    lambda reader: read(tuple[U32, ...], reader) if reader.left else (),
+)
 
 
 @dataclass(frozen=True)
@@ -42,6 +47,8 @@ class Directory:
     overseer: Overseer | None
     members: tuple[MemberListing, ...]
     """By number. Later members have listed nothing."""
+    removed: tuple[int, ...] = ()
+    """The members that other banks cannot pay, because they were removed or evicted."""
 
     def member_with(self, bic: str) -> int:
         """The member that has a BIC, or `LookupError`. One of 8 characters is the same with `XXX` added."""
@@ -53,7 +60,10 @@ class Directory:
 
     def account_of(self, bic: str, currency: str) -> int:
         """The account at which that bank is paid in a currency, or `LookupError`."""
-        for listed in self.members[self.member_with(bic)].accounts:
+        member = self.member_with(bic)
+        if member in self.removed:
+            raise LookupError(f"{bic} has been removed from the network, and cannot be paid")
+        for listed in self.members[member].accounts:
             if listed.currency == currency:
                 return listed.account
         raise LookupError(f"{bic} has listed no settlement account in {currency}")
@@ -73,11 +83,12 @@ class DirectoryPage:
     listings: tuple[MemberListing, ...]
     leaf: LeafProof
     commit_proof: CommitProof
+    removed: Annotated[tuple[int, ...], _MEMBERS_UNLESS_NONE] = ()
 
     def verify(self, start: int, head: LedgerHead) -> None:
         """It must be the whole page that begins with that member."""
-        is_empty = self.contents == Contents(None, ())
-        record = bytes(32) if is_empty else hash_as("directory", encode(self.contents))
+        listed = encode(self.contents) + _MEMBERS_UNLESS_NONE.write(self.removed)
+        record = bytes(32) if listed == encode(Contents(None, ())) else hash_as("directory", listed)
         digests = tuple(hash_as("listing", encode(listing)) for listing in self.listings)
         due = self.leaf.records(_RECORD, head)[0], start, self.contents.digests[start:][:_PAGE_LISTINGS]
         if (record, self.first, digests) != due:

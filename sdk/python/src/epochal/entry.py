@@ -71,6 +71,9 @@ class Refusal(enum.StrEnum):
     NOT_APPROVED = enum.auto()
     NOT_APPROVER = enum.auto()
     NOT_QUEUED = enum.auto()
+    PAYEE_REMOVED = enum.auto()
+    PAYEE_BACKLOG = enum.auto()
+    HOLD_TOO_LONG = enum.auto()
 
 
 @dataclass(frozen=True)

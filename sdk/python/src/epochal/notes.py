@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Self, TypeVar
 
+from .business_days import BusinessDays
 from .certificates import LedgerHead
 from .codec import U32, U64, Hash, decode, decode_prefix, fixed
 from .directory import MemberListing
@@ -54,7 +55,8 @@ class AccountLimits:
 class _Rules:
     before_quota: Annotated[bytes, fixed(40)]
     quota: Quota
-    after_quota: Annotated[bytes, fixed(32)]
+    days: BusinessDays
+    after_days: Annotated[bytes, fixed(16)]
 
 
 @dataclass(frozen=True)
@@ -130,6 +132,11 @@ class _QueuedNote:
     position: U64
     sender: U32
     owner: U32
+
+
+async def read_business_days(read: ReadRecords) -> BusinessDays:
+    data, _ = await read(range(_HEADER_RECORDS))
+    return decode_prefix(_Header, data).rules.days
 
 
 class BankNotes:

@@ -11,6 +11,8 @@ from .codec import REST, U8, U32, U64, Codec, Hash, Key, Reader, encode, fixed, 
 
 MAX_TRANSFERS = 1024
 MAX_HOLD_SECONDS = 7 * 24 * 60 * 60
+UNTIL_DEADLINE = 0
+"""The `seconds` of a hold that lasts until its request's deadline. It takes protocol version 4."""
 MAX_DECIMALS = 18
 MAX_DETAILS_BYTES = 4096
 MAX_NETTED = 512
@@ -442,7 +444,11 @@ class Redeem:
 
 @dataclass(frozen=True)
 class Hold:
-    """Sets money aside until the payee accepts or rejects it, or `seconds` have passed."""
+    """Sets money aside until the payee accepts or rejects it, or `seconds` have passed.
+
+    They count from its entry's time, which a halt can put off. To keep a time limit, give `UNTIL_DEADLINE`,
+    and sign with that limit as the deadline.
+    """
 
     transfer: Transfer
     counter: CounterTransfer | None = None
@@ -450,7 +456,7 @@ class Hold:
 
     def __post_init__(self) -> None:
         require(self.transfer.amount != 0, "a hold is for more than 0")
-        require(1 <= self.seconds <= MAX_HOLD_SECONDS, "a hold lasts from 1 second to 7 days")
+        require(0 <= self.seconds <= MAX_HOLD_SECONDS, "a hold lasts from 1 second to 7 days")
 
 
 @dataclass(frozen=True)

@@ -16,10 +16,12 @@ from .domains import frame
 from .ed25519 import ExpandedKey
 from .errors import KeyUnusable, Malformed
 from .operations import (
+    UNTIL_DEADLINE,
     Approve,
     ClientOperation,
     Detailed,
     Fence,
+    Hold,
     NodeOperation,
     Operation,
     OperatorOperation,
@@ -118,6 +120,8 @@ class Request:
             is_in_step = body.sequence % 2**17 == 0 and body.sequence < 2**52
             require(is_in_step, "a fence's sequence is a multiple of 2^17, below 2^52")
             require(body.tag_end is None, "a fence takes no idempotency key")
+        if isinstance(hold := bare(body.operation), Hold) and hold.seconds == UNTIL_DEADLINE:
+            require(body.deadline is not None, "a hold lasts 1 second or more, or else until a deadline")
         self.deadline = body.deadline
         """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
         self.nonce = body.nonce

@@ -3,10 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use epochal_protocol::{CounterTransfer, Hold, HoldId, Outcome, Refusal, Time, Transfer};
+use epochal_protocol::{CounterTransfer, Entry, Hold, HoldId, Outcome, Refusal, Time, Transfer};
 
 /// The ledger may forget that a hold expired once so many others have resolved.
 const REMEMBERED: usize = 64;
+
+/// When the hold that an entry places expires. One of no seconds lasts until its request's deadline, if that is within a week.
+pub fn expiry(entry: &Entry, seconds: u32) -> Result<Time, Refusal> {
+    if seconds > 0 {
+        return Ok(entry.time + Duration::from_secs(seconds.into()));
+    }
+    let deadline = entry.request().and_then(|(request, _)| request.deadline());
+    deadline.filter(|&it| it <= entry.time + Duration::from_hours(7 * 24)).ok_or(Refusal::HoldTooLong)
+}
 
 #[derive(Default)]
 pub struct Holds {
@@ -31,17 +40,15 @@ impl Holds {
         &mut self,
         transfer: Transfer,
         counter: Option<CounterTransfer>,
-        now: Time,
-        seconds: u32,
+        expires: Time,
         logged: &Outcome,
     ) -> Result<Outcome, Refusal> {
         let is_new = |id: &HoldId| !self.open.contains_key(id) && !self.ended.contains_key(id);
         let id = match *logged {
-            Outcome::Refused(Refusal::QuotaExceeded) => return Err(Refusal::QuotaExceeded),
+            Outcome::Refused(why @ (Refusal::QuotaExceeded | Refusal::PayeeBacklog)) => return Err(why),
             Outcome::Held { hold, .. } if is_new(&hold) => hold,
             _ => (0..=u64::MAX).rev().map(HoldId).find(is_new).expect("a log has fewer holds than that"),
         };
-        let expires = now + Duration::from_secs(seconds.into());
         self.open.insert(id, Hold { id, transfer, counter, expires });
         self.by_deadline.insert((expires, id));
         Ok(Outcome::Held { hold: id, expires })

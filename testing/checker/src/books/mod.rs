@@ -81,6 +81,7 @@ impl Books {
                 touched: HashMap::new(),
                 count: opening.iter().map(|run| run.count).sum(),
                 frozen: BTreeMap::new(),
+                shut_out: Default::default(),
                 mandates: Mandates::default(),
                 now: genesis.ledger_head.time,
                 version: genesis.next_version,
@@ -157,6 +158,7 @@ impl Books {
             | Content::DisasterRecovery => Ok(()),
         };
         self.members.follow(entry);
+        self.state.shut_out = self.members.shut_out();
         self.readers.follow(entry, self.state.version);
         if let Content::Close { next_version, .. } = entry.content {
             self.state.version = next_version;
@@ -243,8 +245,9 @@ impl Books {
                 Operation::OpenAccount { currency } => payments.open(client, currency, logged)?,
                 Operation::CloseAccount { account } => payments.close(client, account)?,
                 Operation::Hold { transfer, counter, seconds } => {
+                    let expires = holds::expiry(entry, seconds)?;
                     payments.hold(client, transfer, counter, logged)?;
-                    self.holds.place(transfer, counter, entry.time, seconds, logged)?
+                    self.holds.place(transfer, counter, expires, logged)?
                 }
                 Operation::Accept { hold, exchange } => {
                     let hold = self.holds.find(hold, logged)?;

@@ -99,7 +99,7 @@ impl<'a> Payments<'a> {
         let status = self.state.currencies[index];
         unless(status.issuer != Some(client), NotIssuer)?;
         unless(self.state.member_freeze(client).debits, DebitsFrozen)?;
-        self.may_receive(&account)?;
+        self.may_receive(&account).and(self.may_reach(client, &account))?;
         unless((status.supply + u128::from(amount)) >> 64 > 0, Overflow)?;
         self.post(&[(to, amount.into(), 0)]).map(|()| index)
     }
@@ -191,6 +191,7 @@ impl<'a> Payments<'a> {
         unless(exchange.is_some_and(|paid| (paid.to, paid.amount) != (to, amount)), TermsDiffer)?;
         counter.map(|counter| self.own(client, counter.from)).transpose()?;
         unless(self.get(to)?.closed, AccountClosed)?;
+        self.may_reach(self.get(from)?.owner, &self.get(to)?)?;
         self.post(&[(from, 0, -i128::from(amount)), (to, amount.into(), 0)])?;
         counter.map_or(Ok(()), |CounterTransfer { from, to, amount }| {
             self.pay(client, &Transfer { from, to, amount, reference })
@@ -289,7 +290,7 @@ impl<'a> Payments<'a> {
     ) -> Result<(), Refusal> {
         let (payer, payee) = (self.authorize(client, transfer, hold)?, self.get(transfer.to)?);
         unless(payer.currency != payee.currency, CurrencyMismatch)?;
-        self.may_pay(&payer).and(self.may_receive(&payee))
+        self.may_pay(&payer).and(self.may_receive(&payee)).and(self.may_reach(payer.owner, &payee))
     }
 
     fn may_pay(&self, account: &Account) -> Result<(), Refusal> {
@@ -300,6 +301,13 @@ impl<'a> Payments<'a> {
     fn may_receive(&self, account: &Account) -> Result<(), Refusal> {
         unless(account.closed, AccountClosed)?;
         unless(account.frozen.credits || self.state.member_freeze(account.owner).credits, CreditsFrozen)
+    }
+
+    /// Only its own clients can pay a bank that is shut out.
+    fn may_reach(&self, payer: ClientId, account: &Account) -> Result<(), Refusal> {
+        let bank = self.state.member_of(account.owner);
+        let is_shut_out = self.state.version >= 4 && bank.is_some_and(|it| self.state.shut_out.contains(&it));
+        unless(is_shut_out && self.state.member_of(payer) != bank, PayeeRemoved)
     }
 
     fn may_resolve(&self, client: ClientId, hold: &Hold, now: Time) -> Result<(), Refusal> {

@@ -1,6 +1,6 @@
 //! The model's accounts, currencies and freezes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use epochal_protocol::{Account, AccountId, ClientId, Currency, CurrencyStatus, Freeze, MemberId, Time};
 
@@ -16,6 +16,7 @@ pub struct State {
     pub count: u64,
     pub currencies: Vec<CurrencyStatus>,
     pub frozen: BTreeMap<MemberId, Freeze>,
+    pub shut_out: BTreeSet<MemberId>,
     pub mandates: Mandates,
     /// The time of the entry that is being applied.
     pub now: Time,

@@ -99,10 +99,13 @@ impl World {
     pub(crate) fn trade(&mut self) {
         let Some(mut market) = self.market.take() else { return };
         for _ in 0..TRADES_AT_ONCE {
-            let (sender, operation) = market.draw(self);
+            let (sender, mut operation) = market.draw(self);
             let key =
                 if sender == GOVERNOR { self.participants.governor.clone() } else { market.key.clone() };
             let deadline: Option<Time> = market.rng.percent(20).then(|| self.now + market.rng.up_to(ms(300)));
+            if let (Operation::Hold { seconds: seconds @ 1, .. }, Some(_)) = (&mut operation, deadline) {
+                *seconds = epochal_protocol::UNTIL_DEADLINE;
+            }
             self.submit_until(sender, &key, &operation, deadline);
         }
         let accounts = market.accounts(self);

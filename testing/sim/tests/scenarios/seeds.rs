@@ -84,7 +84,8 @@ fn seeds_with_traders_pass_and_reach_every_operation_and_refusal() {
     let kinds = "transfer return issue redeem hold accept reject expire bond message net_credit net_debit";
     let refusals = "Late UnknownCurrency NotIssuer NoIssuer DecimalsFixed UnknownHold NotPayee HoldResolved HoldExpired \
                     TermsDiffer DebitsFrozen CreditsFrozen AccountClosed NotEmpty UnknownPayment Overflow QuotaExceeded \
-                    WrongRecipients NotProved ReturnTooLarge AbovePaymentCap AboveDailyCap NotApproved NotApprover NotQueued";
+                    WrongRecipients NotProved ReturnTooLarge AbovePaymentCap AboveDailyCap NotApproved NotApprover NotQueued \
+                    PayeeBacklog";
     let expected = (kinds.split(' ').map(|kind| format!("moved by {kind}")))
         .chain(refusals.split(' ').map(|refusal| format!("refused as {refusal}")))
         .chain(["hold resolved in a later epoch", "currencies exchanged", "day ended"].map(String::from));

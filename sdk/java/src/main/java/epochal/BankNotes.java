@@ -43,7 +43,7 @@ final class BankNotes {
 
     private record Tables(Table first, Table second, Table third) {}
 
-    private record Rules(@Fixed(104) Bytes fields) {}
+    private record Rules(@Fixed(72) Bytes beforeDays, BusinessDays days, @Fixed(16) Bytes afterDays) {}
 
     private record Archive(@Fixed(32) Bytes digest, long since) {}
 
@@ -132,6 +132,11 @@ final class BankNotes {
                 .map(from -> Borsh.decodePrefix(MemberProfile.class, read(from, PROFILE_RECORDS).records));
     }
 
+    static BusinessDays businessDays(Verifier verifier, Reads reads) {
+        byte[] records = read(verifier, reads, 0, HEADER_RECORDS).records;
+        return Borsh.decodePrefix(Header.class, records).rules.days;
+    }
+
     AccountLimits limits(long account) {
         byte[] table = table(MemberProfile::limits);
         var allowances = new TreeMap<Integer, AccountLimits.Allowance>(Integer::compareUnsigned);
@@ -190,6 +195,10 @@ final class BankNotes {
     }
 
     private Verified read(long from, int count) {
+        return read(verifier, reads, from, count);
+    }
+
+    private static Verified read(Verifier verifier, Reads reads, long from, int count) {
         long seen = verifier.begin();
         var call = GetRecordsRequest.newBuilder()
                 .setFrom(from)

@@ -273,6 +273,11 @@ public final class Client implements AutoCloseable {
         return new BankNotes(verifier, reads, balance(account).existing().owner());
     }
 
+    /** Returns when the network's business days end, with proof. The credential must be one that may read all. */
+    public BusinessDays businessDays() {
+        return verifier.fenced(() -> BankNotes.businessDays(verifier, reads));
+    }
+
     /** Returns the directory, with proof. No part of it is older than anything that this client had verified. */
     public Directory directory() {
         return verifier.fenced(this::readDirectory);
@@ -287,7 +292,9 @@ public final class Client implements AutoCloseable {
                 page.verify(members.size(), verifier.verifyFresh(page.commitProof(), seen, endpoint));
                 members.addAll(page.listings());
                 if (members.size() >= page.contents().digests().size()) {
-                    return new Directory(page.contents().overseer(), List.copyOf(members));
+                    List<Integer> removed =
+                            page.removed().map(DirectoryPage.Removed::members).orElse(List.of());
+                    return new Directory(page.contents().overseer(), List.copyOf(members), removed);
                 }
             }
         });

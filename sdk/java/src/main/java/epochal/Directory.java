@@ -14,8 +14,14 @@ import java.util.stream.IntStream;
  * Each member's BIC, settlement accounts, encryption keys and endpoints, and the overseer.
  *
  * @param members by number; later members have listed nothing
+ * @param removed the members that other banks cannot pay, because they were removed or evicted
  */
-public record Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing> members) {
+public record Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing> members, List<Integer> removed) {
+    /** Creates one in which no member stands removed. */
+    public Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing> members) {
+        this(overseer, members, List.of());
+    }
+
     /**
      * Returns the member that has a BIC, or throws {@link NoSuchElementException}. One of 8 characters is the same with
      * {@code XXX} added.
@@ -31,7 +37,11 @@ public record Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing>
 
     /** Returns the account at which that bank is paid in a currency, or throws {@link NoSuchElementException}. */
     public long accountOf(String bic, String currency) {
-        return members.get(memberWith(bic)).accounts().stream()
+        int member = memberWith(bic);
+        if (removed.contains(member)) {
+            throw new NoSuchElementException(bic + " has been removed from the network, and cannot be paid");
+        }
+        return members.get(member).accounts().stream()
                 .filter(listed -> listed.currency().equals(currency))
                 .findFirst()
                 .orElseThrow(() -> new NoSuchElementException(bic + " has listed no settlement account in " + currency))

@@ -126,6 +126,41 @@ class BankingTest {
     }
 
     @Test
+    void aHoldUntilItsDeadlineEndsThen() {
+        var hold = Operation.holdUntilDeadline(Transfer.of(0, theirs, 1));
+        assertThrows(MalformedException.class, () -> payer.asks(hold));
+        Instant limit = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 600);
+        Receipt held = client.submit(client.signer(payer.key, payer.sender).sign(hold, limit));
+        assertEquals(limit, held.entry().placedHold().orElseThrow().expires());
+    }
+
+    @Test
+    void aPaymentAfterTheCutOffHasTheNextDate() {
+        assertEquals(new BusinessDays(86_400, 0), client.businessDays());
+        var days = new BusinessDays(86_400, 18 * 3600);
+        Instant cutoff = Instant.parse("2027-01-10T18:00:00Z");
+        assertEquals("2027-01-10", days.dateOf(cutoff.minusNanos(1000)).toString());
+        assertEquals("2027-01-11", days.dateOf(cutoff).toString());
+    }
+
+    @Test
+    void theDirectoryNamesARemovedBankAndGivesNoAccountOfIt() throws Exception {
+        String governor = " --as 0 --key governor.key";
+        net.command("governor set-bic 3 BANKITMM" + governor);
+        net.command("validator leave --as 3 --key operator-3.key");
+        net.command("governor close" + governor);
+        while (!net.command("status").contains("left after epoch")) {
+            Thread.sleep(100);
+        }
+        net.command("governor remove 3" + governor);
+        payer.pays(Transfer.of(0, 1, 1));
+        Directory directory = client.directory();
+        assertEquals(List.of(3), directory.removed());
+        var refusal = assertThrows(NoSuchElementException.class, () -> directory.accountOf("BANKITMM", "EUR"));
+        assertTrue(refusal.getMessage().contains("removed"));
+    }
+
+    @Test
     void thePayeeOpensTheDetailsOfANettedPayment() throws Exception {
         var queue = new Operation.Queue(Transfer.of(0, theirs, 0), 60, List.of());
         Receipt queued = payer.asks(new Sealer(client.network(), PAYER, client.directory())

@@ -23,7 +23,16 @@ public sealed interface Operation {
 
     /** Returns the operation that sets a transfer's money aside for so long, in whole seconds. */
     static Hold hold(Transfer transfer, Duration duration) {
+        require(duration.toSeconds() >= 1, "a hold lasts from 1 second to 7 days");
         return new Hold(transfer, Optional.empty(), Math.toIntExact(duration.toSeconds()));
+    }
+
+    /**
+     * Returns the operation that sets a transfer's money aside until the deadline with which it is signed, however late
+     * it reaches the log. It takes protocol version 4.
+     */
+    static Hold holdUntilDeadline(Transfer transfer) {
+        return new Hold(transfer, Optional.empty(), Hold.UNTIL_DEADLINE);
     }
 
     /** Returns the same with a reason code that all can read, such as ISO 20022's AC04. */
@@ -167,10 +176,13 @@ public sealed interface Operation {
     @Variant(21)
     @SentBy(Role.CLIENT)
     record Hold(Transfer transfer, Optional<CounterTransfer> counter, int seconds) implements Operation {
+        /** The seconds of a hold that lasts until its request's deadline. */
+        public static final int UNTIL_DEADLINE = 0;
+
         /** Checks the amount and the duration. */
         public Hold {
             require(transfer.amount().signum() > 0, "a hold is for more than 0");
-            require(seconds >= 1 && seconds <= 604_800, "a hold lasts from 1 second to 7 days");
+            require(seconds >= 0 && seconds <= 604_800, "a hold lasts from 1 second to 7 days");
         }
     }
 

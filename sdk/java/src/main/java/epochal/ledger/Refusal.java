@@ -59,5 +59,8 @@ public enum Refusal {
     ABOVE_DAILY_CAP,
     NOT_APPROVED,
     NOT_APPROVER,
-    NOT_QUEUED
+    NOT_QUEUED,
+    PAYEE_REMOVED,
+    PAYEE_BACKLOG,
+    HOLD_TOO_LONG
 }

@@ -36,6 +36,11 @@ public final class Request implements Embedded {
             require(
                     !(operation instanceof Operation.Fence) || (sequence % (1 << 17) == 0 && sequence >>> 52 == 0),
                     "a fence's sequence is a multiple of 2^17, below 2^52");
+            require(
+                    !(operation.bare() instanceof Operation.Hold hold)
+                            || hold.seconds() != Operation.Hold.UNTIL_DEADLINE
+                            || deadline.isPresent(),
+                    "a hold lasts 1 second or more, or else until a deadline");
             require(nonce.isEmpty() || deadline.isPresent(), "a nonce follows a deadline");
             require(tagEnd.isEmpty() || nonce.isPresent(), "a tag begins with the nonce");
             require(tagEnd.isEmpty() || !(operation instanceof Operation.Fence), "a fence takes no idempotency key");
