@@ -58,6 +58,8 @@ export interface Slot {
 
 export interface Flows {
   is_complete: boolean;
+  /** When the business day began, in seconds since 1970. */
+  since: number;
   slot_seconds: number;
   currencies: Record<
     string,

@@ -33,9 +33,9 @@ function roundStep(range) {
  * Times are in seconds.
  * @param {{ width: number, height: number }} size
  * @param {Slot[]} slots
- * @param {{ midnight: number, now: number, slot: number }} day
+ * @param {{ since: number, now: number, slot: number }} day
  */
-export function chart({ width, height }, slots, { midnight, now, slot }) {
+export function chart({ width, height }, slots, { since, now, slot }) {
   let net = 0;
   const points = slots.map((each) => {
     net += Number(each.received) - Number(each.sent);
@@ -45,9 +45,9 @@ export function chart({ width, height }, slots, { midnight, now, slot }) {
   const step = roundStep(Math.max(...values) - Math.min(...values) || 4);
   const lowest = Math.floor(Math.min(...values) / step);
   const highest = Math.max(Math.ceil(Math.max(...values) / step), lowest + 1);
-  const hours = Math.floor((Math.max(now, ...slots.map((each) => each.start)) - midnight) / HOUR) + 1;
+  const hours = Math.floor((Math.max(now, ...slots.map((each) => each.start)) - since) / HOUR) + 1;
   /** @param {number} time */
-  const x = (time) => LEFT + ((time - midnight) / (hours * HOUR)) * (width - LEFT - RIGHT);
+  const x = (time) => LEFT + ((time - since) / (hours * HOUR)) * (width - LEFT - RIGHT);
   /** @param {number} amount */
   const y = (amount) => TOP + ((highest - amount / step) / (highest - lowest)) * (height - TOP - BOTTOM);
 
@@ -61,7 +61,7 @@ export function chart({ width, height }, slots, { midnight, now, slot }) {
     );
   }
   for (let nth = 0; nth <= hours; nth += Math.ceil((hours * 70) / Math.max(width, 70))) {
-    const time = midnight + nth * HOUR;
+    const time = since + nth * HOUR;
     shapes.push(shape("text", { x: x(time), y: height - 4, "text-anchor": "middle" }, hour(time)));
   }
   let path = `M${LEFT},${y(0)}`;

@@ -10,7 +10,7 @@ const TIMEOUT_MILLISECONDS = 30000;
 
 /** The currency whose flows are drawn. */
 let chosen = "";
-/** @type {{ overview: Overview, flows: Flows, midnight: number } | undefined} */
+/** @type {{ overview: Overview, flows: Flows } | undefined} */
 let latest;
 /** Only the answer to the last search is shown. */
 let searches = 0;
@@ -92,7 +92,7 @@ function extent({ count, rows }) {
 
 function draw() {
   if (!latest) return;
-  const { overview, flows, midnight } = latest;
+  const { overview, flows } = latest;
   const { positions, holds, queued, accounts } = overview;
   chosen ||= (positions.find((each) => flows.currencies[each.currency]) ?? positions.at(0))?.currency ?? "";
   show("positions", ...positions.map(card));
@@ -111,8 +111,8 @@ function draw() {
 
   const day = flows.is_complete ? flows.currencies[chosen] : undefined;
   const count = day
-    ? `${money(String(day.payments))} settled since midnight, by the quarter hour`
-    : "none since midnight";
+    ? `${money(String(day.payments))} settled since the last cut-off, by the quarter hour`
+    : "none since the last cut-off";
   show("flows-title", `Today's flows${chosen && ` in ${chosen}`}`);
   show("flows-note", flows.is_complete ? count : "still counting…");
   part("chart").toggleAttribute("hidden", !day);
@@ -124,7 +124,7 @@ function draw() {
       figure("Sent", money(day.sent), "sent"),
       figure("Net", money(day.net), "net"),
     );
-    const times = { midnight, now: Date.now() / 1000, slot: flows.slot_seconds };
+    const times = { since: flows.since, now: Date.now() / 1000, slot: flows.slot_seconds };
     show("chart", ...chart(part("chart").getBoundingClientRect(), day.slots, times));
   }
 }
@@ -140,11 +140,10 @@ function open(isSignedIn) {
 }
 
 async function refresh() {
-  const midnight = new Date().setHours(0, 0, 0, 0) / 1000;
   try {
-    const answers = await Promise.all([ask("overview"), ask(`flows?since=${midnight}`)]);
+    const answers = await Promise.all([ask("overview"), ask("flows")]);
     const [overview, flows] = /** @type {[Overview, Flows]} */ (answers);
-    latest = { overview, flows, midnight };
+    latest = { overview, flows };
     const proved =
       overview.position === null ? "no accounts" : `proved at position ${money(String(overview.position))}`;
     show("as-of", `${overview.caller} · ${clock(new Date().toISOString())} · ${proved}`);

@@ -57,7 +57,7 @@ afterEach(() => assert.deepEqual(errors.splice(0), []));
 
 /** @type {(token: string, options?: BrowserContextOptions) => Promise<Page>} */
 const signIn = async (token, options = {}) => {
-  // It is about noon in this zone, so all that was just paid is of today.
+  // It is about noon in this zone, so all that was just paid is shown with no date.
   const behind = new Date().getUTCHours() - 12;
   const timezoneId = `Etc/GMT${behind < 0 ? "" : "+"}${behind}`;
   const page = await browser.newPage({ viewport: { width: 1360, height: 900 }, timezoneId, ...options });
@@ -142,7 +142,7 @@ test("a token shows only its own accounts, and a wrong one shows nothing", async
     await text(page, "#positions"),
     "EUR available 10,000.00 On hold 0.00 Booked 10,000.00 Incoming holds 0.00",
   );
-  assert.equal(await text(page, "#flows-note"), "none since midnight");
+  assert.equal(await text(page, "#flows-note"), "none since the last cut-off");
   for (const words of [UETR, `P${offer.position}-0`, "BANKDEFF"])
     assert.deepEqual(await search(page, words), []);
   await page.getByRole("button", { name: "Sign out" }).click();

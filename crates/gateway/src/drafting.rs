@@ -2,7 +2,8 @@
 
 use epochal_client::seal;
 use epochal_protocol::{
-    AccountId, Currency, Details, HoldId, Operation, PaymentId, Reference, Refusal, Sender, Transfer, codec,
+    AccountId, Currency, Details, HoldId, Operation, PaymentId, Reference, Refusal, Sender, Time, Transfer,
+    UNTIL_DEADLINE, codec,
 };
 
 use crate::caller::Caller;
@@ -14,6 +15,15 @@ use crate::outbox::Outbox;
 use crate::signed::{Draft, Terms};
 use crate::store::keys::{Key, Table};
 use crate::tag::{Purpose, default_reference, random};
+
+/// The most of a hold's time that is kept for it to reach the log, on a network that cannot end holds at a given time.
+const MAX_PLACING_SECONDS: u64 = 30;
+
+/// The seconds of a hold that must end by then, on such a network. [`Order::deadline_of`] keeps the limit, whatever the clock says.
+fn seconds_within(end: Time, now: Time) -> u32 {
+    let left = end.0.saturating_sub(now.0) / 1_000_000;
+    (left - left.div_ceil(2).min(MAX_PLACING_SECONDS)).max(1).try_into().unwrap_or(u32::MAX)
+}
 
 pub fn fingerprint(order: &Order) -> [u8; 32] {
     blake3::hash(&codec::encode(order)).into()
@@ -46,7 +56,14 @@ impl Drafter<'_> {
                 (Kind::Pay, Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] })
             }
             Action::Hold { seconds, .. } => {
-                (Kind::Hold, Operation::Hold { transfer, counter: None, seconds })
+                let hold = |seconds| Operation::Hold { transfer, counter: None, seconds };
+                let version = || self.ledger.client().network().version();
+                match order.deadline {
+                    Some(end) if seconds == UNTIL_DEADLINE && version() < hold(seconds).version().into() => {
+                        (Kind::Hold, hold(seconds_within(end, epochal_client::now())))
+                    }
+                    _ => (Kind::Hold, hold(seconds)),
+                }
             }
             Action::Message { .. } => (Kind::Message, Operation::Message { from, to, reference }),
             Action::Accept { hold } => (Kind::Accept, Operation::Accept { hold, exchange: None }),
@@ -78,7 +95,8 @@ impl Drafter<'_> {
             }
         };
         let terms = Some(Terms { fingerprint: fingerprint(order), kind, transfer, currency });
-        let draft = Draft { terms, operation, purpose: Purpose::order(order.deadline), is_new: order.is_new };
+        let purpose = Purpose::order(order.deadline_of(&operation));
+        let draft = Draft { terms, operation, purpose, is_new: order.is_new };
         if let Action::Return { payment, .. } = order.action
             && Box::pin(self.outbox.find_for(self.place, Some(draft.clone()))).await?.is_none()
         {

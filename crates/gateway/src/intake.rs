@@ -202,7 +202,7 @@ impl<'a> Call<'a> {
                     match self.purpose(signed).unwrap_or(Purpose::order(signed.request.deadline())) {
                         Purpose::End(_) => return Ok(()),
                         Purpose::CallOff => true,
-                        purpose => purpose == Purpose::order(order.deadline),
+                        purpose => purpose == Purpose::order(order.deadline_of(&signed.request.operation())),
                     };
                 let reference = default_reference(self.gateway.outbox().sender(), self.caller.id(), self.key);
                 has_deadline && Box::pin(self.gateway.carries(signed, order, reference)).await?

@@ -16,6 +16,7 @@ use serde::Deserialize;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::calendar::Calendar;
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::order::Money;
@@ -35,6 +36,7 @@ pub(crate) fn is_missing(error: &epochal_client::Error) -> bool {
 /// The ledger, as the gateway has verified it. Its public calls do not ask who the caller is.
 pub struct Ledger {
     client: Client,
+    pub(crate) calendar: Calendar,
     accounts: Facts<AccountId, (ClientId, Currency)>,
     members: Facts<ClientId, MemberId>,
     currencies: Facts<Currency, CurrencyStatus>,
@@ -93,6 +95,7 @@ pub(crate) fn too_few_answers() -> Error {
 impl Ledger {
     pub(crate) fn new(client: Client) -> Self {
         Self {
+            calendar: Calendar::new(client.clone()),
             client,
             accounts: Facts(RwLock::default()),
             members: Facts(RwLock::default()),

@@ -16,6 +16,7 @@
 
 #![warn(missing_docs)]
 
+mod calendar;
 mod caller;
 mod config;
 mod counter;

@@ -1,6 +1,6 @@
 //! Reads an order back from its request in the log, for a key whose terms the store lacks.
 
-use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Transfer};
+use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Transfer, UNTIL_DEADLINE};
 
 use crate::error::Error;
 use crate::gateway::Gateway;
@@ -57,7 +57,9 @@ impl Gateway {
                 *money == paid && goes(from, to, reference).await?
             }
             (Action::Hold { from, to, money, reference, seconds }, Operation::Hold { seconds: held, .. }) => {
-                (*money, *seconds) == (paid, held) && goes(from, to, reference).await?
+                *money == paid
+                    && [held, UNTIL_DEADLINE].contains(seconds)
+                    && goes(from, to, reference).await?
             }
             (Action::Message { from, to, reference }, Operation::Message { .. }) => {
                 goes(from, to, reference).await?

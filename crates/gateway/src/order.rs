@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    AccountId, Currency, HoldId, PaymentId, Position, Reference, Refusal, RequestId, Time, Transfer,
+    AccountId, Currency, HoldId, Operation, PaymentId, Position, Reference, Refusal, RequestId, Time,
+    Transfer, UNTIL_DEADLINE,
 };
 
 /// An amount in a currency.
@@ -29,7 +30,7 @@ pub enum Payee {
 pub enum Action {
     /// Makes a transfer.
     Pay { from: AccountId, to: Payee, money: Money, reference: Option<Reference> },
-    /// Sets money aside for the payee to accept or reject within so many seconds.
+    /// Sets money aside for the payee to accept or reject within so many seconds, or else [`UNTIL_DEADLINE`].
     Hold { from: AccountId, to: Payee, money: Money, reference: Option<Reference>, seconds: u32 },
     /// Settles an incoming hold.
     Accept { hold: HoldId },
@@ -55,6 +56,20 @@ pub struct Order {
     /// The caller's word that it repeats none of the requests that it was told of. This alone is no part of what the key stands for.
     #[borsh(skip)]
     pub is_new: bool,
+}
+
+impl Order {
+    /// The deadline of a request that carries it out by this operation.
+    ///
+    /// Before protocol version 4, no hold lasts until its deadline. It gets some seconds instead, and must be placed that much earlier.
+    pub(crate) fn deadline_of(&self, operation: &Operation) -> Option<Time> {
+        match (&self.action, operation.bare()) {
+            (Action::Hold { seconds: UNTIL_DEADLINE, .. }, &Operation::Hold { seconds, .. }) => {
+                self.deadline.map(|end| Time(end.0.saturating_sub(u64::from(seconds) * 1_000_000)))
+            }
+            _ => self.deadline,
+        }
+    }
 }
 
 impl From<Action> for Order {

@@ -4,6 +4,9 @@ use epochal_iso20022::*;
 use epochal_protocol::{AccountId, Movement, MovementKind, PaymentId, Position, Reference, Time};
 use serde_json::json;
 
+const DAYS: epochal_protocol::BusinessDays =
+    epochal_protocol::BusinessDays { day_seconds: 86_400, cutoff_seconds: 0 };
+
 fn main() {
     let stamp = Stamp { id: "P1-0".into(), time: Time(1_800_000_000_000_000) };
     for line in std::io::stdin().lines() {
@@ -41,7 +44,7 @@ fn consequences(stamp: &Stamp, payment: &Transaction) -> [String; 5] {
     let (unit, bank) = (Unit { currency: "EUR".parse().unwrap(), decimals: 2 }, Bic::new("BANKDEFF"));
     let (id, time) = (PaymentId { position: Position(1), index: 0 }, stamp.time);
     let report = || {
-        let mut report = Report::new(AccountId(1), unit, 0, 0);
+        let mut report = Report::new(AccountId(1), unit, DAYS, 0, 0);
         for (kind, original) in [(MovementKind::Accept, None), (MovementKind::Return, Some(id))] {
             let (from, to, reference) = (Some(AccountId(0)), Some(AccountId(1)), Some(Reference([7; 16])));
             let movement = Movement { kind, from, to, amount: 5, reference, hold: None, original, index: 0 };
@@ -57,7 +60,7 @@ fn consequences(stamp: &Stamp, payment: &Transaction) -> [String; 5] {
         report
     };
     let (ids, reason) = (payment.ids(), Reason::new("AC04", "closed"));
-    let returned = Transaction::plain_return(stamp, &ids, unit, 5, &reason).unwrap();
+    let returned = Transaction::plain_return(stamp, DAYS, &ids, unit, 5, &reason).unwrap();
     let status = Status { ids, state: State::Settled, reasons: vec![reason], line: Some(stamp.clone()) };
     [
         stamp.business_header(payment.kind().name(), &bank, &bank),

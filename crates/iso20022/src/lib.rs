@@ -9,6 +9,7 @@
 //! | `components` | checks of parties, accounts and the like, by the types of `mx20022-model` |
 //! | `kind`, `shape` | which components each message is made of |
 //! | `message`, `transaction` | splitting a message into transactions that stand alone, and the bytes that are sealed |
+//! | `timing` | the time limit of a payment, and the time before which it must not settle |
 //! | `status`, `statement` | the messages that are written from the ledger alone |
 
 #![warn(missing_docs)]
@@ -22,6 +23,7 @@ pub mod samples;
 mod shape;
 mod statement;
 mod status;
+mod timing;
 mod transaction;
 mod values;
 mod xml;

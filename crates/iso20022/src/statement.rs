@@ -3,11 +3,11 @@
 //! The ledger takes a hold out of the payer's balance when it is placed. A bank books it when it is accepted. So the booked
 //! balance here is the ledger's balance and what is on hold, and a hold that was rejected or expired is no entry.
 
-use epochal_protocol::{AccountId, Movement, MovementKind, PaymentId, Time};
+use epochal_protocol::{AccountId, BusinessDays, Movement, MovementKind, PaymentId, Time};
 
 use crate::element::Element;
 use crate::transaction::Transaction;
-use crate::values::{Bic, Stamp, Uetr, Unit, date, date_time};
+use crate::values::{Bic, Stamp, Uetr, Unit, business_date, date_time};
 use crate::xml;
 
 /// By how much a movement changes what an account has on hold.
@@ -38,6 +38,7 @@ pub struct Booking {
 pub struct Report {
     account: AccountId,
     unit: Unit,
+    days: BusinessDays,
     opening: i128,
     available: i128,
     held: i128,
@@ -49,11 +50,21 @@ pub struct Report {
 }
 
 impl Report {
-    /// Begins with the ledger's balance, and what is on hold, before the first line.
-    pub fn new(account: AccountId, unit: Unit, balance: u64, held: u64) -> Self {
+    /// Begins with the ledger's balance, and what is on hold, before the first line. Entries get their value dates from `days`.
+    pub fn new(account: AccountId, unit: Unit, days: BusinessDays, balance: u64, held: u64) -> Self {
         let (available, held) = (i128::from(balance), i128::from(held));
         let (opening, totals, entries) = (available + held, [(0, 0); 2], String::new());
-        Self { account, unit, opening, available, held, totals, entries, is_unfit: unit.number(0).is_none() }
+        Self {
+            account,
+            unit,
+            days,
+            opening,
+            available,
+            held,
+            totals,
+            entries,
+            is_unfit: unit.number(0).is_none(),
+        }
     }
 
     /// By how much a movement changes the booked balance. It is an entry unless that is zero.
@@ -130,7 +141,7 @@ impl Report {
             .with(side)
             .with_text("Sts/Cd", "BOOK")
             .with(Element::leaf("BookgDt/DtTm", date_time(*time)))
-            .with(Element::leaf("ValDt/Dt", date(*time)))
+            .with(Element::leaf("ValDt/Dt", business_date(self.days, *time)))
             .with_text("AcctSvcrRef", &*id)
             .with(Element::new("BkTxCd").with(domain).with_text("Prtry/Cd", movement.kind.name()))
             .with(Element::new("NtryDtls").with(details));

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use epochal_protocol::limits::MAX_DETAILS_BYTES;
-use epochal_protocol::{Currency, Time, is_reason};
+use epochal_protocol::{BusinessDays, Currency, Time, is_reason};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
@@ -12,7 +12,7 @@ use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
 use crate::status::{Ids, Reason};
-use crate::values::{Bic, Stamp, Uetr, Unit, date, date_time};
+use crate::values::{Bic, Stamp, Uetr, Unit, business_date, date_time};
 use crate::xml;
 
 /// The most that sealed details may inflate to. It bounds the work that another bank can cause with one entry.
@@ -59,6 +59,7 @@ impl Transaction {
     /// ISO 20022 cannot state the amount.
     pub fn plain_return(
         stamp: &Stamp,
+        days: BusinessDays,
         original: &Ids,
         unit: Unit,
         amount: u64,
@@ -68,7 +69,7 @@ impl Transaction {
         let body = original
             .append_to(Element::leaf("TxInf/RtrId", &stamp.id))
             .with(unit.amount("RtrdIntrBkSttlmAmt", amount.into())?)
-            .with(Element::leaf("IntrBkSttlmDt", date(stamp.time)))
+            .with(Element::leaf("IntrBkSttlmDt", business_date(days, stamp.time)))
             .with(reason.named("RtrRsnInf"));
         let head = Element::new(Kind::Return.layout().root).with(header);
         Some(Self { kind: Kind::Return, uetr: original.uetr?, head, body, envelope: Envelope::default() })

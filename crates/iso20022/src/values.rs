@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use chrono::{DateTime, SecondsFormat};
-use epochal_protocol::{Currency, Reference, Time};
+use chrono::{DateTime, NaiveDate, SecondsFormat};
+use epochal_protocol::{BusinessDays, Currency, Reference, Time};
 use uuid::{Uuid, Variant};
 
 use crate::components::value_of;
@@ -139,7 +139,11 @@ pub fn date_time(time: Time) -> String {
     time.to_rfc3339_opts(SecondsFormat::Micros, false)
 }
 
-/// The day in UTC.
-pub fn date(time: Time) -> String {
-    date_time(time)[..10].into()
+/// The date of the business day that a time is in.
+pub fn business_date(days: BusinessDays, time: Time) -> String {
+    i32::try_from(days.day_of(time).date)
+        .ok()
+        .and_then(NaiveDate::from_epoch_days)
+        .unwrap_or_default()
+        .to_string()
 }

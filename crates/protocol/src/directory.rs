@@ -85,9 +85,4 @@ impl MemberDirectory {
     pub fn member(&self, id: MemberId) -> Option<&MemberListing> {
         self.members.get(id.0 as usize)
     }
-
-    /// The member that has a BIC, which is in its long form, and its listing.
-    pub fn with_bic(&self, bic: &str) -> Option<(MemberId, &MemberListing)> {
-        (0..).map(MemberId).zip(&self.members).find(|(_, listing)| listing.bic.as_deref() == Some(bic))
-    }
 }

@@ -149,6 +149,11 @@ impl Network {
         LightClient::clone(&self.current())
     }
 
+    /// The protocol version of the latest epoch that it knows of.
+    pub fn version(&self) -> u32 {
+        self.current().latest().next_version
+    }
+
     /// What requests are signed for.
     pub fn id(&self) -> NetworkId {
         self.0.state.read().light_client.latest().network

@@ -254,8 +254,9 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     }
     let reason =
         Reason::new(event.reason.as_deref().unwrap_or("MS03"), "no true pacs.004 came with this return");
+    let days = desk.gateway.ledger().calendar.days().await?;
     let Some(mut message) =
-        Transaction::plain_return(&desk.delivery_stamp(event), &ids, unit, amount, &reason)
+        Transaction::plain_return(&desk.delivery_stamp(event), days, &ids, unit, amount, &reason)
     else {
         return Ok(Delivery::withheld(
             desk,

@@ -66,6 +66,7 @@ impl Sender {
                 .flaw("FF01", "RtrId", "a partial return needs one, which tells it from the next")
                 .into());
         }
+        self.check_due(message).await?;
         let money = Some(Money { minor_units, currency: settled.currency });
         let order =
             carrying(Action::Return { payment: settled.id(), money }, addressed, &stamp(&payment.placed))?;

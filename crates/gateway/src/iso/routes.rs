@@ -34,8 +34,6 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A longer message takes over a millisecond to read, so it is read where it holds no other call up.
 const MAX_INLINE_BYTES: usize = 32 << 10;
 const DEFAULT_WAIT_SECONDS: u32 = 10;
-/// Long enough for the other bank to restart or fail over.
-const DEFAULT_HOLD_SECONDS: u32 = 3600;
 
 /// The paths under `/v1/iso20022`.
 pub fn routes() -> Router<Gateway> {
@@ -82,8 +80,8 @@ struct Sending {
 async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Result<Response, Error> {
     let account = optional("account", &asked.account, AccountId::parse)?;
     let wait = input::wait(asked.wait.unwrap_or(DEFAULT_WAIT_SECONDS))?;
-    let hold_seconds = asked.expires_in.unwrap_or(DEFAULT_HOLD_SECONDS);
-    if !(1..=MAX_HOLD_SECONDS).contains(&hold_seconds) {
+    let expires_in = asked.expires_in;
+    if expires_in.is_some_and(|seconds| !(1..=MAX_HOLD_SECONDS).contains(&seconds)) {
         return Err(Error::Invalid(format!("expires_in: it is from 1 to {MAX_HOLD_SECONDS} seconds")));
     }
     let read = match crate::http::read_body(body, MAX_BODY_BYTES, BODY_TIMEOUT).await? {
@@ -104,7 +102,7 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
             return Ok((StatusCode::BAD_REQUEST, xml(refusal)).into_response());
         }
     };
-    let terms = Terms { account, hold_seconds, until: Instant::now() + wait };
+    let terms = Terms { account, expires_in, until: Instant::now() + wait };
     let statuses = Sender { desk, terms }.send_all(message).await?;
     Ok(xml(status_report(&fresh_stamp(), &statuses)).into_response())
 }

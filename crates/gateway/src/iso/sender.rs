@@ -20,8 +20,8 @@ pub const ORIGINAL_MESSAGE: &str = "OrgnlGrpInf/OrgnlMsgId";
 pub struct Terms {
     /// The account that pays, in place of the bank's settlement account.
     pub account: Option<AccountId>,
-    /// How long the other bank has to answer.
-    pub hold_seconds: u32,
+    /// For how long after its message's own time a payment may settle.
+    pub expires_in: Option<u32>,
     /// When to stop waiting for outcomes.
     pub until: Instant,
 }
@@ -48,6 +48,10 @@ fn reason_for(refusal: Refusal) -> Reason {
         Refusal::AbovePaymentCap | Refusal::AboveDailyCap => "AM14",
         Refusal::NotOwner | Refusal::NotPayee | Refusal::NotApproved => "AG01",
         Refusal::ReturnTooLarge => "AM09",
+        Refusal::Late => "AB03",
+        Refusal::HoldTooLong => "DT01",
+        Refusal::PayeeBacklog => "AB08",
+        Refusal::PayeeRemoved => "CNOR",
         _ => "NARR",
     };
     Reason::new(code, &format!("the ledger refused: {refusal}"))
@@ -129,6 +133,15 @@ impl Sender {
 
     pub fn wait(&self) -> Duration {
         self.terms.until.saturating_duration_since(Instant::now())
+    }
+
+    /// Fails if a payment or a return must not settle yet.
+    pub async fn check_due(&self, message: &Transaction) -> Result<(), Stop> {
+        let calendar = &self.desk.gateway.ledger().calendar;
+        match message.earliest(calendar.days().await?)? {
+            Some((time, early)) if !calendar.has_reached(time, self.terms.until).await? => Err(early.into()),
+            _ => Ok(()),
+        }
     }
 
     pub async fn submit(&self, key: &str, order: &Order) -> Result<order::State, Error> {

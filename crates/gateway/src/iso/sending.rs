@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use epochal_iso20022::{Flaw, Kind, Message, Refused, State, Status, Transaction};
-use epochal_protocol::{AccountId, Currency};
+use epochal_protocol::{AccountId, Currency, UNTIL_DEADLINE};
 use futures_util::future::try_join_all;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
@@ -18,6 +18,9 @@ use crate::iso::rejections::{payment_key, return_key};
 use crate::iso::sender::{Fate, Sender, pending, status_of};
 use crate::ledger::TIMEOUT;
 use crate::order::{self, Action, Money, Order, Payee};
+
+/// How long the other bank has to answer a payment with no time limit, which is enough for it to restart or fail over.
+const DEFAULT_HOLD_SECONDS: u32 = 3600;
 
 impl Sender {
     /// The status of each transaction. They run at once, but for payments with one UETR, of which the first must stand.
@@ -136,14 +139,16 @@ impl Sender {
             return Err(message.flaw("RC01", element, "it is the sending bank itself").into());
         }
         message.address(&payer, &payee)?;
+        let deadline = message.time_limit(self.terms.expires_in)?;
+        self.check_due(message).await?;
         let action = Action::Hold {
             from,
             to: Payee::Account(to),
             money: Money { minor_units, currency },
             reference: Some(message.uetr().reference()),
-            seconds: self.terms.hold_seconds,
+            seconds: if deadline.is_some() { UNTIL_DEADLINE } else { DEFAULT_HOLD_SECONDS },
         };
-        Ok(Order { details: Some(message.pack()?), ..action.into() })
+        Ok(Order { details: Some(message.pack()?), deadline, ..action.into() })
     }
 
     /// False if the paying account is known not to be the caller's. A payment that cannot be read has any settlement account.

@@ -51,8 +51,8 @@ pub async fn write(
         + held_through(statement.start.position);
     let held = held.try_into().map_err(|_| Error::Invalid("the mark is not this account's".into()))?;
 
-    let mut report =
-        Report::new(account, desk.unit(balance.account.currency).await?, statement.opening, held);
+    let (unit, days) = (desk.unit(balance.account.currency).await?, gateway.ledger().calendar.days().await?);
+    let mut report = Report::new(account, unit, days, statement.opening, held);
     if statement.lines.iter().filter(|line| report.booked_change(&line.movement) != 0).count() > MAX_ENTRIES {
         return Err(Error::Invalid(format!(
             "the period has over {MAX_ENTRIES} entries; ask for it in parts, with `until`"

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use epochal_input::{parse_reference, parse_time};
-use epochal_protocol::{AccountId, HoldId, PaymentId, Refusal};
+use epochal_protocol::{AccountId, HoldId, PaymentId, Refusal, UNTIL_DEADLINE};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
@@ -47,7 +47,7 @@ pub struct NewPayment {
     deadline: Option<String>,
 }
 
-/// The fields are those of a payment, and `seconds`.
+/// The fields are those of a payment, and either `seconds` or `expires`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewHold {
@@ -55,8 +55,12 @@ pub struct NewHold {
     to: String,
     amount: String,
     currency: String,
-    /// For how long the payee can accept or reject it, up to seven days. It then goes back to the payer.
-    seconds: u32,
+    /// For how long the payee can accept or reject it once it is in the log, up to seven days. It then goes back to the payer.
+    #[schema(nullable = false)]
+    seconds: Option<u32>,
+    /// From this time on it cannot settle, however late it reaches the log. It is the hold's `deadline` too.
+    #[schema(nullable = false, format = DateTime)]
+    expires: Option<String>,
     #[schema(nullable = false)]
     reference: Option<String>,
     #[schema(nullable = false)]
@@ -329,14 +333,25 @@ pub async fn pay(call: Call, Body(body): Body<NewPayment>) -> Result<Answer, Err
 #[utoipa::path(post, path = "/v1/holds", tag = "orders", params(IdempotencyKey, Patience), request_body = NewHold,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn hold(call: Call, Body(body): Body<NewHold>) -> Result<Answer, Error> {
+    let (seconds, deadline) = match (body.seconds, &body.expires, &body.deadline) {
+        (Some(UNTIL_DEADLINE), None, _) => {
+            return Err(Error::Invalid("seconds: a hold lasts from 1 second to 7 days".into()));
+        }
+        (Some(seconds), None, deadline) => (seconds, optional("deadline", deadline, parse_time)?),
+        (None, Some(end), None) => (UNTIL_DEADLINE, Some(field("expires", end, parse_time)?)),
+        _ => {
+            return Err(Error::Invalid(
+                "give `seconds`, with or without a `deadline`, or else `expires` alone".into(),
+            ));
+        }
+    };
     let action = Action::Hold {
         from: field("from", &body.from, AccountId::parse)?,
         to: field("to", &body.to, payee)?,
         reference: optional("reference", &body.reference, parse_reference)?,
         money: call.gateway.ledger().money(&body.amount, &body.currency).await?,
-        seconds: body.seconds,
+        seconds,
     };
-    let deadline = optional("deadline", &body.deadline, parse_time)?;
     call.submit(order::Order { details: body.details.map(Vec::from), deadline, ..action.into() }).await
 }
 

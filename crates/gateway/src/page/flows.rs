@@ -1,4 +1,4 @@
-//! The money that entered and left a caller's accounts in a day.
+//! The money that entered and left a caller's accounts in the present business day.
 //!
 //! The sums are counted from the stream when the page asks, and are stored with the cursor that they reach. So payments pay
 //! nothing for them, each event is read once, and whichever of two concurrent counts is stored last is right.
@@ -10,8 +10,7 @@ use axum::Json;
 use axum::extract::State;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_iso20022::held_change;
-use epochal_protocol::{Currency, Time, codec};
-use serde::Deserialize;
+use epochal_protocol::{BusinessDays, Currency, Time, codec};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -19,11 +18,10 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::{Cursor, Event};
 use crate::gateway::Gateway;
-use crate::json::input::Options;
 
-/// Every time zone's day begins at a quarter of an hour.
+/// A cut-off divides the slot that it falls in.
 const SLOT_SECONDS: u64 = 15 * 60;
-/// The longest day is one on which the clocks go back.
+/// A day, with room for one on which the clocks go back.
 const KEPT_SECONDS: u64 = 26 * 3600;
 /// How long one call counts before it answers with what it has.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -55,13 +53,13 @@ impl Count {
         {
             return Ok(());
         }
-        self.book(event.time, event.currency, change);
+        self.book(gateway.ledger().calendar.days().await?, event.time, event.currency, change);
         Ok(())
     }
 
     /// Only the ledger's time makes a slot too old. The gateway's clock may be wrong, and what is dropped is never counted again.
-    fn book(&mut self, time: Time, currency: Currency, change: i128) {
-        let slot = time.0 / 1_000_000 / SLOT_SECONDS * SLOT_SECONDS;
+    fn book(&mut self, days: BusinessDays, time: Time, currency: Currency, change: i128) {
+        let slot = (time.0 / 1_000_000 / SLOT_SECONDS * SLOT_SECONDS).max(start_of_day(days, time));
         while let Some(oldest) = self.slots.first_entry().filter(|it| it.key().0 + KEPT_SECONDS < slot) {
             oldest.remove();
         }
@@ -72,17 +70,12 @@ impl Count {
     }
 }
 
-#[derive(Deserialize)]
-pub struct Day {
-    /// The reader's midnight, in seconds since 1970.
-    since: u64,
+/// When the business day of a time began, in seconds since 1970.
+fn start_of_day(days: BusinessDays, time: Time) -> u64 {
+    days.day_of(time).period.start.0 / 1_000_000
 }
 
-pub async fn flows(
-    State(gateway): State<Gateway>,
-    caller: Caller,
-    Options(day): Options<Day>,
-) -> Result<Json<Value>, Error> {
+pub async fn flows(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Value>, Error> {
     // The sums depend on which accounts the caller reaches, and its name may get others.
     let (records, key) =
         (gateway.records("flows"), blake3::hash(&codec::encode(&(caller.accounts(), caller.clients()))));
@@ -106,8 +99,10 @@ pub async fn flows(
         records.put(key.as_bytes(), codec::encode(&count)).await?;
     }
 
+    let calendar = &gateway.ledger().calendar;
+    let since = start_of_day(calendar.days().await?, calendar.now().await?);
     let mut by_currency = BTreeMap::<_, Vec<_>>::new();
-    for ((slot, currency), flow) in count.slots.into_iter().filter(|((slot, _), _)| *slot >= day.since) {
+    for ((slot, currency), flow) in count.slots.into_iter().filter(|((slot, _), _)| *slot >= since) {
         by_currency.entry(currency).or_default().push((slot, flow));
     }
     let mut currencies = serde_json::Map::new();
@@ -127,7 +122,7 @@ pub async fn flows(
         currencies.insert(code.to_string(), summary);
     }
     Ok(Json(
-        json!({ "is_complete": count.through >= goal, "slot_seconds": SLOT_SECONDS, "currencies": currencies }),
+        json!({ "is_complete": count.through >= goal, "since": since, "slot_seconds": SLOT_SECONDS, "currencies": currencies }),
     ))
 }
 
@@ -135,7 +130,12 @@ pub async fn flows(
 fn a_slot_is_kept_until_the_ledger_is_over_a_day_past_it_whatever_the_clock_says() {
     let (mut count, euro) = (Count::default(), "EUR".parse().unwrap());
     let mut book = |hour: u64, change| {
-        count.book(Time(hour * 3_600_000_000), euro, change);
+        count.book(
+            BusinessDays { day_seconds: 86_400, cutoff_seconds: 0 },
+            Time(hour * 3_600_000_000),
+            euro,
+            change,
+        );
         count.slots.values().map(|flow| flow.received).sum::<i128>()
     };
     assert_eq!([book(1, 100), book(26, 20), book(28, 3)], [100, 120, 23]);

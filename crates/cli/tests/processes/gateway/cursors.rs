@@ -188,7 +188,7 @@ fn flows_that_were_counted_up_to_a_lost_number_are_counted_again() {
     let (banks, postgres) = (Banks::start(), Postgres::new());
     let gateway = banks.gateway_with(0, &postgres.setting());
     transfer(&banks, 10, &["1.00"]);
-    let flows = || gateway.api().get(200, "/treasury/flows?since=0")["currencies"].take();
+    let flows = || gateway.api().get(200, "/treasury/flows")["currencies"].take();
     let before = flows();
     postgres.sql(r"UPDATE epochal_gateway SET value = overlay(value PLACING '\x0700000000000000' FROM 1) WHERE key LIKE 'uflows%'");
     assert!(before.is_object() && flows() == before, "{before}");

@@ -36,7 +36,8 @@ impl Banks {
         Self::start_with(&format!("--no-gateway --predecessor {}", text(&trust["network"])))
     }
 
-    fn start_with(options: &str) -> Self {
+    /// The same with these options of `epochal localnet`.
+    pub fn start_with(options: &str) -> Self {
         let folder = TempDir::new().unwrap();
         let banks = Self { localnet: localnet::start_with(folder.path(), options).0, folder };
         let run = |line: &str| succeeds(banks.path(), line);

@@ -16,6 +16,7 @@ mod iso_doubts;
 mod iso_status;
 mod iso_whose;
 mod kills;
+mod limits;
 mod lone_endpoint;
 mod netted;
 mod orders;
