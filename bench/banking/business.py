@@ -96,7 +96,7 @@ class Deal:
         cents, reference = self.cents(), self.reference()
         self.books.details[reference] = self.name
         more |= {"from": str(self.source), "to": str(self.target), "reference": reference}
-        if self.dice.random() < 0.2:
+        if self.dice.random() < 0.2 and "expires" not in more:
             more["deadline"] = self.dice.choices(["2200-01-01T00:00:00Z", "2020-01-01T00:00:00Z"], [9, 1])[0]
         order = self.order(
             self.payer, path, amount=iso.major(cents), currency="EUR", details=self.name, **more
@@ -121,7 +121,8 @@ class Deal:
         self.give_back(cents, reference, lambda part: self.return_in_json(event["id"], part))
 
     def hold(self) -> None:
-        event, cents, reference = self.place("/v1/holds", "hold", seconds=self.seconds)
+        ends: list[dict[str, object]] = [{"seconds": self.seconds}, {"expires": iso.time_in(self.seconds)}]
+        event, cents, reference = self.place("/v1/holds", "hold", **self.dice.choice(ends))
         if not event:
             return
         answers = self.answer(lambda verdict: self.order(self.payee, f"/v1/holds/{event['hold']}/{verdict}"))

@@ -1,5 +1,6 @@
 """Writes the ISO 20022 messages that a bank sends, and reads those that it gets."""
 
+import datetime
 import uuid
 from decimal import Decimal
 from xml.etree import ElementTree
@@ -8,7 +9,15 @@ from xml.sax.saxutils import escape
 from banking.network import BICS
 
 DECLARATION = '<?xml version="1.0" encoding="UTF-8"?>'
-CREATED = "<CreDtTm>2027-01-08T09:30:00.123+01:00</CreDtTm>"
+PARIS = datetime.timezone(datetime.timedelta(hours=1))
+
+
+def time_in(seconds: float) -> str:
+    return (datetime.datetime.now(PARIS) + datetime.timedelta(seconds=seconds)).isoformat()
+
+
+def created() -> str:
+    return tag("CreDtTm", time_in(0))
 
 
 def major(cents: int) -> str:
@@ -48,12 +57,12 @@ def agent(name: str, bank: int) -> str:
 
 def header(transactions: int = 0) -> str:
     settlement = tag("NbOfTxs", transactions) + tag("SttlmInf", tag("SttlmMtd", "CLRG"))
-    return tag("GrpHdr", tag("MsgId", uuid.uuid4().hex) + CREATED + (settlement if transactions else ""))
+    return tag("GrpHdr", tag("MsgId", uuid.uuid4().hex) + created() + (settlement if transactions else ""))
 
 
 def assignment(sender: int, receiver: int) -> str:
     parties = tag("Assgnr", agent("Agt", sender)) + tag("Assgne", agent("Agt", receiver))
-    return tag("Assgnmt", tag("Id", uuid.uuid4().hex) + parties + CREATED)
+    return tag("Assgnmt", tag("Id", uuid.uuid4().hex) + parties + created())
 
 
 def transfer(uetr: str, cents: int, rest: str) -> str:

@@ -8,17 +8,18 @@ import shlex
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-BICS = ["BANKFRPP", "BANKDEFF", "BANKITMM"]
-BANKS = range(len(BICS))
+BANKS = range(3)
 # A bank's first account is its settlement account. Its last is so small that payments from it are refused.
 OPENING = [500_000_000, 100_000_000, 20_000]
-LEAVER, JOINER = 3, 4
+LEAVER, JOINER, SILENT = 3, 4, 5
+BICS = {0: "BANKFRPP", 1: "BANKDEFF", 2: "BANKITMM", SILENT: "BANKESMM"}
 GATEWAY = """listen = "127.0.0.1:{port}"
 tls = {{ certificate = "tls.pem", key = "tls.key" }}
 store = "{store}"
@@ -83,7 +84,8 @@ class Process:
 class Network:
     """All of it lives in the present folder, on a hundred ports from `port` on."""
 
-    def __init__(self, epochal: Path, port: int) -> None:
+    def __init__(self, epochal: Path, port: int, cutoff: int) -> None:
+        self.cutoff, self.joiner_has_client = cutoff, threading.Event()
         self.epochal, self.port, self.hooks_port = epochal, port, port + 61
         self.processes: dict[str, Process] = {}
         self.database = f"postgres://bank@localhost:{port + 60}/postgres?sslmode=require"
@@ -124,6 +126,7 @@ class Network:
         files = " ".join(f"bank-{bank}.json" for bank in founders)
         opening = " ".join(f"--accounts {bank}:EUR:{cents}minor:1" for bank in founders for cents in OPENING)
         rules = f"--name Day --governor {self.key('governor')} --currency EUR:2 {opening}"
+        rules += f" --cutoff {self.cutoff % 86_400}s"
         digest = self.run(f"genesis assemble {files} {rules}")[0]["digest"]
         for bank in founders:
             self.run(f"genesis install genesis.json {files} --home node-{bank} --digest {digest}")
@@ -201,6 +204,7 @@ class Network:
         self.serve("joiner", f"join invitation-0.json invitation-1.json --home node-{JOINER} {patient}")
         operator = f"--as {JOINER} --key operator-{JOINER}.key {patient}"
         self.run(f"member register-client {self.key('joiner')} {operator}")
+        self.joiner_has_client.set()
         opened = self.run(f"account open EUR --as {JOINER} --key joiner.key {patient}")
         account, funder = opened[0]["outcome"]["created"], f"--as {LEAVER} --key client-{LEAVER}.key"
         self.run(
