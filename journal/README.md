@@ -748,6 +748,9 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2440 | [A gateway passes waived history only on its operator's word](2440-a-gateway-after-a-waiver.md) | |
 | 2441 | [Five leads on the gateway and the command](2441-leads-on-the-gateway.md) | |
 | 2450 | [The last checks of the fixes](2450-the-last-checks.md) | Measured |
+| 2540 | [A time limit is a moment, and dates follow the business day](2540-a-time-limit-is-a-moment.md) | |
+| 2541 | [The room for holds is shared among payees](2541-sharing-holds-among-payees.md) | |
+| 2542 | [A removed bank is not paid](2542-a-removed-bank-is-not-paid.md) | |
 
 ## Where the replaced designs are
 

@@ -49,7 +49,7 @@ def pay_silent_bank(payer: Bank, count: int) -> dict[str, str]:
 
 
 def fall_silent_and_be_removed(network: Network, payer: Bank, books: Books) -> None:
-    """One bank floods another that never answers, and goes on with its day. The governors then remove the other."""
+    """One bank floods another that never answers, and trades on. The governors then remove the other."""
     wait_for("the joiner's client", network.joiner_has_client.is_set)
     account, source = admit(network), accounts_of(payer.number)[0]
     quota = f"--clients 9 --accounts 9 --windows 9 --holds {QUOTA}"
