@@ -43,7 +43,10 @@ final class BankNotes {
 
     private record Tables(Table first, Table second, Table third) {}
 
-    private record Rules(@Fixed(72) Bytes beforeDays, BusinessDays days, @Fixed(16) Bytes afterDays) {}
+    private record Rules(
+            @Fixed(72) Bytes beforeDays,
+            BusinessDays days,
+            @Fixed(16) Bytes afterDays) {}
 
     private record Archive(@Fixed(32) Bytes digest, long since) {}
 
