@@ -8,12 +8,10 @@
 //! The rule is applied to the payer's quota, and again to the network's table, which one silent payee's many payers could fill.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{MemberId, Refusal};
+use epochal_protocol::MemberId;
 
-use crate::context::{Failure, require};
 use crate::layout::{Heap, Table};
 use crate::limits::{MAX_OPEN_HOLDS, RESERVED_HOLDS};
-use crate::registry::Registry;
 use crate::state::{Damage, State};
 
 /// The first protocol version that counts and shares holds. Those that are open when it begins are in no pair's count.
@@ -59,6 +57,12 @@ impl HoldCounts {
         pair.indices().into_iter().try_for_each(|index| self.change(state, index, -1))
     }
 
+    /// How many are open between the pair, and how many to its payee.
+    pub fn of(&self, state: &mut State, pair: Pair) -> Result<[u64; 2], Damage> {
+        let [between, to_payee] = pair.indices();
+        Ok([self.get(state, between)?, self.get(state, to_payee)?].map(u64::from))
+    }
+
     fn get(&self, state: &mut State, index: u64) -> Result<u32, Damage> {
         let Some(address) = self.0.slot(index / COUNTS_PER_RECORD) else { return Ok(0) };
         Ok(u32::from_le_bytes(state.get(address)?.as_chunks().0[(index % COUNTS_PER_RECORD) as usize]))
@@ -74,31 +78,20 @@ impl HoldCounts {
     }
 }
 
-/// Checks that the payee's share has room for one more hold of this payer's.
-pub fn check(state: &mut State, registry: &Registry, pair: Pair) -> Result<(), Failure> {
-    let (header, payer) = (&registry.header, &registry[pair.payer]);
-    let [between, to_payee] = pair.indices();
-    let open = OpenHolds {
-        between: header.hold_counts.get(state, between)?.into(),
-        to_payee: header.hold_counts.get(state, to_payee)?.into(),
-        of_payer: payer.usage.holds,
-        in_all: header.holds.open,
-    };
-    Ok(require(open.leave_room(payer.quota.holds, header.members.len()), Refusal::PayeeBacklog)?)
-}
-
 /// How many holds are open.
-#[derive(Clone, Copy, Default)]
-struct OpenHolds {
-    between: u64,
-    to_payee: u64,
-    of_payer: u64,
-    in_all: u64,
+#[derive(Clone, Copy)]
+pub struct OpenHolds {
+    pub between: u64,
+    pub to_payee: u64,
+    pub of_payer: u64,
+    pub in_all: u64,
 }
 
 impl OpenHolds {
+    /// Whether the payee's share has room for one more hold of a payer with this quota, among so many members.
+    ///
     /// A part of the table is divided evenly among all pairs. So payers that flood a payee, or the table, shut nobody out.
-    fn leave_room(self, quota: u64, members: u64) -> bool {
+    pub fn leave_room(self, quota: u64, members: u64) -> bool {
         let is_reserved = self.between < (RESERVED_HOLDS / (members * members)).max(1);
         let shared_room = (MAX_OPEN_HOLDS - RESERVED_HOLDS).saturating_sub(self.in_all);
         self.between < quota.saturating_sub(self.of_payer) && (is_reserved || self.to_payee < shared_room)

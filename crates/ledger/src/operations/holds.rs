@@ -15,7 +15,7 @@ use epochal_protocol::{
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
-use crate::hold_shares::{self, Pair, SHARED_FROM_VERSION};
+use crate::hold_shares::{Pair, SHARED_FROM_VERSION};
 use crate::hold_table::Charge;
 use crate::limits::MAX_EXPIRIES_PER_BLOCK;
 use crate::operations::{accounts, clients, quota, spending};
@@ -50,7 +50,7 @@ pub fn place(
     let mut pair = None;
     if context.registry.header.version >= SHARED_FROM_VERSION {
         let payee = clients::member(context, payee.owner)?;
-        hold_shares::check(context.state, &context.registry, *pair.insert(Pair { payer: member, payee }))?;
+        quota::check_share(context.state, &context.registry, *pair.insert(Pair { payer: member, payee }))?;
     }
 
     post_step(context, &transfer, Account { held: payer.held + transfer.amount, ..debited }, payee)?;

@@ -7,9 +7,11 @@
 use epochal_protocol::{MemberId, Quota, Refusal};
 
 use crate::Usage;
-use crate::context::require;
+use crate::context::{Failure, require};
+use crate::hold_shares::{OpenHolds, Pair};
 use crate::limits::MAX_OPEN_HOLDS;
 use crate::registry::Registry;
+use crate::state::State;
 
 /// Checks that the member may register one more client.
 pub fn check_client(registry: &Registry, id: MemberId) -> Result<(), Refusal> {
@@ -30,6 +32,14 @@ pub fn check_hold(registry: &Registry, id: MemberId) -> Result<(), Refusal> {
     require(member.usage.holds < member.quota.holds, Refusal::QuotaExceeded)?;
     let may_grow = header.holds.open < MAX_OPEN_HOLDS && header.heap.is_open_to_members();
     require(header.holds.has_free_slot() || may_grow, Refusal::TooMany)
+}
+
+/// Checks that the payee's [share](crate::hold_shares) has room for one more hold of this payer's.
+pub fn check_share(state: &mut State, registry: &Registry, pair: Pair) -> Result<(), Failure> {
+    let (header, payer) = (&registry.header, &registry[pair.payer]);
+    let [between, to_payee] = header.hold_counts.of(state, pair)?;
+    let open = OpenHolds { between, to_payee, of_payer: payer.usage.holds, in_all: header.holds.open };
+    Ok(require(open.leave_room(payer.quota.holds, header.members.len()), Refusal::PayeeBacklog)?)
 }
 
 /// Whether a sender may borrow a ring. `payer` is the member of a client. Operators and governors are few,
