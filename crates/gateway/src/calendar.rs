@@ -9,7 +9,6 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
-use crate::ledger::TIMEOUT;
 
 /// An idle ledger's time moves on only with its empty blocks, so it trails a true clock for a moment.
 const CATCH_UP_GAP: Duration = Duration::from_millis(100);
@@ -23,13 +22,15 @@ struct Reading {
 
 pub struct Calendar {
     client: Client,
+    /// How long each read may take.
+    timeout: Duration,
     latest: RwLock<Option<Reading>>,
     reading: Mutex<()>,
 }
 
 impl Calendar {
-    pub fn new(client: Client) -> Self {
-        Self { client, latest: RwLock::default(), reading: Mutex::default() }
+    pub fn new(client: Client, timeout: Duration) -> Self {
+        Self { client, timeout, latest: RwLock::default(), reading: Mutex::default() }
     }
 
     /// When the business days end. That never changes, so it is read once.
@@ -68,12 +69,12 @@ impl Calendar {
             return Ok(reading);
         }
         let late = |_| Error::Unavailable("no validator has given the ledger's business days".into());
-        let _turn = tokio::time::timeout(TIMEOUT, self.reading.lock()).await.map_err(late)?;
+        let _turn = tokio::time::timeout(self.timeout, self.reading.lock()).await.map_err(late)?;
         if let Some(reading) = kept() {
             return Ok(reading);
         }
         let began = Instant::now();
-        let (days, reached) = Box::pin(self.client.business_days(TIMEOUT)).await?;
+        let (days, reached) = Box::pin(self.client.business_days(self.timeout)).await?;
         Ok(*self.latest.write().insert(Reading { began, days, reached }))
     }
 }

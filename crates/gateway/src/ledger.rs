@@ -95,7 +95,7 @@ pub(crate) fn too_few_answers() -> Error {
 impl Ledger {
     pub(crate) fn new(client: Client) -> Self {
         Self {
-            calendar: Calendar::new(client.clone()),
+            calendar: Calendar::new(client.clone(), TIMEOUT),
             client,
             accounts: Facts(RwLock::default()),
             members: Facts(RwLock::default()),
