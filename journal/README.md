@@ -700,7 +700,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 |---|---|---|
 | 1700 | [A state is salvaged from unproved parts](1700-salvage.md) | |
 | 1701 | [Hashes that span a segment are kept apart from it](1701-bridges.md) | |
-| 1720 | [Tags in the gateway's requests](1720-tags-in-the-gateways-requests.md) | |
+| 1720 | [Tags in the gateway's requests](1720-tags-in-the-gateways-requests.md) | **Superseded** by [2500](2500-the-ledger-keeps-the-gateways-keys.md) |
 | 1721 | [Two gateways that share no store](1721-two-gateways-that-share-no-store.md) | |
 | 1740 | [An ISO 20022 rejection ends the payment's key, in the log](1740-a-rejection-ends-its-key.md) | |
 | 1760 | [An outbox reads its keys from the log](1760-an-outbox-reads-its-keys-from-the-log.md) | |
@@ -751,6 +751,8 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2540 | [A time limit is a moment, and dates follow the business day](2540-a-time-limit-is-a-moment.md) | |
 | 2541 | [The room for holds is shared among payees](2541-sharing-holds-among-payees.md) | |
 | 2542 | [A removed bank is not paid](2542-a-removed-bank-is-not-paid.md) | |
+| 2500 | [The ledger keeps the gateway's keys](2500-the-ledger-keeps-the-gateways-keys.md) | |
+| 2501 | [Importing a gateway's old keys](2501-importing-a-gateways-old-keys.md) | |
 
 ## Where the replaced designs are
 

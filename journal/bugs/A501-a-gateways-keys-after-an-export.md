@@ -10,8 +10,10 @@
 
 At first that was only a setting, so the tester's script still paid twice. Now [the network's id says that it comes from an export](../2410-an-id-that-names-its-predecessor.md), and the gateway does not start until `former_stores` or `no_store_in` accounts for each earlier network.
 
-**Still open.** A key pays again if the former store is an old copy, or if it is lost and the operator says so with `no_store_in`. A network that 02233261 founded from an export has no such id, so nothing there demands the setting. The gateway's tags are only in the log, which no survivor need hold. To close this, each of its orders would have to put a tag into the ledger's state, as the command's keys do. That has not been built.
+That left a key to pay again if the former store was an old copy, or was lost and `no_store_in` said so, since the gateway's tags were only in the log.
 
-**Test.** `after_an_export_a_gateway_does_not_start_without_its_former_store`, `each_export_needs_a_store_or_a_waiver_of_its_own` and `no_key_of_a_former_store_pays_again`. The expected failures are `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind` and `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_lost`. The tester's script now stops where its gateway refuses to start on an empty store. A copy that names the old store passes.
+**The second fix** replaced the first. Each order now [puts its tag into the ledger's state](../2500-the-ledger-keeps-the-gateways-keys.md), which an export carries. Former stores only feed [the import](../2501-importing-a-gateways-old-keys.md) of keys from before that.
 
-**Cost.** After an export, each order reads the former store too, and even a new bank's gateway needs one of the two settings.
+**Test.** `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind` and `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_lost`, which were expected failures, and the four tests in `gateway/importing.rs`.
+
+**What no fix can reach.** A key that 486dc0ef or 02233261 signed, in a network that was exported before the import, and whose store is lost or behind. Nothing that the gateway can read has it.

@@ -6,6 +6,8 @@
 
 **Cause.** An acceptance's key belongs to its caller, and the gateway looks it up only for the callers that it has now. By the code, two callers that send it in the same instant also make two orders, so that calling one off leaves the other. That case was not run.
 
-**It is open, and no fix was tried.** It needs one key for all callers, which still hides the outcome from those without the account, and finds the keys of 02233261. Until then, keep a caller in the configuration while a hold that it tried to accept is open, or reject that hold.
+**Fix.** An acceptance has one key for all callers. Anyone can guess that key, so a caller that lacks the payment's account is told of it only if it gave the order, which the request's deadline shows. The import gives the shared key the outcome of each old acceptance.
 
-**Test.** `an_acceptance_that_was_called_off_stays_so_once_its_caller_has_left` is expected to fail.
+**What the import leaves out.** An acceptance with a `StsId` whose store was lost before the upgrade, since its key cannot be found, and one that is still pending under its old key.
+
+**Test.** `an_acceptance_that_was_called_off_stays_so_once_its_caller_has_left`, which was an expected failure, and `an_old_acceptance_that_was_called_off_stays_so_for_every_caller`.

@@ -5,7 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use epochal_protocol::{AccountId, ClientId, EncryptionKey, NetworkPrefix, is_name};
+use epochal_protocol::{AccountId, ClientId, EncryptionKey, is_name};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 
 /// A gateway's settings. Relative paths start from the file's folder.
@@ -17,20 +18,22 @@ pub struct Config {
     pub(crate) admin_listen: Option<SocketAddr>,
     pub(crate) tls: Option<Tls>,
     pub(crate) store: Place,
-    /// Its stores in the networks from whose exports this one was founded.
+    /// Its stores in the networks from whose exports this one was founded. Only the import reads them.
     #[serde(default)]
     pub(crate) former_stores: Vec<Place>,
-    /// One of those networks in which it had no store, or whose store is gone for good.
-    pub(crate) no_store_in: Option<NetworkPrefix>,
+    /// The code of a list of old keys that the import cannot find, which are to count as new.
+    pub(crate) give_up_keys: Option<String>,
+    /// Settings of release 486dc0ef, which mean nothing now.
+    #[serde(default, rename = "no_store_in")]
+    _no_store_in: IgnoredAny,
+    #[serde(default, rename = "lost_sequences")]
+    _lost_sequences: IgnoredAny,
     /// The files of the bank's encryption keys, old ones included.
     #[serde(default)]
     pub decryption_keys: Vec<PathBuf>,
     /// The public halves of those that are gone for good. Nothing waits for what is sealed to them.
     #[serde(default)]
     pub(crate) lost_keys: Vec<EncryptionKey>,
-    /// The first and the last of each run of its client's sequences whose entries are gone for good. Their keys count as new.
-    #[serde(default)]
-    pub(crate) lost_sequences: Vec<[u64; 2]>,
     /// The last position of each waiver past which events are to go on.
     #[serde(default)]
     pub(crate) waived_through: Vec<u64>,
@@ -111,10 +114,6 @@ impl Config {
             self.tls.is_some() || self.listen.ip().is_loopback(),
             "callers' tokens would cross the network in the clear; add `tls`, or listen on 127.0.0.1"
         );
-        ensure!(
-            self.lost_sequences.iter().all(|[first, last]| first <= last),
-            "each of `lost_sequences` is [FIRST, LAST]"
-        );
         let mut names = BTreeSet::new();
         for CallerConfig { name, accounts, clients, .. } in &self.callers {
             ensure!(is_name(name), "a caller's name is 1 to 64 printable bytes");
@@ -177,6 +176,12 @@ mod tests {
     }
 
     #[test]
+    fn the_settings_that_release_486dc0ef_had_for_lost_keys_still_load() {
+        let old = format!("no_store_in = '0123abcd'\nlost_sequences = [[1, 2]]\n{SOUND}");
+        assert!(Config::parse(&old, Path::new("")).unwrap().give_up_keys.is_none());
+    }
+
+    #[test]
     fn a_mistake_is_refused_by_name() {
         for (right, wrong, complaint) in [
             ("127.0.0.1", "0.0.0.0", "in the clear"),
@@ -185,7 +190,6 @@ mod tests {
             ("'data'", "'$DATABASE_URL'", "postgres://"),
             ("EP95-1", "EP95-2", "typing error"),
             ("[0, 'EP95-1']", "[]", "some `accounts`"),
-            ("store =", "lost_sequences = [[2, 1]]\nstore =", "[FIRST, LAST]"),
             ("accounts", "acounts", "unknown field"),
         ] {
             let error = Config::parse(&SOUND.replace(right, wrong), Path::new("")).err().unwrap();

@@ -5,25 +5,51 @@ use epochal_protocol::codec;
 
 use crate::error::Error;
 use crate::store::keys::{Key, Lock, Table, Value, under};
-use crate::store::transactions::{Store, Transaction};
+use crate::store::transactions::{FORMAT, Store, Transaction};
 
 const FORMAT_1_BYTES: usize = size_of::<u64>();
+const MAX_FORMAT_2_BYTES: usize = 35;
 
 /// It changes only under [`Lock::Signing`]. Each sequence below `next` was signed by this store, is void, is among the strays, or
 /// is unread.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Counter {
     pub next: u64,
     /// One above the last fence that this store signed and has passed.
     pub past_fence: u64,
-    /// The sequences from this one up to `next` are unread. Nothing is signed while there are any.
-    pub unread_from: Option<u64>,
-    /// Whether the last fence that was read is of a signer that may give orders no tag.
-    pub is_untagged: bool,
+    /// In the order of their sequences.
+    pub unread: Vec<Run>,
+    /// That of the sequence `next`.
+    era: Era,
     /// Until there are any, no order looks for them.
     pub has_strays: bool,
+    /// Whether a release that signed no tags has used the store.
+    pub has_old_orders: bool,
     /// The counter that format 1 left.
     pub migrated_at: u64,
+}
+
+/// Sequences that are all used or voided, and whose requests the store has not read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Run {
+    pub first: u64,
+    pub end: u64,
+    /// That of the first.
+    pub era: Era,
+    /// Whether the endpoints said that they lack these entries.
+    pub is_missing: bool,
+}
+
+/// What the last fence below a sequence says of its request. Every release of the gateway fences before it signs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Era {
+    /// There is no such fence, so no gateway signed it.
+    #[default]
+    BeforeFences,
+    /// It may be an order that does not show its key.
+    Keyless,
+    /// If it is an order, it has its key's tag or nonce.
+    Keyed,
 }
 
 impl Counter {
@@ -32,11 +58,13 @@ impl Counter {
     }
 
     pub fn decode(stored: Option<Value>) -> Result<Self, Error> {
-        Ok(stored.map(|bytes| codec::decode(&bytes)).transpose()?.unwrap_or_default())
+        let decoded = stored.map(|bytes| codec::decode::<(u64, Self)>(&bytes)).transpose()?;
+        Ok(decoded.unwrap_or_default().1)
     }
 
-    pub fn write(self) -> (Key, Option<Value>) {
-        (Self::key(), Some(codec::encode(&self)))
+    /// The number in front makes it longer than that of any earlier format.
+    pub fn write(&self) -> (Key, Option<Value>) {
+        (Self::key(), Some(codec::encode(&(u64::from(FORMAT), self))))
     }
 
     pub async fn read(store: &Store) -> Result<Self, Error> {
@@ -52,30 +80,67 @@ impl Counter {
     /// Moves past a fence of this store's, which leaves all that it skips unread.
     pub fn pass(&mut self, fence: u64) {
         if self.next <= fence {
-            self.unread_from.get_or_insert(self.next);
+            let era = std::mem::replace(&mut self.era, Era::Keyed);
+            self.unread.push(Run { first: self.next, end: fence + 1, era, is_missing: false });
             self.next = fence + 1;
         }
         self.past_fence = self.past_fence.max(fence + 1);
     }
 
-    pub async fn is_of_format_1(store: &Store) -> Result<bool, Error> {
-        Ok(store.get(Self::key()).await?.is_some_and(|bytes| bytes.len() == FORMAT_1_BYTES))
+    /// The first unread run that the endpoints may have.
+    pub fn run_to_read(&self) -> Option<Run> {
+        self.unread.iter().copied().find(|run| !run.is_missing)
     }
 
-    /// Replaces the bare number of format 1. A gateway of that format which still runs cannot read the result, and so signs no more.
-    ///
-    /// That format kept one stray of each trace, so a store that had any reads them all again.
+    pub async fn is_of_an_old_format(store: &Store) -> Result<bool, Error> {
+        Ok(store.get(Self::key()).await?.is_some_and(|bytes| bytes.len() <= MAX_FORMAT_2_BYTES))
+    }
+
+    /// Replaces the counter of an earlier format. A gateway of that format which still runs cannot read the result, and so signs no more.
     pub async fn migrate(store: &Store) -> Result<(), Error> {
         let transaction = store.begin(Lock::Signing).await?;
         let counter = match transaction.get_many(vec![Self::key()]).await?.pop().flatten() {
             Some(bytes) if bytes.len() == FORMAT_1_BYTES => {
-                let next = codec::decode(&bytes)?;
                 let had_strays = !store.scan(under(Table::OldStrays.key(&[]), None), 1).await?.is_empty();
-                let unread_from = had_strays.then_some(0);
-                Self { next, unread_from, is_untagged: !had_strays, migrated_at: next, ..Self::default() }
+                Self::of_format_1(codec::decode(&bytes)?, had_strays)
             }
+            Some(bytes) if bytes.len() <= MAX_FORMAT_2_BYTES => Self::of_format_2(&bytes)?,
             stored => Self::decode(stored)?,
         };
         transaction.commit([counter.write()].into()).await
     }
+
+    /// That format kept one stray of each trace, so a store that had any reads them all again.
+    fn of_format_1(next: u64, had_strays: bool) -> Self {
+        let all = Run { first: 0, end: next, era: Era::BeforeFences, is_missing: false };
+        let unread = Vec::from_iter(had_strays.then_some(all));
+        Self { next, unread, era: Era::Keyless, has_old_orders: true, migrated_at: next, ..Self::default() }
+    }
+
+    fn of_format_2(bytes: &[u8]) -> Result<Self, Error> {
+        let (next, past_fence, unread_from, is_keyless, has_strays, migrated_at): (
+            _,
+            _,
+            Option<u64>,
+            _,
+            _,
+            _,
+        ) = codec::decode(bytes)?;
+        let era_at = |sequence| match sequence {
+            0 => Era::BeforeFences,
+            _ if is_keyless => Era::Keyless,
+            _ => Era::Keyed,
+        };
+        let run = |first| Run { first, end: next, era: era_at(first), is_missing: false };
+        // It may have migrated a store of format 1, and not fenced since.
+        let era = if past_fence == 0 && next > 0 { Era::Keyless } else { era_at(next) };
+        let unread = Vec::from_iter(unread_from.map(run));
+        Ok(Self { next, past_fence, unread, era, has_strays, has_old_orders: true, migrated_at })
+    }
+}
+
+#[test]
+fn no_counter_can_be_taken_for_one_of_an_earlier_format() {
+    assert!(Counter::default().write().1.unwrap().len() > MAX_FORMAT_2_BYTES);
+    assert_eq!(codec::encode(&(0_u64, 0_u64, Some(0_u64), false, false, 0_u64)).len(), MAX_FORMAT_2_BYTES);
 }

@@ -13,8 +13,8 @@ use crate::ledger::{Ledger, TIMEOUT, long_bic};
 use crate::order::{Action, Kind, Money, Order, Payee, State};
 use crate::outbox::Outbox;
 use crate::signed::{Draft, Terms};
-use crate::store::keys::{Key, Table};
-use crate::tag::{Purpose, default_reference, random};
+use crate::store::keys::Key;
+use crate::tag::{Purpose, SHARED, Trailer, default_reference};
 
 /// The most of a hold's time that is kept for it to reach the log, on a network that cannot end holds at a given time.
 const MAX_PLACING_SECONDS: u64 = 30;
@@ -95,14 +95,24 @@ impl Drafter<'_> {
             }
         };
         let terms = Some(Terms { fingerprint: fingerprint(order), kind, transfer, currency });
-        let purpose = Purpose::order(order.deadline_of(&operation));
-        let draft = Draft { terms, operation, purpose, is_new: order.is_new };
+        let trailer = Some(self.trailer(Purpose::order(order.deadline_of(&operation))));
+        let draft = Draft { terms, operation, trailer, is_new: order.is_new };
         if let Action::Return { payment, .. } = order.action
             && Box::pin(self.outbox.find_for(self.place, Some(draft.clone()))).await?.is_none()
         {
             Box::pin(self.prove(payment)).await?;
         }
         Ok(draft)
+    }
+
+    /// Under a shared key, a deadline that means none shows which caller gave the order.
+    fn trailer(&self, purpose: Purpose) -> Trailer {
+        let tags = self.outbox.tags();
+        let own = tags.at(self.place).expect("an order has a tag").trailer(purpose);
+        match self.key.strip_prefix(SHARED) {
+            Some(key) => Trailer { tag: own.tag, ..tags.of(self.caller.id(), key).trailer(purpose) },
+            None => own,
+        }
     }
 
     async fn outgoing(
@@ -172,10 +182,7 @@ impl Drafter<'_> {
     async fn prove(&self, id: PaymentId) -> Result<(), Error> {
         for _ in 0..2 {
             let operation = self.ledger.client().payment_proof(id, TIMEOUT).await?;
-            let key = Table::Proofs.at(random());
-            let draft = Draft { terms: None, operation, purpose: Purpose::Order(None), is_new: false };
-            let signed = self.outbox.place(key.clone(), draft).await?;
-            match self.outbox.settle(key, signed, false, TIMEOUT).await?.state {
+            match self.outbox.run_errand(Draft::plain(operation, None)).await?.state {
                 State::Done(_) => return Ok(()),
                 State::Refused(_, why) if why != Refusal::NotProved => {
                     tracing::warn!(%id, %why, "the ledger has refused the proof of a payment, and so will refuse its return");

@@ -2,7 +2,7 @@
 
 use epochal_protocol::codec::Malformed;
 
-/// Why a call has no answer. After any but [`Unavailable`](Self::Unavailable), the call has sent nothing.
+/// Why a call has no answer. After any but [`Unavailable`](Self::Unavailable), the call has sent nothing that can be carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The token is missing or unknown.
@@ -18,9 +18,9 @@ pub enum Error {
     #[error("{0}")]
     Invalid(String),
     /// The idempotency key belongs to another order.
-    #[error("the idempotency key was already used for another order; this one was not sent")]
+    #[error("the idempotency key was already used for another order; this one is not carried out")]
     KeyReused,
-    /// The order may repeat an earlier one, and the log does not say whether it does.
+    /// The key is used and its order cannot be read, or the order may repeat that of a caller that was renamed.
     #[error("{0}")]
     InDoubt(String),
     /// The key was [ended](crate::Gateway::end) with this code.

@@ -12,6 +12,7 @@ use epochal_protocol::{
     Account, AccountId, AccountStatement, ClientId, EncryptionKey, Mark, MemberId, NetworkId, Position,
     Receipt, Reference, Request, Sender, Time,
 };
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -25,7 +26,7 @@ use crate::events::copier::Copier;
 use crate::events::gaps::Crossing;
 use crate::events::stream::Stream;
 use crate::events::{Cursor, Event, Events};
-use crate::former_store::FormerStore;
+use crate::import::Importer;
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
 use crate::order::Status;
@@ -33,9 +34,8 @@ use crate::outbox::Outbox;
 use crate::store::probe::Probe;
 use crate::store::records::Records;
 use crate::store::transactions::Store;
+pub(crate) use crate::tag::SHARED;
 
-/// A key that begins with this belongs to all the callers. No HTTP header can hold it.
-pub(crate) const SHARED: char = '\0';
 const SEARCH_PAGE: usize = 1000;
 
 /// In whose name a gateway acts.
@@ -82,7 +82,6 @@ struct Parts {
     stream: Arc<Stream>,
     records: Records,
     probe: Probe,
-    former_stores: Vec<FormerStore>,
     delivery_ids: DeliveryIds,
     metrics: Arc<Metrics>,
     is_stopping: watch::Sender<bool>,
@@ -99,22 +98,16 @@ impl Gateway {
         let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
         let network = client.network().id();
         let store = Store::open(&config.store, network, id).await?;
-        let former_stores = FormerStore::open_all(config, network, id).await?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
-        let outbox = Outbox::start(
-            store.clone(),
-            client,
-            (sender, key),
-            &callers.all,
-            config.lost_sequences.clone(),
-            metrics.clone(),
-            tasks,
-        )
-        .await?;
+        let outbox =
+            Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.client().clone()));
         let whole_bank = Caller::whole_bank(&callers.all, id);
         let (records, writer) = Records::new(store.clone());
         tasks.spawn(writer);
+        let importer =
+            Importer::open(config, id, (&store, &records), outbox.clone(), ledger.client().clone()).await?;
+        tasks.spawn(importer.run().then(|()| std::future::pending()));
         let copier = Copier {
             stream: stream.clone(),
             ledger: ledger.clone(),
@@ -127,7 +120,7 @@ impl Gateway {
             accounts: whole_bank.accounts().clone(),
         };
         tasks.spawn(copier.run());
-        let probe = Probe::new(&records, former_stores.iter().map(FormerStore::store).cloned().collect());
+        let probe = Probe::new(&records);
         let is_stopping = watch::Sender::new(false);
         let parts = Parts {
             sender,
@@ -140,7 +133,6 @@ impl Gateway {
             stream,
             records,
             probe,
-            former_stores,
             delivery_ids: DeliveryIds::new(network),
             metrics,
             is_stopping,
@@ -295,8 +287,10 @@ impl Gateway {
         &self.0.delivery_ids
     }
 
-    pub(crate) fn former_stores(&self) -> &[FormerStore] {
-        &self.0.former_stores
+    /// Whether some of the client's orders may be of an earlier network.
+    pub(crate) fn has_former_network(&self) -> bool {
+        let (outbox, has_predecessor) = (self.outbox(), self.network().predecessor().is_some());
+        has_predecessor || outbox.gate.past().is_some_and(|past| past.is_partly_elsewhere(outbox.tags()))
     }
 
     /// The cursor up to which the store has all the caller's events.

@@ -9,18 +9,13 @@ use crate::caller::Caller;
 use crate::drafting::{Drafter, fingerprint};
 use crate::error::Error;
 use crate::gateway::{Gateway, SHARED};
-use crate::history::describe;
 use crate::ledger::TIMEOUT;
 use crate::order::{Ending, Kind, Order, State, Status};
+use crate::past::Mark;
 use crate::signed::{Draft, Signed};
 use crate::store::keys::Key;
-use crate::strays;
 use crate::tag::{Purpose, Tag, default_reference, place_of};
 
-pub(crate) const ACCEPTANCES: &str = "iso20022/accept/";
-pub(crate) const WITHHOLDINGS: &str = "iso20022/withhold/";
-/// These begin the keys that are made from the numbers of holds, which each network counts anew.
-const BY_HOLD: [&str; 2] = [ACCEPTANCES, WITHHOLDINGS];
 const MAX_KEY_BYTES: usize = 255;
 /// How long an order's caller is still kept waiting once the gateway is stopping.
 const LAST_WAIT: Duration = Duration::from_secs(2);
@@ -36,7 +31,7 @@ impl Gateway {
         order: &Order,
         wait: Duration,
     ) -> Result<Status, Error> {
-        let (call, outbox) = (Call::new(self, caller, key, wait).await?, self.outbox());
+        let (call, outbox) = (Call::new(self, caller, key, wait)?, self.outbox());
         let (ledger, stream, place) = (self.ledger(), self.stream(), &call.place);
         let drafter = Drafter { ledger, stream, outbox, sender: outbox.sender(), caller, key, place };
         let draft = async {
@@ -49,20 +44,32 @@ impl Gateway {
             // The order may have been sound when it was first given, and an error would then say that it was never sent.
             Err(error) => Box::pin(call.find()).await?.ok_or(error)?,
         };
-        call.check_carries(&signed, order).await?;
         let request = signed.request.id();
-        let (signed, delay) = call.await_outcome(signed, order.is_new).await?;
-        if signed.request.id() != request {
+        let carries = call.check_carries(&signed, order).await;
+        // A pending request may itself be a repeat, and then does not say what the key stands for.
+        let may_give_way = carries == Err(Error::KeyReused)
+            && signed.state == State::Pending
+            && !outbox.has_signed_all().await?;
+        if !may_give_way {
+            carries?;
+        }
+        let (signed, delay) = call.await_outcome(signed).await?;
+        if may_give_way && signed.state == State::Pending {
+            return Err(Error::Unavailable(
+                "another order is pending under this key, and may be a repeat".into(),
+            ));
+        }
+        if may_give_way || signed.request.id() != request {
             call.check_carries(&signed, order).await?;
         }
         call.status(&signed, delay).await
     }
 
-    /// How the order with this key stands, unless neither the store nor the log has one. It waits as [`Self::submit`] does.
+    /// How the order with this key stands, unless neither the store nor the ledger has one. It waits as [`Self::submit`] does.
     pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
-        let call = Call::new(self, caller, key, wait).await?;
+        let call = Call::new(self, caller, key, wait)?;
         let Some(signed) = call.find().await? else { return Ok(None) };
-        let (signed, delay) = call.await_outcome(signed, false).await?;
+        let (signed, delay) = call.await_outcome(signed).await?;
         let status = call.status(&signed, delay).await?;
         // With only a part of a tag to match, a caller could search for a key that matches another caller's request.
         let is_sure = signed.terms.is_some()
@@ -74,31 +81,45 @@ impl Gateway {
         Ok(Some(status))
     }
 
-    /// How a key of this caller's own stands, if it has this operation. In JSON a caller can give any order under such a key.
+    /// The code with which a key of this caller's own was ended, if it was.
     ///
     /// Its `None` is no answer for a caller. It is as sure as the check that each order gets before it is signed.
-    pub(crate) async fn peek(
+    pub(crate) async fn ending(
         &self,
         caller: &Caller,
         key: &str,
-        operation: &Operation,
         wait: Duration,
-    ) -> Result<Option<State>, Error> {
-        let call = Call::new(self, caller, key, wait).await?;
+    ) -> Result<Option<u8>, Error> {
+        let call = Call::new(self, caller, key, wait)?;
         let found = self.outbox().peek(&call.place).await?;
-        let Some(signed) = found.filter(|it| it.request.operation() == *operation) else { return Ok(None) };
-        let (signed, delay) = call.await_outcome(signed, false).await?;
-        Ok(Some(call.status(&signed, delay).await?.state))
+        let Some(signed) = found.filter(|it| it.request.operation() == Operation::Void) else {
+            return Ok(None);
+        };
+        let (signed, delay) = call.await_outcome(signed).await?;
+        match call.status(&signed, delay).await {
+            Err(Error::Ended(code)) => Ok(Some(code)),
+            status => status.map(|_| None),
+        }
+    }
+
+    /// Whether this caller gave the order under a shared key, as its request shows unless it was called off.
+    pub(crate) async fn was_given_by(&self, caller: &Caller, key: &str) -> Result<bool, Error> {
+        let own = self.outbox().tags().of(caller.id(), key.trim_start_matches(SHARED));
+        let found = self.outbox().find(&place_of("", key.as_bytes())).await?;
+        Ok(found.is_some_and(|it| it.request.deadline() == Some(own.trailer(Purpose::Order(None)).deadline)))
     }
 
     /// The same as [`Self::status`] for a key of the caller's own choice, which is not found only if it was never used.
     pub async fn look_up(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Status, Error> {
         match self.status(caller, key, wait).await? {
             Some(status) => Ok(status),
-            None if strays::has_keyless(self.store()).await? => Err(Error::InDoubt(
-                "the store lacks the keys of some orders that were waived or are from before there were tags, and this may be one; repeat the order itself".into(),
+            None if self.outbox().gate.pass().await?.has(&Mark::Keyless) => Err(Error::InDoubt(
+                "some keys of an earlier release were given up, and this may be one of them".into(),
             )),
-            None => Err(Error::NotFound(format!("the caller `{}` has no order with the key `{key}`", caller.name()))),
+            None => Err(Error::NotFound(format!(
+                "the caller `{}` has no order with the key `{key}`",
+                caller.name()
+            ))),
         }
     }
 
@@ -108,9 +129,9 @@ impl Gateway {
     /// afterwards the others fail as [`Error::Ended`].
     pub async fn end(&self, caller: &Caller, key: &str, code: u8, wait: Duration) -> Result<Ending, Error> {
         caller.check_may_order()?;
-        let call = Call::new(self, caller, key, wait).await?;
-        let signed = self.outbox().place(call.place.clone(), Draft::ending(code)).await?;
-        let (signed, delay) = call.await_outcome(signed, false).await?;
+        let call = Call::new(self, caller, key, wait)?;
+        let signed = self.outbox().place(call.place.clone(), Draft::ending(call.tag(), code)).await?;
+        let (signed, delay) = call.await_outcome(signed).await?;
         match call.status(&signed, delay).await {
             Err(Error::Ended(code)) => Ok(Ending::Ended(code)),
             status => status.map(Ending::Ordered),
@@ -133,49 +154,20 @@ struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    async fn new(
-        gateway: &'a Gateway,
-        caller: &'a Caller,
-        key: &'a str,
-        wait: Duration,
-    ) -> Result<Self, Error> {
+    fn new(gateway: &'a Gateway, caller: &'a Caller, key: &'a str, wait: Duration) -> Result<Self, Error> {
         if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
             return Err(Error::Invalid(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
         }
         let owner = if key.starts_with(SHARED) { "" } else { caller.id() };
-        let call = Self { gateway, caller, key, place: place_of(owner, key.as_bytes()), wait };
-        if !gateway.former_stores().is_empty() {
-            Box::pin(call.check_former_stores()).await?;
-        }
-        Ok(call)
+        Ok(Self { gateway, caller, key, place: place_of(owner, key.as_bytes()), wait })
     }
 
-    async fn check_former_stores(&self) -> Result<(), Error> {
-        for store in self.gateway.former_stores() {
-            if let Some(earlier) = store.find(&self.place).await?
-                && !self.is_about_a_former_hold(&earlier)
-                && self.gateway.outbox().find(&self.place).await?.is_none()
-            {
-                return Err(Error::InDoubt(format!(
-                    "this was not sent, since its key had {} in an earlier network; if the export lacks that, use a new key",
-                    describe(&earlier)
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// In JSON a caller can give any order under a key that looks like one of those, so the earlier request decides.
-    fn is_about_a_former_hold(&self, earlier: &Signed) -> bool {
-        BY_HOLD.iter().any(|start| self.key.starts_with(start))
-            && matches!(
-                earlier.request.operation(),
-                Operation::Accept { .. } | Operation::Reject { .. } | Operation::Void
-            )
+    fn tag(&self) -> Tag {
+        self.gateway.outbox().tags().at(&self.place).expect("an order has a tag")
     }
 
     fn purpose(&self, signed: &Signed) -> Option<Purpose> {
-        Tag::at(self.gateway.outbox().sender(), &self.place)?.purpose_of(&signed.request)
+        self.tag().purpose_of(&signed.request)
     }
 
     /// An order under a shared key is shown only to those who reach its account.
@@ -212,21 +204,20 @@ impl<'a> Call<'a> {
     }
 
     /// The key's request when the wait ends, and why it is still pending if the gateway has been told.
-    async fn await_outcome(&self, signed: Signed, is_new: bool) -> Result<(Signed, Option<String>), Error> {
+    async fn await_outcome(&self, signed: Signed) -> Result<(Signed, Option<String>), Error> {
         if signed.state != State::Pending {
             return Ok((signed, None));
         }
         // A task of its own sends it at once even if the caller does not wait.
         let (outbox, place, pending, wait) =
             (self.gateway.outbox().clone(), self.place.clone(), signed.clone(), self.wait);
-        let sending =
-            tokio::spawn(async move { outbox.settle(place, pending, is_new, wait.max(TIMEOUT)).await });
+        let sending = tokio::spawn(async move { outbox.settle(place, pending, wait.max(TIMEOUT)).await });
         tokio::select! {
             biased;
             Ok(sent) = sending => match sent {
                 Ok(settled) => Ok((settled, None)),
                 Err(Error::Unavailable(why)) => Ok((signed, Some(why))),
-                // No wait would end this, since it takes the caller's word.
+                // The key is used, and no wait would show by what.
                 Err(doubt @ Error::InDoubt(_)) => Err(doubt),
                 Err(other) => Ok((signed, Some(other.to_string()))),
             },

@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::{Client, Code};
+use epochal_client::{Client, Code, VerifiedReceipt};
 use epochal_protocol::{
     AccountId, ClientId, Currency, CurrencyStatus, Entry, MemberDirectory, MemberId, MemberListing,
-    PaymentId, Position, Transfer, is_bic, state_tree,
+    PaymentId, Position, RequestId, Transfer, is_bic, state_tree,
 };
 use parking_lot::RwLock;
 use serde::Deserialize;
@@ -23,6 +23,8 @@ use crate::order::Money;
 
 /// How long each read of the ledger may take.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
+/// A receipt that no endpoint has is asked for until its time is up, so it gets less.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(4);
 const DIRECTORY_LIFE: Duration = Duration::from_secs(1);
 /// Under load each payment to a BIC wants a new copy, and those of so long a time share one.
 const DIRECTORY_GAP: Duration = Duration::from_millis(20);
@@ -31,6 +33,19 @@ const MAX_FACTS: usize = 1 << 20;
 /// Whether a read has failed because the endpoints say that they lack an entry. Nothing proves that.
 pub(crate) fn is_missing(error: &epochal_client::Error) -> bool {
     matches!(error, epochal_client::Error::Unknown { code: Some(Code::HistoryMissing), .. })
+}
+
+/// The receipt for a sequence that is used or voided, unless the endpoints say that they lack its entry.
+pub(crate) async fn receipt_unless_missing(
+    client: &Client,
+    id: RequestId,
+) -> Result<Option<VerifiedReceipt>, Error> {
+    let not_given =
+        || Error::Unavailable(format!("no validator has given the entry of sequence {}", id.sequence));
+    match client.receipt(id, RECEIPT_TIMEOUT).await {
+        Err(error) if is_missing(&error) => Ok(None),
+        answer => answer?.map(Some).ok_or_else(not_given),
+    }
 }
 
 /// The ledger, as the gateway has verified it. Its public calls do not ask who the caller is.

@@ -5,9 +5,11 @@
 //! |---|---|
 //! | `store` | ordered keys and values, in a folder or in PostgreSQL |
 //! | `outbox` | idempotency keys and sequences: each order is signed, stored, and only then sent |
-//! | `tag`, `owners` | the hash by which the log shows each request's key, and the callers that own keys |
-//! | `recovery`, `counter`, `strays`, `trace` | fences, and the requests that the log has and the store did not sign |
-//! | `history`, `logged_order` | what those requests say of a key, and of its order |
+//! | `tag`, `owners` | the hash by which the ledger knows each request's key, and the callers that own keys |
+//! | `recovery`, `counter` | fences, and the store's account of its client's sequences |
+//! | `reader`, `strays`, `trace` | the requests that the log has and the store did not sign |
+//! | `history`, `first`, `logged_order` | what the store and the ledger say of a key, and of its order |
+//! | `import`, `past` | giving the ledger the keys of earlier releases, and the marks which say that this is done |
 //! | `events` | the durable stream, copied from proved feeds |
 //! | `ledger` | proved facts that are kept in memory |
 //! | `drafting` | what a caller may order, and the operation that carries it out |
@@ -24,21 +26,23 @@ mod delivery_ids;
 mod drafting;
 mod error;
 mod events;
-mod former_store;
+mod first;
 mod gateway;
 mod history;
 mod http;
+mod import;
 mod intake;
 mod iso;
 mod json;
 mod ledger;
 mod logged_order;
 mod metrics;
-mod old_outcomes;
 mod order;
 mod outbox;
 mod owners;
 mod page;
+mod past;
+mod reader;
 mod recovery;
 mod server;
 mod signed;

@@ -4,7 +4,6 @@ use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Trans
 
 use crate::error::Error;
 use crate::gateway::Gateway;
-use crate::history::describe;
 use crate::ledger::{ever_had, long_bic};
 use crate::order::{Action, Kind, Money, Order, Payee};
 use crate::signed::Signed;
@@ -25,7 +24,7 @@ impl Gateway {
                 let unfollowed = || {
                     Error::InDoubt(format!(
                         "the key's order is {}, and no caller has an account of its hold {id} any longer",
-                        describe(signed)
+                        signed.describe()
                     ))
                 };
                 (kind, self.stream().hold(id).await?.ok_or_else(unfollowed)?.transfer)

@@ -31,7 +31,7 @@ impl Metrics {
         let (to, times) = (&mut registry, || Histogram::new(exponential_buckets(0.000_312_5, 2.0, 16)));
         Self {
             responses: add(to, "responses", "Answers, by their HTTP status", Family::default()),
-            signed: add(to, "signed", "Requests that were signed and stored", Counter::default()),
+            signed: add(to, "signed", "Orders that were signed and stored", Counter::default()),
             strays: add(
                 to,
                 "strays",

@@ -12,7 +12,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use epochal_client::Client;
-use futures_util::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
@@ -66,7 +65,6 @@ impl Server {
                     .push(webhook.with_context(|| format!("cannot use the webhook of `{}`", config.name))?);
             }
         }
-        tasks.spawn(crate::old_outcomes::log_all(gateway.clone()).then(|()| std::future::pending()));
         let (listener, admin) = (bind(config.listen)?, config.admin_listen.map(bind).transpose()?);
         Ok(Self { gateway, listener, tls, admin, webhooks, tasks })
     }

@@ -3,12 +3,14 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_client::VerifiedReceipt;
-use epochal_protocol::{Currency, Operation, Outcome, Refusal, Request, Transfer};
+use epochal_client::{VerifiedReceipt, imported_sequence};
+use epochal_protocol::{
+    AccountId, Currency, HoldId, Operation, Outcome, PaymentId, Reference, Refusal, Request, Transfer,
+};
 
 use crate::order::{Kind, Logged, State};
-use crate::tag::Purpose;
-use crate::trace::Trace;
+use crate::tag::{Purpose, Tag, Trailer};
+use crate::trace::transfer_of;
 
 /// Stands for the fingerprint in a record that has no terms.
 const NO_TERMS: [u8; 32] = [0; 32];
@@ -18,14 +20,20 @@ const NO_TERMS: [u8; 32] = [0; 32];
 pub struct Draft {
     pub terms: Option<Terms>,
     pub operation: Operation,
-    pub purpose: Purpose,
+    /// A proof has none, since it does no harm twice.
+    pub trailer: Option<Trailer>,
     /// Whether its caller has said that it repeats nothing.
     pub is_new: bool,
 }
 
 impl Draft {
-    pub fn ending(code: u8) -> Self {
-        Self { terms: None, operation: Operation::Void, purpose: Purpose::End(code), is_new: false }
+    /// One that carries no caller's order.
+    pub fn plain(operation: Operation, trailer: Option<Trailer>) -> Self {
+        Self { terms: None, operation, trailer, is_new: false }
+    }
+
+    pub fn ending(tag: Tag, code: u8) -> Self {
+        Self::plain(Operation::Void, Some(tag.trailer(Purpose::End(code))))
     }
 }
 
@@ -50,7 +58,14 @@ pub struct Terms {
 }
 
 /// Two fields of format 1 that nothing reads. They stay, so that no order need be written again.
-type Unused = (Option<Trace>, bool);
+type Unused = (Option<OldTrace>, bool);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum OldTrace {
+    Reference(Reference),
+    Answer(Kind, HoldId),
+    Terms(Kind, AccountId, u64, Reference),
+}
 
 fn write_terms(terms: &Option<Terms>, writer: &mut impl Write) -> io::Result<()> {
     match terms {
@@ -70,12 +85,12 @@ fn read_terms(reader: &mut impl Read) -> io::Result<Option<Terms>> {
 
 impl Signed {
     /// What signs its order once more.
-    pub fn draft(&self, purpose: Purpose) -> Draft {
+    pub fn draft(&self, trailer: Option<Trailer>) -> Draft {
         let operation = match self.request.details() {
             Some(details) => self.request.operation().with(*details),
             None => self.request.operation(),
         };
-        Draft { terms: self.terms, operation, purpose, is_new: false }
+        Draft { terms: self.terms, operation, trailer, is_new: false }
     }
 
     /// The request of an entry, and what came of it.
@@ -86,6 +101,40 @@ impl Signed {
     pub fn sequence(&self) -> u64 {
         self.request.id().sequence.0
     }
+
+    /// Whether the ledger did nothing, because an earlier request had its tag.
+    pub fn is_repeated(&self) -> bool {
+        matches!(self.state, State::Refused(_, Refusal::KeyInUse))
+    }
+
+    /// Whether it is a late void, which leaves its tag free.
+    pub fn only_asked(&self) -> bool {
+        matches!(self.state, State::Refused(_, Refusal::Late)) && self.request.operation() == Operation::Void
+    }
+
+    /// Whether it only leads to the key's [first request](crate::first), and so has no outcome that a caller may be given.
+    pub fn is_pointer(&self) -> bool {
+        self.is_repeated() || self.terms.is_none() && imported_sequence(&self.request.operation()).is_some()
+    }
+
+    /// Its entry and outcome, in words.
+    pub fn describe(&self) -> String {
+        let Some(logged) = self.state.logged() else {
+            return format!("the pending order with sequence {}", self.sequence());
+        };
+        let (id, operation) = (PaymentId { position: logged.position, index: 0 }, self.request.operation());
+        let payee =
+            transfer_of(&operation).map(|(_, it)| format!("to {}, ", it.to.printed())).unwrap_or_default();
+        match self.state {
+            State::Refused(_, why) => format!("{id} ({payee}refused: {why})"),
+            State::Done(_) if operation != Operation::Void => format!("{id} ({payee}carried out)"),
+            _ => format!("{id} ({payee}called off)"),
+        }
+    }
+}
+
+pub fn sequence_of(receipt: &VerifiedReceipt) -> u64 {
+    request_of(receipt).id().sequence.0
 }
 
 pub fn request_of(receipt: &VerifiedReceipt) -> &Request {

@@ -4,9 +4,11 @@ use epochal_client::SigningKey;
 use epochal_protocol::{NetworkId, Operation, Request, RequestId, Sender, Sequence, SigningDomain};
 
 use crate::error::Error;
-use crate::tag::Trailer;
+use crate::tag::{Tags, Trailer, fence_trailer};
+use crate::trace::is_order;
 
-/// Its signatures are not hedged, since the trailer already tells one key's request from another's.
+/// Its signatures are not hedged, since the trailer already tells one key's request from another's. Each call that signs blocks while
+/// a hardware module works.
 #[derive(Clone)]
 pub struct Signer {
     pub network: NetworkId,
@@ -19,21 +21,36 @@ impl Signer {
         RequestId { sender: self.sender, sequence: Sequence(sequence) }
     }
 
-    /// It blocks while a hardware module works.
+    pub fn tags(&self) -> Tags {
+        Tags { sender: self.sender, network: self.network }
+    }
+
+    /// The bytes that [`Self::sign`] signs.
+    pub fn body(&self, sequence: u64, operation: &Operation, trailer: Option<Trailer>) -> Vec<u8> {
+        match trailer {
+            Some(it) => Request::body_with_tag(self.id(sequence), operation, it.deadline, it.tag),
+            None => Request::body_of(self.id(sequence), operation, None),
+        }
+    }
+
     pub fn sign(
         &self,
         sequence: u64,
         operation: &Operation,
         trailer: Option<Trailer>,
     ) -> Result<Request, Error> {
-        let body = match trailer {
-            Some((deadline, nonce)) => {
-                Request::body_with_nonce(self.id(sequence), operation, deadline, nonce)
-            }
-            None => Request::body_of(self.id(sequence), operation, None),
-        };
-        let signature = self.key.sign(self.network, SigningDomain::Request, &body);
-        let request = signature.and_then(|it| Ok(Request::assemble(self.key.public(), &body, it)?));
+        assert!(trailer.is_some() || !is_order(operation), "an order with no tag could pay twice");
+        self.sign_body(&self.body(sequence, operation, trailer))
+    }
+
+    pub fn sign_fence(&self, sequence: u64) -> Result<Request, Error> {
+        let (deadline, nonce) = fence_trailer();
+        self.sign_body(&Request::body_with_nonce(self.id(sequence), &Operation::Fence, deadline, nonce))
+    }
+
+    fn sign_body(&self, body: &[u8]) -> Result<Request, Error> {
+        let signature = self.key.sign(self.network, SigningDomain::Request, body);
+        let request = signature.and_then(|it| Ok(Request::assemble(self.key.public(), body, it)?));
         request.map_err(|error| Error::Unavailable(error.to_string()))
     }
 }

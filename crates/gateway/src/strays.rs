@@ -6,24 +6,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_protocol::codec;
 
+use crate::counter::Era;
 use crate::error::Error;
 use crate::signed::Signed;
-use crate::store::keys::{Key, Table, Writes, count};
-use crate::store::transactions::{Store, Transaction};
+use crate::store::keys::{Key, Writes, count};
+use crate::store::transactions::Transaction;
 use crate::trace::Trace;
 
 fn row(trace: &Key, nth: u64) -> Key {
     [trace, &nth.to_be_bytes()[..]].concat()
 }
 
-/// The writes that add strays to the index. Each comes with whether it may be an order that has no tag.
-pub async fn add(transaction: &Transaction, strays: &[(Signed, bool)]) -> Result<Writes, Error> {
+/// The writes that add strays to the index. It leaves out those that had no say in their keys.
+pub async fn add(transaction: &Transaction, strays: &[(Signed, Era)]) -> Result<Writes, Error> {
     let (mut added, mut writes) = (BTreeMap::<Key, Vec<&Signed>>::new(), Writes::new());
-    for (stray, may_be_untagged) in strays {
-        if *may_be_untagged && Trace::likeness(&stray.request.operation()).is_some() {
-            writes.insert(Table::Keyless.key(&[]), Some(Vec::new()));
-        }
-        for trace in Trace::all_of(&stray.request, *may_be_untagged) {
+    for (stray, era) in strays.iter().filter(|(it, _)| !it.is_repeated() && !it.only_asked()) {
+        for trace in Trace::all_of(&stray.request, *era) {
             added.entry(trace.key()).or_default().push(stray);
         }
     }
@@ -35,11 +33,6 @@ pub async fn add(transaction: &Transaction, strays: &[(Signed, bool)]) -> Result
         writes.insert(trace, Some(codec::encode(&(first + strays.len() as u64))));
     }
     Ok(writes)
-}
-
-/// Whether any stray may be an order whose key the log does not show.
-pub async fn has_keyless(store: &Store) -> Result<bool, Error> {
-    Ok(store.get(Table::Keyless.key(&[])).await?.is_some())
 }
 
 /// All the strays that have some traces.

@@ -1,30 +1,39 @@
-//! The *tag*: a hash of an idempotency key that every request for that key carries, so that the log says what became of the key.
+//! The *tag*: a hash of an idempotency key that every request for that key carries. The ledger runs only the first request with a tag.
 //!
-//! It lies in the request's nonce and, unless the order has a deadline, in a deadline that means none.
+//! | Bytes of the tag | What they hash |
+//! |---|---|
+//! | 0 to 3, and 8 to 11 | The key alone, so that a renamed caller's key can still be noticed |
+//! | 4 to 7, and 14 bits from 12 on | The key and its owner |
 //!
-//! | Field | Bits of the key alone | Bits of the key and its owner | Above those |
-//! |---|---|---|---|
-//! | The nonce | 32 | 32 | |
-//! | The deadline | 32 | 14 | [`FAR`], plus an ending's code. A call-off has nothing, so its deadline is before 1973 |
+//! The last 18 bits are zero. Release 486dc0ef signed no tag, but put the first half in a request's nonce and the other 46 bits in a
+//! deadline that means none. So the import can [give such a request its tag](Trailer::old_tags) without knowing its key.
 //!
-//! No secret goes into it, since none would outlast both the store and the signing key. Nor does any part of the order, so a tag
-//! confirms no guess at sealed details. The request itself shows which order it carries.
+//! No secret goes into a tag, since none would outlast both the store and the signing key. Nor does any part of the order, so a tag
+//! confirms no guess at sealed details. The ledger keeps tags for good, so nothing here may ever change.
 
+use borsh::BorshSerialize;
 use epochal_client::reference_of;
-use epochal_protocol::{Operation, Reference, Request, Sender, Time, codec};
+use epochal_protocol::{KeyTag, NetworkId, Operation, Reference, Request, Sender, Time, codec};
 
 use crate::store::keys::{Key, Table};
 
-/// The start of the year 9000, in microseconds. Every deadline with a tag is before the year 9600.
-const FAR: u64 = 221_845_392_000_000_000;
+/// A key that begins with this belongs to all the callers. No HTTP header can hold it.
+pub const SHARED: char = '\0';
+/// What follows [`SHARED`] in the key of an ISO 20022 acceptance.
+pub const ACCEPTANCES: &str = "iso20022/accept/";
+/// The same for the rejection of a hold whose message is false.
+pub const WITHHOLDINGS: &str = "iso20022/withhold/";
+/// These begin the shared keys that are made from the numbers of holds, which each network counts anew.
+const BY_HOLD: [&str; 3] = [ACCEPTANCES, WITHHOLDINGS, "iso20022/say/"];
+
+/// The start of the year 9000, in microseconds. A deadline from then on means none.
+pub const FAR: u64 = 221_845_392_000_000_000;
 const OWNER_BITS: u32 = 14;
 const DEADLINE_BITS: u32 = 32 + OWNER_BITS;
-/// The nonce of a fence whose signer tags all its orders.
-const FENCE_NONCE: Nonce = *b"gateway2";
+/// The nonce of a fence whose signer shows the key of each order.
+const FENCE_NONCE: Half = *b"gateway2";
 
-type Nonce = [u8; 8];
-/// A request's deadline and nonce.
-pub type Trailer = (Time, Nonce);
+type Half = [u8; 8];
 
 /// What a request does with its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,12 +53,41 @@ impl Purpose {
     }
 }
 
+/// What follows a request's operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trailer {
+    pub deadline: Time,
+    pub tag: KeyTag,
+}
+
+impl Trailer {
+    /// That of a request, if it has a tag.
+    pub fn of(request: &Request) -> Option<Self> {
+        Some(Self { deadline: request.deadline()?, tag: request.tag()? })
+    }
+
+    /// That of a void which only asks whether a tag is used, since it is late. No two are alike, so none gets an earlier one's receipt.
+    pub fn asking(tag: KeyTag) -> Self {
+        Self { deadline: Time(random() >> 16), tag }
+    }
+
+    /// What a request of release 486dc0ef shows of its key's tag: the whole of it, the [short](Tag::short) one, or either.
+    pub fn old_tags(request: &Request) -> (Option<KeyTag>, Option<KeyTag>) {
+        let (Some(nonce), Some(Time(deadline))) = (request.nonce(), request.deadline()) else {
+            return (None, None);
+        };
+        // A call-off cannot be told from an order whose deadline was before 1973.
+        let rest = deadline.checked_sub(FAR).or((deadline >> DEADLINE_BITS == 0).then_some(deadline));
+        (rest.map(|rest| whole(nonce, rest)), (deadline < FAR).then(|| short(nonce)))
+    }
+}
+
 /// Where the order with a key is stored. A shared key's owner is empty, and no owner has a zero byte.
 pub fn place_of(owner: &str, key: &[u8]) -> Key {
     Table::Orders.key(&[owner.as_bytes(), &[0], key])
 }
 
-/// The owner and the key, unless the place is that of a proof.
+/// The owner and the key, if the place is that of an order.
 pub fn parts_of(place: &[u8]) -> Option<(&str, &str)> {
     str::from_utf8(place.strip_prefix(&[Table::Orders as u8])?).ok()?.split_once('\0')
 }
@@ -59,33 +97,63 @@ pub fn default_reference(sender: Sender, owner: &str, key: &str) -> Reference {
     reference_of(&format!("{sender}\0{owner}\0{key}"))
 }
 
+/// The tag under which a request of release 02233261 is imported if its key is lost. Its reference may follow from that key.
+pub fn tag_of_reference(reference: Reference) -> KeyTag {
+    KeyTag(digest(&("epochal gateway reference", reference)))
+}
+
+/// Makes the tags of one client in one network.
+#[derive(Clone, Copy)]
+pub struct Tags {
+    pub sender: Sender,
+    pub network: NetworkId,
+}
+
+impl Tags {
+    pub fn of(self, owner: &str, key: &str) -> Tag {
+        let hash = |owner: Option<&str>| {
+            u64::from_be_bytes(digest(&("epochal gateway tag", self.sender, key, owner)))
+        };
+        let (alone, owned, low) = (hash(None), hash(Some(owner)), u64::from(u32::MAX));
+        let nonce = (alone & !low | owned & low).to_be_bytes();
+        let rest = (alone & low) << OWNER_BITS | owned >> (64 - OWNER_BITS);
+        let is_by_hold =
+            key.strip_prefix(SHARED).is_some_and(|key| BY_HOLD.iter().any(|start| key.starts_with(start)));
+        let tag = whole(nonce, rest);
+        Tag { nonce, rest, whole: if is_by_hold { self.localise(tag) } else { tag } }
+    }
+
+    /// The tag of what is stored in a place, if that is an order or its call-off.
+    pub fn at(self, place: &[u8]) -> Option<Tag> {
+        let place = place.strip_prefix(&[Table::CallOffs as u8]).unwrap_or(place);
+        parts_of(place).map(|(owner, key)| self.of(owner, key))
+    }
+
+    /// Makes a tag this network's own, so that an export leaves its key free.
+    pub fn localise(self, KeyTag(mut tag): KeyTag) -> KeyTag {
+        let mask: Half = digest(&("epochal gateway network", self.network));
+        tag[8..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        KeyTag(tag)
+    }
+}
+
+/// The hashes of one key.
 #[derive(Clone, Copy, Debug)]
 pub struct Tag {
-    nonce: Nonce,
-    /// The bits for the deadline.
+    nonce: Half,
+    /// The bits for a deadline that means none.
     rest: u64,
+    /// What the ledger keeps.
+    pub whole: KeyTag,
 }
 
 impl Tag {
-    pub fn new(sender: Sender, owner: &str, key: &str) -> Self {
-        let hash = |owner: Option<&str>| {
-            let hash = blake3::hash(&codec::encode(&("epochal gateway tag", sender, key, owner)));
-            u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-        };
-        let (alone, owned, low) = (hash(None), hash(Some(owner)), u64::from(u32::MAX));
-        Self {
-            nonce: (alone & !low | owned & low).to_be_bytes(),
-            rest: (alone & low) << OWNER_BITS | owned >> (64 - OWNER_BITS),
-        }
+    /// The tag under which an order of release 486dc0ef is imported if it had a deadline of its own and its key is lost.
+    pub fn short(self) -> KeyTag {
+        short(self.nonce)
     }
 
-    /// The tag of what is stored in a place. A proof has none, since it does no harm twice.
-    pub fn at(sender: Sender, place: &[u8]) -> Option<Self> {
-        parts_of(place.strip_prefix(&[Table::CallOffs as u8]).unwrap_or(place))
-            .map(|(owner, key)| Self::new(sender, owner, key))
-    }
-
-    /// The part of the nonce that is the same for every owner of the key.
+    /// The part of the tag's first half that is the same for every owner of the key.
     pub fn prefix(self) -> [u8; 4] {
         prefix(self.nonce)
     }
@@ -97,27 +165,41 @@ impl Tag {
             Purpose::CallOff => self.rest,
             Purpose::End(code) => FAR + (u64::from(code) << DEADLINE_BITS | self.rest),
         };
-        (Time(deadline), self.nonce)
+        Trailer { deadline: Time(deadline), tag: self.whole }
     }
 
-    /// What a request does with this key, if it has this tag.
+    /// What a request does with this key, if it has this tag or is release 486dc0ef's for the key.
     pub fn purpose_of(self, request: &Request) -> Option<Purpose> {
-        self.read(request, request.nonce()? == self.nonce, 0)
+        let is_own = match request.tag() {
+            Some(tag) => tag == self.whole,
+            None => request.nonce()? == self.nonce && self.fits_deadline(request.deadline()?, 0),
+        };
+        is_own.then(|| self.read(request, 0))?
     }
 
     /// The same, whoever owns the key.
     pub fn purpose_for_any_owner(self, request: &Request) -> Option<Purpose> {
-        self.read(request, prefix_of(request)? == self.prefix(), OWNER_BITS)
+        let fits = match request.tag() {
+            Some(tag) => tag.0[8..12] == self.whole.0[8..12],
+            None => self.fits_deadline(request.deadline()?, OWNER_BITS),
+        };
+        (fits && prefix_of(request)? == self.prefix()).then(|| self.read(request, OWNER_BITS))?
     }
 
-    fn read(self, request: &Request, has_nonce: bool, ignored_bits: u32) -> Option<Purpose> {
+    /// A deadline that means something fits any key.
+    fn fits_deadline(self, Time(deadline): Time, ignored_bits: u32) -> bool {
+        deadline.checked_sub(FAR).is_none_or(|bits| self.is_rest(bits % (1 << DEADLINE_BITS), ignored_bits))
+    }
+
+    fn is_rest(self, bits: u64, ignored_bits: u32) -> bool {
+        bits >> ignored_bits == self.rest >> ignored_bits
+    }
+
+    fn read(self, request: &Request, ignored_bits: u32) -> Option<Purpose> {
         let deadline = request.deadline()?;
-        let is_own = |bits: u64| bits >> ignored_bits == self.rest >> ignored_bits;
         match deadline.0.checked_sub(FAR) {
-            _ if !has_nonce => None,
-            None if is_own(deadline.0) => Some(Purpose::CallOff),
+            None if self.is_rest(deadline.0, ignored_bits) => Some(Purpose::CallOff),
             None => Some(Purpose::Order(Some(deadline))),
-            Some(bits) if !is_own(bits % (1 << DEADLINE_BITS)) => None,
             Some(bits) if request.operation() == Operation::Void => {
                 u8::try_from(bits >> DEADLINE_BITS).ok().map(Purpose::End)
             }
@@ -126,8 +208,25 @@ impl Tag {
     }
 }
 
-/// It is random, so that no two fences have the same bytes.
-pub fn fence_trailer() -> Trailer {
+/// The first bytes of a value's hash.
+pub fn digest<const N: usize>(value: &impl BorshSerialize) -> [u8; N] {
+    *blake3::hash(&codec::encode(value)).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+fn join(first: Half, second: Half) -> KeyTag {
+    KeyTag([first, second].as_flattened().try_into().expect("two halves make a tag"))
+}
+
+fn whole(nonce: Half, rest: u64) -> KeyTag {
+    join(nonce, (rest << (64 - DEADLINE_BITS)).to_be_bytes())
+}
+
+fn short(nonce: Half) -> KeyTag {
+    join(nonce, [u8::MAX; _])
+}
+
+/// A fence's deadline and nonce. The deadline is random, so that no two fences have the same bytes.
+pub fn fence_trailer() -> (Time, Half) {
     (Time(FAR + (random() >> 10)), FENCE_NONCE)
 }
 
@@ -135,7 +234,7 @@ pub fn random() -> u64 {
     getrandom::u64().expect("the operating system has randomness")
 }
 
-/// Whether a fence's signer tags all its orders.
+/// Whether a fence's signer shows the key of each order, as release 02233261 did not.
 pub fn promises_tags(fence: &Request) -> bool {
     fence.nonce() == Some(FENCE_NONCE)
 }
@@ -145,7 +244,7 @@ pub fn prefix_of(request: &Request) -> Option<[u8; 4]> {
     request.nonce().map(prefix)
 }
 
-fn prefix([a, b, c, d, ..]: Nonce) -> [u8; 4] {
+fn prefix([a, b, c, d, ..]: Half) -> [u8; 4] {
     [a, b, c, d]
 }
 
@@ -155,42 +254,78 @@ mod tests {
 
     use super::*;
 
-    const SENDER: Sender = Sender::Client(ClientId(7));
+    const TAGS: Tags = Tags { sender: Sender::Client(ClientId(7)), network: NetworkId::ZERO };
+    const REJECT: Operation = Operation::Reject { hold: HoldId(1) };
+
+    /// The request as it is signed today, and as release 486dc0ef signed it.
+    fn both_forms(tag: Tag, purpose: Purpose, operation: &Operation) -> [Request; 2] {
+        let (id, deadline) =
+            (RequestId { sender: TAGS.sender, sequence: Sequence(1) }, tag.trailer(purpose).deadline);
+        [
+            Request::body_with_tag(id, operation, deadline, tag.whole),
+            Request::body_with_nonce(id, operation, deadline, tag.nonce),
+        ]
+        .map(|body| Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).unwrap())
+    }
 
     #[test]
     fn each_purpose_is_read_back_under_its_own_key_and_owner_only() {
-        let [own, neighbour, other] =
-            [("a", "k"), ("b", "k"), ("a", "l")].map(|(o, k)| Tag::new(SENDER, o, k));
-        let reject = Operation::Reject { hold: HoldId(1) };
+        let [own, neighbour, other] = [("a", "k"), ("b", "k"), ("a", "l")].map(|(o, k)| TAGS.of(o, k));
         for (purpose, operation) in [
-            (Purpose::order(None), &reject),
-            (Purpose::order(Some(Time(1))), &reject),
-            (Purpose::order(Some(Time(FAR + 1))), &reject),
-            (Purpose::CallOff, &reject),
+            (Purpose::order(None), &REJECT),
+            (Purpose::order(Some(Time(1))), &REJECT),
+            (Purpose::order(Some(Time(FAR + 1))), &REJECT),
+            (Purpose::CallOff, &REJECT),
             (Purpose::End(0), &Operation::Void),
             (Purpose::End(255), &Operation::Void),
         ] {
-            let (id, (deadline, nonce)) =
-                (RequestId { sender: SENDER, sequence: Sequence(1) }, own.trailer(purpose));
-            let body = Request::body_with_nonce(id, operation, deadline, nonce);
-            let request = Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).unwrap();
-            assert_eq!(
-                [own, neighbour, other].map(|tag| tag.purpose_of(&request)),
-                [Some(purpose), None, None]
-            );
-            assert_eq!(
-                [neighbour, other].map(|tag| tag.purpose_for_any_owner(&request)),
-                [Some(purpose), None]
-            );
+            for request in both_forms(own, purpose, operation) {
+                assert_eq!(
+                    [own, neighbour, other].map(|tag| tag.purpose_of(&request)),
+                    [Some(purpose), None, None]
+                );
+                assert_eq!(
+                    [neighbour, other].map(|tag| tag.purpose_for_any_owner(&request)),
+                    [Some(purpose), None]
+                );
+            }
         }
     }
 
-    /// Logs hold tags for good, so a change here would free every key.
+    #[test]
+    fn an_old_request_shows_its_whole_tag_unless_it_has_a_deadline_of_its_own() {
+        let tag = TAGS.of("a", "k");
+        let shown = |purpose, operation| Trailer::old_tags(&both_forms(tag, purpose, operation)[1]);
+        assert_eq!(shown(Purpose::Order(None), &REJECT), (Some(tag.whole), None));
+        assert_eq!(shown(Purpose::End(255), &Operation::Void), (Some(tag.whole), None));
+        assert_eq!(shown(Purpose::CallOff, &REJECT).0, Some(tag.whole));
+        assert_eq!(shown(Purpose::Order(Some(Time(FAR - 1))), &REJECT), (None, Some(tag.short())));
+    }
+
+    #[test]
+    fn only_a_shared_key_that_is_made_from_a_holds_number_has_another_tag_in_the_next_network() {
+        let next = Tags { network: NetworkId([1; 32]), ..TAGS };
+        let differs = |owner, key: &str| TAGS.of(owner, key).whole != next.of(owner, key).whole;
+        for start in BY_HOLD {
+            assert!(differs("", &format!("{SHARED}{start}1")) && !differs("a", &format!("{start}1")));
+        }
+        assert!(!differs("", "\0iso20022/pay/1"));
+    }
+
+    /// Ledgers hold tags for good, so a change here would free every key.
     #[test]
     fn a_tag_has_the_bits_that_it_always_had() {
+        let tag = TAGS.of("a", "k");
+        assert_eq!(tag.trailer(Purpose::CallOff).deadline, Time(15_428_725_360_550));
+        let by_hold = TAGS.of("", "\0iso20022/accept/1").whole;
         assert_eq!(
-            Tag::new(SENDER, "a", "k").trailer(Purpose::CallOff),
-            (Time(15_428_725_360_550), [231, 176, 70, 16, 139, 99, 60, 52])
+            [tag.whole, tag.short(), by_hold, tag_of_reference(Reference([1; _]))].map(|it| it.to_string()),
+            [
+                "e7b046108b633c3438211ec71e980000",
+                "e7b046108b633c34ffffffffffffffff",
+                "c62ef091cbc51f502de01380c43354f9",
+                "c199b20f0dce36562e1a9c24166303d5"
+            ]
         );
     }
 }

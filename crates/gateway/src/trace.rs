@@ -1,25 +1,24 @@
 //! What a request shows of the order that it carries.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{AccountId, HoldId, Operation, Reference, Request, Transfer, codec};
+use borsh::BorshSerialize;
+use epochal_protocol::{HoldId, Operation, Reference, Request, Transfer, codec};
 
+use crate::counter::Era;
 use crate::order::Kind;
 use crate::store::keys::{Key, Table};
 use crate::tag;
 
-/// What a stray is looked up by. All but `Tag` serve only for what a gateway signed before there were tags.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+/// What a stray is looked up by.
+#[derive(Clone, Copy, PartialEq, BorshSerialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Trace {
-    /// A reference, which may follow from an idempotency key.
-    Reference(Reference),
-    /// An answer to a hold.
-    Answer(Kind, HoldId),
-    /// The payer, the amount and the reference, which two orders may share. The payee is left out, since a BIC's account can change.
-    Terms(Kind, AccountId, u64, Reference),
-    /// A void, which may have called an order off.
-    Void,
+    /// The reference of a request from before release 486dc0ef, which may follow from its idempotency key.
+    Reference(Reference) = 0,
+    /// Any order or void from that time. Only the import reads these. Format 2 kept the orders under 1 and 2.
+    Keyless = 3,
     /// The [prefix](tag::Tag::prefix) of a tag.
-    Tag([u8; 4]),
+    Tag([u8; 4]) = 4,
 }
 
 /// The kind of order that an operation carries, and its transfer, unless it has none or answers a hold.
@@ -44,26 +43,26 @@ pub fn answer_of(operation: &Operation) -> Option<(Kind, HoldId)> {
     }
 }
 
-impl Trace {
-    /// What every request for the same order has in common with this one.
-    pub fn likeness(operation: &Operation) -> Option<Self> {
-        let terms =
-            transfer_of(operation).map(|(kind, it)| Self::Terms(kind, it.from, it.amount, it.reference));
-        terms.or(answer_of(operation).map(|(kind, hold)| Self::Answer(kind, hold)))
-    }
+/// Whether a gateway could have signed an operation for an order.
+pub fn is_order(operation: &Operation) -> bool {
+    transfer_of(operation).is_some() || answer_of(operation).is_some()
+}
 
+/// An operation's reference, unless it is a return, which has that of the payment that it returns.
+pub fn own_reference(operation: &Operation) -> Option<Reference> {
+    transfer_of(operation).filter(|(kind, _)| *kind != Kind::Return).map(|(_, transfer)| transfer.reference)
+}
+
+impl Trace {
     /// Those under which a stray is kept.
-    pub fn all_of(request: &Request, may_be_untagged: bool) -> Vec<Self> {
+    pub fn all_of(request: &Request, era: Era) -> Vec<Self> {
         let mut traces = Vec::from_iter(tag::prefix_of(request).map(Self::Tag));
-        if may_be_untagged {
+        if era == Era::Keyless && request.tag().is_none() {
             let operation = request.operation();
-            traces.extend(Self::likeness(&operation));
-            match transfer_of(&operation) {
-                // A return has the reference of the payment that it returns.
-                Some((kind, it)) if kind != Kind::Return => traces.push(Self::Reference(it.reference)),
-                _ if operation == Operation::Void => traces.push(Self::Void),
-                _ => {}
+            if is_order(&operation) || operation == Operation::Void {
+                traces.push(Self::Keyless);
             }
+            traces.extend(own_reference(&operation).map(Self::Reference));
         }
         traces
     }

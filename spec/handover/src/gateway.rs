@@ -2,6 +2,9 @@
 //!
 //! The ledger runs each sequence once, in any order, and a request that was signed may arrive at any later time. A fence's
 //! sequence is any that the ledger would take, since the floor that its signer read may be stale.
+//!
+//! The ledger here keeps no tags, and a gateway signs the key whenever its store calls it free. So one entry shows that a store which
+//! has fenced and read the log is right to call a key free, as a look-up and the import need. A real order need not wait for the read.
 
 use crate::explore::{Move, Rules};
 

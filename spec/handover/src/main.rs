@@ -9,6 +9,7 @@ mod explore;
 mod fences;
 mod gains;
 mod gateway;
+mod gateway_import;
 mod halves;
 mod hearing;
 mod history;
@@ -57,6 +58,7 @@ fn main() -> ExitCode {
     check_hearing(&mut cases);
     check_naming(&mut cases);
     check_gateway(&mut cases);
+    check_gateway_import(&mut cases);
     check_outboxes(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -499,6 +501,14 @@ fn check_gateway(cases: &mut Cases) {
         (AnyFloorWillDo, false),
     ] {
         cases.check(&format!("gateway/{flaw:?}"), Gateways { share_a_store, flaw: Some(flaw) }, Some(TWICE));
+    }
+}
+
+fn check_gateway_import(cases: &mut Cases) {
+    use gateway_import::{Flaw::*, Import, TWICE};
+    cases.check("gateway's import", Import { flaw: None }, None);
+    for flaw in [FormatNotRaised, NoFence, MarkFirst, NoMarkNeeded, NoFormerStoreNeeded] {
+        cases.check(&format!("gateway's import/{flaw:?}"), Import { flaw: Some(flaw) }, Some(TWICE));
     }
 }
 

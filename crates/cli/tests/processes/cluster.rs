@@ -106,26 +106,32 @@ impl Cluster {
         this.genesis = self.genesis;
         let copied = Command::new("cp").arg("-a").arg(self.path().join(".")).arg(this.path()).status();
         assert!(copied.unwrap().success());
+        this.readdress(&Vec::from_iter((0..founders).map(|n| self.address(n))));
+        this
+    }
+
+    /// Moves founders that had the `old` addresses to those of this network, and starts their cosigners.
+    pub fn readdress(&mut self, old: &[String]) {
+        let founders = old.len();
         for n in 0..founders {
-            let home = this.home(n);
+            let home = self.home(n);
             let config = Config {
-                peer_listen: this.address(n).parse().unwrap(),
-                api_listen: this.api_address(n).parse().unwrap(),
-                routes: (0..founders).map(|n| (self.address(n), this.address(n))).collect(),
+                peer_listen: self.address(n).parse().unwrap(),
+                api_listen: self.api_address(n).parse().unwrap(),
+                routes: (0..founders).map(|n| (old[n].clone(), self.address(n))).collect(),
                 ..home.config().unwrap()
             };
             home.set_config(&config).unwrap();
-            let (cosigner, mut pairing) = (this.cosigner(n), home.pairing().unwrap().unwrap());
-            pairing.address = this.cosigner_address(n);
+            let (cosigner, mut pairing) = (self.cosigner(n), home.pairing().unwrap().unwrap());
+            pairing.address = self.cosigner_address(n);
             home.pair(&pairing).unwrap();
             let listen = pairing.address.parse().unwrap();
             cosigner
                 .set_config(&CosignerConfig { listen, admin_listen: None, ..cosigner.config().unwrap() })
                 .unwrap();
-            this.start_cosigner(n);
+            self.start_cosigner(n);
         }
-        this.use_nodes(0..founders);
-        this
+        self.use_nodes(0..founders);
     }
 
     pub fn path(&self) -> &Path {

@@ -105,13 +105,21 @@ fn members_that_wait_for_a_lost_one_without_governors_found_a_new_network_and_lo
 
 /// Banks 0 and 1 found a new network, after `prepare` has used the old one.
 pub fn refounded(prepare: impl FnOnce(&mut Cluster)) -> Cluster {
-    let mut drill = Drill::of(Cluster::running(&[1000, 200, 200], ""));
-    prepare(&mut drill.old);
-    drill.old.close_epoch();
-    (0..3).for_each(|node| drill.old.kill(node));
+    let mut old = Cluster::running(&[1000, 200, 200], "");
+    prepare(&mut old);
+    old.close_epoch();
+    old.kill(2);
+    refounded_from(old, 2)
+}
+
+/// All the nodes of a network, which are so many, stop and found a new one.
+pub fn refounded_from(old: Cluster, nodes: usize) -> Cluster {
+    let mut drill = Drill::of(old);
+    (0..nodes).for_each(|node| drill.old.kill(node));
     drill.old.succeeds("disaster report --home node-0 --erase-voting-keys --out report-0");
-    let digest = drill.assemble(&drill.export(0, "0,1", "0"));
-    drill.install(2, &digest);
+    let founders = Vec::from_iter((0..nodes).map(|node| node.to_string())).join(",");
+    let digest = drill.assemble(&drill.export(0, &founders, "0"));
+    drill.install(nodes, &digest);
     drill.new
 }
 
@@ -308,7 +316,7 @@ impl Drill {
         let export = self.run(&self.old, "disaster export", &blanks, "");
         let new = self.new.path().display();
         let copy = format!(
-            "cp -r export *.key {new}; mv {new}/operator-0.key {new}/old-operator-0.key; rm {new}/operator-*"
+            "cp -r export *.key {new}; mv {new}/operator-0.key {new}/old-operator-0.key; rm -f {new}/operator-*"
         );
         shell::succeeds(shell::shell(self.old.path(), &copy));
         export
@@ -333,11 +341,13 @@ impl Drill {
             self.run(new, "genesis founder", &blanks, &new.listen(n));
         }
         let governor = new.keygen("governor");
-        let swapped = format!(
-            "genesis assemble founder-1.json founder-0.json --export export --name test --governor {governor}"
-        );
-        new.fails(&swapped, 1, "its founders must be, in this order");
-        new.fails(&format!("{swapped} --accounts 0:EUR:1.00:1"), 2, "cannot be used with");
+        if cosigners.len() > 1 {
+            let swapped = format!(
+                "genesis assemble founder-1.json founder-0.json --export export --name test --governor {governor}"
+            );
+            new.fails(&swapped, 1, "its founders must be, in this order");
+            new.fails(&format!("{swapped} --accounts 0:EUR:1.00:1"), 2, "cannot be used with");
+        }
         // Even the name is the old one's.
         let blanks = [("FOUNDER_FILES", "founder-*.json"), ("NAME", "test"), ("KEY", &governor)];
         self.run(new, "genesis assemble", &blanks, "")["digest"].as_str().unwrap().into()

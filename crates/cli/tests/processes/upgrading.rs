@@ -132,15 +132,19 @@ fn a_network_of_the_first_release_gains_protocol_2_when_its_governors_allow_it()
     let settings = "store = 'store'\n[[callers]]\nname = 'bank'\ntoken_file = 'token'\nclients = [0]";
     let gateway = Gateway::new(cluster.path(), "epochal.toml", settings);
     let order = |status| gateway.api().post(status, "/v1/payments", "key", &payment("0", "1", "0.01"));
-    assert!(order(503).to_string().contains("a later protocol version"));
+    assert!(order(503).to_string().contains("allow-version"));
 
     cluster.resolve("allow-version 2");
     cluster.close_epoch();
-    order(200);
+    assert!(order(503).to_string().contains("allow-version") && !gateway.is_healthy());
     cluster.succeeds(message);
     cluster.succeeds(&format!("return {} --reason DUPL", pay(&cluster)));
     assert_eq!(cluster.json("receipt verify receipts/1.json")["epoch"], 1);
     assert_eq!(cluster.json("audit genesis.json")["digest"], cluster.json("trust show")["digest"]);
+
+    cluster.resolve("allow-version 3");
+    cluster.close_epoch();
+    order(200);
 }
 
 #[test]

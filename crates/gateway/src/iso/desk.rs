@@ -20,7 +20,7 @@ use crate::error::Error;
 use crate::events::Event;
 use crate::gateway::Gateway;
 use crate::iso::history::{Histories, History, Payment, Side};
-use crate::iso::rejections::{StoredRejections, rejected_before};
+use crate::iso::rejections::rejected_before;
 
 /// About 30 MB, and half a minute of payments at full speed.
 const MAX_REMEMBERED: usize = 100_000;
@@ -36,6 +36,8 @@ pub enum Stop {
     Ambiguous(Flaw),
     /// Something did not answer, so nothing can be said of it.
     NoAnswer(String),
+    /// Its key is used, and what came of that cannot be read. Sending it again will not tell.
+    InDoubt(String),
 }
 
 impl From<Flaw> for Stop {
@@ -49,6 +51,7 @@ impl From<Error> for Stop {
     fn from(error: Error) -> Self {
         match error {
             Error::Unavailable(why) => Self::NoAnswer(why),
+            Error::InDoubt(why) => Self::InDoubt(why),
             other => Self::NoAnswer(other.to_string()),
         }
     }
@@ -78,6 +81,7 @@ impl Stop {
             Ok(value) => Ok(Ok(value)),
             Err(Self::Flaw(flaw) | Self::Ambiguous(flaw)) => Ok(Err(flaw)),
             Err(Self::NoAnswer(why)) => Err(Error::Unavailable(why)),
+            Err(Self::InDoubt(why)) => Err(Error::InDoubt(why)),
         }
     }
 }
@@ -117,7 +121,6 @@ pub struct Desk {
     pub caller: Caller,
     pub checked: Checked,
     pub histories: Histories,
-    pub rejections: StoredRejections,
 }
 
 impl Desk {
@@ -517,6 +520,6 @@ fn proved_status(payment: &Payment) -> Status {
 fn no_error_is_a_verdict_by_itself() {
     for error in [Error::Invalid, Error::NotFound, Error::Forbidden, Error::InDoubt] {
         let stop = Stop::from(error("there is no account 11".into()));
-        assert!(matches!(Stop::verdict::<()>(Err(stop)), Err(Error::Unavailable(_))));
+        assert!(matches!(Stop::verdict::<()>(Err(stop)), Err(Error::Unavailable(_) | Error::InDoubt(_))));
     }
 }

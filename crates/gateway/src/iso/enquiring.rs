@@ -76,7 +76,7 @@ impl Sender {
                 let is_meant = message.check_original(&Ids::default(), unit, order.transfer.amount).is_ok();
                 is_meant.then(|| Onward::Ordered(order.into()))
             }
-            Ok(None) => desk.rejections.of(&desk.gateway, &key).await?.map(Onward::Rejected),
+            Ok(None) => None,
             Err(Error::Ended(number)) => Some(Onward::Rejected(rejected_before(number))),
             Err(error) => return Err(error),
         };

@@ -11,11 +11,11 @@ use tokio::time::Instant;
 
 use crate::error::Error;
 use crate::events::{Cursor, Event};
-use crate::intake::WITHHOLDINGS;
 use crate::iso::desk::{Desk, Stop, When};
 use crate::iso::history::{Payment, Side};
 use crate::json::views;
 use crate::order::{Action, Order};
+use crate::tag::{SHARED, WITHHOLDINGS};
 
 /// How many events are read at once after a page that had no message.
 const BACKLOG_PAGE: usize = 1000;
@@ -160,7 +160,7 @@ async fn turn_away(desk: &Desk, event: &Event, flaw: Flaw) -> Result<Option<Deli
         && !desk.caller.is_read_only()
     {
         let order = Order { reason: Some(flaw.code.into()), ..Action::Reject { hold }.into() };
-        let key = format!("{WITHHOLDINGS}{hold}");
+        let key = format!("{SHARED}{WITHHOLDINGS}{hold}");
         // If this fails, the hold expires. That is no reason to keep later messages back.
         _ = Box::pin(desk.gateway.submit(&desk.caller, &key, &order, Duration::ZERO)).await;
     }

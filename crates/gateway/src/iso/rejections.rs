@@ -4,14 +4,12 @@
 //! So a key has either an order or a rejection, and the log holds both. Of a rejection it holds only the reason's code.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use epochal_iso20022::{Flaw, Uetr};
 use epochal_protocol::{AccountId, Currency, Reference, codec};
-use tokio::sync::OnceCell;
 
 use crate::error::Error;
-use crate::gateway::{Gateway, SHARED};
+use crate::gateway::SHARED;
 use crate::store::records::Records;
 
 /// The log has each code as its index here, so add new ones at the end.
@@ -45,32 +43,11 @@ pub fn rejected_before(number: u8) -> Flaw {
     Flaw::new("", "it was rejected before, and stays so; a new attempt takes a new UETR or RtrId").coded(code)
 }
 
-/// The rejections that release 02233261 kept in the store alone, by the key that each ends. None is added, so they are read once.
-///
-/// Those of the former stores count too, since no log may ever have had them.
-#[derive(Clone, Default)]
-pub struct StoredRejections(Arc<OnceCell<HashMap<String, u8>>>);
-
 /// The caller, the UETR, the account, four texts, the currency and the payee's BIC.
 type StoredAttempt =
     (String, Reference, Option<AccountId>, [Option<String>; 4], Option<Currency>, Option<String>);
 
-impl StoredRejections {
-    pub async fn of(&self, gateway: &Gateway, key: &str) -> Result<Option<Flaw>, Error> {
-        let read = async || {
-            let mut all = HashMap::new();
-            for store in gateway.former_stores() {
-                all.extend(read_all(store.records(SPACE)).await?);
-            }
-            all.extend(read_all(gateway.records(SPACE)).await?);
-            Ok::<_, Error>(all)
-        };
-        let all = self.0.get_or_try_init(|| Box::pin(read())).await?;
-        Ok(all.get(key).copied().map(rejected_before))
-    }
-}
-
-/// The number with which each stored rejection ends its key.
+/// The number with which each rejection that release 02233261 kept in the store alone ends its key.
 pub async fn read_all(records: Records) -> Result<HashMap<String, u8>, Error> {
     let (mut all, mut after) = (HashMap::new(), None);
     loop {

@@ -22,7 +22,6 @@ use crate::gateway::Gateway;
 use crate::iso::desk::{Checked, Desk};
 use crate::iso::history::Histories;
 use crate::iso::inbox::{self, Inbox};
-use crate::iso::rejections::StoredRejections;
 use crate::iso::sender::{Sender, Terms};
 use crate::iso::statements;
 use crate::json::accounts::Period;
@@ -41,20 +40,19 @@ pub fn routes() -> Router<Gateway> {
         .route("/v1/iso20022/messages", post(send).get(receive))
         .route("/v1/iso20022/accounts/{account}/camt.053", get(report::<true>))
         .route("/v1/iso20022/accounts/{account}/camt.054", get(report::<false>))
-        .layer(Extension((Checked::default(), Histories::default(), StoredRejections::default())))
+        .layer(Extension((Checked::default(), Histories::default())))
 }
 
 impl FromRequestParts<Gateway> for Desk {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Error> {
-        let (checked, histories, rejections) = parts.extensions.remove().expect("the routes add it");
+        let (checked, histories) = parts.extensions.remove().expect("the routes add it");
         Ok(Self {
             gateway: gateway.clone(),
             caller: Caller::from_request_parts(parts, gateway).await?,
             checked,
             histories,
-            rejections,
         })
     }
 }

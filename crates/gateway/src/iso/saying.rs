@@ -1,17 +1,15 @@
 //! The transactions that take no money from their sender: answers to holds, recalls, and answers to recalls.
 
 use epochal_iso20022::{Flaw, Ids, Kind, Message, Stamp, State, Status, Transaction};
-use epochal_protocol::{HoldId, MovementKind, Operation, Refusal};
-use futures_util::future::try_join_all;
+use epochal_protocol::{MovementKind, Refusal};
 
-use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::SHARED;
-use crate::intake::ACCEPTANCES;
 use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::{Payment, Side};
 use crate::iso::sender::{Sender, line, status_of};
 use crate::order::{self, Action, Order, Payee};
+use crate::tag::ACCEPTANCES;
 
 /// How often one call seals a message anew, if the keys in the directory keep changing.
 const MAX_SEALS: usize = 3;
@@ -38,8 +36,7 @@ impl Sender {
             }
         }
         // It may have been carried out in an earlier network, whose payments this log lacks.
-        let gateway = &self.desk.gateway;
-        let has_past = gateway.network().predecessor().is_some() || !gateway.former_stores().is_empty();
+        let has_past = self.desk.gateway.has_former_network();
         Err(if has_past { Stop::Ambiguous(unknown) } else { unknown.into() })
     }
 
@@ -59,7 +56,11 @@ impl Sender {
                 }
                 // An acceptance that failed stays so, and one with another id is a new attempt.
                 let attempt = message.text("StsId").map(|id| format!("/id/{id}")).unwrap_or_default();
-                (format!("{ACCEPTANCES}{hold}{attempt}"), Action::Accept { hold }.into(), State::Settled)
+                (
+                    format!("{SHARED}{ACCEPTANCES}{hold}{attempt}"),
+                    Action::Accept { hold }.into(),
+                    State::Settled,
+                )
             }
             "RJCT" if is_own => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;
@@ -72,13 +73,7 @@ impl Sender {
                     .into());
             }
         };
-        let earlier =
-            if is_own && state == State::Settled { self.earlier_acceptance(&key, hold).await? } else { None };
-        let outcome = match earlier {
-            Some(outcome) => outcome,
-            None => self.say(&key, &order, &payment).await?,
-        };
-        match outcome {
+        match self.say(&key, &order, &payment).await? {
             order::State::Done(logged) => {
                 let reasons = if state == State::Rejected { message.reasons() } else { Vec::new() };
                 Ok(Status { ids: desk.any_ids(&payment).await?, state, reasons, line: Some(line(logged)) })
@@ -93,40 +88,6 @@ impl Sender {
                 }
                 Ok(status)
             }
-        }
-    }
-
-    /// How the same acceptance stands if another caller gave it. Each has a key of its own, so that only a payment's callers learn of it.
-    ///
-    /// One that has failed counts only if none of them can still settle.
-    async fn earlier_acceptance(&self, key: &str, hold: HoldId) -> Result<Option<order::State>, Error> {
-        let gateway = &self.desk.gateway;
-        if gateway.callers().len() == 1 {
-            return Ok(None);
-        }
-        let peeks = gateway.callers().iter().map(|caller| Box::pin(self.acceptance_by(caller, key, hold)));
-        Ok(try_join_all(peeks).await?.into_iter().flatten().min_by_key(|state| match state {
-            order::State::Done(_) => 0,
-            order::State::Pending => 1,
-            _ => 2,
-        }))
-    }
-
-    /// How a caller's key stands, if its order accepts this hold. One that is in doubt is left to [`Self::say`], which gives it anew.
-    async fn acceptance_by(
-        &self,
-        caller: &Caller,
-        key: &str,
-        hold: HoldId,
-    ) -> Result<Option<order::State>, Error> {
-        match self
-            .desk
-            .gateway
-            .peek(caller, key, &Operation::Accept { hold, exchange: None }, self.wait())
-            .await
-        {
-            Err(Error::InDoubt(_)) => Ok(None),
-            state => state,
         }
     }
 
@@ -209,16 +170,11 @@ impl Sender {
                 Box::pin(self.said(key, order)).await
             };
             let outcome = match outcome {
-                // An earlier release sent its like. But the log has been searched for a message, and a hold ends only once.
-                Err(Error::InDoubt(_)) => self.submit(key, &Order { is_new: true, ..order.clone() }).await,
+                Err(doubt @ Error::InDoubt(_)) => return Err(doubt.into()),
                 // The key follows from what it means, so only its spelling differs.
                 Err(Error::KeyReused) => Box::pin(self.said(key, order)).await,
                 outcome => outcome,
             };
-            if outcome == Err(Error::KeyReused) {
-                let problem = format!("another order has the key `{key}`, so give this one a new StsId");
-                return Err(Stop::Ambiguous(Flaw::new("", problem).coded("NARR")));
-            }
             match outcome.map_err(Stop::of_order)? {
                 order::State::Refused(logged, Refusal::WrongRecipients) => {
                     seals += usize::from(logged.position > began);
@@ -231,16 +187,17 @@ impl Sender {
         Err(Stop::NoAnswer("the keys in the directory keep changing".into()))
     }
 
-    /// How the order under a key stands. A shared key follows from words and an id that their sender chose.
+    /// How the order under a shared key stands. Anyone can guess the key of an acceptance, so only its giver is told of that.
+    ///
+    /// Any other key follows from words and an id that their sender chose.
     async fn said(&self, key: &str, order: &Order) -> Result<order::State, Error> {
-        let gateway = &self.desk.gateway;
-        let asker = if key.starts_with(SHARED) { gateway.whole_bank() } else { &self.desk.caller };
-        let status = gateway.status(asker, key, self.wait()).await?;
-        let state = status.ok_or_else(|| Error::NotFound("it was not sent before".into()))?.state;
-        match order.action {
-            Action::Accept { hold } => self.acceptance_by(asker, key, hold).await?.ok_or(Error::KeyReused),
-            _ => Ok(state),
+        let (gateway, unsent) = (&self.desk.gateway, || Error::NotFound("it was not sent before".into()));
+        if matches!(order.action, Action::Accept { .. })
+            && !gateway.was_given_by(&self.desk.caller, key).await?
+        {
+            return Err(unsent());
         }
+        Ok(gateway.status(gateway.whole_bank(), key, self.wait()).await?.ok_or_else(unsent)?.state)
     }
 
     /// The payment's own details are hashed too, so that nobody but its two banks can confirm a guess of the words.

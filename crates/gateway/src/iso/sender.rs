@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_iso20022::{Flaw, Ids, Kind, Reason, Stamp, State, Status, Transaction};
-use epochal_protocol::{AccountId, Operation, PaymentId, Refusal};
+use epochal_protocol::{AccountId, PaymentId, Refusal};
 use tokio::time::Instant;
 
 use crate::error::Error;
@@ -117,18 +117,14 @@ impl Sender {
         }
     }
 
-    /// Fails if this key has a rejection that an order would not meet: one that only the store has, or one for this caller alone.
+    /// Fails if this key was rejected for this caller alone, which an order under it would not meet.
     pub async fn check_not_rejected(&self, key: &str) -> Result<(), Stop> {
-        let stored = self.desk.rejections.of(&self.desk.gateway, key).await?;
-        stored.or(self.rejected_alone(key).await?).map_or(Ok(()), |flaw| Err(flaw.into()))
+        self.rejected_alone(key).await?.map_or(Ok(()), |flaw| Err(flaw.into()))
     }
 
     async fn rejected_alone(&self, key: &str) -> Result<Option<Flaw>, Error> {
         let Desk { gateway, caller, .. } = &self.desk;
-        match Box::pin(gateway.peek(caller, callers_own(key), &Operation::Void, self.wait())).await {
-            Err(Error::Ended(number)) => Ok(Some(rejected_before(number))),
-            other => other.map(|_| None),
-        }
+        Ok(Box::pin(gateway.ending(caller, callers_own(key), self.wait())).await?.map(rejected_before))
     }
 
     pub fn wait(&self) -> Duration {

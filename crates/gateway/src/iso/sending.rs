@@ -63,6 +63,7 @@ impl Sender {
             Ok(status) => status,
             Err(Stop::Flaw(flaw)) => Status::refused(ids, &flaw),
             Err(Stop::Ambiguous(flaw)) => Status { state: State::Pending, ..Status::refused(ids, &flaw) },
+            Err(Stop::InDoubt(why)) => pending(ids, "NARR", &why),
             Err(Stop::NoAnswer(why)) => {
                 pending(ids, "NARR", &format!("no answer yet, so send the same again: {why}"))
             }

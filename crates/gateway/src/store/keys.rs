@@ -20,21 +20,23 @@ pub enum Table {
     NextSequence = b's',
     /// A caller's id and idempotency key, to its signed order.
     Orders = b'k',
-    /// A random number, to a signed proof of a payment that is to be returned.
-    Proofs = b'x',
-    /// A key in `Orders`, to the request that gives the log a call-off which format 1 had kept to itself.
+    /// A random number, to a signed request that is no order, until it has its entry: a proof, a question or an import.
+    Errands = b'x',
+    /// In format 2, a key in `Orders`, to the request that gave the log a call-off of format 1. One may still be pending.
     CallOffs = b'v',
-    /// A sequence that has no outcome yet, to its key in `Orders`, `Proofs` or `CallOffs`.
+    /// A sequence that has no outcome yet, to its key in `Orders`, `Errands` or `CallOffs`.
     Pending = b'p',
+    /// A tag that the import has given the ledger.
+    Imported = b'm',
     /// A trace, to the count of the [strays](crate::strays) with it. A trace and a number, to one of those.
     Strays = b'b',
-    /// What format 1 kept of its strays. Only the migration asks whether there are any.
+    /// What format 1 kept of its strays. Only the migration and the import read them.
     OldStrays = b't',
     /// A key in `Orders`, to the hash of the suspects that its caller was last told of.
     Doubts = b'd',
-    /// A key in `Orders` whose request has lost its sequence, and waits for its caller's word.
+    /// In format 2, a key in `Orders` whose lost request may have been signed again and forgotten. Only the import reads it.
     Undecided = b'w',
-    /// One row, once any stray may be an order with no tag, or any request is lost. Its key could be any that the store lacks.
+    /// In format 2, one row if the log had or lacked a request whose key the store did not know. Only the import reads it.
     Keyless = b'K',
     /// A sequence, to the last fence that this store signed under it.
     Fences = b'g',

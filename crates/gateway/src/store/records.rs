@@ -41,6 +41,11 @@ impl Records {
         (records, writer)
     }
 
+    /// One space of a store's records, which takes no write.
+    pub(crate) fn read_only(store: &Store, name: &str) -> Self {
+        Self::new(store.clone()).0.space(name)
+    }
+
     pub(crate) fn space(&self, name: &str) -> Self {
         Self { space: Table::Records.key(&[name.as_bytes(), &[0]]), ..self.clone() }
     }

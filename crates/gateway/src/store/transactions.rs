@@ -12,8 +12,8 @@ use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 use crate::store::postgres::{self, Postgres, TIMEOUT};
 use crate::timer::within;
 
-/// The parts of a store of format 1 each migrate their own rows as they start.
-const FORMAT: u32 = 2;
+/// The parts of a store of an earlier format each migrate their own rows as they start.
+pub const FORMAT: u32 = 3;
 
 #[derive(Clone)]
 pub enum Store {
@@ -26,8 +26,6 @@ pub enum Store {
 pub enum Transaction {
     Embedded(embedded::Transaction),
     Postgres(Box<postgres::Connection>),
-    /// Reads a store that nobody writes any longer, and so takes no lock.
-    Frozen(Store),
 }
 
 impl Store {
@@ -163,7 +161,6 @@ impl Transaction {
         match self {
             Self::Embedded(transaction) => attempt(transaction.store.get_many(keys)).await,
             Self::Postgres(transaction) => attempt(transaction.get_many(keys)).await,
-            Self::Frozen(store) => store.get_many(keys).await,
         }
     }
 
@@ -172,7 +169,6 @@ impl Transaction {
         match self {
             Self::Embedded(transaction) => attempt(transaction.commit(writes)).await,
             Self::Postgres(transaction) => attempt(transaction.commit(writes)).await,
-            Self::Frozen(_) => unreachable!("a former store is only read"),
         }
     }
 }

@@ -133,6 +133,42 @@ impl Gateway {
         });
     }
 
+    /// Restarts it with the setting by which it asks to give some old keys up, and returns the answer in which it asked.
+    pub fn give_up_keys(&mut self) -> String {
+        let asked = command::eventually("it asks to give keys up", || {
+            let message = self.api().get(503, "/v1/orders/unused")["message"].take();
+            message.as_str().filter(|message| message.contains("give_up_keys")).map(String::from)
+        });
+        let setting = asked.split('`').find(|part| part.starts_with("give_up_keys")).unwrap();
+        self.restart_with(setting);
+        asked
+    }
+
+    /// Restarts it with one more setting.
+    pub fn restart_with(&mut self, setting: &str) {
+        self.kill();
+        let config = self.folder.join(format!("{}.toml", self.host));
+        fs::write(&config, format!("{setting}\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+        self.start();
+    }
+
+    /// What it has printed since its first start.
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.folder.join(format!("{}.log", self.host))).unwrap()
+    }
+
+    /// Whether it passes its probe.
+    pub fn is_healthy(&self) -> bool {
+        self.api().send("/health", &[], None).unwrap().0 == 200
+    }
+
+    /// The value of one of its metrics, named without the prefix.
+    pub fn metric(&self, name: &str) -> u64 {
+        let admin = Api { url: format!("http://{}:17601", self.host), ..self.api() };
+        let (all, start) = (admin.send("/metrics", &[], None).unwrap().1, format!("epochal_gateway_{name} "));
+        all.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
+    }
+
     pub fn kill(&mut self) {
         self.process = None;
     }

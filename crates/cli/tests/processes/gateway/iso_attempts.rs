@@ -20,7 +20,6 @@ fn call_off_an_acceptance(banks: &Banks, b: &Api) -> String {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("A623", fails_with = "it settled after its call-off")]
 fn an_acceptance_that_was_called_off_stays_so_once_its_caller_has_left() {
     let (banks, [_payer, mut payee], [a, _]) = two_banks();
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");

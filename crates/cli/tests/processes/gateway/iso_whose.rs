@@ -46,8 +46,7 @@ fn no_other_order_under_the_key_of_an_acceptance_answers_for_it() {
     assert_eq!(banks.balance(2), before + 300);
 
     a.post(200, "/v1/payments?wait=60", &key(3), &payment("5", "6", "0.01"));
-    assert_eq!(send(&a, &accept(3)), "PDNG NARR");
-    assert_eq!(send(&a, &accept(3).replace("<OrgnlUETR>", "<StsId>2</StsId><OrgnlUETR>")), "ACSC");
+    assert_eq!([send(&a, &accept(3)), send(&other, &accept(3))], ["ACSC", "RJCT NOOR"]);
     assert_eq!(banks.balance(2), before + 400);
 }
 

@@ -20,6 +20,17 @@ pub fn gateway_with(cluster: &Cluster, node: usize, more: &str) -> Gateway {
     Gateway::new(cluster.path(), "site.toml --trust-file site.trust", &format!("{more}\n{settings}"))
 }
 
+/// A gateway of any client, which has its key in `client-N.key`. The settings name its store.
+pub fn gateway_of(cluster: &Cluster, client: usize, settings: &str) -> Gateway {
+    let profile = fs::read_to_string(cluster.path().join("epochal.toml")).unwrap();
+    let own = profile.replace("client = 0", &format!("client = {client}"));
+    fs::write(cluster.path().join("site.toml"), own.replace("client-0", &format!("client-{client}")))
+        .unwrap();
+    fs::write(cluster.path().join("bank.token"), token_of("bank")).unwrap();
+    let callers = format!("callers = [{{ name = 'bank', token_file = 'bank.token', clients = [{client}] }}]");
+    Gateway::new(cluster.path(), "site.toml --trust-file site.trust", &format!("{settings}\n{callers}"))
+}
+
 #[test]
 fn a_site_whose_only_node_is_cut_off_does_not_say_that_a_payment_does_not_exist() {
     let (cluster, relays) = behind_relays();

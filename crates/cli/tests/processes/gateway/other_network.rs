@@ -5,62 +5,86 @@ use std::fs;
 use std::path::Path;
 
 use epochal_iso20022::samples::{pacs002, pacs008, pacs009, transfer, uetr};
+use epochal_node::{Config, Statements};
+use epochal_replica::Role;
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use super::cursors::read_on;
 use super::events::{receive, receiver};
 use super::harness::{Banks, Gateway, column, payment, text};
-use super::iso20022::{A, B, MESSAGES, STRANGER, about, all, hold_as_stranger, inbox, one, send, two_banks};
-use super::lone_endpoint::{gateway_at, gateway_with};
+use super::iso20022::{
+    A, B, MESSAGES, STRANGER, about, all, hold_as_stranger, inbox, one, post, send, statuses,
+};
+use super::lone_endpoint::{gateway_at, gateway_of, gateway_with};
 use super::postgres::Postgres;
+use crate::cluster::Cluster;
 use crate::command::{json, until};
-use crate::new_network::refounded;
-use crate::shell;
+use crate::new_network::{refounded, refounded_from};
 
 const PAY: &str = "/v1/payments?wait=60";
 
 /// A bank's gateway in the new network, which is told that it had no store in the old one.
-fn newcomer(old: &Banks, new: &Banks, bank: usize) -> Gateway {
-    new.gateway_with(bank, &format!("store = 'store-{bank}'\n{}", no_store_in(old.path())))
+fn newcomer(new: &Banks, bank: usize) -> Gateway {
+    let mut gateway = new.gateway(bank);
+    assert!(gateway.give_up_keys().contains("descends from an export"));
+    gateway
 }
 
+/// A setting of release 486dc0ef, which now gives nothing up.
 fn no_store_in(network: &Path) -> String {
     format!("no_store_in = '{:.8}'", text(&json(network, "trust show")["network"]))
 }
 
-#[test]
-fn no_key_of_a_former_store_pays_again() {
-    let (old, [mut gateway, _], [a, _]) = two_banks();
-    let (body, offer, accept) =
-        (payment("2", "3", "1.00"), pacs009(&uetr(2), "1.00", B, A), pacs002(&[uetr(2)], None));
-    assert_eq!([send(&old.gateway(1).api(), &offer), send(&a, &accept)], ["ACSP", "ACSC"]);
-    a.post(200, PAY, "forgotten", &body);
-    gateway.kill();
-    fs::remove_dir_all(old.path().join("store-0")).unwrap();
-    gateway.start();
-    a.post(200, PAY, "stored", &body);
-    let keys = ["iso20022/accept/900", "iso20022/withhold/900"];
-    for key in keys {
-        a.post(200, PAY, key, &body);
-    }
-    assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
-    gateway.kill();
+/// Lists two banks, and starts their gateways. Bank 0 has client 0 and account 0, and bank 1 has client 2 and account 6.
+fn list_two_banks(cluster: &Cluster, resolve: impl Fn(&str)) -> [Gateway; 2] {
+    [(0, 0, 0, A), (1, 2, 6, B)].map(|(bank, client, account, bic)| {
+        resolve(&format!("set-bic {bank} {bic}"));
+        let file = format!("details-{bank}-{:.8}.key", cluster.genesis.to_string());
+        let key = cluster.succeeds(&format!("keygen --encryption {file}"));
+        cluster.as_operator(bank, &format!("member set-encryption-key {key}"));
+        cluster.as_operator(bank, &format!("member set-settlement-accounts {account}"));
+        gateway_of(cluster, client, &format!("store = 'store-{bank}'\ndecryption_keys = ['{file}']"))
+    })
+}
 
-    let new = old.successor();
-    let gateway =
-        new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{:?}]", old.path().join("store-0")));
-    let a = gateway.api();
-    for key in keys {
-        a.post(409, PAY, key, &body);
+#[test]
+fn a_repeated_payment_of_an_earlier_network_is_pending_and_says_where_to_look() {
+    let (body, accept) = (payment("6", "1", "0.01"), |nth| pacs002(&[uetr(nth)], None));
+    let like_a_holds = ["iso20022/accept/0", "iso20022/withhold/0"];
+    let new = refounded(|old| {
+        let (home, statements) =
+            (old.home(0), Statements { genesis: "../genesis.json".into(), accounts_csv: None });
+        old.terminate(0);
+        home.set_config(&Config { statements: Some(statements), ..home.config().unwrap() }).unwrap();
+        old.start(0);
+        old.await_role(0, Role::Voting);
+        old.use_nodes([0]);
+        old.as_operator(1, &format!("member register-client {}", old.keygen("client-2")));
+        old.succeeds("account open EUR --as 2 --key client-2.key");
+        let gateways = list_two_banks(old, |motion| _ = old.resolve(motion));
+        let [a, b] = gateways.each_ref().map(Gateway::api);
+        assert_eq!([send(&a, &one(1, "5.00")), send(&b, &accept(1))], ["ACSP", "ACSC"]);
+        assert_eq!([send(&a, &one(2, "5.00")), send(&a, &one(3, "5.001"))], ["ACSP", "RJCT AM12"]);
+        like_a_holds.iter().for_each(|key| _ = b.post(200, PAY, key, &body));
+    });
+    let resolve = |motion: &str| _ = new.succeeds(&format!("governor {motion} --as 0 --key governor.key"));
+    let gateways = list_two_banks(&new, resolve);
+    let [a, b] = gateways.each_ref().map(Gateway::api);
+    for nth in 1..=3 {
+        let report = post(&a, "wait=60", &one(nth, "5.00"));
+        let words = all(&report, "AddtlInf").concat();
+        assert_eq!(statuses(&report), "PDNG NARR");
+        assert!(
+            words.contains("holds.csv") && !words.contains("carried out") && !words.contains("again"),
+            "{words}"
+        );
     }
-    for key in ["forgotten", "stored"] {
-        a.get(409, &format!("/v1/orders/{key}"));
-        a.post(409, PAY, key, &body);
-    }
-    assert_eq!((&*send(&a, &one(1, "5.00")), new.balance(3)), ("PDNG NARR", 1_000_000));
-    assert_eq!(send(&a, &accept), "PDNG NOOR");
-    a.post(200, PAY, "new", &body);
-    assert_eq!([send(&newcomer(&old, &new, 1).api(), &offer), send(&a, &accept)], ["ACSP", "ACSC"]);
+    assert_eq!(send(&b, &accept(1)), "PDNG NOOR");
+    like_a_holds.iter().for_each(|key| _ = b.post(409, PAY, key, &body));
+    // This hold has the number of the first one in the old network.
+    assert_eq!([send(&a, &one(4, "5.00")), send(&b, &accept(4))], ["ACSP", "ACSC"]);
+    assert_eq!(new.json("balance 6")["balance"], 998);
 }
 
 #[test]
@@ -72,7 +96,7 @@ fn no_delivery_has_the_id_of_an_earlier_networks() {
     let mut gateway =
         new.gateway_with(0, &format!("former_stores = [{:?}]\n{settings}", old.path().join("store-0")));
     let a = gateway.api();
-    assert_eq!(send(&newcomer(&old, &new, 1).api(), &pacs009(&uetr(2), "1.00", B, A)), "ACSP");
+    assert_eq!(send(&newcomer(&new, 1).api(), &pacs009(&uetr(2), "1.00", B, A)), "ACSP");
     let offer = inbox(&a).remove(0);
     assert_eq!(send(&a, &about(&offer, &pacs002(&[uetr(2)], None))), "ACSC");
     a.post(200, PAY, "card", &payment("2", "5", "1.00"));
@@ -92,7 +116,7 @@ fn no_delivery_has_the_id_of_an_earlier_networks() {
     gateway.kill();
     let waiver = no_store_in(old.path());
     assert_eq!(inbox(&new.gateway_with(0, &format!("{waiver}\n{settings}")).api()), messages);
-    assert_eq!(inbox(&newcomer(&old, &new, 0).api()), messages);
+    assert_eq!(inbox(&new.gateway(0).api()), messages);
 }
 
 #[test]
@@ -100,7 +124,10 @@ fn no_id_comes_again_in_a_new_network_though_the_former_store_is_lost() {
     let first = Banks::start();
     let second = first.successor();
     let [old, new] = [&first, &second].map(|banks| {
-        let gateways = [0, 1].map(|bank| newcomer(&first, banks, bank));
+        let gateways =
+            [0, 1].map(
+                |bank| if std::ptr::eq(banks, &first) { banks.gateway(bank) } else { newcomer(banks, bank) },
+            );
         let [a, b] = gateways.each_ref().map(Gateway::api);
         assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
         let id = inbox(&b)[0]["id"].clone();
@@ -124,35 +151,6 @@ fn a_false_hold_is_rejected_though_an_earlier_networks_had_its_number() {
 }
 
 #[test]
-fn a_gateway_is_unhealthy_while_a_former_store_is_out_of_reach() {
-    let (new, mut postgres) = (Banks::start(), Postgres::new());
-    Banks::start().gateway_with(0, &postgres.setting()).kill();
-    let former = postgres.setting().replace("store = ", "");
-    let gateway = new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{former}]"));
-    let health = || gateway.api().send("/health", &[], None).unwrap().0;
-    until("it is healthy", || health() == 200);
-    postgres.crash();
-    until("it is unhealthy", || health() == 503);
-    postgres.start();
-    until("it is healthy again", || health() == 200);
-}
-
-#[test]
-fn a_former_store_needs_no_right_to_write() {
-    let (old, postgres, body) = (Banks::start(), Postgres::new(), payment("2", "3", "1.00"));
-    // The second store reads the order from the log.
-    for store in ["store = 'lost'", &postgres.setting()] {
-        old.gateway_with(0, store).api().post(200, PAY, "old", &body);
-    }
-    shell::succeeds(postgres.psql("CREATE USER reader; GRANT SELECT ON epochal_gateway TO reader"));
-    let former = postgres.setting().replace("store = ", "").replace("bank@", "reader@");
-    let new = old.successor();
-    let gateway = new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{former}]"));
-    gateway.api().post(409, PAY, "old", &body);
-    gateway.api().post(200, PAY, "new", &body);
-}
-
-#[test]
 fn neither_of_two_networks_takes_the_others_cursor() {
     let networks = [(); 2].map(|()| Banks::start());
     let gateways = networks.each_ref().map(|banks| banks.gateway(0));
@@ -169,28 +167,43 @@ fn pay_rent(gateway: &Gateway) -> u16 {
 }
 
 #[test]
-fn after_an_export_a_gateway_does_not_start_without_its_former_store() {
-    let kept = TempDir::new().unwrap();
-    let new = refounded(|old| {
-        assert_eq!(pay_rent(&gateway_at(old, 0)), 200);
-        fs::rename(old.path().join("store"), kept.path().join("store")).unwrap();
-    });
-    let setting = format!("former_stores = [{:?}]", kept.path().join("store"));
-    let mut gateway = gateway_with(&new, 0, &setting);
-    assert_eq!(pay_rent(&gateway), 409);
-    gateway.kill();
-
-    let config = new.path().join(format!("{}.toml", gateway.host));
-    let settings = fs::read_to_string(&config).unwrap();
-    for instead in ["", "former_stores = []", "no_store_in = '00000000'"] {
-        fs::write(&config, settings.replace(&setting, instead)).unwrap();
-        new.fails(&gateway.line, 1, "descends from an export");
+fn after_an_export_a_gateway_takes_no_order_until_it_knows_of_its_former_keys() {
+    let (old, body) = (Banks::start(), payment("2", "3", "1.00"));
+    let new = old.successor();
+    for setting in ["", "former_stores = []", &no_store_in(old.path()), "give_up_keys = '00000000'"] {
+        let gateway = new.gateway_with(0, &format!("store = 'store'\n{setting}"));
+        assert!(gateway.api().post(503, PAY, "key", &body).to_string().contains("descends from an export"));
+        until("it is unhealthy", || !gateway.is_healthy());
     }
-    assert_eq!(new.json("balance 1")["balance"], 1_000_500);
+    assert_eq!(new.balance(3), 1_000_000);
+    newcomer(&new, 0).api().post(200, PAY, "key", &body);
+    // The ledger remembers that.
+    new.gateway_with(0, "store = 'another'").api().post(200, PAY, "next", &body);
 }
 
 #[test]
-#[epochal_known_bug::known_bug("A501", fails_with = "the key paid again")]
+fn no_key_pays_again_after_two_exports_with_no_store_and_no_setting() {
+    let second = refounded(|old| assert_eq!(pay_rent(&gateway_at(old, 0)), 200));
+    fs::remove_dir_all(second.path().join("export")).unwrap();
+    fs::remove_file(second.path().join("governor.key")).unwrap();
+    let third = refounded_from(second, 2);
+    let gateway = gateway_at(&third, 0);
+    gateway.api().get(404, "/v1/orders/wages");
+    gateway.api().post(200, PAY, "wages", &payment("0", "1", "1.00"));
+
+    // While another order is pending under the key, the key's own is not told that it differs.
+    third.signal(0, Signal::STOP);
+    for (status, amount) in [(202, "6.00"), (503, "5.00")] {
+        gateway.api().post(status, "/v1/payments?wait=0", "rent", &payment("0", "1", amount));
+    }
+    third.signal(0, Signal::CONT);
+    assert_eq!(pay_rent(&gateway), 409);
+    gateway.api().get(409, "/v1/orders/rent");
+    assert_eq!(third.json("balance 1")["balance"], 1_000_600);
+    until("no order is overdue", || gateway.metric("overdue_orders") == 0);
+}
+
+#[test]
 fn a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind() {
     let kept = TempDir::new().unwrap();
     let new = refounded(|old| {
@@ -198,18 +211,20 @@ fn a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind() 
         fs::rename(old.path().join("store"), kept.path().join("store")).unwrap();
         assert_eq!(pay_rent(&gateway_at(old, 0)), 200);
     });
-    pay_rent(&gateway_with(&new, 0, &format!("former_stores = [{:?}]", kept.path().join("store"))));
+    let status =
+        pay_rent(&gateway_with(&new, 0, &format!("former_stores = [{:?}]", kept.path().join("store"))));
     assert_eq!(new.json("balance 1")["balance"], 1_000_500, "the key paid again");
+    assert_eq!(status, 409);
 }
 
 #[test]
-#[epochal_known_bug::known_bug("A501", fails_with = "the key paid again")]
 fn a_key_does_not_pay_again_after_an_export_though_its_former_store_is_lost() {
     let waiver = OnceCell::new();
     let new = refounded(|old| {
         assert_eq!(pay_rent(&gateway_at(old, 0)), 200);
         waiver.set(no_store_in(old.path())).unwrap();
     });
-    pay_rent(&gateway_with(&new, 0, waiver.get().unwrap()));
+    let status = pay_rent(&gateway_with(&new, 0, waiver.get().unwrap()));
     assert_eq!(new.json("balance 1")["balance"], 1_000_500, "the key paid again");
+    assert_eq!(status, 409);
 }

@@ -1,5 +1,7 @@
 //! What a gateway of 02233261 left behind: requests with no tags, and a store of format 1.
 
+use std::collections::BTreeSet;
+
 use epochal_client::{VerifiedReceipt, reference_of};
 use epochal_gateway::{Action, Kind, Logged, Money, Order, Payee, State};
 use epochal_iso20022::samples::{pacs002, pacs009, uetr};
@@ -9,7 +11,7 @@ use epochal_protocol::{
 };
 use serde_json::{Value, json};
 
-use super::harness::{Api, Banks, payment, text, with};
+use super::harness::{Banks, Gateway, payment, text, with};
 use super::iso20022::{A, B, one, send};
 use super::outside::Outsider;
 use super::postgres::Postgres;
@@ -39,10 +41,10 @@ fn id(receipt: &VerifiedReceipt) -> String {
 }
 
 #[track_caller]
-fn assert_doubt_names(api: &Api, key: &str, body: &Value, suspects: &[VerifiedReceipt]) {
-    let problem = api.post(409, PAY, key, body);
-    let named = text(&problem["message"]).split(' ').filter(|word| word.starts_with('P'));
-    assert_eq!(Vec::from_iter(named), Vec::from_iter(suspects.iter().map(id)), "{problem}");
+fn assert_gives_up(gateway: &mut Gateway, keyless: &[VerifiedReceipt]) {
+    let asked = gateway.give_up_keys();
+    let named = BTreeSet::from_iter(asked.split(' ').filter(|word| word.starts_with('P')).map(String::from));
+    assert_eq!(named, BTreeSet::from_iter(keyless.iter().map(id)), "{asked}");
 }
 
 /// The rows that format 1 has for the caller's order to pay `to`.
@@ -62,6 +64,19 @@ fn old_order(key: &str, to: u64, request: Request, state: State) -> Vec<(Vec<u8>
     let mut rows = vec![(place, codec::encode(&(terms, request, state)))];
     rows.extend((state == State::Pending).then_some(pending));
     rows
+}
+
+/// The rows that format 1 has for a caller's pending acceptance of the first hold, which has the first UETR.
+fn old_acceptance(old: &Outsider, caller: &str) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let hold = HoldId(0);
+    let reference = epochal_input::parse_reference(&uetr(1)).unwrap();
+    let held = Transfer { from: AccountId(10), ..transfer(0, reference) };
+    let fingerprint = *blake3::hash(&codec::encode(&Order::from(Action::Accept { hold }))).as_bytes();
+    let terms = (fingerprint, Kind::Accept, held, "EUR".parse::<Currency>().unwrap(), [0_u8; 2]);
+    let request = old.sign(FIRST, &Operation::Accept { hold, exchange: None });
+    let place = format!("k{caller}\0iso20022/accept/0").into_bytes();
+    let pending = ([&b"p"[..], &FIRST.to_be_bytes()].concat(), place.clone());
+    vec![(place, codec::encode(&(terms, request, State::Pending))), pending]
 }
 
 /// The row that format 1 has for a rejection of the first UETR.
@@ -86,23 +101,25 @@ fn old_store(old: &Outsider, next: u64, mut rows: Vec<(Vec<u8>, Vec<u8>)>) -> Po
 }
 
 #[test]
-fn a_doubt_names_every_like_request_with_no_tag_and_only_a_caller_who_was_told_can_pass_them() {
+fn no_order_is_taken_until_every_request_whose_key_is_lost_has_been_named_and_given_up() {
     let banks = Banks::start();
     let old = Outsider::new(&banks);
     old.send(FENCE_STEP, &Operation::Fence);
-    let run = [3, 4].map(|to| old.send(FIRST + to, &pay(to, RUN)));
+    let [first, second] = [3, 4].map(|to| old.send(FIRST + to, &pay(to, RUN)));
     let plain = old.send(FIRST, &pay(5, reference_of("client:0\0bank\0plain")));
-    let gateway = banks.gateway(0);
-    let api = gateway.api();
-
-    api.post(422, PAY, "plain", &with(payment("2", "5", "1.00"), json!({ "details": "June" })));
-    assert_eq!(api.post(200, PAY_NEW, "plain", &payment("2", "5", "1.00"))["id"], id(&plain));
-    assert_doubt_names(&api, "alice", &body("3"), &run);
-    for _ in 0..2 {
-        api.post(409, PAY_NEW, "carol", &body("6"));
+    let mut gateway = banks.gateway(0);
+    for path in [PAY, PAY_NEW] {
+        gateway.api().post(503, path, "alice", &body("3"));
     }
-    assert_doubt_names(&api, "carol", &body("6"), &run);
-    api.post(200, PAY_NEW, "carol", &body("6"));
+    assert_gives_up(&mut gateway, &[first, second, plain.clone()]);
+
+    // The key from which a reference follows is still found, with or without a store that has read the log.
+    for gateway in [gateway, banks.gateway_with(0, "store = 'another'")] {
+        let api = gateway.api();
+        api.post(422, PAY, "plain", &with(payment("2", "5", "1.00"), json!({ "details": "June" })));
+        assert_eq!(api.post(200, PAY, "plain", &payment("2", "5", "1.00"))["id"], id(&plain));
+        api.post(200, PAY, "carol", &body("6"));
+    }
     assert_eq!(banks.balance(2), 999_600);
 }
 
@@ -118,41 +135,38 @@ fn a_store_of_format_1_keeps_its_orders_sends_those_pending_and_reads_the_strays
     rows.extend(old_order("pending", 6, old.sign(FIRST + 3, &pay(6, Reference([1; _]))), State::Pending));
     rows.push((b"t, and a trace".into(), Vec::new()));
     let postgres = old_store(&old, FIRST + 4, rows);
-    let gateway = banks.gateway_with(0, &postgres.setting());
+    let mut gateway = banks.gateway_with(0, &postgres.setting());
     let api = gateway.api();
 
     until("the pending order is paid", || banks.balance(6) == 1_000_100);
     assert_eq!(api.post(200, PAY, "done", &body("5"))["id"], id(&done));
     api.post(422, PAY, "done", &body("6"));
-    assert_doubt_names(&api, "alice", &body("3"), &forgotten);
+    assert_gives_up(&mut gateway, &forgotten);
     assert_eq!(banks.balance(2), 999_600);
 }
 
 #[test]
-fn an_old_pending_order_that_may_have_been_called_off_is_kept_and_waits_for_its_callers_word() {
+fn an_old_pending_order_that_may_have_been_called_off_ends_with_409_and_is_never_paid() {
     let banks = Banks::start();
     let old = Outsider::new(&banks);
     for fence in [FENCE_STEP, 3 * FENCE_STEP] {
         old.send(fence, &Operation::Fence);
     }
-    let void = old.send(3 * FENCE_STEP + 1, &Operation::Void);
+    old.send(3 * FENCE_STEP + 1, &Operation::Void);
     let postgres =
         old_store(&old, FIRST + 1, old_order("key", 3, old.sign(FIRST, &pay(3, RUN)), State::Pending));
     let gateway = banks.gateway_with(0, &postgres.setting());
     let api = gateway.api();
 
-    assert_doubt_names(&api, "key", &body("3"), &[void]);
+    for path in [PAY, PAY_NEW] {
+        api.post(409, path, "key", &body("3"));
+    }
     api.get(409, "/v1/orders/key");
+    until("nothing is pending", || postgres.sql("SELECT bool_or(key LIKE 'p%') FROM epochal_gateway") == "f");
+    until("nothing is overdue", || gateway.metric("overdue_orders") == 0);
+    drop(gateway);
+    banks.gateway(0).api().post(409, PAY_NEW, "key", &body("3"));
     assert_eq!(banks.balance(3), 1_000_000);
-    let admin = Api { url: format!("http://{}:17601", gateway.host), ..gateway.api() };
-    let is_overdue =
-        |count| admin.send("/metrics", &[], None).unwrap().1.contains(&format!("overdue_orders {count}\n"));
-    // A sweep that began before the doubt may still count it as pending.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    until("the order counts as overdue", || is_overdue(1));
-    api.post(200, PAY_NEW, "key", &body("3"));
-    until("it no longer does", || is_overdue(0));
-    assert_eq!(banks.balance(3), 1_000_100);
 }
 
 #[test]
@@ -194,21 +208,13 @@ fn a_rejection_in_a_former_store_of_format_1_stands_after_an_export() {
 #[test]
 fn an_old_pending_acceptance_that_is_in_doubt_settles_at_a_gateway_with_two_callers() {
     let banks = Banks::start();
-    let (old, hold) = (Outsider::new(&banks), HoldId(0));
+    let old = Outsider::new(&banks);
     assert_eq!(send(&banks.gateway(1).api(), &pacs009(&uetr(1), "1.00", B, A)), "ACSP");
     for fence in [FENCE_STEP, 3 * FENCE_STEP] {
         old.send(fence, &Operation::Fence);
     }
     old.send(3 * FENCE_STEP + 1, &Operation::Void);
-    let reference = epochal_input::parse_reference(&uetr(1)).unwrap();
-    let held = Transfer { from: AccountId(10), ..transfer(0, reference) };
-    let fingerprint = *blake3::hash(&codec::encode(&Order::from(Action::Accept { hold }))).as_bytes();
-    let terms = (fingerprint, Kind::Accept, held, "EUR".parse::<Currency>().unwrap(), [0_u8; 2]);
-    let request = old.sign(FIRST, &Operation::Accept { hold, exchange: None });
-    let place = b"kbank\0iso20022/accept/0".to_vec();
-    let pending = ([&b"p"[..], &FIRST.to_be_bytes()].concat(), place.clone());
-    let rows = vec![(place, codec::encode(&(terms, request, State::Pending))), pending];
-    let postgres = old_store(&old, FIRST + 1, rows);
+    let postgres = old_store(&old, FIRST + 1, old_acceptance(&old, "bank"));
     let other = banks.caller("other", "accounts = [5]");
     let gateway = banks.gateway_with(0, &format!("{}\n{other}", postgres.setting()));
     assert_eq!(send(&gateway.api(), &pacs002(&[uetr(1)], None)), "ACSC");
@@ -232,7 +238,8 @@ fn old_outcomes_reach_the_log(mut rows: Vec<(Vec<u8>, Vec<u8>)>) {
     let postgres = old_store(&old, FIRST + 1, rows);
     let migrated = banks.gateway_with(0, &postgres.setting());
     until("both are in the log", || {
-        postgres.sql("SELECT bool_or(key LIKE 'uold%') AND NOT bool_or(key LIKE 'p%') FROM epochal_gateway")
+        postgres
+            .sql("SELECT bool_or(key LIKE 'uimport%') AND NOT bool_or(key LIKE 'p%') FROM epochal_gateway")
             == "t"
     });
     drop(migrated);
@@ -248,7 +255,8 @@ fn an_order_with_no_tag_and_a_reference_of_its_own_is_not_called_unknown_after_t
     let old = Outsider::new(&banks);
     old.send(FENCE_STEP, &Operation::Fence);
     old.send(FIRST, &pay(3, RUN));
-    let gateway = banks.gateway(0);
+    let mut gateway = banks.gateway(0);
+    gateway.give_up_keys();
     gateway.api().get(409, "/v1/orders/alice");
     gateway.api().post(200, PAY, "bob", &payment("2", "4", "2.00"));
     gateway.api().get(200, "/v1/orders/bob");
@@ -271,11 +279,14 @@ fn a_gateway_exits_under_a_dump_of_format_1_and_migrates_that_when_it_starts_aga
 #[test]
 fn a_return_that_is_in_doubt_or_malformed_sends_no_proof() {
     let banks = Banks::start();
-    let old = Outsider::new(&banks);
-    old.send(FENCE_STEP, &Operation::Fence);
-    let paid = id(&old.send(FIRST, &pay(3, RUN)));
-    let transfer = Transfer { from: AccountId(3), ..transfer(2, RUN) };
-    old.send(FIRST + 1, &Operation::Return { transfer, original: paid.parse().unwrap() });
+    let departed = Gateway::new(
+        banks.path(),
+        "bank-0.toml",
+        &format!("store = 'store-0'\n{}", banks.caller("old", "clients = [0]")),
+    );
+    let paid = text(&departed.as_caller("old").post(200, PAY, "pay", &body("3"))["id"]).to_owned();
+    departed.as_caller("old").post(200, &format!("{PAY}/{paid}/return"), "back", &json!({}));
+    drop(departed);
     let gateway = banks.gateway(0);
     let sequence =
         |key| gateway.api().post(200, PAY, key, &payment("4", "5", "1.00"))["sequence"].as_u64().unwrap();
@@ -288,4 +299,18 @@ fn a_return_that_is_in_doubt_or_malformed_sends_no_proof() {
         &json!({ "amount": "0.50", "currency": "EUR", "reason": "duplicate" }),
     );
     assert_eq!(sequence("after"), before + 1);
+}
+
+#[test]
+fn an_old_acceptance_that_was_called_off_stays_so_for_every_caller() {
+    let banks = Banks::start();
+    assert_eq!(send(&banks.gateway(1).api(), &pacs009(&uetr(1), "1.00", B, A)), "ACSP");
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    old.send(FIRST, &Operation::Void);
+    let postgres = old_store(&old, FIRST + 1, old_acceptance(&old, "left"));
+    let accept = pacs002(&[uetr(1)], None);
+    for store in [&postgres.setting(), "store = 'empty'"] {
+        assert_eq!(send(&banks.gateway_with(0, store).api(), &accept), "ACSP DS02");
+    }
 }

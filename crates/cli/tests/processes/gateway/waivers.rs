@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochal_known_bug::known_bug;
 use serde_json::Value;
 
-use super::harness::{Gateway, column, payment, text, token_of};
+use super::harness::{Gateway, column, text, token_of};
 use super::lone_endpoint::{gateway_at, gateway_with};
 use super::postgres::Postgres;
 use crate::cluster::Cluster;
@@ -17,37 +17,6 @@ use crate::waived_statements::{after_losing_some_of, after_losing_work};
 /// What an answer's message has between two texts.
 fn advice<'a>(answer: &'a Value, before: &str, after: &str) -> Option<&'a str> {
     answer["message"].as_str()?.rsplit_once(before)?.1.split(after).next()
-}
-
-#[test]
-fn a_gateway_takes_new_orders_once_it_is_told_which_of_its_requests_are_lost() {
-    let pay = |gateway: &Gateway, key: &str| {
-        gateway.api().try_post("/v1/payments?wait=60", key, &payment("0", "1", "5.00")).unwrap()
-    };
-    let work = |cluster: &Cluster, nth: usize| {
-        assert_eq!(pay(&gateway_at(cluster, 0), &nth.to_string()).0, 200);
-        fs::remove_dir_all(cluster.path().join("store")).unwrap();
-    };
-    let cluster = after_losing_work(work, 0..1, Some("index-2"));
-    let balance = || cluster.json("balance 1")["balance"].as_u64().unwrap();
-
-    let gateway = gateway_at(&cluster, 0);
-    let lost = eventually("it names the lost sequences", || {
-        let (status, answer) = pay(&gateway, "0");
-        assert_eq!(status, 503, "{answer}");
-        advice(&answer, "add ", " to the gateway's `lost_sequences`").map(String::from)
-    });
-    drop(gateway);
-
-    let (gateway, before) = (gateway_with(&cluster, 0, &format!("lost_sequences = [{lost}]")), balance());
-    for kept in ["1", "2"] {
-        let (status, answer) = pay(&gateway, kept);
-        assert_eq!(status, 200, "{answer}");
-    }
-    assert_eq!(balance(), before, "a key that the log still has was paid again");
-    assert_eq!(pay(&gateway, "new").0, 200);
-    assert_eq!(balance(), before + 500);
-    gateway.api().get(409, "/v1/orders/0");
 }
 
 #[test]
@@ -101,40 +70,6 @@ fn the_overview_is_shown_while_a_payment_waits_whose_queuing_was_waived() {
         after_losing_some_of(["queue add --from 0 --to 1 --amount 5", pay, pay], 1, Some("index-2"));
     let (status, page) = gateway_at(&cluster, 0).api().send("/treasury/overview", &[], None).unwrap();
     assert_eq!(status, 200, "the page has no overview: {page}");
-}
-
-#[test]
-fn requests_that_are_named_as_lost_are_read_if_the_log_has_them() {
-    let mut cluster = Cluster::found(&[1000], "");
-    cluster.start(0);
-    for _ in 0..2 {
-        let gateway = gateway_with(&cluster, 0, "lost_sequences = [[0, 9000000]]");
-        gateway.api().post(200, "/v1/payments?wait=60", "rent", &payment("0", "1", "5.00"));
-        drop(gateway);
-        fs::remove_dir_all(cluster.path().join("store")).unwrap();
-    }
-    assert_eq!(cluster.json("balance 1")["balance"], 1_000_500, "the key paid again");
-}
-
-#[test]
-#[known_bug("J662", fails_with = "a key that the log still has was paid again")]
-fn a_run_that_is_named_as_lost_keeps_the_keys_after_its_first_missing_request() {
-    let pay = |gateway: &Gateway, nth: usize| {
-        gateway
-            .api()
-            .try_post("/v1/payments?wait=60", &nth.to_string(), &payment("0", "1", "5.00"))
-            .unwrap()
-            .0
-    };
-    let work = |cluster: &Cluster, nth| {
-        assert_eq!(pay(&gateway_at(cluster, 0), nth), 200);
-        fs::remove_dir_all(cluster.path().join("store")).unwrap();
-    };
-    let cluster = after_losing_work(work, 0..1, Some("index-2"));
-    let balance = || cluster.json("balance 1")["balance"].clone();
-    let (gateway, before) = (gateway_with(&cluster, 0, "lost_sequences = [[0, 9000000]]"), balance());
-    eventually("it takes orders", || (pay(&gateway, 2) == 200).then_some(()));
-    assert_eq!(balance(), before, "a key that the log still has was paid again");
 }
 
 /// A network whose second of three payments is waived.

@@ -1,0 +1,164 @@
+//! Stores that the binaries of two earlier releases wrote are imported through kills, and then pay each key once.
+//!
+//! `fixtures/old_gateways.py` made them. Client 0 has a folder, and client 1 a database.
+
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
+
+use epochal_replica::Role;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::harness::{Gateway, payment};
+use super::lone_endpoint::gateway_of;
+use super::postgres::Postgres;
+use crate::cluster::Cluster;
+use crate::command::{eventually, until};
+use crate::new_network::refounded_from;
+use crate::shell;
+
+const PAY: &str = "/v1/payments?wait=60";
+
+/// A call to the old gateway, and its answer.
+#[derive(Deserialize)]
+struct Call {
+    key: String,
+    body: Value,
+    status: u16,
+    position: Option<u64>,
+}
+
+/// The network under this release's node, the database, and each client's calls.
+fn unpack(release: &str) -> (Cluster, Postgres, [Vec<Call>; 2]) {
+    let (mut cluster, postgres) = (Cluster::empty(), Postgres::new());
+    let fixture = format!("{}/tests/fixtures/gateways-{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    tar.args(["--no-same-owner", "-xJf", &fixture, "-C"]).arg(cluster.path());
+    shell::succeeds(tar);
+    cluster.genesis =
+        serde_json::from_value(cluster.json("genesis digest genesis.json")["digest"].take()).unwrap();
+    cluster.readdress(&["127.0.0.1:31000".into()]);
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+
+    let mut load = postgres.psql(r"\set ON_ERROR_STOP on");
+    load.args(["-f", "-"]).stdin(fs::File::open(cluster.path().join("store.sql")).unwrap());
+    assert!(load.output().unwrap().status.success());
+    let calls = serde_json::from_slice(&fs::read(cluster.path().join("orders.json")).unwrap()).unwrap();
+    (cluster, postgres, calls)
+}
+
+/// Kills it ever later after its start, until it has imported all that it can. Release 02233261 left two orders with no key.
+fn import_through_kills(gateway: &mut Gateway, release: &str) {
+    let mut delay = Duration::ZERO;
+    until("the import has ended", || {
+        thread::sleep(delay);
+        delay += delay / 4 + Duration::from_millis(3);
+        let has_ended = ["keeps all", "give_up_keys"].iter().any(|words| gateway.log().contains(words));
+        gateway.kill();
+        gateway.start();
+        has_ended
+    });
+    if release == "02233261" {
+        assert_eq!(gateway.give_up_keys().matches("no store has the key").count(), 2);
+    }
+}
+
+fn repeat(gateway: &Gateway, call: &Call) -> (u16, Value) {
+    let answer = || gateway.api().try_post(PAY, &call.key, &call.body).unwrap();
+    eventually("an outcome", || Some(answer()).filter(|it| ![202, 503].contains(&it.0)))
+}
+
+/// The cents that the client has paid, of which each order pays one.
+fn paid(cluster: &Cluster, client: usize) -> usize {
+    cluster.json(&format!("balance {}", 2 * client + 1))["balance"].as_u64().unwrap() as usize - 1_000_000
+}
+
+/// Demands that no old key pays in a network that was founded from an export, and that a new one does.
+fn assert_only_new_keys_pay(new: &Cluster, gateway: &Gateway, client: usize, calls: &[Call]) {
+    let before = paid(new, client);
+    for call in calls {
+        assert_eq!(repeat(gateway, call).0, 409, "{}", call.key);
+    }
+    let [from, to] = [0, 1].map(|nth| (2 * client + nth).to_string());
+    gateway.api().post(200, PAY, "new", &payment(&from, &to, "0.01"));
+    assert_eq!(paid(new, client), before + 1);
+}
+
+fn import_and_then_export(release: &str) {
+    let (mut cluster, postgres, calls) = unpack(release);
+    if release == "02233261" {
+        cluster.resolve("allow-version 3");
+        cluster.close_epoch();
+    }
+    for (client, store) in ["store = 'store'", &postgres.setting()].into_iter().enumerate() {
+        let assert_each_is_paid_once = |gateway: Gateway| {
+            for call in &calls[client] {
+                let (status, answer) = repeat(&gateway, call);
+                assert_eq!(status, if call.status == 202 { 200 } else { call.status }, "{answer}");
+                assert!(call.position.is_none_or(|position| answer["position"] == position), "{answer}");
+            }
+            assert_eq!(paid(&cluster, client), calls[client].len() - 1, "one was refused");
+        };
+        let mut upgraded = gateway_of(&cluster, client, store);
+        import_through_kills(&mut upgraded, release);
+        assert_each_is_paid_once(upgraded);
+        assert_each_is_paid_once(gateway_of(&cluster, client, &format!("store = 'empty-{client}'")));
+    }
+    let new = refounded_from(cluster, 1);
+    for (client, calls) in calls.iter().enumerate() {
+        assert_only_new_keys_pay(
+            &new,
+            &gateway_of(&new, client, &format!("store = 'new-{client}'")),
+            client,
+            calls,
+        );
+    }
+}
+
+fn export_and_then_import(release: &str) {
+    let (cluster, postgres, calls) = unpack(release);
+    let kept = tempfile::TempDir::new().unwrap();
+    fs::rename(cluster.path().join("store"), kept.path().join("store")).unwrap();
+    shell::succeeds(postgres.psql("CREATE USER reader; GRANT SELECT ON epochal_gateway TO reader"));
+    let database = postgres.setting().replace("store = ", "").replace("bank@", "reader@");
+    let new = refounded_from(cluster, 1);
+
+    let mut gateways = Vec::new();
+    for (client, former) in [format!("{:?}", kept.path().join("store")), database].iter().enumerate() {
+        let mut importing =
+            gateway_of(&new, client, &format!("store = 'store-{client}'\nformer_stores = [{former}]"));
+        import_through_kills(&mut importing, release);
+        assert_only_new_keys_pay(&new, &importing, client, &calls[client]);
+        gateways.push(importing);
+    }
+    // The former stores have done their work.
+    drop((postgres, kept));
+    gateways[1].kill();
+    gateways[1].start();
+    until("it is healthy", || gateways[1].is_healthy());
+    drop(gateways);
+    let empty = gateway_of(&new, 0, "store = 'empty'");
+    calls[0].iter().take(4).for_each(|call| assert_eq!(repeat(&empty, call).0, 409));
+}
+
+#[test]
+fn the_stores_of_486dc0ef_are_imported_and_their_keys_outlast_them_and_an_export() {
+    import_and_then_export("486dc0ef");
+}
+
+#[test]
+fn the_stores_of_02233261_are_imported_and_their_keys_outlast_them_and_an_export() {
+    import_and_then_export("02233261");
+}
+
+#[test]
+fn the_stores_of_486dc0ef_are_imported_as_former_stores_after_an_export() {
+    export_and_then_import("486dc0ef");
+}
+
+#[test]
+fn the_stores_of_02233261_are_imported_as_former_stores_after_an_export() {
+    export_and_then_import("02233261");
+}

@@ -1,0 +1,102 @@
+//! No key pays again after the governors have waived entries of the gateway's own.
+
+use std::fs;
+
+use super::harness::{Gateway, payment};
+use super::lone_endpoint::{gateway_at, gateway_with};
+use crate::cluster::Cluster;
+use crate::command::{eventually, until};
+use crate::waived_statements::after_losing_work;
+
+#[test]
+fn a_key_whose_entry_and_store_are_lost_gets_409_and_new_keys_pay_with_no_setting() {
+    let pay = |gateway: &Gateway, key: &str, status| {
+        gateway.api().post(status, "/v1/payments?wait=60", key, &payment("0", "1", "5.00"))
+    };
+    let work = |cluster: &Cluster, nth: usize| {
+        pay(&gateway_at(cluster, 0), &nth.to_string(), 200);
+        fs::remove_dir_all(cluster.path().join("store")).unwrap();
+    };
+    let cluster = after_losing_work(work, 0..1, Some("index-2"));
+    let balance = || cluster.json("balance 1")["balance"].as_u64().unwrap();
+
+    let (gateway, before) = (gateway_at(&cluster, 0), balance());
+    gateway.api().get(409, "/v1/orders/0");
+    for (key, status) in [("0", 409), ("1", 200), ("2", 200)] {
+        pay(&gateway, key, status);
+    }
+    assert_eq!(balance(), before, "a key was paid again");
+    gateway.api().get(404, "/v1/orders/new");
+    pay(&gateway, "new", 200);
+    assert_eq!(balance(), before + 500);
+}
+
+#[test]
+fn an_order_that_a_backup_has_as_pending_gets_409_once_its_entry_is_waived() {
+    let pay = |gateway: &Gateway, key: &str, wait: u32| {
+        gateway
+            .api()
+            .try_post(&format!("/v1/payments?wait={wait}"), key, &payment("0", "1", "5.00"))
+            .unwrap()
+            .0
+    };
+    let work = |cluster: &Cluster, nth: usize| {
+        if nth != 1 {
+            cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+            return;
+        }
+        let mut gateway = gateway_at(cluster, 0);
+        assert_eq!(pay(&gateway, "first", 60), 200);
+        cluster.signal(0, rustix::process::Signal::STOP);
+        assert_eq!(pay(&gateway, "key", 0), 202);
+        gateway.kill();
+        cluster.signal(0, rustix::process::Signal::CONT);
+        cluster.copy_folder("store", "backup");
+        gateway.start();
+        assert_eq!(pay(&gateway, "key", 60), 200);
+    };
+    let cluster = after_losing_work(work, 1..2, Some("index-2"));
+    fs::remove_dir_all(cluster.path().join("store")).unwrap();
+    cluster.copy_folder("backup", "store");
+
+    let (before, gateway) = (cluster.json("balance 1")["balance"].take(), gateway_at(&cluster, 0));
+    assert_eq!(
+        eventually("an answer", || Some(pay(&gateway, "key", 1)).filter(|it| ![202, 503].contains(it))),
+        409
+    );
+    until("no order is overdue", || gateway.metric("overdue_orders") == 0);
+    assert_eq!(cluster.json("balance 1")["balance"], before);
+}
+
+#[test]
+fn requests_that_are_named_as_lost_are_read_if_the_log_has_them() {
+    let mut cluster = Cluster::found(&[1000], "");
+    cluster.start(0);
+    for _ in 0..2 {
+        let gateway = gateway_with(&cluster, 0, "lost_sequences = [[0, 9000000]]");
+        gateway.api().post(200, "/v1/payments?wait=60", "rent", &payment("0", "1", "5.00"));
+        drop(gateway);
+        fs::remove_dir_all(cluster.path().join("store")).unwrap();
+    }
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_500, "the key paid again");
+}
+
+#[test]
+fn a_run_that_is_named_as_lost_keeps_the_keys_after_its_first_missing_request() {
+    let pay = |gateway: &Gateway, nth: usize| {
+        gateway
+            .api()
+            .try_post("/v1/payments?wait=60", &nth.to_string(), &payment("0", "1", "5.00"))
+            .unwrap()
+            .0
+    };
+    let work = |cluster: &Cluster, nth| {
+        assert_eq!(pay(&gateway_at(cluster, 0), nth), 200);
+        fs::remove_dir_all(cluster.path().join("store")).unwrap();
+    };
+    let cluster = after_losing_work(work, 0..1, Some("index-2"));
+    let balance = || cluster.json("balance 1")["balance"].clone();
+    let (gateway, before) = (gateway_with(&cluster, 0, "lost_sequences = [[0, 9000000]]"), balance());
+    eventually("it takes orders", || (pay(&gateway, 2) == 200).then_some(()));
+    assert_eq!(balance(), before, "a key that the log still has was paid again");
+}
