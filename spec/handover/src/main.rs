@@ -379,21 +379,44 @@ fn check_renewal(cases: &mut Cases) {
 }
 
 fn check_vouching(cases: &mut Cases) {
-    use vouching::{DECEIVED, Flaw::*, Vouching};
-    const HALF: Vouching = Vouching { forgers: &[1, 3], banks_move: true, flaw: None };
-    const MOST: Vouching = Vouching { forgers: &[1, 2, 3], banks_move: false, flaw: None };
+    use vouching::{DECEIVED, Flaw::*, STOPPED, Vouching};
+    const HALF: Vouching = Vouching {
+        forgers: &[1, 3],
+        banks_move: true,
+        has_two_observers: false,
+        is_overdue: false,
+        hears_an_honest_node: false,
+        flaw: None,
+    };
+    const MOST: Vouching = Vouching { forgers: &[1, 2, 3], banks_move: false, ..HALF };
+    const ASLEEP: Vouching = Vouching { is_overdue: true, ..MOST };
+    const OUTSIDERS: Vouching = Vouching { has_two_observers: true, ..MOST };
+    const HEARD: Vouching = Vouching { hears_an_honest_node: true, ..MOST };
     cases.check("vouching, half forge", HALF, None);
-    cases.check("vouching, most forge", MOST, None);
-    // The limit. A client that outlives its endpoints must believe somebody else.
-    cases.check("vouching, most forge and banks move", Vouching { banks_move: true, ..MOST }, Some(DECEIVED));
-    for (flaw, rules) in [
-        (HalfStandsIn, HALF),
-        (AnyMemberStandsIn, HALF),
-        (AnyoneUnlists, MOST),
-        (LapseLowersTheCount, HALF),
-        (SilenceDeparts, MOST),
+    cases.check("vouching, most forge for a client that has slept", ASLEEP, None);
+    cases.check("vouching, most forge from outside the profile", OUTSIDERS, None);
+    cases.check("vouching, most forge and one honest node is heard", HEARD, None);
+    // The limits. A client that outlives half of its endpoints must believe somebody else.
+    cases.check("vouching, most forge just after an early close", MOST, Some(DECEIVED));
+    cases.check(
+        "vouching, most forge and banks move",
+        Vouching { banks_move: true, ..ASLEEP },
+        Some(DECEIVED),
+    );
+    for (flaw, rules, failure) in [
+        (HalfStandsIn, HALF, DECEIVED),
+        (AnyMemberStandsIn, HALF, DECEIVED),
+        (AnyoneUnlists, ASLEEP, DECEIVED),
+        (RejectionLowersTheCount, HALF, DECEIVED),
+        (SilenceDeparts, ASLEEP, DECEIVED),
+        (HeadsAlone, HALF, STOPPED),
+        (HalfIsAQuorum, HALF, DECEIVED),
+        (QuorumAlone, OUTSIDERS, DECEIVED),
+        (OverdueQuorum, ASLEEP, DECEIVED),
+        (ClaimsCount, HALF, DECEIVED),
+        (QuorumIsNotChallenged, HEARD, DECEIVED),
     ] {
-        cases.check(&format!("vouching/{flaw:?}"), Vouching { flaw: Some(flaw), ..rules }, Some(DECEIVED));
+        cases.check(&format!("vouching/{flaw:?}"), Vouching { flaw: Some(flaw), ..rules }, Some(failure));
     }
 }
 
