@@ -162,9 +162,10 @@ pub enum Response {
     Log(LogPage),
     /// For [`Call::Checkpoints`].
     Checkpoints {
-        /// Empty only if the node is caught up, and knows of no such checkpoint.
+        /// Empty only if the node vouches that there is no such checkpoint.
         page: Vec<Arc<CertifiedCheckpoint>>,
-        /// Whether the node is caught up. If not, there may be later checkpoints than it knows of.
+        /// Whether a quorum has lately shown that the node's epoch goes on, even if its ledger is behind. If not, there may
+        /// be later checkpoints than it knows of.
         is_caught_up: bool,
     },
     /// For [`Call::Slot`].

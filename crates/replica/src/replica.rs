@@ -35,7 +35,7 @@ use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
 use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Sweep, Turn};
-use crate::queries::{Balances, GateKeeper, Inquiry, ReadIndex, Reads};
+use crate::queries::{Balances, EpochGate, GateKeeper, Inquiry, ReadIndex, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
 use crate::trust::{self, TrustKeeper};
@@ -92,6 +92,7 @@ pub struct Replica {
 
     // Clients' reads.
     gate_keeper: GateKeeper,
+    epoch_gate: EpochGate,
     inquiry: Inquiry,
     read_index: ReadIndex,
     reads: Reads,
@@ -157,6 +158,7 @@ impl Replica {
             lagging: Lagging::default(),
             laggards: Laggards::default(),
             gate_keeper: GateKeeper::default(),
+            epoch_gate: EpochGate::default(),
             inquiry: Inquiry::default(),
             read_index: ReadIndex::default(),
             reads: Reads::default(),

@@ -75,6 +75,11 @@ impl OpenCall {
         Self { id, connection, call, give_up_at: now + MAX_POSTPONEMENT }
     }
 
+    /// Whether it needs only [the gate of the epoch](super::EpochGate).
+    pub fn is_for_checkpoints(&self) -> bool {
+        matches!(self.call, Call::Checkpoints { .. })
+    }
+
     /// Whether an open gate would change the answer. A request's depends on it only if it is about to be declined.
     pub fn depends_on(&self, gate: Gate, executor: Option<&mut ExecutorHandle>) -> bool {
         match (&self.call, executor) {

@@ -12,9 +12,18 @@ impl Replica {
         // A certificate that commits nothing can bring the node into a view whose past it does not know.
         let committed_in = self.safety.commit_qc().map_or(View(0), |qc| qc.vote_data.view);
         let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
-        let Self { cx, peers, out, gate_keeper, inquiry, .. } = self;
-        gate_keeper.update(inputs, || inquiry.level_at(cx, (view, inputs.known_position), peers, out));
-        let asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs), peers, out);
+        let follows_consensus = self.follows_consensus();
+        let commit =
+            self.safety.commit_qc().map(|qc| (qc.vote_data.epoch, committed_in, qc.vote_data.block.height.0));
+        let Self { cx, peers, out, gate_keeper, epoch_gate, inquiry, .. } = self;
+        let mut weighed = None;
+        let mut level_by_pings = || {
+            *weighed.get_or_insert_with(|| inquiry.level_at(cx, (view, inputs.known_position), peers, out))
+        };
+        gate_keeper.update(inputs, &mut level_by_pings);
+        let is_only_behind = follows_consensus && gate_keeper.gate(inputs).is_shut();
+        epoch_gate.update(cx.now, commit, is_only_behind.then_some(inputs), level_by_pings);
+        let asked = inquiry.poll(cx, gate_keeper.needs_pings(inputs) || epoch_gate.needs_pings(), peers, out);
         if !asked.is_empty() {
             self.ping_many(asked);
         } else if let Some(lap) = gate_keeper.lap(inputs) {
@@ -29,8 +38,14 @@ impl Replica {
         }
     }
 
-    fn serve_call(&mut self, call: OpenCall, gate: Gate) {
+    fn serve_call(&mut self, call: OpenCall, mut gate: Gate) {
         let (call_id, readiness) = (call.id, self.readiness());
+        if call.is_for_checkpoints() {
+            gate = self.epoch_gate.or(gate);
+            if self.epoch_gate.on_poll(self.cx.now) && gate == Gate::Dormant {
+                self.out.wake();
+            }
+        }
         if call.depends_on(gate, self.catch_up.executor_mut()) {
             self.want_gate(gate);
             if gate == Gate::Dormant && self.reads.can_wait(&call, self.cx.now) {

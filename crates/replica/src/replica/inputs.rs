@@ -332,7 +332,7 @@ impl Replica {
                     self.serving.on_checkpoints_read(self.cx.now, peer, page, &mut self.out)
                 }
                 Requester::Client { call_id, .. } => {
-                    let is_caught_up = self.gate().is_open();
+                    let is_caught_up = self.epoch_gate.or(self.gate()).is_open();
                     self.on_read(
                         call_id,
                         (!page.is_empty()).then_some(Response::Checkpoints { page, is_caught_up }),

@@ -47,6 +47,14 @@ impl Replica {
         self.gate_keeper.gate(self.gate_inputs())
     }
 
+    /// Whether the node has heard from a quorum since it started, and has no doubt of its checkpoint, however far behind its ledger is.
+    pub(super) fn follows_consensus(&self) -> bool {
+        self.readiness() > Readiness::Asking
+            && !self.is_outdated()
+            && !self.trust.is_pending()
+            && self.on_conflict().is_none()
+    }
+
     pub(super) fn gate_inputs(&self) -> GateInputs {
         let term = self.pacemaker.term(&self.cx).max(Duration::from_millis(self.cx.tuning.term_ms));
         GateInputs {
