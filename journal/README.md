@@ -207,6 +207,8 @@ a transfer's. The files and types that they name may have moved.
 | 1500 | [One request fences off all that a gateway may have forgotten](1500-a-fence.md) | |
 | 1510 | [A listing proves its former BICs](1510-a-listing-proves-its-former-bics.md) | It revises 1470 |
 | 1511 | [A UETR is unique only within its payer's bank](1511-a-uetr-is-its-banks.md) | It revises 1391 and 1431 |
+| 2550 | [One of a client's endpoints and a quorum may vouch for it](2550-a-quorum-vouches.md) | It revises 360, 1285 and 2100 |
+| 2551 | [No read waits for a minority](2551-no-read-waits-for-a-minority.md) | |
 
 ## Signatures, memory and operations
 

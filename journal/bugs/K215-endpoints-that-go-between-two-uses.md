@@ -11,3 +11,6 @@
 **Test.** `one_of_three_endpoints_is_not_believed_that_the_other_two_have_moved` gives the client the same story from forgers, and passes. `a_profile_outlives_two_of_its_three_endpoints_that_move_between_two_uses` is expected to fail.
 
 **Cost.** [K214](K214-retired-members-stand-in.md) has widened it for a client whose endpoints have already departed: two of four banks that move between two uses now stop it. A client in constant use polls every 5 s, and Python was stopped by four banks that changed their certificates within seconds of one another. With 8 s between them it followed all four.
+
+**Narrowed.** The same cause stopped every client when most validators, by number, were down. One endpoint and a quorum are now enough ([2550](../2550-a-quorum-vouches.md)), which `quorum.rs`, `sdk/faults/test_vouching.py` and the simulator's `vouching` test.
+What stays open is a client that knows no quorum: it is new, it has slept past its epoch, or over a third of the stake has moved since it last looked. It must also reach one of its own endpoints.

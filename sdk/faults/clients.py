@@ -1,13 +1,17 @@
 """The three clients behind one interface. Each call is a process of its own."""
 
 import abc
+import contextlib
 import json
 import shlex
 import subprocess
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
+
+import httpx
 
 from network import EPOCHAL, PAYEE, PAYER
 
@@ -113,3 +117,22 @@ class Command(Client):
         if (verdict, error.get("reason")) == ("failed", "idempotency_key_reused"):
             verdict = "reused"
         return Answer(verdict, shown.get("position"), error.get("error", ""), error.get("reason"))
+
+
+@contextlib.contextmanager
+def gateway(profile: Path) -> Iterator[httpx.Client]:
+    """Runs a gateway with that profile, and yields the API of a caller that has the payer's account."""
+    token, config = "7" * 64, profile.with_name("gateway.toml")
+    profile.with_name("caller.token").touch(0o600)
+    profile.with_name("caller.token").write_text(token)
+    caller = f'name = "payments"\ntoken_file = "caller.token"\naccounts = [{PAYER}]\n'
+    config.write_text(f'listen = "127.0.0.1:0"\nstore = "store"\n[[callers]]\n{caller}')
+    words = [EPOCHAL, "gateway", "--json", f"--config={config}", f"--profile={profile}"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE) as process:
+        try:
+            url = json.loads(next(iter(process.stdout or ())))["url"]
+            headers = {"Authorization": f"Bearer {token}"}
+            with httpx.Client(base_url=url, headers=headers, timeout=TIMEOUT, trust_env=False) as api:
+                yield api
+        finally:
+            process.kill()

@@ -21,10 +21,12 @@ def test_a_misspelt_label_is_refused_at_once(net: Net, payer: Client) -> None:
 
     for word in "endpiont", "enpoint:", "# endpoint:":
         assert "line 1" in said_under(f"{word} {spare.removeprefix('https://')}")
-    for host in "lcoalhost", "localhot", "locallhost":
-        assert f"a label for {host}" in said_under(f"endpoint: {spare.replace('localhost', host)}")
-    assert "a label for localhost:1," in said_under("endpoint: https://localhost:1")
+    slips = [
+        spare.replace("localhost", host) for host in ("lcoalhost", "localhot", "localhosd", "localhost2")
+    ]
+    for label in *slips, "https://localhost:1":
+        assert f"add the line `endpoint: {spare}" in said_under(f"endpoint: {label}")
     assert net.paid() == 0
     remarks = "# End date: 2031-12-31\n# ends on 31.12.2031\n# Endeavour Ltd.\n# Westpoint N.A."
-    assert said_under(f"{remarks}\nendpoint: {spare.replace('localhost', 'localhost2')}") == ""
+    assert said_under(f"{remarks}\nendpoint: {spare}\nauthorities: system\nendpoint: {slips[-1]}") == ""
     assert net.paid() == 100

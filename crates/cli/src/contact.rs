@@ -1,6 +1,7 @@
 //! How banks tell one another where their client APIs are, and the profile that a home gets from that.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_client::Options;
 use epochal_node::{Credential, Home};
-use epochal_protocol::{AccessKey, ApiCertificate, ApiEndpoint, Audience, Hash, PublicKey};
+use epochal_protocol::{AccessKey, ApiCertificate, ApiEndpoint, Audience, Hash, PublicKey, Stake};
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ use crate::home::{OWN_TOKEN, check_url};
 use crate::profile::{FILE_NAME, Profile};
 
 const CA_FILE: &str = "banks.pem";
+/// The most endpoints of which two are enough to vouch for an answer.
+const PROFILE_ENDPOINTS: usize = 4;
 const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
 const END: &str = "-----END CERTIFICATE-----";
 
@@ -65,14 +68,52 @@ pub fn labelled_certificates(endpoints: &[Endpoint]) -> Result<Option<String>> {
         let certificates = certificates.as_ref().map(|pem| certificates_in(pem.as_bytes()));
         let (first_url, first) = named.entry(audience).or_insert((url, certificates.clone()));
         ensure!(*first == certificates, "two files name the endpoint {url}, with different certificates");
-        let is_plain = |url: &str| url.to_ascii_lowercase().starts_with("http:");
         ensure!(
             is_plain(first_url) == is_plain(url),
             "two files name one endpoint as {first_url} and as {url}"
         );
     }
-    let label = |(url, pem): (&String, Option<String>)| Some(Options::label_certificates(url, &pem?));
-    Ok(Some(named.into_values().filter_map(label).collect::<String>()).filter(|text| !text.is_empty()))
+    let has_any = named.values().any(|(_, pem)| pem.is_some());
+    let labelled = named.into_values().filter(|(url, pem)| pem.is_some() || !is_plain(url));
+    let label = |(url, pem): (&String, Option<String>)| match pem {
+        Some(pem) => Options::label_certificates(url, &pem),
+        None => Options::label_system_authorities(url),
+    };
+    Ok(has_any.then(|| labelled.map(label).collect()))
+}
+
+fn is_plain(url: &str) -> bool {
+    url.to_ascii_lowercase().starts_with("http:")
+}
+
+/// Adds other banks' endpoints until a profile has [`PROFILE_ENDPOINTS`], so that any two of them can vouch for an answer.
+///
+/// `listed` has each member's stake and listing, from a state that is trusted. The heaviest come first, and one of each. An address
+/// that two members list is left out, since one could then have the other's token sent to it.
+pub fn fill_profile(endpoints: &mut Vec<Endpoint>, mut listed: Vec<(Stake, &[ApiEndpoint])>) {
+    let audiences =
+        |listing: &[ApiEndpoint]| BTreeSet::from_iter(listing.iter().map(|it| Audience::of(&it.url)));
+    let all = Vec::from_iter(listed.iter().flat_map(|(_, listing)| audiences(listing)));
+    let given = BTreeSet::from_iter(endpoints.iter().map(|it| Audience::of(&it.url)));
+    let is_all_plain = endpoints.iter().all(|it| is_plain(&it.url));
+    let is_usable = |it: &&ApiEndpoint| {
+        let audience = Audience::of(&it.url);
+        let is_alone = all.iter().filter(|each| **each == audience).count() == 1;
+        is_alone && check_url(&it.url).is_ok() && (is_all_plain || !is_plain(&it.url))
+    };
+    listed.sort_by_key(|(stake, _)| Reverse(*stake));
+    let others = listed.iter().filter(|(_, listing)| audiences(listing).is_disjoint(&given));
+    let others = others.filter_map(|(_, listing)| listing.iter().find(is_usable)).map(|it| Endpoint {
+        url: it.url.clone(),
+        certificates: (!it.certificates.is_empty()).then(|| it.certificates.iter().map(pem_of).collect()),
+    });
+    // A member can list anything, and that must not spoil the profile.
+    let is_sound = |it: &Endpoint| {
+        Options { token: None, ca_pem: it.certificates.clone().map(Into::into) }
+            .check_endpoint(&it.url)
+            .is_ok()
+    };
+    endpoints.extend(others.filter(is_sound).take(PROFILE_ENDPOINTS.saturating_sub(given.len())));
 }
 
 /// A listed certificate, as a client's options take it.
@@ -143,6 +184,34 @@ fn another_banks_url_with_a_path_stays_out_of_the_profile() {
         .unwrap();
     let written = fs::read_to_string(folder.path().join(FILE_NAME)).unwrap();
     assert!(written.contains(r#"endpoints = ["http://a:1"]"#), "{written}");
+}
+
+#[test]
+fn a_profile_is_filled_with_the_heaviest_banks_whose_addresses_are_their_own() {
+    let listing = |url: &str| vec![ApiEndpoint { url: url.into(), certificates: Vec::new() }];
+    let mut listings = ["a", "b", "c", "d", "shared", "shared", "f"]
+        .map(|host| listing(&format!("https://{host}:1")))
+        .to_vec();
+    listings.extend([listing("http://plain:1"), listing("https://path:1/api"), listing("https://junk:1")]);
+    listings[9][0].certificates.push(ApiCertificate { der: vec![7; 40] });
+    let mut endpoints = vec![Endpoint { url: "https://f:1".into(), certificates: None }];
+    fill_profile(&mut endpoints, (1..).map(Stake).zip(listings.iter().map(Vec::as_slice)).collect());
+    let urls = Vec::from_iter(endpoints.iter().map(|it| it.url.as_str()));
+    assert_eq!(urls, ["https://f:1", "https://d:1", "https://c:1", "https://b:1"]);
+}
+
+#[test]
+fn a_bank_with_a_public_authoritys_certificate_gets_a_label_too() {
+    let own = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
+    let endpoints = [("https://a:1", Some(own)), ("https://b:1", None)];
+    let text = labelled_certificates(
+        &endpoints.map(|(url, certificates)| Endpoint { url: url.into(), certificates }),
+    );
+    let options = Options { token: None, ca_pem: text.unwrap().map(Into::into) };
+    assert_eq!(
+        (options.check_endpoint("https://b:1"), options.certificates_for("https://b:1")),
+        (Ok(()), None)
+    );
 }
 
 #[test]

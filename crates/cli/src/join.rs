@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use epochal_client::Options;
+use epochal_client::{Client, Network, Options};
 use epochal_node::{Credential, Home, Renewal, Seed, Statements};
-use epochal_protocol::{AccessKey, Hash, LightClient, NetworkId, Seat};
+use epochal_protocol::{AccessKey, ApiEndpoint, Hash, LightClient, NetworkId, Seat, Stake};
 
 use crate::applying::Invitation;
 use crate::contact::{self, Endpoint};
@@ -85,7 +85,11 @@ impl Args {
         }
         add_seeds(&home, &light_client)?;
         if !home.path().join(FILE_NAME).exists() {
-            sponsors.write_profile(&home, invitations.is_empty())?;
+            let listed = sponsors.listings(&light_client, self.network.timeout).await.unwrap_or_else(|why| {
+                output.remark(format_args!("The profile has no further banks' endpoints, since the directory could not be read: {why}"));
+                Vec::new()
+            });
+            sponsors.write_profile(&home, invitations.is_empty(), &listed)?;
         }
         home.set_trust(&trust)?;
 
@@ -153,8 +157,23 @@ impl Args {
 
 impl Sponsors {
     async fn fetch(&self, digest: Hash, timeout: Duration) -> Result<Renewal> {
-        let urls = self.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect();
-        trust::fetch(digest, None, urls, self.options()?, timeout).await
+        trust::fetch(digest, None, self.urls(), self.options()?, timeout).await
+    }
+
+    /// The stake and the endpoints of each seated member, which enough of the sponsors have vouched for.
+    async fn listings(
+        &self,
+        trust: &LightClient,
+        timeout: Duration,
+    ) -> Result<Vec<(Stake, Vec<ApiEndpoint>)>> {
+        let client = Client::new(Network::new(trust.clone()), self.urls(), self.options()?);
+        let members = client.directory(timeout).await?.members;
+        let listed = |seat: &Seat| Some((seat.stake, members.get(seat.member.0 as usize)?.endpoints.clone()));
+        Ok(client.network().light_client().latest().next.iter().filter_map(listed).collect())
+    }
+
+    fn urls(&self) -> Vec<String> {
+        self.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect()
     }
 
     fn invited(home: &Home, invitations: &[Invitation], digest: Hash) -> Result<Self> {
@@ -182,8 +201,11 @@ impl Sponsors {
     }
 
     /// A profile has one credential for all its endpoints. So if that was `given`, this node lists it too. A plain token is
-    /// good only at the first sponsor, so the profile then leaves this node out.
-    fn write_profile(mut self, home: &Home, given: bool) -> Result<()> {
+    /// good only at the first sponsor, so the profile then has no other endpoint.
+    ///
+    /// Other banks' nodes take a credential only once the ledger lists it. So they are added only where two endpoints must vouch
+    /// already, and never make it harder to be served.
+    fn write_profile(mut self, home: &Home, given: bool, listed: &[(Stake, Vec<ApiEndpoint>)]) -> Result<()> {
         let is_plain = given && self.token.as_deref().is_some_and(|token| !AccessKey::is_meant_by(token));
         let mut token_file = Path::new(OWN_TOKEN);
         if let Some(token) = self.token.as_deref().filter(|_| given) {
@@ -201,6 +223,14 @@ impl Sponsors {
         }
         if let Some(own) = Endpoint::of(home)?.filter(|_| !is_plain) {
             self.endpoints.insert(0, own);
+        }
+        if is_plain {
+            self.endpoints.truncate(1);
+        } else if self.endpoints.len() > 1 {
+            contact::fill_profile(
+                &mut self.endpoints,
+                listed.iter().map(|(stake, it)| (*stake, &it[..])).collect(),
+            );
         }
         contact::write_profile(
             home,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use epochal_client::{Client, Options};
 use epochal_protocol::{Epoch, Position};
 use epochal_replica::Status;
+use futures_util::future::join_all;
 
 /// The first position whose epoch's checkpoint a client can still fetch, if the `detail` of a status waives any checkpoints. That
 /// takes the checkpoint before it too, for its signatures.
@@ -43,12 +44,12 @@ async fn said_by_all<T>(
     timeout: Duration,
     claim: impl Fn(&str) -> Option<T>,
 ) -> Option<Vec<T>> {
-    let mut claims = Vec::new();
-    for endpoint in endpoints {
-        // In a renewal, one is as a rule the node that has been stopped for it.
-        if let Ok(status) = epochal_client::status(vec![endpoint.clone()], options.clone(), timeout).await {
-            claims.push(claim(&status.detail)?);
-        }
-    }
-    Some(claims)
+    // In a renewal, one is as a rule the node that has been stopped for it. They are asked at once, so silent ones cost one wait.
+    let ask = |endpoint: &String| epochal_client::status(vec![endpoint.clone()], options.clone(), timeout);
+    join_all(endpoints.iter().map(ask))
+        .await
+        .into_iter()
+        .flatten()
+        .map(|status| claim(&status.detail))
+        .collect()
 }

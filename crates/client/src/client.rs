@@ -101,7 +101,8 @@ impl Client {
         client
     }
 
-    /// Uses just these endpoints, and no longer follows the committee. Calls in progress use them from their next attempt.
+    /// Uses just these endpoints, and no longer follows the committee. Those that the ledger lists still vouch with their members'
+    /// stake. Calls in progress use them from their next attempt.
     pub fn set_endpoints(&self, endpoints: Vec<String>) {
         self.connect_to(endpoints, false);
     }

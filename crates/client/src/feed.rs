@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_api::{FeedResponse, GetBalanceRequest, GetFeedRequest};
+use epochal_api::{FeedResponse, GetFeedRequest};
 use epochal_protocol::{
-    AccountId, Balance, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, PaymentId,
-    Position, Time, codec,
+    AccountId, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, PaymentId, Position,
+    Time, codec,
 };
-use futures_util::future::join_all;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
+use crate::heads::Question;
 use crate::paging::{self, Subject, is_scant};
 use crate::read_ahead::{ReadAhead, aside};
 use crate::transport::attempt::AttemptError;
@@ -100,26 +100,6 @@ impl Client {
             witnesses: Vec::new(),
         }
     }
-
-    /// Raises [`Self::seen`] to the newest ledger head that any of these proves in time. Returns those that proved one. The `linearizable` ones
-    /// must first ask a quorum.
-    async fn see_heads(
-        &self,
-        connections: Vec<Arc<Connection>>,
-        linearizable: &[Arc<Endpoint>],
-        patience: Duration,
-    ) -> Vec<Arc<Endpoint>> {
-        let see = |connection: Arc<Connection>| async move {
-            let linearizable = linearizable.iter().any(|each| Arc::ptr_eq(each, &connection.endpoint));
-            let call = GetBalanceRequest { linearizable, ..Default::default() };
-            let answer = connection.api()?.get_balance(call).await?.into_inner();
-            let Balance { commit_proof, .. } = codec::decode(&answer.proof)?;
-            self.has_verified(self.verify_fresh(&commit_proof, Position(0), &connection).await?.position);
-            Ok::<_, AttemptError>(connection.endpoint.clone())
-        };
-        let answers = join_all(connections.into_iter().map(|each| timeout(patience, see(each)))).await;
-        answers.into_iter().flatten().flatten().collect()
-    }
 }
 
 impl Feed {
@@ -158,9 +138,10 @@ impl Feed {
         if page.is_last {
             // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
             self.connect_to_all();
-            let others = self.witnesses.iter().filter(|each| !Arc::ptr_eq(&each.endpoint, &page.source));
-            let patience = limits::BACKGROUND_TIMEOUT.min(left() / 2);
-            self.client.see_heads(others.cloned().collect(), &[], patience).await;
+            let question = Question::Newer { than: page.source.clone() };
+            self.client
+                .see_heads(&self.witnesses, question, limits::BACKGROUND_TIMEOUT.min(left() / 2))
+                .await;
             self.client.network().check_trust()?;
             if self.client.seen() > page.head.position {
                 match self.fetch(left()).await {
@@ -174,31 +155,30 @@ impl Feed {
         Ok(self.pass(page).iter().flat_map(FeedItem::all_of).collect())
     }
 
-    /// The next entries, each with its receipt. It asks one endpoint, so a silent one does not hold it up as it does [`Self::poll`].
+    /// The next entries, each with its receipt. It asks one endpoint, where [`Self::poll`] waits for most.
     /// But that one can keep back whatever is later than all that the client has seen, so call [`Self::ask_all`] beside it.
     pub async fn next_page(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
         let page = self.fetch(deadline).await?;
         Ok(self.pass(page))
     }
 
-    /// Asks every endpoint how far the log has come. No later page, of any of the client's feeds, is older than what they prove.
+    /// Asks every endpoint how far the log has come. No later page, of any of the client's feeds, is older than what they prove. It
+    /// does not wait for a minority.
     ///
-    /// It says whether half of the endpoints that the client was given have answered. Fewer may be cut off from a log that has gone on.
+    /// It says whether [enough to vouch](crate::vouching) have answered. Fewer may be cut off from a log that has gone on.
     pub async fn ask_all(&mut self) -> bool {
-        self.ask_all_with(&[]).await
+        self.ask(Question::Committed).await
     }
 
-    /// The same, but each endpoint that the client was given first asks a quorum. So if enough have answered, no later page lacks
-    /// anything that was final when this began.
+    /// The same, but the endpoints first ask a quorum. So if enough have answered, no later page lacks anything that was final when
+    /// this began.
     pub async fn ask_quorum(&mut self) -> bool {
-        self.ask_all_with(&self.client.pool().given()).await
+        self.ask(Question::Final).await
     }
 
-    async fn ask_all_with(&mut self, linearizable: &[Arc<Endpoint>]) -> bool {
+    async fn ask(&mut self, question: Question) -> bool {
         self.connect_to_all();
-        let heard =
-            self.client.see_heads(self.witnesses.clone(), linearizable, limits::BACKGROUND_TIMEOUT).await;
-        self.client.verifier().are_enough(&heard)
+        self.client.see_heads(&self.witnesses, question, limits::BACKGROUND_TIMEOUT).await
     }
 
     fn connect_to_all(&mut self) {

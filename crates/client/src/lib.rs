@@ -28,13 +28,15 @@
 //! | `trust` | the light client, and all verification of certificates |
 //! | `transport` | connections, streams and timers, which carry out what the policy decides |
 //! | [`policy`] | flow control, failover and retries, as a pure state machine |
+//! | [`vouching`] | whose word rules out retired keys, as a pure state machine |
 //!
-//! Without the default feature `transport` there are only the policy and the resolver, which is how the simulator uses the crate.
+//! Without the default feature `transport` there are only those two and the resolver, which is how the simulator uses the crate.
 
 #![warn(missing_docs)]
 
 pub mod policy;
 pub mod resolver;
+pub mod vouching;
 
 #[cfg(feature = "transport")]
 mod books;
@@ -52,6 +54,8 @@ mod error;
 mod feed;
 #[cfg(feature = "transport")]
 mod follower;
+#[cfg(feature = "transport")]
+mod heads;
 #[cfg(feature = "transport")]
 mod imported;
 #[cfg(feature = "transport")]

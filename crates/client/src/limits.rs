@@ -1,4 +1,5 @@
-//! The bounds and delays of the transport and of trust. Those of flow control are in [`crate::policy::limits`].
+//! The bounds and delays of the transport and of trust. Those of flow control are in [`crate::policy::limits`], and
+//! those of polls in [`crate::vouching::limits`].
 
 use std::time::Duration;
 
@@ -52,24 +53,21 @@ pub const KEEP_ALIVE: Duration = ms(10_000);
 /// No ping is sent until TLS has been set up, so that needs a deadline of its own.
 pub const HANDSHAKE_TIMEOUT: Duration = ms(10_000);
 /// For a call that the SDK makes on its own account: a health check, or a page of checkpoints.
-pub const BACKGROUND_TIMEOUT: Duration = ms(3_000);
+pub const BACKGROUND_TIMEOUT: Duration = crate::vouching::limits::CALL_TIMEOUT;
 
 /// Validators beyond the first that are asked which sequences are used, and the time that they get.
 pub const SECOND_OPINIONS: usize = 2;
 pub const SECOND_OPINION_TIMEOUT: Duration = ms(500);
 /// Commit proofs whose verification is remembered.
 pub const COMMIT_PROOFS: usize = 512;
-/// How many validators are asked for their checkpoints between the polls of all, how often, and how long the rest are
-/// awaited once most have answered.
-pub const POLL_WIDTH: usize = 7;
-pub const POLL_GAP: Duration = ms(5_000);
-pub const POLL_GRACE: Duration = ms(200);
+/// An endpoint that could not be asked whether it holds a log is left alone for this long, and so is a log that too few hold.
+pub const HOLDER_PAUSE: Duration = ms(500);
+/// For how long the profile's endpoints alone are asked to consult a quorum, before a large committee's are too.
+pub const READ_INDEX_HEDGE: Duration = ms(300);
 /// How long a poll waits for the directory, which is then read in the background.
 pub const DIRECTORY_WAIT: Duration = ms(1_000);
 /// A poll fetches the latest checkpoint from each endpoint only if it has no more seats than this, at about 200 bytes each.
 pub const SHORT_CHECKPOINT_SEATS: usize = 64;
-/// Nothing is believed on a poll that began longer ago than this.
-pub const POLL_STALE: Duration = ms(30_000);
 /// The epochs by which one call follows checkpoints back from those that are trusted.
 pub const ANCESTOR_STRIDE: u64 = 128;
 /// Endpoints that are asked at once for a first checkpoint, and the time that each gets.

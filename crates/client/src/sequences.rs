@@ -40,7 +40,9 @@ impl Client {
         others.sort_by_key(|endpoint| endpoint.health().fault().is_some());
         let opinions = others.into_iter().take(limits::SECOND_OPINIONS).map(|endpoint| async move {
             let connection = Connection::new(endpoint, self.pool().access());
-            timeout(limits::SECOND_OPINION_TIMEOUT, self.window(sender, seen, &connection)).await.ok()?.ok()
+            let opinion =
+                timeout(limits::SECOND_OPINION_TIMEOUT, self.window(sender, seen, &connection)).await;
+            opinion.inspect_err(|_| self.pool().suspect(connection.endpoint.clone())).ok()?.ok()
         });
         let newer = |a: Window, b: Window| if b.position > a.position { b } else { a };
         let newest = join_all(opinions).await.into_iter().flatten().fold(first, newer);

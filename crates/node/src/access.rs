@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
-use epochal_protocol::{AccountId, ClientId, MemberId, Operation, Request, Sender, Slot};
+use epochal_protocol::{AccountId, ClientId, MemberId, Operation, RecordRange, Request, Sender, Slot};
 use epochal_replica::{Call, CallError, Response};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
@@ -86,6 +86,8 @@ impl Need {
             Call::Balance { account, .. } if account.0 >= FIRST_ACCOUNT => Self::Nothing,
             Call::Balance { account, .. } => Self::Read(Read::Balance { account }),
             Call::Log { .. } | Call::Receipts(_) => Self::Read(Read::Log),
+            // It has the length of an epoch, and every proof of a sequence includes it.
+            Call::Records { range: RecordRange::FIRST_LEAF, .. } => Self::Nothing,
             Call::Slot { slot: Slot::List(_), .. } | Call::Records { .. } | Call::Snapshot => {
                 Self::Read(Read::Records)
             }

@@ -4,6 +4,7 @@
 //! with a client, which reads them from proved [`Records`](crate::Records).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -108,6 +109,11 @@ struct Rules {
     day_seconds: u64,
     cutoff_seconds: u64,
     _after_the_days: [u64; 2],
+}
+
+/// How long an epoch lasts, by the rules in the [first leaf](crate::RecordRange::FIRST_LEAF) of the state.
+pub fn epoch_length(first_leaf: &[Record]) -> Result<Duration, Invalid> {
+    gather::<([Table; 3], u64)>(first_leaf).map(|(_senders, seconds)| Duration::from_secs(seconds))
 }
 
 /// The ledger's header, as far as its table of profiles.

@@ -18,6 +18,9 @@ impl RecordRange {
     /// The most records in one.
     pub const MAX: u32 = 1024;
 
+    /// The first leaf of the state. It has the network's rules, and any client may read it.
+    pub const FIRST_LEAF: Self = Self { from: 0, count: RECORDS_PER_LEAF as u32 };
+
     /// It is `None` unless the addresses are such a range.
     pub fn new(from: u64, count: u32) -> Option<Self> {
         ((1..=Self::MAX).contains(&count) && from <= FIRST_ACCOUNT - u64::from(count))

@@ -26,12 +26,12 @@ def test_three_listed_members_of_ten_cannot_decline_a_call() -> None:
 
 def test_junk_from_another_endpoint_does_not_hide_that_too_few_vouch() -> None:
     endpoints = [Endpoint("http://127.0.0.1:1", None, accepting(None)) for _ in range(2)]
-    errors = [Unconfirmed(), Malformed("it is no JSON")]
+    errors = [Unconfirmed("1 of 2"), Malformed("it is no JSON"), Problem("CATCHING_UP", "ask another")]
 
     async def attempt(_: Endpoint) -> None:
         if errors:
             raise errors.pop(0)
         await asyncio.Event().wait()
 
-    with pytest.raises(OutcomeUnknown, match="put their present endpoints"):
+    with pytest.raises(OutcomeUnknown, match="retired keys: 1 of 2"):
         asyncio.run(RetryLoop(endpoints, 0, attempt).run(1))

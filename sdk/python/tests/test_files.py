@@ -14,6 +14,16 @@ URLS = ["https://a:1", "https://b:1", "https://c:1"]
 CREDENTIAL = "epochal-credential-" + "07" * 32
 
 
+def part_for(url: str, content: bytes) -> str | None:
+    """An endpoint that lacks a label is refused, and so has no certificate."""
+    try:
+        return certificates_for(url, content)
+    except Malformed as error:
+        if f"add the line `endpoint: {url}`" not in str(error):
+            raise
+        return ""
+
+
 @pytest.mark.parametrize("case", FILES["certificates"], ids=lambda case: case["name"])
 def test_certificates_are_for_the_endpoint_that_their_label_names_or_the_file_is_refused(case: Json) -> None:
     content = case["text"].encode(case.get("encoding", "utf-8"))
@@ -21,7 +31,7 @@ def test_certificates_are_for_the_endpoint_that_their_label_names_or_the_file_is
         with pytest.raises(Malformed, match=case["accepted"]):
             certificates_for(URLS[0], content)
     else:
-        parts = [certificates_for(url, content) for url in URLS]
+        parts = [part_for(url, content) for url in URLS]
         bodies = [None if pem is None else re.findall("BEGIN CERTIFICATE-----\n(.*)\n", pem) for pem in parts]
         assert bodies == case["accepted"]
 

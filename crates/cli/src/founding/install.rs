@@ -19,7 +19,8 @@ use crate::{credentials, files, profile};
 pub struct InstallArgs {
     #[command(flatten)]
     files: GenesisFiles,
-    /// The founders' public files, as each sent its own. Their nodes go into the profile, and their tokens are let in
+    /// The founders' public files, as each sent its own. Their nodes go into the profile, and their tokens are let in. The
+    /// profile is filled up to four endpoints from the genesis
     #[arg(value_name = "FOUNDER_FILE")]
     founders: Vec<PathBuf>,
     #[command(flatten)]
@@ -132,6 +133,17 @@ fn connect(
         endpoints.extend(file.endpoint);
     }
     let member = genesis.founders.iter().position(|founder| founder.node_key == own_key);
+    // The other banks' nodes take this one's credential if the genesis lists it.
+    let listings = &genesis.directory.members;
+    if listings.iter().any(|it| Some(it.member.0 as usize) == member && !it.credentials.is_empty())
+        && !endpoints.is_empty()
+    {
+        let listed = genesis
+            .founders
+            .iter()
+            .filter_map(|it| Some((it.stake, &listing_of(genesis, it)?.endpoints[..])));
+        contact::fill_profile(&mut endpoints, listed.collect());
+    }
     let client = genesis.clients.iter().position(|client| Some(client.member.0 as usize) == member);
     let own = profile::Profile { client: client.map(|id| ClientId(id as u32)), ..Default::default() };
     contact::write_profile(home, &endpoints, digest, OWN_TOKEN.as_ref(), own)

@@ -149,17 +149,19 @@ fn tokens_come_and_go_without_a_restart_and_take_their_open_streams_with_them() 
         (sdk(&cluster, "first"), || fs::read_to_string(cluster.path().join("node-0.log")).unwrap());
     read(&cluster, &first).unwrap();
 
-    // The others' rejections do not fail a call that one node would serve.
-    grant(&cluster, "second", 1..2, "--own");
+    // The others' rejections do not fail a call that half of the nodes would serve.
+    grant(&cluster, "second", 1..3, "--own");
     let second = sdk(&cluster, "second");
     read(&cluster, &second).unwrap();
     cluster.succeeds(&format!("{PAY} --token-file second.token"));
-    cluster.succeeds("credential second --revoke --home node-1");
+    for node in 1..3 {
+        cluster.succeeds(&format!("credential second --revoke --home node-{node}"));
+    }
     let revoked = read(&cluster, &second);
     assert!(matches!(revoked, Err(Error::Rejected { why: Rejection::Token, .. })), "{revoked:?}");
 
     grant(&cluster, "brief", 0..1, "--own --expires 10s");
-    let brief = sdk(&cluster, "brief");
+    let brief = sdk_at(&cluster, urls(&cluster)[..1].to_vec(), "brief");
     read(&cluster, &brief).unwrap();
     until("it expires", || read(&cluster, &brief).is_err());
     cluster.fails("status --token-file brief.token", 1, "expired at");
@@ -296,7 +298,7 @@ fn every_transfer_settles_once_while_tokens_and_certificates_change_and_a_node_i
         traffic.flows();
         let name = format!("passing-{node}");
         grant(&cluster, &name, node..node + 1, "--own");
-        let passing = sdk(&cluster, &name);
+        let passing = sdk_at(&cluster, vec![urls(&cluster).remove(node)], &name);
         read(&cluster, &passing).unwrap();
         match node {
             1 => {

@@ -137,6 +137,12 @@ impl<'a> Banks<'a> {
         assert!(said.contains("false.json names a checkpoint that is not in the history"), "{said}");
         self.start(NEWCOMER, "join invitation", &[HOME]);
         until("it has a profile", || self.folder.path().join("e/home/trusted.checkpoint").exists());
+        let profile = fs::read_to_string(self.folder.path().join("e/home/epochal.toml")).unwrap();
+        assert_eq!(
+            profile.matches("https://").count(),
+            4,
+            "its own, its two sponsors' and one more: {profile}"
+        );
 
         let enrol = self.count(self.manual.take("validator enrol 1", &[("NUMBER", "4")]));
         let mut enrolling =

@@ -13,6 +13,8 @@ use rustls::pki_types::pem::PemObject;
 
 /// In a file of certificates, this and a URL make a line that says whose the next ones are.
 const LABEL: &str = "endpoint:";
+/// Below a label, this line takes the place of certificates, and names the system's authorities.
+const SYSTEM: &str = "authorities: system";
 
 /// What it takes to be let in by a validator. A localnet needs none of it.
 #[derive(Clone, Default)]
@@ -21,7 +23,8 @@ pub struct Options {
     /// is a plain token, which is sent to the client's first endpoint and to no other.
     pub token: Option<String>,
     /// PEM certificates to accept for `https://` endpoints, in place of the system's. Those below a line `endpoint: URL` are
-    /// for that endpoint only. Those above the first such line are authorities, for every endpoint that has no line.
+    /// for that endpoint only, and the line `authorities: system` there stands for the system's. If the file has any such label,
+    /// each `https://` endpoint needs one. If it has none, its certificates are authorities for all.
     pub ca_pem: Option<Vec<u8>>,
 }
 
@@ -51,13 +54,9 @@ impl Options {
     }
 
     /// The PEM certificates to accept from this endpoint, or `None` for the system's. There are none if the file fails
-    /// [`Self::check_certificates`], or if this endpoint's label seems to be misspelt.
+    /// [`Self::check_certificates`], or lacks this endpoint's label.
     pub fn certificates_for(&self, url: &str) -> Option<String> {
-        let Ok(Sections { common, mut own }) = Sections::parse_for(url, self.ca_pem.as_deref()?) else {
-            return Some(String::new());
-        };
-        let is_for_others = own.is_empty() || common.contains("-----BEGIN");
-        Audience::of(url).and_then(|audience| own.remove(&audience)).or(is_for_others.then_some(common))
+        Sections::part_for(url, self.ca_pem.as_deref()?).unwrap_or(Some(String::new()))
     }
 
     /// Fails, and says why, if the file of certificates may have a label that cannot be read.
@@ -74,7 +73,7 @@ impl Options {
             return Err(unusable("the token is not one line of text"));
         }
         if let Some(bytes) = &self.ca_pem {
-            Sections::parse_for(url, bytes)
+            Sections::part_for(url, bytes)
                 .map_err(|why| format!("cannot use the file of certificates: {why}"))?;
         }
         if has_tls(url)
@@ -91,6 +90,11 @@ impl Options {
     /// One endpoint's part of a file of certificates.
     pub fn label_certificates(url: &str, pem: &str) -> String {
         format!("{LABEL} {url}\n{pem}")
+    }
+
+    /// The same for an endpoint whose certificate the system's authorities have issued.
+    pub fn label_system_authorities(url: &str) -> String {
+        format!("{LABEL} {url}\n{SYSTEM}\n")
     }
 }
 
@@ -114,19 +118,22 @@ struct Sections {
 }
 
 impl Sections {
-    /// An endpoint whose label was misspelt would be left to the authorities.
-    fn parse_for(url: &str, bytes: &[u8]) -> Result<Self, String> {
-        let sections = Self::parse(bytes)?;
-        if has_tls(url)
-            && let Some(meant) = Audience::of(url).filter(|it| !sections.own.contains_key(it))
-            && let Some(near) =
-                sections.own.keys().find(|it| may_be_meant_as(&it.to_string(), &meant.to_string()))
-        {
-            return Err(format!(
-                "it has a label for {near}, and none for {meant}; correct that label, or add one"
-            ));
+    /// The certificates for this endpoint, or `None` for the system's. A missing label looks just like a misspelt one, which must
+    /// not leave the endpoint to other authorities. So it is refused.
+    fn part_for(url: &str, bytes: &[u8]) -> Result<Option<String>, String> {
+        let Self { common, mut own } = Self::parse(bytes)?;
+        let names_system =
+            |part: &str| !part.contains("-----BEGIN") && part.lines().any(|line| line == SYSTEM);
+        if own.is_empty() {
+            return Ok(Some(common));
         }
-        Ok(sections)
+        match Audience::of(url).and_then(|audience| own.remove(&audience)) {
+            Some(part) => Ok((!names_system(&part)).then_some(part)),
+            None if has_tls(url) => Err(format!(
+                "it has labels, but none for {url}; add the line `{LABEL} {url}`, and below it that endpoint's certificates or the line `{SYSTEM}`"
+            )),
+            None => Ok(None),
+        }
     }
 
     /// A label that went unnoticed would make one bank's certificate an authority for others. So a line that may be meant as
@@ -180,14 +187,7 @@ fn has_misspelt_word(line: &str) -> bool {
     })
 }
 
-/// Whether a label has an endpoint's host with another port, or is one slip from it. Both are like `host:port`.
-fn may_be_meant_as(label: &str, endpoint: &str) -> bool {
-    let [a, b] = [label, endpoint].map(|it| it.rsplit_once(':').map(|(host, _)| host));
-    a == b || is_one_slip(label, endpoint)
-}
-
-/// Whether they differ by one character more or less, or by two that have changed places. Digits do not count, since they tell
-/// sibling hosts apart.
+/// Whether they differ by one character more or less, or by two that have changed places. Digits do not count.
 fn is_one_slip(a: &str, b: &str) -> bool {
     let same = a.bytes().zip(b.bytes()).take_while(|(a, b)| a == b).count();
     let (a, b) = (&a.as_bytes()[same..], &b.as_bytes()[same..]);

@@ -1,5 +1,6 @@
 //! How one attempt at one validator can fail.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::Problem;
@@ -21,8 +22,9 @@ pub enum AttemptError {
     /// The answer is certified by a retired committee, or by one whose checkpoint the validator did not give.
     /// Both happen to honest validators around a handover.
     OutOfStep,
-    /// Too few of the other endpoints vouch that the committee which certified the answer has not retired.
-    Unconfirmed,
+    /// Too few of the other endpoints vouch that the committee which certified the answer has not retired. The text says
+    /// what was lacking.
+    Unconfirmed(Arc<str>),
     /// The position of its answer could not be saved, which is no fault of the validator's.
     NotKept(String),
     /// The answer does not verify.
@@ -66,7 +68,7 @@ impl AttemptError {
     pub fn refusal(&self) -> Option<Refusal> {
         let problem = match self {
             Self::Refused(problem) => problem,
-            Self::OutOfStep | Self::Unconfirmed | Self::NotKept(_) => {
+            Self::OutOfStep | Self::Unconfirmed(_) | Self::NotKept(_) => {
                 return Some(Refusal::Later(Duration::ZERO));
             }
             Self::Broken(_) | Self::Rejected(..) | Self::Invalid(_) | Self::Final(_) => return None,
@@ -95,7 +97,7 @@ impl AttemptError {
             Self::Rejected(Rejection::Token, _) => None,
             Self::Broken(_) | Self::Rejected(..) => Some(Fault::Down),
             Self::Invalid(_) => Some(Fault::Byzantine),
-            Self::Refused(_) | Self::OutOfStep | Self::Unconfirmed | Self::NotKept(_) | Self::Final(_) => {
+            Self::Refused(_) | Self::OutOfStep | Self::Unconfirmed(_) | Self::NotKept(_) | Self::Final(_) => {
                 None
             }
         }
@@ -109,10 +111,9 @@ impl std::fmt::Display for AttemptError {
             Self::Rejected(_, why) => f.write_str(why),
             Self::Refused(problem) => write!(f, "says: {}", problem.message),
             Self::OutOfStep => write!(f, "answers under a committee other than the trusted one"),
-            Self::Unconfirmed => f.write_str(
-                "answers, but too few of the endpoints are up and have caught up to rule out retired keys \
-                 (the others must take this credential too; if banks have left or moved, put their present endpoints in \
-                 the profile)",
+            Self::Unconfirmed(why) => write!(
+                f,
+                "answers, but too few of the endpoints are up and have caught up to rule out retired keys: {why}"
             ),
             Self::NotKept(why) => write!(f, "answers, but this client {why}"),
             Self::Invalid(why) => write!(f, "gave a false answer: {why}"),

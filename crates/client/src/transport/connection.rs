@@ -9,10 +9,12 @@ use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
-use crate::policy::Validator;
+use crate::policy::limits::MAX_SILENCE;
+use crate::policy::{Fault, Validator};
 use crate::transport::access::{Access, check_url};
 use crate::transport::attempt::AttemptError;
 use crate::transport::auth::{Api, Bearer};
+use crate::transport::clock;
 use crate::transport::endpoint::{Endpoint, Listed};
 use crate::{Error, Rejection, limits};
 
@@ -73,20 +75,24 @@ impl Connection {
     /// Reinstates an ejected validator if it says that it is serving, or if it is up and rejects the token. Calls would
     /// otherwise never go there again, and so never learn that every endpoint rejects it.
     pub async fn check_health(self) {
-        let Ok(api) = self.api else { return };
-        let mut api = api.max_decoding_message_size(limits::MAX_STATUS_BYTES);
-        let is_up = match timeout(
-            limits::BACKGROUND_TIMEOUT,
-            api.get_status(GetStatusRequest { brief: true, ..Default::default() }),
-        )
-        .await
-        {
-            Ok(Ok(status)) => status.get_ref().serving,
-            Ok(Err(status)) => matches!(status.into(), AttemptError::Rejected(Rejection::Token, _)),
-            Err(_) => false,
-        };
-        if is_up {
+        if timeout(limits::BACKGROUND_TIMEOUT, self.is_up()).await == Ok(true) {
             self.endpoint.health().reinstate();
+        }
+    }
+
+    /// Ejects a validator that says nothing for as long as a stream may be silent.
+    pub async fn eject_if_silent(self) {
+        if timeout(MAX_SILENCE, self.is_up()).await.is_err() {
+            self.endpoint.health().eject(clock::now(), Fault::Down);
+        }
+    }
+
+    async fn is_up(&self) -> bool {
+        let Ok(api) = self.api.clone() else { return false };
+        let mut api = api.max_decoding_message_size(limits::MAX_STATUS_BYTES);
+        match api.get_status(GetStatusRequest { brief: true, ..Default::default() }).await {
+            Ok(status) => status.get_ref().serving,
+            Err(status) => matches!(status.into(), AttemptError::Rejected(Rejection::Token, _)),
         }
     }
 }

@@ -19,7 +19,11 @@ pub struct Failure {
 
 impl Failure {
     fn has_reason(&self) -> bool {
-        self.error.code().is_some() || matches!(self.error, AttemptError::Unconfirmed)
+        self.error.code().is_some() || self.is_unconfirmed()
+    }
+
+    fn is_unconfirmed(&self) -> bool {
+        matches!(self.error, AttemptError::Unconfirmed(_))
     }
 
     /// Whether the validator said that it does not hold the call.
@@ -60,8 +64,10 @@ impl Diagnosis {
         if matches!(failure.error.refusal(), Some(Refusal::Declined | Refusal::Unsupported)) {
             self.declined = Some(failure.clone());
         }
-        // A validator's reason says more than a dead one's silence.
-        if failure.has_reason() || !self.has_reason() {
+        // A validator's reason says more than a dead one's silence. An answer that too few vouch for says more still, since the
+        // validators that refuse meanwhile are not what keeps the call waiting.
+        let rank = |failure: &Failure| (failure.is_unconfirmed(), failure.has_reason());
+        if self.latest.as_deref().is_none_or(|latest| rank(&failure) >= rank(latest)) {
             self.latest = Some(failure);
         }
     }

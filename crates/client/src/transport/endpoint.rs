@@ -24,6 +24,8 @@ pub struct Endpoint {
     pub fetching: tokio::sync::Mutex<()>,
     /// Held while a fork is looked for among its checkpoints. It can make that last for hours, and again in every poll.
     pub walking: tokio::sync::Mutex<()>,
+    /// Held while it is checked for having frozen.
+    pub suspected: Arc<tokio::sync::Mutex<()>>,
     /// When the last poll began in which it had caught up.
     pub caught_up_at: AtomicU64,
     /// Whose node it last said that it is.
@@ -38,6 +40,7 @@ impl Endpoint {
             listed: None,
             fetching: tokio::sync::Mutex::default(),
             walking: tokio::sync::Mutex::default(),
+            suspected: Arc::default(),
             caught_up_at: 0.into(),
             owner: parking_lot::Mutex::default(),
             health: Health::default(),

@@ -111,6 +111,16 @@ impl Pool {
     pub fn check_health(&self, endpoint: Arc<Endpoint>) {
         tokio::spawn(Connection::new(endpoint, &self.access).check_health());
     }
+
+    /// Others have answered a call that this endpoint still owes. It is ejected if it is silent about its status too.
+    pub fn suspect(&self, endpoint: Arc<Endpoint>) {
+        if endpoint.health().fault().is_none()
+            && let Ok(alone) = endpoint.suspected.clone().try_lock_owned()
+        {
+            let connection = Connection::new(endpoint, &self.access);
+            tokio::spawn(async move { (connection.eject_if_silent().await, drop(alone)) });
+        }
+    }
 }
 
 #[cfg(test)]

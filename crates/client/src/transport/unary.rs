@@ -73,7 +73,11 @@ where
         handles.retain(|(asked, _)| !asked.is(&endpoint));
         pool.keep(connection);
         let error = match answer {
-            Ok(answer) => return Ok((answer, sends - 1)),
+            Ok(answer) => {
+                // This call's policy ends with it, so each later call would wait as long for an endpoint that has frozen.
+                handles.into_iter().for_each(|(overtaken, _)| pool.suspect(overtaken));
+                return Ok((answer, sends - 1));
+            }
             Err(AttemptError::Final(error)) => return Err(error),
             Err(error) => error,
         };

@@ -9,18 +9,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{ApiEndpoint, Audience, Checkpoint, Hash, MemberId, NetworkId, Seat, codec};
+use epochal_protocol::{
+    ApiEndpoint, Audience, Checkpoint, Epoch, Hash, LightClient, MemberId, NetworkId, Seat, Time, codec,
+};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::policy::Validator;
 use crate::transport::access::Options;
 use crate::transport::endpoint::{Endpoint, Listed};
 use crate::trust::owners::Owners;
 use crate::trust::side_files::{replace, short_digest};
+use crate::vouching::{Departed, VouchedCommittee};
 
 const MAGIC: &[u8] = b"epochal endpoints 1\n";
+const TERM_MAGIC: &[u8] = b"epochal term 1\n";
 
 /// What enough endpoints have vouched for.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +45,18 @@ impl Listings {
     }
 }
 
+/// Until when a quorum may vouch at the endpoints of some listings.
+///
+/// Listings may come from the file of another profile, or from before a renewal of trust. So this is kept for one set of endpoints
+/// only, and names what their own poll has vouched for.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Term {
+    /// The epoch of the checkpoint that seated the committee.
+    closed: Epoch,
+    digests: Vec<Hash>,
+    overdue_at: Time,
+}
+
 /// A client that sends its calls to the committee too.
 pub trait Subscriber: Send + Sync {
     /// Takes the committee's endpoints that it was not given.
@@ -54,12 +69,17 @@ pub struct AddressBook {
     /// Those endpoints.
     given: Vec<Arc<Endpoint>>,
     pub options: Arc<Options>,
+    /// Whether they call endpoints that they were not given. If not, the book only says which of their own are whose.
+    pub follows: bool,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     listings: Listings,
+    term: Option<Term>,
+    /// Where that is kept, and whether that file has it.
+    term_files: BTreeMap<PathBuf, bool>,
     /// The usable endpoints of each member.
     members: Vec<Vec<Arc<Endpoint>>>,
     /// Where the listings are kept, and whether that file has them.
@@ -74,8 +94,8 @@ fn is_plain(url: &str) -> bool {
 }
 
 impl AddressBook {
-    pub fn new(network: NetworkId, given: Vec<Arc<Endpoint>>, options: Arc<Options>) -> Self {
-        Self { network, given, options, state: Mutex::default() }
+    pub fn new(network: NetworkId, given: Vec<Arc<Endpoint>>, options: Arc<Options>, follows: bool) -> Self {
+        Self { network, given, options, follows, state: Mutex::default() }
     }
 
     pub fn subscribe(&self, subscriber: &Arc<dyn Subscriber>) {
@@ -89,27 +109,51 @@ impl AddressBook {
     /// file that cannot be used counts as none.
     ///
     /// A client sees an endpoint depart only by comparing the directory with its own last reading, so each set of endpoints has a
-    /// file. The common file is for a set that is new, or of whose departures another client has seen more.
+    /// file. The common file is for a set that is new, or of whose departures another client has seen more. A client that does not
+    /// follow the committee may have been given its endpoints for one call, so it leaves the common file alone.
     pub fn keep_beside(&self, trust_file: &Path) {
         let own = BTreeSet::from_iter(
             self.given.iter().filter_map(|each| Some(Audience::of(&each.url)?.to_string())),
         );
         let name = short_digest(&own);
-        let paths = ["endpoints", &format!("endpoints-{name}")].map(|it| trust_file.with_extension(it));
-        let [common, saved] = paths.each_ref().map(|path| self.load(path));
+        let [common, own_path, term_path] =
+            ["endpoints", &format!("endpoints-{name}"), &format!("term-{name}")]
+                .map(|it| trust_file.with_extension(it));
+        let paths = Vec::from_iter(self.follows.then_some(common).into_iter().chain([own_path]));
+        let found = Vec::from_iter(paths.iter().map(|path| self.load::<Listings>(path, MAGIC)));
+        let term = self.load::<Term>(&term_path, TERM_MAGIC);
         let state = &mut *self.state.lock();
         if state.listings.digests.is_empty() {
-            let best = common.iter().chain(&saved).max_by_key(|it| it.departed.intersection(&own).count());
+            let best = found.iter().flatten().max_by_key(|it| it.departed.intersection(&own).count());
             self.set(state, best.cloned().unwrap_or_default());
+            state.term.clone_from(&term);
         }
-        let is_saved = state.listings == common.and(saved).unwrap_or_default();
-        state.files.extend(paths.map(|path| (path, is_saved)));
+        let saved = found.into_iter().reduce(Option::and).flatten();
+        let is_saved = state.listings == saved.unwrap_or_default();
+        state.files.extend(paths.into_iter().map(|path| (path, is_saved)));
+        state.term_files.insert(term_path, state.term == term);
     }
 
-    fn load(&self, path: &Path) -> Option<Listings> {
+    fn load<T: BorshSerialize + BorshDeserialize>(&self, path: &Path, magic: &[u8]) -> Option<T> {
         let bytes = std::fs::read(path).ok()?;
-        let (network, saved) = codec::decode::<(NetworkId, Listings)>(bytes.strip_prefix(MAGIC)?).ok()?;
+        let (network, saved) = codec::decode::<(NetworkId, T)>(bytes.strip_prefix(magic)?).ok()?;
         (network == self.network).then_some(saved)
+    }
+
+    /// Whether it knows when the epoch after this checkpoint is overdue, for the listings that it has.
+    pub fn knows_term(&self, vouched: &Checkpoint) -> bool {
+        let State { listings, term, .. } = &*self.state.lock();
+        term.as_ref().is_some_and(|term| term.closed == vouched.epoch() && term.digests == listings.digests)
+    }
+
+    /// Takes that time, once the directory has been read under the same checkpoint.
+    pub fn set_term(&self, vouched: &Checkpoint, overdue_at: Time) {
+        let state = &mut *self.state.lock();
+        if state.listings.seats == vouched.next {
+            state.term =
+                Some(Term { closed: vouched.epoch(), digests: state.listings.digests.clone(), overdue_at });
+            state.term_files.values_mut().for_each(|is_saved| *is_saved = false);
+        }
     }
 
     /// Whether it has the listings with these digests, and these seats.
@@ -157,15 +201,17 @@ impl AddressBook {
         listed: &ApiEndpoint,
         old: &[Arc<Endpoint>],
     ) -> Option<Arc<Endpoint>> {
-        if is_plain(&listed.url) && !self.given.iter().any(|given| is_plain(&given.url)) {
+        if let Some(given) = self.given.iter().find(|given| self.is_same(&given.url, listed)) {
+            return Some(given.clone());
+        }
+        if !self.follows || (is_plain(&listed.url) && !self.given.iter().any(|given| is_plain(&given.url))) {
             return None;
         }
         let (audience, certificates) =
             (Audience::of_member(self.network, member), listed.certificates.clone());
         let mut new = Endpoint::new(listed.url.clone());
         new.listed = Some(Listed { audience, certificates });
-        let given = self.given.iter().find(|given| self.is_same(&given.url, listed));
-        let known = given.or_else(|| old.iter().find(|old| old.url == new.url && old.listed == new.listed));
+        let known = old.iter().find(|old| old.url == new.url && old.listed == new.listed);
         Some(known.cloned().unwrap_or_else(|| new.into()))
     }
 
@@ -180,43 +226,53 @@ impl AddressBook {
             && (is_plain(given) || has_same_certificates())
     }
 
-    /// Writes the files that lack the listings. One that fails is tried again the next time.
+    /// Writes the files that lack something. One that fails is tried again the next time.
     pub fn save(&self) {
+        self.save_part(MAGIC, |state| (Some(&state.listings), &mut state.files));
+        self.save_part(TERM_MAGIC, |state| (state.term.as_ref(), &mut state.term_files));
+    }
+
+    fn save_part<T: BorshSerialize + Clone + PartialEq>(
+        &self,
+        magic: &[u8],
+        part: impl Fn(&mut State) -> (Option<&T>, &mut BTreeMap<PathBuf, bool>),
+    ) {
         let unsaved =
-            Vec::from_iter(self.state.lock().files.iter().filter(|it| !it.1).map(|it| it.0.clone()));
+            Vec::from_iter(part(&mut self.state.lock()).1.iter().filter(|it| !it.1).map(|it| it.0.clone()));
         for path in unsaved {
-            let listings = self.state.lock().listings.clone();
-            let written = replace(&path, &[MAGIC, &codec::encode(&(self.network, &listings))].concat());
-            let state = &mut *self.state.lock();
-            state.files.insert(path, written.is_ok() && state.listings == listings);
+            let Some(value) = part(&mut self.state.lock()).0.cloned() else { return };
+            let written = replace(&path, &[magic, &codec::encode(&(self.network, &value))].concat());
+            let mut state = self.state.lock();
+            let (current, files) = part(&mut state);
+            files.insert(path, written.is_ok() && current == Some(&value));
         }
     }
 
-    /// Every member's that the client was not given, seated or not, since it may have missed the close that gave one a seat.
-    pub fn listed(&self) -> Vec<Arc<Endpoint>> {
-        self.state.lock().members.iter().flatten().filter(|each| each.listed.is_some()).cloned().collect()
-    }
-
-    /// The client's own endpoints that have departed, if those that have caught up are enough of the committee. One
-    /// that has named its member needs only that member, whose word it always was.
-    pub fn stood_in_for(&self, caught_up: &[Arc<Endpoint>], owners: &Owners) -> Vec<Arc<Endpoint>> {
-        let state = self.state.lock();
-        let Listings { seats, departed, .. } = &state.listings;
-        let there = Vec::from_iter(seats.iter().filter(|seat| {
-            let mut own = state.members.get(seat.member.0 as usize).into_iter().flatten();
-            own.any(|own| caught_up.iter().any(|each| each.is(own)))
-        }));
-        let stake = |seat: &Seat| u128::from(seat.stake.0);
-        let (held, all) =
-            (there.iter().copied().map(stake).sum::<u128>(), seats.iter().map(stake).sum::<u128>());
-        // Seats count too, or else one large bank would stop the client for good by moving.
-        let are_two_thirds = 3 * held >= 2 * all || 3 * there.len() >= 2 * seats.len();
-        let are_enough = there.len() >= seats.len().min(2) && 2 * held >= all && are_two_thirds;
-        let is_replaced = |own: Audience| {
-            let owns = |seat: &&Seat| owners.confirms(&own, &Audience::of_member(self.network, seat.member));
-            departed.contains(&own.to_string()) && (are_enough || there.iter().any(owns))
+    /// The committee that was last vouched for, and where it may vouch in its turn.
+    pub fn committee(&self, trust: &LightClient, owners: &Owners) -> VouchedCommittee<Arc<Endpoint>> {
+        let State { listings: Listings { digests, seats, departed, .. }, term, members, .. } =
+            &*self.state.lock();
+        // Anyone on the way can answer at a plain address. Such a one counts only where the whole profile is no safer.
+        let is_all_plain = self.given.iter().all(|given| is_plain(&given.url));
+        let weighed = |seat: &Seat| {
+            let listed = members.get(seat.member.0 as usize).into_iter().flatten();
+            (seat.stake, listed.filter(|each| is_all_plain || !is_plain(&each.url)).cloned().collect())
         };
-        self.given.iter().filter(|each| Audience::of(&each.url).is_some_and(is_replaced)).cloned().collect()
+        let if_departed = |endpoint: &Arc<Endpoint>| {
+            let own = Audience::of(&endpoint.url).filter(|own| departed.contains(&own.to_string()))?;
+            let owns = |seat: &Seat| owners.confirms(&own, &Audience::of_member(self.network, seat.member));
+            Some(Departed { endpoint: endpoint.clone(), owner: seats.iter().position(owns) })
+        };
+        let is_for_these = |term: &&Term| {
+            term.digests == *digests && trust.known(term.closed).is_some_and(|known| known.next == *seats)
+        };
+        let may_have_departed = if self.follows && !departed.is_empty() { &self.given[..] } else { &[] };
+        VouchedCommittee {
+            seats: seats.iter().map(weighed).collect(),
+            overdue_at: term.as_ref().filter(is_for_these).map(|term| term.overdue_at),
+            departed: may_have_departed.iter().filter_map(if_departed).collect(),
+            others: members.iter().flatten().filter(|each| each.listed.is_some()).cloned().collect(),
+        }
     }
 
     /// Gives the subscribers one endpoint of each seat, so that no member counts twice among those that decline a call. It is

@@ -1,105 +1,33 @@
 //! Holds several validators' checkpoints against ours, so that one honest validator is enough to reveal a
 //! close that the others hide, or a fork.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-
-use epochal_api::{GetLogRequest, GetStatusRequest};
-use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LedgerHead, LightClient, LogPage, codec,
-};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use epochal_api::GetStatusRequest;
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
-use crate::policy::{Fault, Validator};
-use crate::transport::access::Access;
+use crate::policy::Validator;
 use crate::transport::attempt::AttemptError;
 use crate::transport::clock;
 use crate::transport::connection::Connection;
-use crate::transport::endpoint::Endpoint;
 use crate::trust::network::Ancestor;
+use crate::vouching::Answer;
 use crate::{Network, Rejection, limits};
 
-/// What came of asking some endpoints for their checkpoints.
-#[derive(Default)]
-pub struct Heard {
-    /// Whether any answered.
-    pub any: bool,
-    /// Those that say that they have caught up, the fastest first.
-    pub caught_up: Vec<Arc<Endpoint>>,
-    /// Those that rejected the token.
-    pub rejecting: Vec<Arc<Endpoint>>,
-}
-
-/// Ends when those that have caught up `suffice`, or all have answered or failed. A forger may well be the
-/// fastest, so the first answer shows nothing. But a liar may be as slow as it likes, so once most have ended the
-/// rest get only the time of one call. The slowest are compared in the background, so `on_caught_up` may be called later.
-pub async fn ask(
-    network: &Network,
-    asked: Vec<Arc<Endpoint>>,
-    access: &Access,
-    suffice: impl Fn(&[Arc<Endpoint>]) -> bool,
-    on_caught_up: impl Fn(&Endpoint) + Clone + Send + 'static,
-) -> Heard {
-    let (began, count) = (crate::now(), asked.len());
-    let compare = |endpoint| {
-        let (network, connection) = (network.clone(), Connection::new(endpoint, access));
-        let on_caught_up = on_caught_up.clone();
-        tokio::spawn(async move {
-            let compared = compare(&network, &connection).await;
-            match compared {
-                Ok(true) => {
-                    connection.endpoint.caught_up_at.store(began.0, Relaxed);
-                    on_caught_up(&connection.endpoint);
-                }
-                Err(AttemptError::Invalid(_)) => {
-                    connection.endpoint.health().eject(clock::now(), Fault::Byzantine);
-                }
-                _ => {}
+/// Asks one endpoint in a poll. Trust has taken its checkpoints by the time that this returns.
+pub async fn ask(network: &Network, connection: &Connection) -> Answer {
+    match compare(network, connection).await {
+        Ok(true) => Answer::Vouches,
+        Ok(false) => Answer::Unsure,
+        Err(AttemptError::Rejected(Rejection::Token, _)) => Answer::Rejects,
+        Err(error) => {
+            // Calls then go straight to those that are up, however many are not.
+            if let Some(fault) = error.fault() {
+                connection.endpoint.health().eject(clock::now(), fault);
             }
-            (compared, connection.endpoint)
-        })
-    };
-    let mut comparisons: FuturesUnordered<_> = asked.into_iter().map(compare).collect();
-    let (mut heard, mut patience) = (Heard::default(), None);
-    while !suffice(&heard.caught_up)
-        && let Some(compared) = match patience {
-            Some(end) => timeout_at(end, comparisons.next()).await.unwrap_or_default(),
-            None => comparisons.next().await,
-        }
-    {
-        match compared {
-            Ok((Ok(is_caught_up), endpoint)) => {
-                heard.any = true;
-                heard.caught_up.extend(is_caught_up.then_some(endpoint));
-            }
-            Ok((Err(AttemptError::Rejected(Rejection::Token, _)), endpoint)) => {
-                heard.rejecting.push(endpoint)
-            }
-            _ => {}
-        }
-        if heard.any && 2 * comparisons.len() < count {
-            patience.get_or_insert(Instant::now() + limits::BACKGROUND_TIMEOUT);
+            Answer::Fails
         }
     }
-    let _ = timeout(limits::POLL_GRACE, comparisons.count()).await;
-    heard
-}
-
-/// Whether the log that this ledger head certifies is the beginning of the validator's own. An honest validator's is true
-/// even if it has missed a close, so its commit proof does not matter.
-pub async fn holds_log(connection: Arc<Connection>, head: &LedgerHead) -> bool {
-    let compare = async {
-        let call = GetLogRequest { from: head.position.0, limit: 1 };
-        let answer = connection.api().ok()?.get_log(call).await.ok()?.into_inner();
-        let LogPage { mut proved, .. } = codec::decode(&answer.page).ok()?;
-        proved.entries.truncate(1);
-        proved.proof.after.clear();
-        proved.verify(head).ok()
-    };
-    matches!(timeout(limits::BACKGROUND_TIMEOUT, compare).await, Ok(Some(())))
 }
 
 /// Whether the validator says that it has caught up, and names our latest checkpoint by its digest. That is all that it would say by

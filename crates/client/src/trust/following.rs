@@ -1,18 +1,27 @@
-//! A whole poll: the endpoints that a client was given, then the committee's if too few of those answer, and then the directory.
+//! Carries out a poll as its [`Round`] directs, and then reads the directory and the length of the epoch.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use epochal_api::GetDirectoryRequest;
-use epochal_protocol::{DirectoryPage, Epoch, MemberId, Position, codec};
+use epochal_api::{GetDirectoryRequest, GetRecordsRequest};
+use epochal_protocol::state_tree::RECORDS_PER_LEAF;
+use epochal_protocol::{
+    Checkpoint, DirectoryPage, Epoch, MemberId, Position, RecordRange, Records, Time, codec, notes,
+};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::transport::access::Access;
+use crate::transport::clock;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::trust::address_book::AddressBook;
-use crate::trust::cross_check::{self, Heard};
+use crate::trust::cross_check;
 use crate::trust::polls::CheckpointPoller;
+use crate::vouching::{Answer, Outcome, Round, Step, overdue_at};
 use crate::{Network, limits};
 
 /// One client's turn to poll for all that share its poller.
@@ -28,63 +37,98 @@ pub struct Poll {
 impl Poll {
     /// Returns whether enough have caught up for answers to be believed, unless nobody answered or not all were asked.
     pub async fn run(self, asked: Vec<Arc<Endpoint>>) -> Option<bool> {
-        let (began, count) = (crate::now(), asked.len());
-        let is_most = |caught_up: &[Arc<Endpoint>]| caught_up.len() > count / 2;
-        let polls = self.polls.clone();
-        let note = move |own: &Endpoint| polls.owners.note(&own.url, &own.owner.lock());
-        let mut heard = cross_check::ask(&self.network, asked, &self.access, is_most, note).await;
+        let began = crate::now();
+        let outcome = self.ask(began, asked).await;
+        // Trust may move on meanwhile, to a checkpoint that nobody has vouched for.
+        let vouched = self.network.current().latest().clone();
         self.polls.owners.save().await;
-        if count < self.polls.endpoints.len() {
-            return None;
-        }
-        self.polls.set_rejecting(&heard.rejecting);
-        let mut is_enough = heard.caught_up.len() >= self.polls.enough(count - heard.rejecting.len());
+        let is_enough = outcome.verdict?.is_ok();
         if let Some(book) = &self.polls.book {
-            is_enough = is_enough || self.turn_to_committee(book, &mut heard).await;
             if is_enough {
                 // A program may end after one call, so that waits a little for what the next run will need.
-                let update = tokio::spawn(self.clone().update(book.clone(), heard.caught_up));
-                let _ = timeout(limits::DIRECTORY_WAIT, update).await;
+                let update = self.clone().update(book.clone(), vouched, outcome.vouching.clone());
+                let _ = timeout(limits::DIRECTORY_WAIT, tokio::spawn(update)).await;
             }
             book.announce(self.network.current().latest());
         }
-        if !is_enough {
-            // The next poll may follow at once.
-            sleep(limits::POLL_GRACE).await;
+        if !outcome.pause.is_zero() {
+            sleep(outcome.pause).await;
         }
-        self.polls.ended(began, is_enough);
-        heard.any.then_some(is_enough)
+        self.polls.on_ended(began, &outcome);
+        outcome.was_answered.then_some(is_enough)
     }
 
-    /// Returns whether enough vouch if the committee stands in.
-    ///
-    /// It stands in only for endpoints that the client has seen depart. One that is merely silent may be honest, and cut off by
-    /// members that hold retired keys.
-    async fn turn_to_committee(&self, book: &AddressBook, heard: &mut Heard) -> bool {
-        let is_enough = |more: &[Arc<Endpoint>]| self.polls.are_enough(&[&heard.caught_up, more].concat());
-        let more = cross_check::ask(&self.network, book.listed(), &self.access, is_enough, |_| ()).await;
-        let is_enough = is_enough(&more.caught_up);
-        heard.any |= more.any;
-        heard.caught_up.extend(more.caught_up);
-        is_enough
+    /// Each endpoint is compared in a task of its own, so the slowest can still tell of a close after the poll has ended.
+    async fn ask(&self, began: Time, asked: Vec<Arc<Endpoint>>) -> Outcome<Arc<Endpoint>> {
+        let compare = |endpoint| tokio::spawn(self.clone().compare(began, endpoint));
+        let mut round = Round::new(clock::now(), self.polls.witnesses(&self.network.current()), asked);
+        let mut comparisons = FuturesUnordered::new();
+        loop {
+            match round.poll(clock::now()) {
+                Step::Ask(endpoints) => comparisons.extend(endpoints.into_iter().map(compare)),
+                Step::Wait(until) => tokio::select! {
+                    biased;
+                    Some(compared) = comparisons.next() => if let Ok((endpoint, answer)) = compared {
+                        round.on_answer(clock::now(), endpoint, answer);
+                    },
+                    () = sleep_until(clock::instant_of(until.min(clock::now() + limits::MAX_DEADLINE))) => {}
+                },
+                Step::End(outcome) => return outcome,
+            }
+        }
     }
 
-    async fn update(self, book: Arc<AddressBook>, sources: Vec<Arc<Endpoint>>) {
-        for source in sources {
-            if self.read_directory(&book, source).await.is_some() {
-                break;
+    async fn compare(self, began: Time, endpoint: Arc<Endpoint>) -> (Arc<Endpoint>, Answer) {
+        let answer = cross_check::ask(&self.network, &Connection::new(endpoint.clone(), &self.access)).await;
+        if answer == Answer::Vouches {
+            endpoint.caught_up_at.store(began.0, Relaxed);
+            if endpoint.listed.is_none() {
+                self.polls.owners.note(&endpoint.url, &endpoint.owner.lock());
+            }
+        }
+        (endpoint, answer)
+    }
+
+    async fn update(self, book: Arc<AddressBook>, vouched: Checkpoint, sources: Vec<Arc<Endpoint>>) {
+        let (mut has_directory, mut sources) = (false, sources.into_iter());
+        while !(has_directory && book.knows_term(&vouched))
+            && let Some(source) = sources.next()
+        {
+            let connection = Connection::new(source, &self.access);
+            has_directory =
+                has_directory || self.read_directory(&book, &vouched, &connection).await.is_some();
+            if has_directory
+                && !book.knows_term(&vouched)
+                && let Some(length) = self.read_epoch_length(&vouched, &connection).await
+            {
+                book.set_term(&vouched, overdue_at(vouched.ledger_head.time, length));
             }
         }
         book.announce(self.network.current().latest());
         let _ = spawn_blocking(move || book.save()).await;
     }
 
+    /// The length of the epoch that follows this checkpoint, with proof.
+    async fn read_epoch_length(&self, vouched: &Checkpoint, connection: &Connection) -> Option<Duration> {
+        let read = async {
+            let call = GetRecordsRequest { from: 0, count: RECORDS_PER_LEAF as u32, min_position: 0 };
+            let answer = connection.api().ok()?.get_records(call).await.ok()?.into_inner();
+            let proof: Records = codec::decode(&answer.records).ok()?;
+            let head = self.network.verify(&proof.commit_proof, connection).await.ok()?;
+            let first_leaf = proof.verify(RecordRange::FIRST_LEAF, &head.state_root).ok()?;
+            notes::epoch_length(first_leaf).ok().filter(|_| is_under(vouched, head.epoch))
+        };
+        timeout(limits::BACKGROUND_TIMEOUT, read).await.ok()?
+    }
+
     /// Brings the book up to date from one endpoint. The first page shows whether anything has changed.
-    async fn read_directory(&self, book: &AddressBook, source: Arc<Endpoint>) -> Option<()> {
-        let connection = Connection::new(source, &self.access);
+    async fn read_directory(
+        &self,
+        book: &AddressBook,
+        latest: &Checkpoint,
+        connection: &Connection,
+    ) -> Option<()> {
         let oldest = self.seen.max(*self.polls.directory_head.lock());
-        let trust = self.network.current();
-        let latest = trust.latest();
         // A position of an epoch that has closed may be forged, and every answer is later than its true ones.
         let min_position = if oldest.0 > latest.epoch() { oldest.1.0 } else { 0 };
         let (mut digests, mut members) = (None, Vec::new());
@@ -94,11 +138,12 @@ impl Poll {
                 let call = GetDirectoryRequest { from_member: from.0, min_position };
                 let answer = connection.api().ok()?.get_directory(call).await.ok()?.into_inner();
                 let page: DirectoryPage = codec::decode(&answer.page).ok()?;
-                let head = self.network.verify(&page.commit_proof, &connection).await.ok()?;
+                let head = self.network.verify(&page.commit_proof, connection).await.ok()?;
                 page.verify(from, &head.state_root).ok().map(|()| (page, head))
             };
             let (page, head) = timeout(limits::BACKGROUND_TIMEOUT, read).await.ok()??;
             if head.position.0 < min_position
+                || !is_under(latest, head.epoch)
                 || *digests.get_or_insert_with(|| page.digests.clone()) != page.digests
             {
                 return None;
@@ -114,4 +159,9 @@ impl Poll {
             return Some(());
         }
     }
+}
+
+/// Whether a verified ledger head of this epoch rests on that checkpoint, and on no later one.
+fn is_under(checkpoint: &Checkpoint, epoch: Epoch) -> bool {
+    epoch <= checkpoint.epoch().next()
 }

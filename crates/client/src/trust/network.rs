@@ -26,7 +26,8 @@ use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::transport::pool::Pool;
 use crate::trust::address_book::AddressBook;
-use crate::trust::polls::{CheckpointPoller, enough_of};
+use crate::trust::polls::CheckpointPoller;
+use crate::vouching::enough_of;
 use crate::{Error, Stage, limits};
 
 /// The trust and the knowledge of validators that clients have in common.
@@ -176,23 +177,25 @@ impl Network {
         self.0.ancestors.lock()
     }
 
-    /// The poller that all the clients with this pool's endpoints and token share. Those that follow the committee must also have
-    /// the same certificates.
+    /// The poller that all the clients with this pool's endpoints and token share. Those that read the directory must also
+    /// have the same certificates. A client that is held to one endpoint has no use for it.
     pub(crate) fn polls_of(&self, pool: &Pool, follows: bool) -> Arc<CheckpointPoller> {
         let (given, options, network) = (pool.given(), &pool.access().options, self.id());
         let (mut endpoints, token) = (given.clone(), &options.token);
-        let is_own = |book: &Arc<AddressBook>| book.options.ca_pem == options.ca_pem;
+        let is_own =
+            |book: &Arc<AddressBook>| book.follows == follows && book.options.ca_pem == options.ca_pem;
+        let has_book = follows || given.len() > 1;
         endpoints.sort_by_key(Arc::as_ptr);
         let mut all = self.0.polls.lock();
         all.retain(|polls| polls.strong_count() > 0);
         let is_same = |polls: &Arc<CheckpointPoller>| {
             polls.token == *token
-                && polls.book.is_some() == follows
+                && polls.book.is_some() == has_book
                 && polls.book.as_ref().is_none_or(is_own)
                 && polls.endpoints.iter().map(Arc::as_ptr).eq(endpoints.iter().map(Arc::as_ptr))
         };
         all.iter().filter_map(Weak::upgrade).find(is_same).unwrap_or_else(|| {
-            let book = follows.then(|| AddressBook::new(network, given.clone(), options.clone()));
+            let book = has_book.then(|| AddressBook::new(network, given.clone(), options.clone(), follows));
             let polls = Arc::new(CheckpointPoller::new(endpoints, options, book));
             all.push(Arc::downgrade(&polls));
             polls
@@ -318,7 +321,13 @@ impl Network {
                 network.0.sound_until.store(light_client.sound_until().0, Relaxed);
                 *network.0.state.write() =
                     TrustState { light_client: Arc::new(light_client), commit_proofs: VecDeque::new() };
-                network.0.polls.lock().iter().filter_map(Weak::upgrade).for_each(|polls| polls.make_due());
+                network
+                    .0
+                    .polls
+                    .lock()
+                    .iter()
+                    .filter_map(Weak::upgrade)
+                    .for_each(|polls| polls.schedule.make_due());
                 network.0.moved.notify_waiters();
             }
             heard

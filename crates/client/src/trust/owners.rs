@@ -1,6 +1,6 @@
-//! Which of a client's own endpoints have taken its token, and whose node each says that it is.
+//! Whose node each of a client's own endpoints says that it is.
 //!
-//! Both must be remembered from when the endpoint was up, since forgers act while it is cut off. `docs/formats.md` has the
+//! That must be remembered from when the endpoint was up, since forgers act while it is cut off. `docs/formats.md` has the
 //! file, and `spec/handover/src/vouching.rs` the reasons.
 
 use std::collections::BTreeMap;
@@ -62,11 +62,6 @@ impl Owners {
         if let Some(audience) = Audience::of(url) {
             self.state.lock().note(&audience.to_string(), if is_plain { owner } else { "" });
         }
-    }
-
-    /// How many endpoints have ever taken the token.
-    pub fn count(&self) -> usize {
-        self.state.lock().said.len()
     }
 
     /// Whether the endpoint has said that it is this member's.

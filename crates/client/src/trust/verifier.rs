@@ -6,22 +6,19 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochal_protocol::{CommitProof, Epoch, LedgerHead, Position};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
-use crate::transport::endpoint::Endpoint;
 use crate::transport::pool::Pool;
 use crate::trust::address_book::AddressBook;
-use crate::trust::cross_check;
 use crate::trust::fence::{Fence, Fenced};
 use crate::trust::following::Poll;
 use crate::trust::polls::CheckpointPoller;
 use crate::trust::seen::{Seen, SeenWriter};
-use crate::{Error, Network, Stage, limits, now};
+use crate::vouching::limits::POLL_GAP;
+use crate::{Error, Network, Stage, now};
 
 /// Verifies commit proofs for one client.
 pub struct Verifier {
@@ -37,6 +34,8 @@ pub struct Verifier {
     pub fence: OnceLock<Arc<Fence>>,
     /// Held by the one call that polls for a renewal's checkpoint.
     catching_up: tokio::sync::Mutex<()>,
+    /// Held while the endpoints that were too slow for a question about their ledger heads are still awaited.
+    pub stragglers: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Verifier {
@@ -51,6 +50,7 @@ impl Verifier {
             disk: OnceLock::new(),
             fence: OnceLock::new(),
             catching_up: Default::default(),
+            stragglers: Arc::default(),
         }
     }
 
@@ -60,7 +60,7 @@ impl Verifier {
         *polls = self.network.polls_of(&self.pool, follows_committee);
     }
 
-    /// Where the committee is, if the client follows it.
+    /// Where the committee is, if the client reads that.
     pub fn address_book(&self) -> Option<Arc<AddressBook>> {
         self.polls.read().book.clone()
     }
@@ -70,9 +70,9 @@ impl Verifier {
         self.polls.read().owners.keep_beside(trust_file);
     }
 
-    /// Whether these endpoints are enough to vouch for an answer.
-    pub fn are_enough(&self, heard: &[Arc<Endpoint>]) -> bool {
-        self.polls.read().are_enough(heard)
+    /// The poller that it shares with the clients of the same profile.
+    pub fn polls(&self) -> Arc<CheckpointPoller> {
+        self.polls.read().clone()
     }
 
     /// Begins a call, unless a renewal has fenced this client off. Returns the epoch of the oldest checkpoint under which the
@@ -147,7 +147,7 @@ impl Verifier {
     pub async fn verify(&self, proof: &CommitProof, sender: &Connection) -> Result<LedgerHead, AttemptError> {
         let is_fresh = self.await_fresh_poll().await;
         let head = self.network.verify(proof, sender).await?;
-        if is_fresh { Ok(self.note(head)) } else { Err(AttemptError::Unconfirmed) }
+        if is_fresh { Ok(self.note(head)) } else { Err(self.polls().unconfirmed()) }
     }
 
     /// The same, for a caller that relies on the head's log alone. That needs no fresh poll if enough endpoints hold the
@@ -159,13 +159,16 @@ impl Verifier {
     ) -> Result<LedgerHead, AttemptError> {
         let is_worth_waiting = {
             let polls = self.polls.read();
-            !polls.has_failed() || polls.is_fresh(now())
+            !polls.schedule.has_failed() || polls.schedule.is_fresh(now())
         };
         let is_fresh = is_worth_waiting && self.await_fresh_poll().await;
         let head = self.network.verify(proof, sender).await?;
-        if !is_fresh && !Box::pin(self.is_held_by_enough(&head, sender)).await {
+        if !is_fresh {
+            let polls = self.polls();
             self.poll_if_due();
-            return Err(AttemptError::Unconfirmed);
+            if !Box::pin(polls.holders.are_enough(&head, &sender.endpoint, self.pool.access())).await {
+                return Err(polls.unconfirmed());
+            }
         }
         Ok(self.note(head))
     }
@@ -178,40 +181,25 @@ impl Verifier {
         head
     }
 
-    async fn is_held_by_enough(&self, head: &LedgerHead, sender: &Connection) -> bool {
-        let usable = self.polls.read().usable();
-        let enough = self.polls.read().enough(usable.len());
-        let others = usable.iter().filter(|endpoint| !Arc::ptr_eq(endpoint, &sender.endpoint));
-        let mut answers: FuturesUnordered<_> =
-            others.map(|endpoint| cross_check::holds_log(self.pool.connection(endpoint), head)).collect();
-        // The sender holds it, if it is one of them.
-        let mut holders = usable.len() - answers.len();
-        while holders < enough {
-            let Some(holds) = answers.next().await else { return false };
-            holders += usize::from(holds);
-        }
-        true
-    }
-
     /// Waits for one poll at most.
     async fn await_fresh_poll(&self) -> bool {
-        if self.polls.read().is_fresh(now()) {
+        if self.polls.read().schedule.is_fresh(now()) {
             return true;
         }
         let polls = self.polls.read().clone();
         let ended = polls.next_end();
-        if !polls.is_fresh(now()) {
+        if !polls.schedule.is_fresh(now()) {
             self.poll_if_due();
             // Another client's poll dies with that client's runtime.
-            let _ = timeout(limits::POLL_GAP, ended).await;
+            let _ = timeout(POLL_GAP, ended).await;
         }
-        polls.is_fresh(now())
+        polls.schedule.is_fresh(now())
     }
 
     /// Starts a poll for checkpoints, if one is due.
     pub fn poll_if_due(&self) {
         let polls = self.polls.read();
-        if let Some(asked) = polls.claim(Instant::now()) {
+        if let Some(asked) = polls.schedule.claim(now(), &polls.endpoints) {
             tokio::spawn(self.poll(polls.clone()).run(asked));
         }
     }

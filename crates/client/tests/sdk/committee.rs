@@ -19,20 +19,20 @@ fn founded() -> Scene {
 }
 
 impl Scene {
-    fn list<const N: usize>(&self, history: &mut History, places: [usize; N]) {
+    pub fn list<const N: usize>(&self, history: &mut History, places: [usize; N]) {
         let endpoint = |at: usize| ApiEndpoint { url: self.validators[at].url.clone(), certificates: vec![] };
         history.listings =
             places.map(|at| MemberListing { endpoints: vec![endpoint(at)], ..Default::default() }).into();
         history.commit([self.request()]);
     }
 
-    fn client_of(&self, validators: &[usize]) -> Client {
+    pub fn client_of(&self, validators: &[usize]) -> Client {
         let urls = validators.iter().map(|&nth| self.validators[nth].url.clone()).collect();
         Client::new(self.network.clone(), urls, Options::default())
     }
 
     /// Closes the epoch. Then only these validators answer, with a history in which its keys did something else.
-    fn leave_only_forgers(&mut self, forgers: &[usize], forge: impl FnOnce(&Self, &mut History)) {
+    pub fn leave_only_forgers(&mut self, forgers: &[usize], forge: impl FnOnce(&Self, &mut History)) {
         let mut rival = self.history();
         self.chain.lock().history.close();
         forge(self, &mut rival);
@@ -53,7 +53,7 @@ impl Scene {
 }
 
 /// Whether a poll lets it believe answers for another 30 seconds.
-async fn is_vouched_for(client: &Client) -> bool {
+pub async fn is_vouched_for(client: &Client) -> bool {
     client.refresh(DEADLINE).await.unwrap()
 }
 

@@ -9,6 +9,8 @@ use epochal_protocol::state_tree::{DEPTH, LEAF_BYTES, LeafProof, RECORDS_PER_LEA
 use epochal_protocol::*;
 
 pub const NETWORK: NetworkId = NetworkId([7; 32]);
+/// An epoch is overdue after twice this.
+pub const EPOCH_SECONDS: u64 = 600;
 
 /// A clone is a fork, with all the keys.
 #[derive(Clone)]
@@ -41,6 +43,8 @@ fn state(position: Position, listings: &[MemberListing]) -> ([LeafProof; 4], Has
     accounts.leaf[..32].copy_from_slice(&account.to_record());
     header.leaf[..40]
         .copy_from_slice(&codec::encode(&[8u64, 1].map(|slots| (slots, vec![RECORDS_PER_LEAF]))));
+    // An empty table of governors comes before the rules.
+    header.leaf[52..60].copy_from_slice(&EPOCH_SECONDS.to_le_bytes());
     directory.leaf[LEAF_BYTES - 32..].copy_from_slice(&directory_digest(None, &digests(listings), &[]).0);
     let top =
         |proof: &LeafProof, levels| climb(Domain::STATE_LEAF.hash(&*proof.leaf), 0, &proof.path[..levels]);
@@ -99,7 +103,11 @@ impl History {
     }
 
     pub fn seating(seated: Vec<u32>) -> Self {
-        let ledger_head = ledger_head(Epoch(0), &Frontier::default(), &[]);
+        Self::founded_at(now(), seated)
+    }
+
+    pub fn founded_at(time: Time, seated: Vec<u32>) -> Self {
+        let ledger_head = LedgerHead { time, ..ledger_head(Epoch(0), &Frontier::default(), &[]) };
         let genesis = CertifiedCheckpoint {
             checkpoint: checkpoint(ledger_head, Hash::ZERO, &seated),
             quorum: QuorumSignature::NONE,
@@ -192,6 +200,12 @@ impl History {
     pub fn window(&self) -> SlotProof {
         let [header, windows, ..] = state(self.position(), &self.listings).0;
         SlotProof { header, leaf: Some(windows), commit_proof: self.commit_proof.clone() }
+    }
+
+    pub fn first_leaf(&self) -> Records {
+        let [LeafProof { leaf, path }, ..] = state(self.position(), &self.listings).0;
+        let (records, commit_proof) = (leaf.as_chunks().0.to_vec(), self.commit_proof.clone());
+        Records { records, first_path: path.clone(), last_path: path, commit_proof }
     }
 
     pub fn directory(&self) -> DirectoryPage {

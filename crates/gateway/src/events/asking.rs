@@ -1,6 +1,6 @@
 //! Decides when the endpoints are asked how far the log has come.
 //!
-//! A question takes seconds while any endpoint is silent, and a caller needs one that began after its call. So questions may overlap.
+//! A question takes seconds while most endpoints are silent, and a caller needs one that began after its call. So questions may overlap.
 
 use std::time::Duration;
 

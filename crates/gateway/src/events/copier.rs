@@ -77,7 +77,7 @@ impl Copier {
                 is_enough
             }
         };
-        // Asking takes seconds while any endpoint is silent, so the copying does not wait for it.
+        // Asking takes seconds while most endpoints are silent, so the copying does not wait for it.
         tokio::join!(keep_asking(&stream.asked, &stream.hurry, ask), self.copy_rounds());
     }
 

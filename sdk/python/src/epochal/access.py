@@ -4,7 +4,6 @@ Any endpoint may be Byzantine. So nothing that one is sent is good at another, a
 supplied vouches for no other. `docs/api.md` has the formats.
 """
 
-import os
 import re
 import ssl
 from pathlib import Path
@@ -16,6 +15,7 @@ from .errors import Malformed
 
 _CREDENTIAL = "epochal-credential-"
 _LABEL = re.compile(r"endpoint\s*:\s*(.*)", re.IGNORECASE)
+_SYSTEM = "authorities: system"
 _WORD = "endpoint"
 # One character is added, left out or wrong, or two have changed places.
 _SLIPS = "|".join(
@@ -100,15 +100,17 @@ def certificates_for(url: str, content: bytes) -> str | None:
             )
         elif line:
             section.append(line + "\n")
-    # An endpoint whose label was misspelt would be left to the authorities.
-    if url.lower().startswith("https:") and (meant := audience(url)) and meant not in own:
-        for near in filter(None, own):
-            slip = f"it has a label for {near}, and none for {meant}; correct that label, or add one"
-            is_same_host = near.rpartition(":")[0] == meant.rpartition(":")[0]
-            require(not is_same_host and not _is_one_slip(near, meant), slip)
-    is_for_others = not own or any("-----BEGIN" in line for line in common)
-    lines = own.get(audience(url), common if is_for_others else None)
-    return None if lines is None else "".join(lines)
+    if not own:
+        return "".join(common)
+    if (lines := own.get(audience(url))) is None:
+        # A missing label looks just like a misspelt one, which must not leave it to other authorities.
+        require(
+            not url.lower().startswith("https:"),
+            f"it has labels, but none for {url}; add the line `endpoint: {url}`, and below it that "
+            f"endpoint's certificates or the line `{_SYSTEM}`",
+        )
+        return None
+    return None if f"{_SYSTEM}\n" in lines and "-----BEGIN" not in "".join(lines) else "".join(lines)
 
 
 def _may_be_label(line: str) -> bool:
@@ -117,10 +119,3 @@ def _may_be_label(line: str) -> bool:
     if (line.startswith("endpoint") or _MISSPELT_LABEL.fullmatch(line)) and (":" in line or "." in line):
         return True
     return "://" in line and ("endpoint" in line or not is_remark)
-
-
-def _is_one_slip(a: str, b: str) -> bool:
-    """One character more or less, or two that have changed places. Digits tell sibling hosts apart."""
-    same = len(os.path.commonprefix([a, b]))
-    a, b = a[same:], b[same:]
-    return (not a[:1].isdigit() and b in (a[1:], a[1::-1] + a[2:])) or (not b[:1].isdigit() and a == b[1:])

@@ -11,8 +11,8 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hash
 from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
-from .access import audience, is_plain_token, tls_for, token_for
-from .address_book import AddressBook
+from .access import audience, tls_for, token_for
+from .address_book import AddressBook, follows
 from .batched import Reading, Record, Submitting, Supply
 from .batched import VerifiedBalance as VerifiedBalance
 from .batcher import Batcher
@@ -31,6 +31,7 @@ from .key_search import KeySearch
 from .keyed import KeyedCall
 from .limits import (
     DEADLINE,
+    EJECT_SLOW,
     MAX_LISTED_ACCOUNTS,
     MIN_TIMEOUT,
     PAGE_ENTRIES,
@@ -176,7 +177,7 @@ class AsyncClient:
             raise
         disk = SeenFile(fence.trust_file, light_client, fence) if fence else None
         book = None
-        if profile.follow_committee and not is_plain_token(profile.token):
+        if follows(profile) or len(endpoints) > 1:
             book = AddressBook(light_client.network, endpoints, profile, fence.trust_file if fence else None)
             book.announce(light_client.latest)
         return cls(book.in_use if book else endpoints, CrossCheck(light_client, endpoints, fence, book), disk)
@@ -589,8 +590,9 @@ class AsyncClient:
         if page.is_last:
             # Its proof may be old. Once the client has seen a later ledger head, no node can repeat it.
             patience = min(POLL_TIMEOUT, (due - time.monotonic()) / 2)
-            others = (each for each in self._endpoints if each is not page.source)
-            await asyncio.gather(*(self._see_head(each, patience) for each in others))
+            await self._cross_check.ask_most(
+                self._endpoints, [page.source], lambda it: self._see_head(it, patience)
+            )
             if self.seen > page.head.position:
                 with contextlib.suppress(OutcomeUnknown):
                     newer = await self._notices(owner, start, due - time.monotonic())
@@ -599,14 +601,16 @@ class AsyncClient:
         following = page.notices[-1].receipt.entry.position + 1 if page.notices else start
         return FeedPage(items, following, page.head.epoch, page.head.position)
 
-    async def _see_head(self, endpoint: Endpoint, patience: float) -> None:
-        """Raises `seen` to the endpoint's ledger head, if it proves that in time."""
+    async def _see_head(self, endpoint: Endpoint, patience: float) -> bool:
+        """Raises `seen` to the endpoint's ledger head, and says whether it proved that in time."""
         with contextlib.suppress(*ATTEMPT_ERRORS):
             async with asyncio.timeout(patience):
                 answer = await endpoint.call("get_balance", {"account": str(FIRST_SUPPLY_ACCOUNT)})
                 balance = decode(Balance, unbase64(answer.get("proof")))
                 head = await self._verify_commit(balance.commit_proof, endpoint)
                 self._has_verified(head.position)
+                return True
+        return False
 
     async def _notices(self, owner: int, start: int, deadline: float) -> _Page:
         seen = self.seen
@@ -657,8 +661,11 @@ class AsyncClient:
             windows[endpoint] = head.position, used, proof.tags_kept(head)
 
         async def second_opinion(endpoint: Endpoint) -> None:
-            with contextlib.suppress(*ATTEMPT_ERRORS):
+            try:
                 await asyncio.wait_for(attempt(endpoint), MIN_TIMEOUT)
+            except ATTEMPT_ERRORS as error:
+                if isinstance(error, TimeoutError):
+                    endpoint.eject(EJECT_SLOW)
 
         await self._ask(attempt, deadline)
         others = sorted((each for each in self._endpoints if each not in windows), key=lambda e: e.is_ejected)

@@ -8,17 +8,17 @@ import logging
 import math
 import os
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 
 from . import limits
 from .address_book import AddressBook
-from .certificates import CertifiedCheckpoint, LedgerHead
-from .codec import decode
-from .endpoint import Endpoint, Problem, unbase64
+from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead
+from .endpoint import Endpoint, Problem
 from .errors import EpochalError, Invalid, OutcomeUnknown
 from .fence import BehindRenewal, Fence
+from .holders import LogHolders, enough_of
 from .owners import Owners
-from .proofs import CommitProof, LogPage, RangeProof
+from .proofs import CommitProof
 from .retry_loop import ATTEMPT_ERRORS, LIES, Unconfirmed
 from .seen import Seen
 from .trust import Behind, Conflict, Diverges, Expired, LightClient
@@ -40,6 +40,10 @@ class CrossCheck:
         self._endpoints, self._turns = endpoints, itertools.cycle(endpoints)
         self._owners = Owners(endpoints, fence.trust_file if fence else None)
         self._rejecting: set[Endpoint] = set()
+        self._holders = LogHolders(endpoints)
+        self._stragglers: set[asyncio.Task[bool]] = set()
+        self._shortfall = "they are slow to answer"
+        """Why the last poll that failed found too few."""
         self._poll: asyncio.Task[None] | None = None
         self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
         self._due, self._began = -math.inf, 0.0
@@ -102,7 +106,7 @@ class CrossCheck:
         is_fresh = await self._await_fresh_poll()
         head = await self._verify(commit_proof, sender)
         if not is_fresh:
-            raise Unconfirmed
+            raise Unconfirmed(self._shortfall)
         return head
 
     async def verify_log(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
@@ -112,22 +116,63 @@ class CrossCheck:
         """
         is_fresh = self._is_fresh() if self._has_failed else await self._await_fresh_poll()
         head = await self._verify(commit_proof, sender)
-        if not (is_fresh or await self._is_held_by_enough(head, sender)):
+        if not (is_fresh or await self._holders.are_enough(head, sender)):
             self.poll_if_due()
-            raise Unconfirmed
+            raise Unconfirmed(self._shortfall)
         return head
 
-    @property
-    def _enough(self) -> int:
-        """How many must vouch for an answer. A minority can then neither deceive the client nor stop it.
+    async def ask_most(
+        self,
+        asked: Collection[Endpoint],
+        answered: list[Endpoint],
+        ask: Callable[[Endpoint], Awaitable[bool]],
+    ) -> None:
+        """Asks each, until those that have `answered` are enough to vouch and the rest are a minority.
 
-        Those that reject its token are not its endpoints, unless they once took it. A forger would
-        otherwise be believed alone once the credential had lapsed at every honest node.
+        One such question at a time is left open for the rest, so that a slow endpoint is still heard.
         """
-        usable = len(set(self._endpoints) - self._rejecting)
-        if len(self._endpoints) > 2:
-            usable = max(usable, self._owners.count)
-        return 1 if usable < 2 else max(2, math.ceil(usable / 2))
+
+        async def add(endpoint: Endpoint) -> bool:
+            if has_answered := await ask(endpoint):
+                answered.append(endpoint)
+            return has_answered
+
+        def are_most() -> bool:
+            is_most = 2 * len(answered) > len(asked) or (self._book and self._book.is_quorum(answered))
+            return bool(is_most) and self._why_too_few(answered) is None
+
+        waiting = {asyncio.create_task(add(each)) for each in asked if each not in answered}
+        try:
+            while waiting and not are_most():
+                done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    task.result()
+            if all(task.done() for task in self._stragglers):
+                self._stragglers, waiting = waiting, set()
+        finally:
+            for task in waiting:
+                task.cancel()
+
+    def _count_own(self, heard: Collection[Endpoint]) -> int:
+        """How many of its own endpoints are among these, or have departed and are stood in for by them."""
+        departed = self._book.stood_in_for(heard, self._owners) if self._book else ()
+        return len({*heard, *departed}.intersection(self._endpoints))
+
+    def _why_too_few(self, heard: Collection[Endpoint]) -> str | None:
+        """None if these are half of its endpoints, or one of them and a quorum."""
+        own, count = self._count_own(heard), len(set(self._endpoints))
+        if own >= enough_of(count):
+            return None
+        why = self._book.why_no_quorum(heard, self.light_client) if self._book else "it has no other endpoint"
+        lack = (
+            f"{own} of {count}, where it takes {enough_of(count)}. No quorum makes up for them, since {why}"
+        )
+        if urls := ", ".join([each.url for each in self._endpoints if each in self._rejecting][:8]):
+            advice = f"This credential is rejected at {urls}: "
+            advice += "have it listed there, or take those out of the profile"
+        else:
+            advice = "If banks have left or moved, put their present endpoints in the profile"
+        return why and f"{lack}. {advice}"
 
     def _is_fresh(self, within: float = limits.POLL_STALE) -> bool:
         return 0 <= time.time() - self._heard_since < within
@@ -137,20 +182,6 @@ class CrossCheck:
             self._due = -math.inf
             await asyncio.shield(self.poll_if_due())
         return self._is_fresh()
-
-    async def _is_held_by_enough(self, head: LedgerHead, sender: Endpoint) -> bool:
-        """Those that reject the token are not counted among the endpoints, so nor do they vouch."""
-        usable, enough = set(self._endpoints) - self._rejecting, self._enough
-        waiting = {asyncio.create_task(_holds_log(each, head)) for each in usable - {sender}}
-        holders = int(sender in usable)
-        try:
-            while waiting and holders < enough:
-                done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
-                holders += sum(task.result() for task in done)
-        finally:
-            for task in waiting:
-                task.cancel()
-        return holders >= enough
 
     async def _verify(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
         """Whoever sent a commit proof of a later epoch has the checkpoints up to it."""
@@ -166,7 +197,8 @@ class CrossCheck:
                 await self._update_or_find_fork(page, sender)
 
     async def close(self) -> None:
-        tasks = [task for task in (self._poll, self._updating, *self._comparisons.values()) if task]
+        others = *self._comparisons.values(), *self._holders.findings.values(), *self._stragglers
+        tasks = [task for task in (self._poll, self._updating, *others) if task]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
@@ -185,18 +217,28 @@ class CrossCheck:
             return
         caught_up = await _await_caught_up(running, lambda some: len(some) > count // 2)
         await self._owners.save()
-        is_enough = len(caught_up) >= self._enough
-        if book := self._book:
-            is_enough = is_enough or await self._turn_to_committee(book, caught_up)
+        book, enough = self._book, enough_of(count)
+        if book and len(caught_up) < enough:
+            # A quorum does not end this wait, since any of the rest may yet tell of a close.
+            running = self._start_comparing(book.listed)
+            count += len(running)
+            caught_up += await _await_caught_up(
+                running, lambda more: self._count_own(caught_up + more) >= enough
+            )
+        shortfall, vouched = self._why_too_few(caught_up), self.light_client.latest
+        is_enough, self._shortfall = shortfall is None, shortfall or self._shortfall
+        if book:
             if is_enough and (self._updating is None or self._updating.done()):
                 # A program may end after one call, so that waits a little for what the next run will need.
-                self._updating = asyncio.create_task(self._update_book(book, caught_up))
+                self._updating = asyncio.create_task(self._update_book(book, vouched, caught_up))
                 await asyncio.wait([self._updating], timeout=limits.DIRECTORY_WAIT)
             book.announce(self.light_client.latest)
         if is_enough:
             self._heard_since, self._has_failed = self._began, False
         else:
-            await asyncio.sleep(limits.POLL_GRACE)  # The next poll may follow at once.
+            # The next poll may follow at once, so this bounds the rate of new connections.
+            pause = limits.POLL_GRACE * math.ceil(count / limits.POLL_WIDTH)
+            await asyncio.sleep(min(pause, limits.MAX_POLL_PAUSE))
             self._has_failed = True
             if not self._is_fresh():
                 self._due = -math.inf
@@ -210,37 +252,22 @@ class CrossCheck:
             running[self._comparisons[endpoint]] = endpoint
         return running
 
-    async def _turn_to_committee(self, book: AddressBook, caught_up: list[Endpoint]) -> bool:
-        """Returns whether enough vouch if the committee stands in, and adds those that have caught up.
-
-        It stands in only for endpoints that the client has seen depart. One that is merely silent may be
-        honest, and cut off by members that hold retired keys.
-        """
-
-        def is_enough(more: list[Endpoint]) -> bool:
-            heard, usable = {*caught_up, *more}, set(self._endpoints) - self._rejecting
-            return len(usable & (heard | book.stood_in_for(heard, self._owners))) >= self._enough
-
-        caught_up += await _await_caught_up(self._start_comparing(book.listed), is_enough)
-        return is_enough([])
-
-    async def _update_book(self, book: AddressBook, sources: list[Endpoint]) -> None:
+    async def _update_book(self, book: AddressBook, vouched: Checkpoint, sources: list[Endpoint]) -> None:
         for source in sources:
-            if await self._read_directory(book, source):
+            if await self._read_directory(book, vouched, source):
                 break
         book.announce(self.light_client.latest)
         await asyncio.to_thread(book.save)
 
-    async def _read_directory(self, book: AddressBook, source: Endpoint) -> bool:
+    async def _read_directory(self, book: AddressBook, vouched: Checkpoint, source: Endpoint) -> bool:
         # A position of an epoch that has closed may be forged, and every answer is later than its true ones.
         min_position = self.furthest.position if self.furthest.epoch > self.light_client.latest.epoch else 0
         try:
-            head = await book.read(
-                source, min_position, self.light_client.latest.next, self._owners, self._verify
-            )
+            head = await book.read(source, min_position, vouched, self._owners, self._verify)
+            self.furthest = max(self.furthest, Seen(head.epoch, head.position))
+            await book.read_term(source, vouched, self._verify)
         except (EpochalError, TimeoutError):
             return False
-        self.furthest = max(self.furthest, Seen(head.epoch, head.position))
         return True
 
     async def _try_to_compare(self, endpoint: Endpoint) -> bool:
@@ -253,6 +280,8 @@ class CrossCheck:
         except ATTEMPT_ERRORS as error:
             if isinstance(error, LIES):
                 endpoint.eject(limits.EJECT_BYZANTINE)
+            elif isinstance(error, TimeoutError):
+                endpoint.eject(limits.EJECT_SLOW)
             is_rejected = isinstance(error, Problem) and error.code == "UNAUTHENTICATED"
             return False
         finally:
@@ -326,15 +355,3 @@ async def _await_caught_up(
     if waiting:
         await asyncio.wait(waiting, timeout=limits.POLL_GRACE)
     return caught_up
-
-
-async def _holds_log(endpoint: Endpoint, head: LedgerHead) -> bool:
-    """Whether the head's log is the beginning of the validator's, which is true even if it missed a close."""
-    try:
-        async with asyncio.timeout(limits.POLL_TIMEOUT):
-            answer = await endpoint.call("get_log", {"from": str(head.position), "limit": 1})
-        page = decode(LogPage, unbase64(answer.get("page")))
-        RangeProof(page.proof.before, ()).verify(page.entries[:1], head)
-    except ATTEMPT_ERRORS:
-        return False
-    return True

@@ -55,6 +55,12 @@ POLL_WIDTH, POLL_GAP = 7, 5.0
 POLL_GRACE = 0.2
 """How long the rest are awaited once most have answered."""
 POLL_TIMEOUT = 3.0
+MAX_POLL_PAUSE = 2.0
+"""The longest pause after a poll that failed. It grows with the endpoints that were asked."""
+OVERRUN = 60, 3600
+"""An epoch is overdue after twice its length, but at least and at most so many seconds after that length."""
+HOLDER_PAUSE, KEPT_FINDINGS = 0.5, 512
+"""How soon a log that too few hold is asked about again, and how many logs are remembered."""
 DIRECTORY_WAIT = 1.0
 """How long a poll waits for the directory, which is then read in the background."""
 POLL_STALE = 30.0

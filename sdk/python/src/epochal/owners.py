@@ -1,6 +1,6 @@
-"""Which of a client's own endpoints have taken its token, and whose node each says that it is.
+"""Whose node each of a client's own endpoints says that it is.
 
-Both must be remembered from when the endpoint was up, since forgers act while it is cut off.
+That must be remembered from when the endpoint was up, since forgers act while it is cut off.
 `docs/formats.md` has the file.
 """
 
@@ -31,11 +31,6 @@ class Owners:
         if self._saved.startswith(_MAGIC):
             for named, owner in re.findall(r"(\S+) (.*)", self._saved.removeprefix(_MAGIC)):
                 self._note(named, owner)
-
-    @property
-    def count(self) -> int:
-        """How many endpoints have ever taken the token."""
-        return len(self._said)
 
     def note(self, endpoint: Endpoint) -> None:
         """Notes that this endpoint has taken the token and has caught up."""

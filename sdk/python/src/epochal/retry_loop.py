@@ -40,13 +40,9 @@ def may_decline(error: Exception) -> bool:
 class Unconfirmed(Problem):
     """An answer verifies, but too few endpoints vouch that its epoch has not closed."""
 
-    def __init__(self) -> None:
-        super().__init__(
-            "NOT_YET",
-            "too few of the endpoints are up and have caught up to rule out retired keys"
-            " (the others must take this credential too;"
-            " if banks have left or moved, put their present endpoints in the profile)",
-        )
+    def __init__(self, why: str) -> None:
+        lack = "too few of the endpoints are up and have caught up to rule out retired keys"
+        super().__init__("NOT_YET", f"{lack}: {why}")
 
 
 class RetryLoop(Generic[T]):
@@ -163,8 +159,8 @@ class RetryLoop(Generic[T]):
         return answer
 
     def _note(self, endpoint: Endpoint, error: Exception) -> None:
-        # That too few vouch says more than which of the others is unreachable, or is no node.
-        if not (self._is_unconfirmed and isinstance(error, (Unreachable, TimeoutError, *LIES))):
+        # That too few vouch says more than which of the others is unreachable, behind, or no node.
+        if isinstance(error, Unconfirmed) or not self._is_unconfirmed:
             self._is_unconfirmed = isinstance(error, Unconfirmed)
             self.reason = f"{endpoint.url}: {str(error) or 'it is silent'}"
         pause = limits.MIN_PAUSE * 2 ** min(self._tries[endpoint] - 1, 8)

@@ -160,12 +160,12 @@ class LightClient:
     def _take(self, certified: CertifiedCheckpoint, now: int) -> bool:
         self.check(now=0)
         checkpoint, epoch = certified.checkpoint, certified.checkpoint.epoch
-        if epoch < self.pinned.epoch or checkpoint == self._held(epoch):
+        if epoch < self.pinned.epoch or checkpoint == self.held(epoch):
             return False
         overruled = Overruled(f"it contradicts the pinned checkpoint, of epoch {self.pinned.epoch}")
         if epoch == self.pinned.epoch:
             raise overruled
-        parent = self._held(epoch - 1)
+        parent = self.held(epoch - 1)
         if parent is None:
             raise Behind(epoch - 1)
         if checkpoint.previous == hash_as("recovery link", parent.digest):
@@ -292,7 +292,7 @@ class LightClient:
     def _take_in(self, saved: _Saved, may_replace: bool) -> None:
         """Trust that has expired in the file gives way to later trust here, if this `may_replace` it."""
         theirs = [heard.certified.checkpoint for heard in saved.heard]
-        if self._held(saved.pinned.epoch) == saved.pinned or self.pinned in theirs:
+        if self.held(saved.pinned.epoch) == saved.pinned or self.pinned in theirs:
             self._digests.update(saved.digests)
             self._pin(saved.pinned.epoch)
             if self.pinned == saved.pinned:
@@ -311,8 +311,8 @@ class LightClient:
                 return
         except Conflict:
             pass
-        if common := renewed._held(min(self.latest.epoch, renewed.latest.epoch)):
-            self.has_changed_history |= self._held(common.epoch) != common
+        if common := renewed.held(min(self.latest.epoch, renewed.latest.epoch)):
+            self.has_changed_history |= self.held(common.epoch) != common
         self.pinned, self._renewed_at, self._heard = renewed.pinned, renewed._renewed_at, renewed._heard
         self._committee, self._conflict, self._verified = renewed._committee, renewed._conflict, set()
         self._digests = renewed._digests
@@ -320,14 +320,15 @@ class LightClient:
     def digest_of(self, epoch: int) -> bytes | None:
         """The digest of the checkpoint that it holds for that epoch, if any."""
         with self._lock:
-            ours = self._held(epoch)
+            ours = self.held(epoch)
         return ours.digest if ours else None
 
     def contradicts(self, epoch: int, digest: bytes) -> bool:
         """Whether it holds a checkpoint of that epoch with another digest."""
         return self.digest_of(epoch) not in (None, digest)
 
-    def _held(self, epoch: int) -> Checkpoint | None:
+    def held(self, epoch: int) -> Checkpoint | None:
+        """The checkpoint that it holds for that epoch, if any."""
         nth = epoch - self.pinned.epoch
         if not 0 <= nth <= len(self._heard):
             return None

@@ -71,4 +71,5 @@ mod split_views;
 mod stolen_homes;
 mod syncing_witness;
 mod vast;
+mod vouching;
 mod withholding;

@@ -32,6 +32,9 @@ pub struct Load {
     /// Gives each of the first so many validators all the clients of its site
     #[arg(long, default_value_t = 0)]
     busy_banks: usize,
+    /// Has the clients run the SDK's polls, on a profile of so many evenly spaced founders
+    #[arg(long, default_value_t = 0)]
+    profile: usize,
     /// Adds rude clients for the measured time; may be repeated
     #[arg(long, value_enum, value_name = "CASE")]
     pub(super) rude: Vec<Rudeness>,
@@ -153,6 +156,7 @@ impl Load {
                 accounts,
                 skew: self.offer.skew,
                 busy_banks: self.busy_banks,
+                profile: self.profile,
             }),
             ..Plan::calm(&stakes)
         }

@@ -15,6 +15,10 @@ impl World {
     /// Ends a call, unless it has ended: a reply can cross the news that its connection broke.
     pub(super) fn end_call(&mut self, call_id: CallId, reply: Option<(Box<Reply>, u32)>) -> Verdict {
         let Some(call) = self.traffic().calls.remove(&call_id) else { return Ok(()) };
+        if let Purpose::Poll(began) = call.purpose {
+            self.on_polled(began, call.validator, reply.map(|(reply, _)| *reply));
+            return Ok(());
+        }
         // A forgery that is read late gets the receipt of the true request that has used its sequence meanwhile.
         let logged = match reply.as_ref().map(|(reply, _)| &reply.answer) {
             Some(Ok(Response::Receipt(receipt))) => {
@@ -26,6 +30,9 @@ impl World {
         let outcome = match reply.map(|(reply, _)| reply.answer) {
             None => Outcome::Failed(Fault::Down),
             Some(Err(problem)) => Outcome::Refused(problem),
+            Some(Ok(_)) if !matches!(call.purpose, Purpose::Rude(_)) && !self.is_vouched_for() => {
+                Outcome::Unconfirmed
+            }
             Some(Ok(answer)) => self.judge(&call, &answer).map_err(|wrong| wrong.at(call.validator))?,
         };
         let (now, elapsed, traffic) = (self.now, self.elapsed(), self.traffic());
@@ -46,6 +53,7 @@ impl World {
             Purpose::Read(..) if is_served => traffic.stats.reads_served += 1,
             Purpose::Read(..) => traffic.stats.reads_failed += 1,
             Purpose::Rude(sent) => traffic.stats.rude_served += usize::from(is_served && sent == logged),
+            Purpose::Poll(_) => unreachable!("a poll's call has ended above"),
         }
         Ok(())
     }

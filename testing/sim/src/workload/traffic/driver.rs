@@ -69,6 +69,7 @@ impl World {
 
     pub(crate) fn on_traffic(&mut self, event: TrafficEvent) -> Verdict {
         self.follow_committee();
+        self.poll_if_due();
         match event {
             TrafficEvent::Arrival(number) => match self.schedule_arrival(number) {
                 Some(Source::Transfers) => self.begin_transfer(),
@@ -82,6 +83,7 @@ impl World {
                     self.poll_client(client);
                 }
             }
+            TrafficEvent::Poll => self.advance_poll(),
             TrafficEvent::Reply(call_id, reply) => return self.end_call(call_id, reply),
             TrafficEvent::Credit { client, validator, credit } => self.hear_credit(client, validator, credit),
         }
@@ -161,7 +163,7 @@ impl World {
         }
     }
 
-    fn place_call(&mut self, open: OpenCall, call: Call) {
+    pub(super) fn place_call(&mut self, open: OpenCall, call: Call) -> CallId {
         let (client, validator) = (open.client, open.validator);
         let call_id = self.traffic().open_call(open);
         if self.is_up(validator) {
@@ -169,6 +171,7 @@ impl World {
         } else {
             self.reply_arrives_after(2 * self.client_delay(client, validator), call_id, None);
         }
+        call_id
     }
 
     /// With no reply, the client learns then that its connection has broken.

@@ -7,6 +7,7 @@
 mod answers;
 mod driver;
 mod polite;
+mod polls;
 mod population;
 mod rude;
 mod state;

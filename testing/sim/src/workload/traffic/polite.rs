@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochal_client::policy::{Fault, Health, Kind, Policy, Progress, Refusal, Tag, Validator};
 use epochal_protocol::{Position, Time};
@@ -19,6 +20,8 @@ pub(super) enum Outcome {
     /// The answer verifies, under a ledger head at this position.
     Proved(Position),
     Refused(CallError),
+    /// Too few have lately vouched for the answer's committee.
+    Unconfirmed,
     /// The connection broke, or the answer did not verify.
     Failed(Fault),
 }
@@ -73,6 +76,7 @@ impl PoliteClient {
                 return self.submissions.remove(&tag);
             }
             Outcome::Refused(error) => self.policy.on_refusal(now, from, tag, refusal(error)),
+            Outcome::Unconfirmed => self.policy.on_refusal(now, from, tag, Refusal::Later(Duration::ZERO)),
             Outcome::Failed(fault) => self.policy.on_failure(now, from, Some(fault)),
         }
         None

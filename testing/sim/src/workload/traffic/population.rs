@@ -23,6 +23,8 @@ pub struct Population {
     pub skew: Skew,
     /// The first so many validators have all the clients of their sites.
     pub busy_banks: usize,
+    /// The founders in the profile that the polite clients poll. With none they make no polls, and believe every certificate.
+    pub profile: usize,
 }
 
 /// A population at its place in the ledger, after the clients and accounts that every run has.

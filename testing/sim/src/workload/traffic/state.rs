@@ -6,11 +6,12 @@ use std::time::Duration;
 use epochal_client::policy::Tag;
 use epochal_protocol::{
     AccountId, CommitProof, Committee, Epoch, NetworkId, Operation, Position, Request, RequestId, SecretKey,
-    SeededRng, Sender, Sequence, Transfer,
+    SeededRng, Sender, Sequence, Time, Transfer,
 };
 use epochal_replica::{CallId, Reply};
 
 use super::polite::{Endpoint, PoliteClient, Submission};
+use super::polls::Poller;
 use super::population::Accounts;
 use crate::MachineId;
 
@@ -51,6 +52,8 @@ pub(crate) enum TrafficEvent {
     Arrival(u64),
     /// A client's policy has reached its deadline.
     Deadline(usize),
+    /// The poll in progress may have reached its deadline.
+    Poll,
     /// A call has ended, with a reply and the credit, or with a broken connection.
     Reply(CallId, Option<(Box<Reply>, u32)>),
     /// A heartbeat has brought a client its credit at a validator.
@@ -80,6 +83,7 @@ pub(crate) struct Traffic {
     pub(super) verified: VecDeque<CommitProof>,
     /// The latest polite request, which a rude client may copy.
     pub(super) latest: Option<Request>,
+    pub(super) poller: Poller,
     pub(super) stats: TrafficStats,
 }
 
@@ -112,6 +116,8 @@ pub(super) struct OpenCall {
 pub(super) enum Purpose {
     Submit(Tag, Request),
     Read(AccountId, Position),
+    /// With the time at which its poll began.
+    Poll(Time),
     /// With the request, if it is a submission.
     Rude(Option<Request>),
 }
@@ -134,6 +140,7 @@ impl Traffic {
             committees: BTreeMap::new(),
             verified: VecDeque::new(),
             latest: None,
+            poller: Poller::default(),
             stats: TrafficStats::default(),
         }
     }

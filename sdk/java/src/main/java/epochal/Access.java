@@ -6,11 +6,9 @@ import epochal.codec.Bytes;
 import epochal.codec.Domains;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -21,6 +19,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
  */
 final class Access {
     private static final String CREDENTIAL = "epochal-credential-";
+    private static final String SYSTEM = "authorities: system";
     private static final Pattern LABEL = Pattern.compile("(?i)endpoint\\s*:\\s*(.*)");
     private static final Pattern MISSPELT_LABEL =
             Pattern.compile("[#\\s]*" + slipsOf("endpoint") + "[:\\s]+[^:\\s]\\S*");
@@ -102,17 +101,19 @@ final class Access {
                 section.append(line).append('\n');
             }
         }
-        String meant = audience(url);
-        // An endpoint whose label was misspelt would be left to the authorities.
-        if (url.toLowerCase(Locale.ROOT).startsWith("https:") && meant != null && !own.containsKey(meant)) {
-            own.keySet()
-                    .forEach(near -> require(
-                            !hostOf(near).equals(hostOf(meant)) && !isOneSlip(near, meant),
-                            "the file of certificates has a label for " + near + ", and none for " + meant
-                                    + "; correct that label, or add one"));
+        if (own.isEmpty()) {
+            return common.toString();
         }
-        boolean isForOthers = own.isEmpty() || common.indexOf("-----BEGIN") >= 0;
-        return Objects.toString(own.getOrDefault(audience(url), isForOthers ? common : null), null);
+        if (!own.containsKey(audience(url))) {
+            // A missing label looks just like a misspelt one, which must not leave the endpoint to other authorities.
+            require(
+                    !url.toLowerCase(Locale.ROOT).startsWith("https:"),
+                    "the file of certificates has labels, but none for " + url + "; add the line `endpoint: " + url
+                            + "`, and below it that endpoint's certificates or the line `" + SYSTEM + "`");
+            return null;
+        }
+        String part = own.get(audience(url)).toString();
+        return !part.contains("-----BEGIN") && part.lines().anyMatch(SYSTEM::equals) ? null : part;
     }
 
     /** Either the word or the URL survives a slip. Comments and what OpenSSL prints may have other URLs. */
@@ -121,20 +122,6 @@ final class Access {
         return ((line.startsWith("endpoint") || MISSPELT_LABEL.matcher(line).matches())
                         && (line.contains(":") || line.contains(".")))
                 || (line.contains("://") && (line.contains("endpoint") || !isRemark));
-    }
-
-    private static String hostOf(String audience) {
-        return audience.substring(0, audience.lastIndexOf(':'));
-    }
-
-    /** One character more or less, or two that have changed places. Digits tell sibling hosts apart. */
-    private static boolean isOneSlip(String written, String meant) {
-        int same = Arrays.mismatch(written.toCharArray(), meant.toCharArray());
-        String a = written.substring(same);
-        String b = meant.substring(same);
-        return b.equals(a.replaceFirst("^\\D", ""))
-                || a.equals(b.replaceFirst("^\\D", ""))
-                || b.equals(a.replaceFirst("^(\\D)(.)", "$2$1"));
     }
 
     /** Returns the text without a byte order mark, or the blanks and line ends around it. */

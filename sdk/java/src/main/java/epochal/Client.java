@@ -58,6 +58,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -89,8 +90,10 @@ public final class Client implements AutoCloseable {
     private final Balances balances;
     private final Readers readers = new Readers();
     private final Submissions submissions;
+    /** Held while the endpoints that were too slow for a question about their ledger heads are still awaited. */
+    private final Semaphore stragglers = new Semaphore(1);
 
-    /** It is null unless the client follows the committee. */
+    /** It is null if the client is held to one endpoint. */
     private final AddressBook book;
 
     Client(List<Endpoint> given, AddressBook book, LightClient lightClient, Fence fence, Duration timeout) {
@@ -510,7 +513,7 @@ public final class Client implements AutoCloseable {
         FeedPage page = notices(reads, client, from);
         if (page.isLast) {
             // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
-            reads.since(began).tryOthers(page.source, this::seeHead);
+            reads.since(began).tryOthers(page.source, this::seeHead, verifier::areMost, stragglers);
             if (verifier.seen() > page.head.position()) {
                 try {
                     FeedPage newer = notices(reads.since(began), client, from);

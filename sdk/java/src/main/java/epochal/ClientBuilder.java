@@ -104,8 +104,9 @@ public final class ClientBuilder {
             Fence fence = file == null ? null : new Fence(file);
             LightClient lightClient = lightClient(endpoints, file, fence);
             lightClient.check();
-            var connector = new ListedEndpoints(lightClient.pinned().network(), given, accepted, token);
-            AddressBook book = followsCommittee && !Access.isPlainToken(token)
+            boolean follows = followsCommittee && !Access.isPlainToken(token);
+            var connector = new ListedEndpoints(lightClient.pinned().network(), given, accepted, token, follows);
+            AddressBook book = follows || endpoints.size() > 1
                     ? new AddressBook(lightClient.latest(), endpoints, connector, fence)
                     : null;
             return new Client(endpoints, book, lightClient, fence, timeout);

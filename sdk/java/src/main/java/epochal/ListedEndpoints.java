@@ -19,8 +19,10 @@ import java.util.stream.Collectors;
  * @param given the client's own endpoints
  * @param accepted the certificates that it accepts at each of those, or null for the JDK's
  * @param credential null if it has none
+ * @param follows whether it calls any others than its own
  */
-record ListedEndpoints(Bytes network, Map<URI, Endpoint> given, Function<URI, String> accepted, String credential)
+record ListedEndpoints(
+        Bytes network, Map<URI, Endpoint> given, Function<URI, String> accepted, String credential, boolean follows)
         implements AddressBook.Connector {
     @Override
     public Optional<Endpoint> connect(int member, ApiEndpoint listed) {
@@ -35,6 +37,9 @@ record ListedEndpoints(Bytes network, Map<URI, Endpoint> given, Function<URI, St
             if (given.containsKey(address)
                     && (isPlain(address) || compact(pem).equals(compact(accepted.apply(address))))) {
                 return Optional.of(given.get(address));
+            }
+            if (!follows) {
+                return Optional.empty();
             }
             String token =
                     credential == null ? null : Access.signedToken("member " + member + " of " + network, credential);

@@ -35,6 +35,16 @@ class FilesTest {
                 : BODY.matcher(pem).results().map(found -> found.group(1)).toList();
     }
 
+    /** An endpoint that lacks a label is refused, and so has no certificate. */
+    private static String partFor(String url, byte[] content) {
+        try {
+            return Access.certificatesFor(url, content);
+        } catch (MalformedException e) {
+            assertTrue(e.getMessage().contains("add the line `endpoint: " + url + "`"), e.getMessage());
+            return "";
+        }
+    }
+
     @Test
     void certificatesAreForTheEndpointThatTheirLabelNamesOrTheFileIsRefused() throws Exception {
         for (JsonNode each : cases("certificates")) {
@@ -50,7 +60,7 @@ class FilesTest {
                 assertTrue(error.getMessage().contains(accepted.asText()), each.toString());
             } else {
                 var found = Stream.of("https://a:1", "https://b:1", "https://c:1")
-                        .map(url -> bodies(Access.certificatesFor(url, content)))
+                        .map(url -> bodies(partFor(url, content)))
                         .toList();
                 assertEquals(accepted, Vectors.JSON.valueToTree(found), each.toString());
             }

@@ -12,12 +12,15 @@ import epochal.trust.Checkpoint;
 import epochal.trust.CommitProof;
 import epochal.trust.DirectoryPage;
 import epochal.trust.LedgerHead;
+import epochal.trust.LightClient;
+import epochal.trust.RecordsProof;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +28,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,11 +42,15 @@ import org.bouncycastle.jcajce.provider.digest.SHA512;
  */
 public final class AddressBook implements AutoCloseable {
     private static final Bytes MAGIC = Bytes.of("epochal endpoints 1\n".getBytes(StandardCharsets.US_ASCII));
+    private static final Bytes TERM_MAGIC = Bytes.of("epochal term 1\n".getBytes(StandardCharsets.US_ASCII));
 
     /** Makes the connection for what a member has listed. */
     public interface Connector {
         /** Returns one of the client's own if that is the same, and none if it cannot be used. */
         Optional<Endpoint> connect(int member, ApiEndpoint listed);
+
+        /** Returns whether the client calls endpoints that it was not given. If not, the book only says whose its own are. */
+        boolean follows();
 
         /** Returns the {@code host:port} of a URL, or null if it has none. */
         String audience(String url);
@@ -72,10 +80,21 @@ public final class AddressBook implements AutoCloseable {
         }
     }
 
+    /**
+     * Until when a quorum may vouch at the endpoints of some listings. Those may come from the file of another profile, or from
+     * before a renewal of trust. So this is kept for one set of endpoints only, and names what their own poll has vouched for.
+     *
+     * @param closed the epoch of the checkpoint that seated the committee
+     */
+    private record Term(
+            @Fixed(15) Bytes magic, @Fixed(32) Bytes network, long closed, List<Bytes> digests, Instant overdueAt) {}
+
     private final List<Endpoint> given;
     private final Connector connector;
     /** The file of this set of endpoints, and then the common one. There are none without a trust file. */
     private final List<Path> files;
+    /** It is null without a trust file. */
+    private final Path termFile;
 
     private final List<Endpoint> inUse;
     /** Each member's place in that list. Calls name endpoints by their places, so a member keeps its own for good. */
@@ -84,6 +103,8 @@ public final class AddressBook implements AutoCloseable {
     private List<Map<ApiEndpoint, Endpoint>> members = List.of();
     private Listings listings;
     private Listings saved;
+    private Term term;
+    private Term savedTerm;
     private boolean isClosed;
 
     /** Starts from the listings beside the trust file, unless the fence is null. */
@@ -96,12 +117,21 @@ public final class AddressBook implements AutoCloseable {
         files = fence == null
                 ? List.of()
                 : Stream.of("endpoints-" + name, "endpoints")
+                        .limit(connector.follows() ? 2 : 1)
                         .map(extension -> SeenFile.withExtension(fence.trustFile(), extension))
                         .toList();
+        termFile = fence == null ? null : SeenFile.withExtension(fence.trustFile(), "term-" + name);
+        term = Optional.ofNullable(termFile)
+                .flatMap(file -> load(Term.class, file))
+                .filter(it -> it.magic.equals(TERM_MAGIC) && it.network.equals(latest.network()))
+                .orElse(null);
+        savedTerm = term;
         inUse = new CopyOnWriteArrayList<>(given);
         var none = new Listings(MAGIC, latest.network(), List.of(), List.of(), List.of(), List.of());
-        List<Optional<Listings>> found =
-                files.stream().map(file -> load(file, latest.network())).toList();
+        List<Optional<Listings>> found = files.stream()
+                .map(file -> load(Listings.class, file)
+                        .filter(it -> it.magic.equals(MAGIC) && it.network.equals(latest.network())))
+                .toList();
         saved = found.isEmpty() || found.contains(Optional.empty())
                 ? none
                 : found.get(0).orElseThrow();
@@ -119,10 +149,9 @@ public final class AddressBook implements AutoCloseable {
     }
 
     /** They can be read again from the network, so a file that cannot be used counts as none. */
-    private static Optional<Listings> load(Path file, Bytes network) {
+    private static <T> Optional<T> load(Class<T> type, Path file) {
         try {
-            return Optional.of(Borsh.decode(Listings.class, Files.readAllBytes(file)))
-                    .filter(found -> found.magic.equals(MAGIC) && found.network.equals(network));
+            return Optional.of(Borsh.decode(type, Files.readAllBytes(file)));
         } catch (IOException | MalformedException e) {
             return Optional.empty();
         }
@@ -142,6 +171,28 @@ public final class AddressBook implements AutoCloseable {
                 DurableFiles.replace(file, Borsh.encode(listings));
             }
             saved = listings;
+        }
+        if (!isClosed && termFile != null && !Objects.equals(term, savedTerm)) {
+            DurableFiles.replace(termFile, Borsh.encode(term));
+            savedTerm = term;
+        }
+    }
+
+    /** Learns when the epoch after this checkpoint is overdue, once the directory has been read under it. */
+    void readTerm(Endpoint source, Checkpoint vouched, Function<CommitProof, LedgerHead> trust) {
+        List<Bytes> digests;
+        synchronized (this) {
+            digests = listings.digests;
+            if (term != null && term.closed == vouched.epoch() && term.digests.equals(digests)) {
+                return;
+            }
+        }
+        RecordsProof proof = source.firstLeaf();
+        long length = proof.epochSeconds(trust.apply(proof.commitProof()));
+        long overrun = Math.max(Limits.MIN_OVERRUN_SECONDS, Math.min(length, Limits.MAX_OVERRUN_SECONDS));
+        Instant overdueAt = vouched.ledgerHead().time().plusSeconds(length).plusSeconds(overrun);
+        synchronized (this) {
+            term = new Term(TERM_MAGIC, vouched.network(), vouched.epoch(), digests, overdueAt);
         }
     }
 
@@ -234,9 +285,7 @@ public final class AddressBook implements AutoCloseable {
      * member needs only that member, whose word it always was.
      */
     synchronized List<Endpoint> stoodInFor(Collection<Endpoint> caughtUp, Owners owners) {
-        List<Seat> there = listings.seats.stream()
-                .filter(seat -> of(seat.member()).values().stream().anyMatch(caughtUp::contains))
-                .toList();
+        List<Seat> there = seatsAmong(caughtUp);
         BigInteger held = stakeOf(there.stream());
         BigInteger rest = stakeOf(listings.seats.stream()).subtract(held);
         // Seats count too, or else one large bank would stop the client for good by moving.
@@ -244,10 +293,47 @@ public final class AddressBook implements AutoCloseable {
         boolean areEnough =
                 there.size() >= Math.min(2, listings.seats.size()) && held.compareTo(rest) >= 0 && areTwoThirds;
         return given.stream()
-                .filter(each -> listings.departed.contains(audienceOf(each)))
+                .filter(each -> connector.follows() && listings.departed.contains(audienceOf(each)))
                 .filter(each -> areEnough
                         || there.stream()
                                 .anyMatch(seat -> owners.confirms(audienceOf(each), audienceOfMember(seat.member()))))
+                .toList();
+    }
+
+    /** Returns whether these speak for a quorum of the last vouched committee. */
+    synchronized boolean isQuorum(Collection<Endpoint> heard) {
+        BigInteger held = stakeOf(seatsAmong(heard).stream());
+        return held.compareTo(stakeOf(listings.seats.stream()).subtract(held).shiftLeft(1)) > 0;
+    }
+
+    /** Returns what is lacking, unless these are one of the client's own and a quorum of a committee that is not overdue. */
+    synchronized Optional<String> whyNoQuorum(Collection<Endpoint> heard, LightClient trust) {
+        boolean isKnown = term != null
+                && term.digests.equals(listings.digests)
+                && trust.checkpointOf(term.closed)
+                        .filter(it -> it.next().equals(listings.seats))
+                        .isPresent();
+        if (!isKnown) {
+            return Optional.of("this client has yet to learn where the committee is");
+        } else if (!Instant.now().isBefore(term.overdueAt)) {
+            return Optional.of("the last committee that this client knows may have retired");
+        } else if (!isQuorum(heard)) {
+            BigInteger held = stakeOf(seatsAmong(heard).stream());
+            BigInteger percent = held.multiply(BigInteger.valueOf(100)).divide(stakeOf(listings.seats.stream()));
+            return Optional.of("only " + percent + "% of the stake vouches at listed endpoints");
+        }
+        return given.stream().anyMatch(heard::contains)
+                ? Optional.empty()
+                : Optional.of("one of the profile's endpoints must vouch with it");
+    }
+
+    /** Anyone on the way can answer at a plain address. Such a one counts only if the whole profile is no safer. */
+    private List<Seat> seatsAmong(Collection<Endpoint> heard) {
+        boolean isAllPlain = given.stream().allMatch(Endpoint::isPlain);
+        Set<Endpoint> sure = Set.copyOf(
+                heard.stream().filter(each -> isAllPlain || !each.isPlain()).toList());
+        return listings.seats.stream()
+                .filter(seat -> of(seat.member()).values().stream().anyMatch(sure::contains))
                 .toList();
     }
 

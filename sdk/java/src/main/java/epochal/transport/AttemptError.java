@@ -20,9 +20,7 @@ final class AttemptError extends RuntimeException {
     private static final Set<String> NOT_YET_KNOWN = Set.of("UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND");
     private static final Set<String> UNAVAILABLE = Set.of("BUSY", "NO_QUORUM", "CATCHING_UP");
     private static final String UNCONFIRMED =
-            "too few of the endpoints are up and have caught up to rule out retired keys"
-                    + " (the others must take this credential too;"
-                    + " if banks have left or moved, put their present endpoints in the profile)";
+            "too few of the endpoints are up and have caught up to rule out retired keys: ";
 
     /** The code of the problem that the validator named, or empty if it named none. */
     final String code;
@@ -33,7 +31,7 @@ final class AttemptError extends RuntimeException {
     private final long retryAfter;
 
     private AttemptError(String code, String message, long ejection, long position, long retryAfter) {
-        super(message.substring(0, Math.min(message.length(), 500)), null, false, false);
+        super(message.substring(0, Math.min(message.length(), code.isEmpty() ? 2_000 : 500)), null, false, false);
         this.code = code;
         this.ejection = ejection;
         this.position = position;
@@ -83,13 +81,13 @@ final class AttemptError extends RuntimeException {
     }
 
     /** The answer verifies, but too few endpoints vouch that its epoch has not closed. */
-    static AttemptError unconfirmed() {
-        return unnamed(UNCONFIRMED, 0);
+    static AttemptError unconfirmed(String why) {
+        return unnamed(UNCONFIRMED + why, 0);
     }
 
-    /** Returns whether a call reports this in place of an earlier reason. That too few vouch says more than who is down. */
+    /** Returns whether a call reports this in place of an earlier reason. That too few vouch says more than who is down or behind. */
     boolean replaces(String reason) {
-        return !code.isEmpty() || !reason.endsWith(UNCONFIRMED);
+        return getMessage().startsWith(UNCONFIRMED) || !reason.contains(UNCONFIRMED);
     }
 
     /** Returns whether this validator will never take the call. One that is behind may not yet know a sender. */

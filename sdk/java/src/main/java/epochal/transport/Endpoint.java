@@ -10,6 +10,7 @@ import epochal.trust.Checkpoint;
 import epochal.trust.DirectoryPage;
 import epochal.trust.LedgerHead;
 import epochal.trust.RangeProof;
+import epochal.trust.RecordsProof;
 import epochal.trust.Responses;
 import epochal.v1.Epochal.BalanceBatch;
 import epochal.v1.Epochal.CheckpointsResponse;
@@ -18,7 +19,9 @@ import epochal.v1.Epochal.GetBalanceBatch;
 import epochal.v1.Epochal.GetCheckpointsRequest;
 import epochal.v1.Epochal.GetDirectoryRequest;
 import epochal.v1.Epochal.GetLogRequest;
+import epochal.v1.Epochal.GetRecordsRequest;
 import epochal.v1.Epochal.Problem;
+import epochal.v1.Epochal.RecordsResponse;
 import epochal.v1.LedgerGrpc;
 import epochal.v1.LedgerGrpc.LedgerBlockingStub;
 import epochal.v1.LedgerGrpc.LedgerStub;
@@ -142,19 +145,27 @@ public final class Endpoint implements AutoCloseable {
         return Borsh.decode(DirectoryPage.class, response.getPage().toByteArray());
     }
 
-    /** Returns whether the head's log is the beginning of this validator's, which is true even if it missed a close. */
-    boolean holdsLog(LedgerHead head) {
+    /** Returns the first leaf of the state, unverified. */
+    RecordsProof firstLeaf() {
+        var call =
+                GetRecordsRequest.newBuilder().setCount(RecordsProof.FIRST_LEAF).build();
+        RecordsResponse response = unary(Limits.POLL_TIMEOUT).getRecords(call);
+        checkProblem(response.getProblem(), response.getPosition());
+        return Borsh.decode(RecordsProof.class, response.getRecords().toByteArray());
+    }
+
+    /** Throws unless the head's log is the beginning of this validator's, which is true even if it missed a close. */
+    void checkHoldsLog(LedgerHead head) {
         var call =
                 GetLogRequest.newBuilder().setFrom(head.position()).setLimit(1).build();
-        try {
-            byte[] bytes = unary(Limits.POLL_TIMEOUT).getLog(call).getPage().toByteArray();
-            var page = Borsh.decode(Responses.LogPage.class, bytes);
-            new RangeProof(page.proof().before(), List.of())
-                    .verify(page.entries().subList(0, 1), head);
-            return true;
-        } catch (RuntimeException e) {
-            return false;
-        }
+        byte[] bytes = unary(Limits.POLL_TIMEOUT).getLog(call).getPage().toByteArray();
+        var page = Borsh.decode(Responses.LogPage.class, bytes);
+        new RangeProof(page.proof().before(), List.of()).verify(page.entries().subList(0, 1), head);
+    }
+
+    /** Returns whether it is called without TLS. */
+    boolean isPlain() {
+        return address.getScheme().equals("http");
     }
 
     /** Finds the checkpoint with that digest. The digest is what is trusted, so any validator may supply it. */

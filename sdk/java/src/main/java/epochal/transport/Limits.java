@@ -80,6 +80,16 @@ final class Limits {
     static final long POLL_GRACE = 200;
     /** How long a page of checkpoints may take. */
     static final long POLL_TIMEOUT = 3_000;
+    /** The longest pause after a poll that failed. It grows with the endpoints that were asked. */
+    static final long MAX_POLL_PAUSE = 2_000;
+    /** An epoch is overdue after twice its length, but at least so many seconds after that length. */
+    static final long MIN_OVERRUN_SECONDS = 60;
+    /** It is overdue at most so many seconds after its length. */
+    static final long MAX_OVERRUN_SECONDS = 3_600;
+    /** How soon a log that too few hold is asked about again. */
+    static final long HOLDER_PAUSE = 500;
+    /** How many logs are remembered to be held. */
+    static final int KEPT_FINDINGS = 512;
     /** How long a poll waits for the directory, which is then read in the background. */
     static final long DIRECTORY_WAIT = 1_000;
     /** Nothing is believed on a poll that began longer ago than this. */

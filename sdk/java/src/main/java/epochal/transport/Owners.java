@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * Which of a client's own endpoints have taken its token, and whose node each says that it is. Both must be remembered
+ * Whose node each of a client's own endpoints says that it is. That must be remembered
  * from when the endpoint was up, since forgers act while it is cut off. {@code docs/formats.md} has the file.
  */
 final class Owners {
@@ -45,11 +45,6 @@ final class Owners {
         } catch (IOException e) {
             return MAGIC;
         }
-    }
-
-    /** Returns how many endpoints have ever taken the token. */
-    int count() {
-        return said.size();
     }
 
     /** Notes that this endpoint has taken the token, has caught up, and has named this owner. */

@@ -4,6 +4,7 @@ import epochal.DeclinedException;
 import epochal.OutcomeUnknownException;
 import io.grpc.Context;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
@@ -22,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -60,19 +63,42 @@ public final class Reads {
         return timeout.minusNanos(System.nanoTime() - began).toMillis() < Limits.TICK;
     }
 
-    /** Makes one attempt at every validator but one, all at once, and waits briefly for them to end. */
-    public void tryOthers(Endpoint source, Consumer<Endpoint> attempt) {
+    /**
+     * Makes one attempt at every validator but one, all at once, and waits briefly until those that have answered are most of
+     * so many. One such question at a time is left open for the rest, so that a slow validator is still heard.
+     */
+    public void tryOthers(
+            Endpoint source,
+            Consumer<Endpoint> attempt,
+            BiPredicate<Collection<Endpoint>, Integer> areMost,
+            Semaphore stragglers) {
+        List<Endpoint> asked = endpoints();
+        var answered = new CopyOnWriteArrayList<>(List.of(source));
+        var most = new CompletableFuture<Void>();
         // Closing the context cancels the attempts that are still running.
-        try (var context = Context.ROOT.withCancellation()) {
-            var attempts = endpoints().stream()
-                    .filter(endpoint -> endpoint != source)
-                    .map(endpoint -> CompletableFuture.runAsync(
-                            context.wrap(() -> attempt.accept(endpoint)), Scheduling.WORKERS))
-                    .toArray(CompletableFuture<?>[]::new);
-            CompletableFuture.allOf(attempts)
-                    .orTimeout(Math.min(timeout.toMillis() / 2, Limits.POLL_TIMEOUT), TimeUnit.MILLISECONDS)
-                    .exceptionally(error -> null)
-                    .join();
+        var context = Context.ROOT.withCancellation();
+        var attempts = asked.stream()
+                .filter(endpoint -> endpoint != source)
+                .map(endpoint -> CompletableFuture.runAsync(
+                                context.wrap(() -> attempt.accept(endpoint)), Scheduling.WORKERS)
+                        .thenRun(() -> {
+                            answered.add(endpoint);
+                            if (areMost.test(answered, asked.size())) {
+                                most.complete(null);
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        var all = CompletableFuture.allOf(attempts)
+                .orTimeout(Math.min(timeout.toMillis() / 2, Limits.POLL_TIMEOUT), TimeUnit.MILLISECONDS);
+        all.whenComplete((ended, error) -> most.complete(null));
+        most.join();
+        if (stragglers.tryAcquire()) {
+            all.whenComplete((ended, error) -> {
+                context.close();
+                stragglers.release();
+            });
+        } else {
+            context.close();
         }
         guard.run();
     }
@@ -203,7 +229,12 @@ public final class Reads {
                 .limit(2)
                 .map(endpoint -> CompletableFuture.supplyAsync(() -> attempt.apply(endpoint), Scheduling.WORKERS)
                         .orTimeout(Limits.MIN_TIMEOUT, TimeUnit.MILLISECONDS)
-                        .exceptionally(error -> null))
+                        .exceptionally(error -> {
+                            if (error instanceof TimeoutException) {
+                                endpoint.health.eject(Scheduling.now(), Limits.EJECT_SLOW);
+                            }
+                            return null;
+                        }))
                 .toList();
         Stream<T> answers = others.stream().map(CompletableFuture::join).filter(Objects::nonNull);
         return Stream.concat(Stream.of(first.getValue()), answers).toList();

@@ -8,14 +8,16 @@ import epochal.VerificationException;
 import epochal.VerificationException.Reason;
 import epochal.codec.Bytes;
 import epochal.trust.CertifiedCheckpoint;
+import epochal.trust.Checkpoint;
 import epochal.trust.CommitProof;
 import epochal.trust.LedgerHead;
 import epochal.trust.LightClient;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,8 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -40,7 +42,9 @@ public final class Verifier {
     private final LightClient lightClient;
     private final List<Endpoint> endpoints;
     private final Owners owners;
-    /** It is null unless the client follows the committee. */
+    private final Vouching vouching;
+    private final LogHolders holders;
+    /** It is null if the client is held to one endpoint. */
     private final AddressBook book;
     /** The ledger head under which the directory was last proved. */
     private final AtomicReference<Seen> directoryHead = new AtomicReference<>(Seen.NOTHING);
@@ -68,6 +72,8 @@ public final class Verifier {
     private volatile long heardSince;
 
     private volatile boolean hasPollFailed;
+    /** Why the last poll that failed found too few. */
+    private volatile String shortfall = "they are slow to answer";
 
     /** Creates one that saves the light client whenever it changes, unless the fence is null. */
     public Verifier(LightClient lightClient, List<Endpoint> endpoints, Fence fence, AddressBook book) {
@@ -76,6 +82,8 @@ public final class Verifier {
         this.endpoints = endpoints;
         this.fence = fence;
         owners = new Owners(endpoints, fence);
+        vouching = new Vouching(endpoints, book, owners, lightClient);
+        holders = new LogHolders(endpoints);
         disk = fence == null ? null : new SeenFile(fence, lightClient);
     }
 
@@ -183,7 +191,7 @@ public final class Verifier {
         boolean isFresh = awaitFreshPoll();
         LedgerHead head = verifySignatures(proof, sender);
         if (!isFresh) {
-            throw AttemptError.unconfirmed();
+            throw AttemptError.unconfirmed(shortfall);
         }
         return awaitKept(note(head));
     }
@@ -207,9 +215,9 @@ public final class Verifier {
     LedgerHead verifyLogOnly(CommitProof proof, Endpoint sender) {
         boolean isFresh = hasPollFailed ? isPollWithin(Limits.POLL_STALE) : awaitFreshPoll();
         LedgerHead head = verifySignatures(proof, sender);
-        if (!isFresh && !isHeldByEnough(head, sender)) {
+        if (!isFresh && !holders.areEnough(head, sender)) {
             pollIfDue();
-            throw AttemptError.unconfirmed();
+            throw AttemptError.unconfirmed(shortfall);
         }
         return note(head);
     }
@@ -250,35 +258,14 @@ public final class Verifier {
         }
     }
 
-    /**
-     * Returns how many of these must vouch for an answer. A minority can then neither deceive the client nor stop it.
-     * Those that once took the token still count, or else a forger would be believed alone once the credential had lapsed.
-     */
-    private int enoughOf(List<Endpoint> usable) {
-        int counted = endpoints.size() > 2 ? Math.max(usable.size(), owners.count()) : usable.size();
-        return counted < 2 ? 1 : Math.max(2, (counted + 1) / 2);
-    }
-
-    /** Returns those that take the token. The others are not counted among the client's, so nor do they vouch. */
-    private List<Endpoint> usable() {
-        return endpoints.stream()
-                .filter(endpoint -> !rejecting.contains(endpoint))
-                .toList();
-    }
-
-    private boolean isHeldByEnough(LedgerHead head, Endpoint sender) {
-        List<Endpoint> usable = usable();
-        var answers = usable.stream()
-                .map(endpoint -> endpoint == sender
-                        ? CompletableFuture.completedFuture(true)
-                        : CompletableFuture.supplyAsync(() -> endpoint.holdsLog(head), Scheduling.WORKERS))
-                .toList();
-        return count(answers, enoughOf(usable), 0).join() >= enoughOf(usable);
+    /** Returns whether these are enough to vouch, and the rest of so many are a minority. */
+    public boolean areMost(Collection<Endpoint> answered, int asked) {
+        return vouching.areMost(answered, asked);
     }
 
     /**
      * Counts the answers that are true, until all have ended or the grace has passed since so many were. A liar may be as
-     * slow as it likes, so once most have ended, and not all by failing, the rest get only the time of one call.
+     * slow as it likes, so once one is true, or most have ended and not all by failing, the rest get only the time of one call.
      */
     private static CompletableFuture<Integer> count(List<CompletableFuture<Boolean>> answers, int wanted, long grace) {
         var ended = new CompletableFuture<Void>();
@@ -291,7 +278,7 @@ public final class Verifier {
                     if (error == null && isTrue && count.incrementAndGet() >= wanted) {
                         ended.completeOnTimeout(null, grace, TimeUnit.MILLISECONDS);
                     }
-                    if (2 * left.decrementAndGet() < answers.size() && isAnswered.get()) {
+                    if ((2 * left.decrementAndGet() < answers.size() && isAnswered.get()) || count.get() > 0) {
                         ended.completeOnTimeout(null, Limits.POLL_TIMEOUT, TimeUnit.MILLISECONDS);
                     }
                 }))
@@ -336,7 +323,7 @@ public final class Verifier {
         }
         if (width == all) {
             poll = count(List.copyOf(comparisons.values()), all / 2 + 1, Limits.POLL_GRACE)
-                    .thenApplyAsync(caughtUp -> follow(caughtUp >= enoughOf(usable())), Scheduling.WORKERS)
+                    .thenApplyAsync(caughtUp -> follow(caughtUp >= Vouching.enoughOf(all)), Scheduling.WORKERS)
                     .thenCompose(isEnough -> endPoll(began, isEnough));
         }
         return poll;
@@ -349,13 +336,14 @@ public final class Verifier {
         } catch (IOException e) {
             LOG.log(System.Logger.Level.WARNING, "cannot save whose the endpoints are", e);
         }
-        if (book == null) {
-            return areOwnEnough;
-        }
         boolean isEnough = areOwnEnough || turnToCommittee();
+        if (book == null) {
+            return isEnough;
+        }
         if (isEnough) {
+            Checkpoint vouched = lightClient.latest();
             // A program may end after one call, so that waits a little for what the next run will need.
-            CompletableFuture.runAsync(this::updateBook, Scheduling.WORKERS)
+            CompletableFuture.runAsync(() -> updateBook(vouched), Scheduling.WORKERS)
                     .completeOnTimeout(null, Limits.DIRECTORY_WAIT, TimeUnit.MILLISECONDS)
                     .join();
         }
@@ -363,50 +351,56 @@ public final class Verifier {
         return isEnough;
     }
 
-    /**
-     * The committee stands in only for endpoints that the client has seen depart. One that is merely silent may be
-     * honest, and cut off by members that hold retired keys.
-     */
+    /** A quorum does not end the wait, since any of the rest may yet tell of a close. */
     private boolean turnToCommittee() {
-        BooleanSupplier isEnough = () -> {
-            var vouching = new HashSet<>(caughtUp());
-            vouching.addAll(book.stoodInFor(vouching, owners));
-            List<Endpoint> usable = usable();
-            return usable.stream().filter(vouching::contains).count() >= enoughOf(usable);
-        };
-        var answers = book.listed().stream()
+        var answers = listed().stream()
                 .map(each -> CompletableFuture.supplyAsync(
-                        () -> compare(each) && isEnough.getAsBoolean(), Scheduling.WORKERS))
+                        () -> compare(each) && vouching.areEnoughOwn(caughtUp()), Scheduling.WORKERS))
                 .toList();
-        count(answers, 1, Limits.POLL_GRACE).join();
-        return isEnough.getAsBoolean();
+        count(answers, 1, Limits.POLL_GRACE)
+                .completeOnTimeout(0, 2 * Limits.POLL_TIMEOUT, TimeUnit.MILLISECONDS)
+                .join();
+        Optional<String> lack = vouching.whyTooFew(caughtUp(), rejecting);
+        shortfall = lack.orElse(shortfall);
+        return lack.isEmpty();
+    }
+
+    private List<Endpoint> listed() {
+        return book == null ? List.of() : book.listed();
     }
 
     /** Returns those that have said, in this poll, that they have caught up. */
     private List<Endpoint> caughtUp() {
-        return Stream.concat(endpoints.stream(), book.listed().stream())
+        return Stream.concat(endpoints.stream(), listed().stream())
                 .filter(each -> each.caughtUpAt == pollBegan)
                 .toList();
     }
 
-    private void updateBook() {
-        boolean isRead = caughtUp().stream().anyMatch(this::readDirectory);
+    private void updateBook(Checkpoint vouched) {
+        for (Endpoint source : caughtUp()) {
+            if (readDirectory(source, vouched)) {
+                break;
+            }
+        }
         book.announce(lightClient.latest());
         try {
-            if (isRead) {
-                book.save();
-            }
+            book.save();
         } catch (IOException e) {
             LOG.log(System.Logger.Level.WARNING, "cannot save the committee's endpoints", e);
         }
     }
 
-    private boolean readDirectory(Endpoint source) {
+    private boolean readDirectory(Endpoint source, Checkpoint vouched) {
+        Function<CommitProof, LedgerHead> trust = proof -> {
+            LedgerHead head = verifySignatures(proof, source);
+            verifyThat(head.epoch() <= vouched.epoch() + 1, "nobody has vouched for its committee");
+            return head;
+        };
         try {
             long minPosition = Math.max(seen(), reached(directoryHead.get()));
-            LedgerHead head = book.read(
-                    source, minPosition, lightClient.latest().next(), owners, proof -> verifySignatures(proof, source));
+            LedgerHead head = book.read(source, minPosition, vouched.next(), owners, trust);
             directoryHead.accumulateAndGet(Seen.of(head), Seen::max);
+            book.readTerm(source, vouched, trust);
             return true;
         } catch (RuntimeException e) {
             return false;
@@ -418,8 +412,10 @@ public final class Verifier {
         hasPollFailed = !isEnough;
         if (!isPollWithin(Limits.POLL_STALE)) {
             pollDue = 0;
-            // The next poll may follow at once.
-            return new CompletableFuture<Void>().completeOnTimeout(null, Limits.POLL_GRACE, TimeUnit.MILLISECONDS);
+            // The next poll may follow at once, so this bounds the rate of new connections.
+            long turns = (endpoints.size() + listed().size() - 1) / Limits.POLL_WIDTH + 1;
+            long pause = Math.min(turns * Limits.POLL_GRACE, Limits.MAX_POLL_PAUSE);
+            return new CompletableFuture<Void>().completeOnTimeout(null, pause, TimeUnit.MILLISECONDS);
         }
         return CompletableFuture.completedFuture(null);
     }

@@ -152,9 +152,14 @@ public final class LightClient {
         return hasChangedHistory;
     }
 
+    /** Returns the checkpoint that it holds for that epoch, if any. */
+    public synchronized Optional<Checkpoint> checkpointOf(long epoch) {
+        return Optional.ofNullable(held(epoch));
+    }
+
     /** Returns the digest of the checkpoint that it holds for that epoch, if any. */
     public synchronized Optional<Bytes> digestOf(long epoch) {
-        return Optional.ofNullable(held(epoch)).map(Checkpoint::digest);
+        return checkpointOf(epoch).map(Checkpoint::digest);
     }
 
     /** Returns whether it holds a checkpoint of that epoch with another digest. */

@@ -4,6 +4,7 @@ import static epochal.VerificationException.verifyThat;
 import static epochal.trust.LeafProof.DEPTH;
 import static epochal.trust.LeafProof.RECORDS_PER_LEAF;
 
+import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.codec.Domains;
 import java.util.ArrayDeque;
@@ -11,6 +12,16 @@ import java.util.List;
 
 /** The whole leaves that hold some consecutive records, and the siblings above the first and the last of them. */
 public record RecordsProof(List<Bytes> records, List<Bytes> firstPath, List<Bytes> lastPath, CommitProof commitProof) {
+    /** The records of the state's first leaf, which has the network's rules. */
+    public static final int FIRST_LEAF = RECORDS_PER_LEAF;
+
+    private record Header(Table clients, Table members, Table governors, long epochSeconds) {}
+
+    /** Verifies a proof of the first leaf, and returns the length of an epoch. */
+    public long epochSeconds(LedgerHead head) {
+        return Borsh.decodePrefix(Header.class, verify(0, FIRST_LEAF, head)).epochSeconds;
+    }
+
     /** Verifies it under a trusted head, and returns the bytes of just those records. */
     public byte[] verify(long from, int count, LedgerHead head) {
         int skipped = Math.floorMod(from, RECORDS_PER_LEAF);
