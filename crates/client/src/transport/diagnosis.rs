@@ -105,3 +105,13 @@ impl Diagnosis {
         Error::Unknown { code: failure.and_then(|failure| failure.error.code()), stage, reason }
     }
 }
+
+#[test]
+fn a_later_refusal_does_not_hide_that_too_few_vouch() {
+    let catching_up = epochal_api::Problem { code: Code::CatchingUp.into(), ..Default::default() };
+    let mut diagnosis = Diagnosis::default();
+    for error in [AttemptError::Unconfirmed("4 of 9".into()), AttemptError::Refused(catching_up)] {
+        diagnosis.record(Arc::new(Failure { endpoint: Endpoint::new("http://a:1".into()).into(), error }));
+    }
+    assert!(diagnosis.expired(true, false, None).to_string().contains("4 of 9"));
+}

@@ -165,7 +165,7 @@ async fn an_endpoint_that_rejects_the_token_from_the_first_call_still_counts_and
 }
 
 #[tokio::test]
-async fn the_error_blames_the_lack_of_vouching_and_not_a_node_that_is_catching_up() {
+async fn the_error_says_how_many_vouch_while_the_others_are_catching_up() {
     let scene = Scene::new(5);
     scene.validators[1..].iter().for_each(|it| it.behave(Conduct::Replays));
     let error = scene.client(0).submit(&scene.request(), Duration::from_secs(2)).await.unwrap_err();
