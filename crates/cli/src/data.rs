@@ -40,7 +40,7 @@ impl VerifyArgs {
         let must_have_home = || home.as_ref().context("name the node's home with --home");
         let trusted = match self.digest {
             Some(digest) => Trusted::Digest(digest),
-            None => Trusted::from(&must_have_home()?.trusted()?.checkpoint),
+            None => must_have_home()?.trusted_for_verifying()?,
         };
         if !is_for_archive && self.backup.is_none() {
             return report(must_have_home()?.verify(trusted)?, false, output);
@@ -83,7 +83,13 @@ impl VerifyArgs {
 }
 
 fn report(verdict: Verdict, has_read_archive: bool, output: Output) -> Result<()> {
-    let Verdict { problems, checkpoints, proved, unproved, pruned, state } = verdict;
+    let Verdict { mut problems, checkpoints, proved, unproved, pruned, state } = verdict;
+    if problems.is_empty() && proved.is_empty() && !unproved.is_empty() {
+        problems.push(format!(
+            "nothing vouches for any entry here; give --digest of epoch {}, or else copy it again after the next close",
+            checkpoints.0
+        ));
+    }
     let [proved, unproved] = [proved, unproved].map(|ranges| {
         Vec::from_iter(ranges.into_iter().map(|Range { start, end }| (start, Position(end.0 - 1))))
     });

@@ -37,6 +37,8 @@ pub enum Trusted {
     Checkpoint(Box<Checkpoint>),
     /// The digest of one of the checkpoints that are held.
     Digest(Hash),
+    /// The checkpoint that a node trusts, and its folder. A copy may end long before that checkpoint, and the folder has those between.
+    Node(Box<Checkpoint>, Arc<dyn Disk>),
 }
 
 impl From<&Checkpoint> for Trusted {
@@ -46,13 +48,15 @@ impl From<&Checkpoint> for Trusted {
 }
 
 impl Trusted {
-    fn find(self, open: Opener, mend: Opener, names: &[String]) -> Result<Checkpoint> {
+    /// The checkpoint, and the folder that may hold its ancestors.
+    fn find(self, open: Opener, mend: Opener, names: &[String]) -> Result<(Checkpoint, Option<Arc<dyn Disk>>)> {
         let digest = match self {
-            Self::Checkpoint(checkpoint) => return Ok(*checkpoint),
+            Self::Checkpoint(checkpoint) => return Ok((*checkpoint, None)),
+            Self::Node(checkpoint, data) => return Ok((*checkpoint, Some(data))),
             Self::Digest(digest) => digest,
         };
         let find = |open| checkpoints::newest_where(open, names, |checkpoint| checkpoint.digest() == digest);
-        find(open)?.map_or_else(|| find(mend)?.ok_or(StoreError::NoCheckpoint), Ok)
+        Ok((find(open)?.map_or_else(|| find(mend)?.ok_or(StoreError::NoCheckpoint), Ok)?, None))
     }
 }
 
@@ -81,9 +85,9 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
             .map_or_else(|| open(name), |(file, parity)| Ok(Arc::new(parity.mended(file))))
     };
     let names = data.list()?;
-    let trusted = trusted.into().find(&open, &mend, &names)?;
+    let (trusted, ancestors) = trusted.into().find(&open, &mend, &names)?;
     let mut audit = Audit::new(&open, &mend, &trusted);
-    audit.history(&names)?;
+    audit.history(&names, ancestors.as_deref())?;
     match crate::backup::check_list(data) {
         Err(error @ (StoreError::Incomplete(_) | StoreError::Damaged(_))) => {
             audit.verdict.problems.push(error.to_string())
@@ -180,9 +184,9 @@ pub fn verify_archive_under(
         Ok(Arc::new(Remote::unchecked(Arc::new(Mending(archive.clone())), name.to_owned(), sizes[name])))
     };
     let names: Vec<_> = sizes.keys().cloned().collect();
-    let trusted = trusted.into().find(&open, &mend, &names)?;
+    let (trusted, ancestors) = trusted.into().find(&open, &mend, &names)?;
     let mut audit = Audit::new(&open, &mend, &trusted);
-    audit.history(&names)?;
+    audit.history(&names, ancestors.as_deref())?;
     let earliest = *audit.ledger_heads.values().next().expect("the trusted one is among them");
     let Verdict { proved, unproved, problems, .. } = &mut audit.verdict;
     let mut held = Vec::from_iter(proved.iter().chain(unproved.iter()));
@@ -256,13 +260,10 @@ impl<'a> Audit<'a> {
         }
     }
 
-    fn history(&mut self, names: &[String]) -> Result<()> {
-        self.checkpoints(names.iter().filter_map(|name| checkpoints::epoch_of(name)).collect())?;
-        // The chain from the trusted checkpoint need not reach those of an old copy.
-        if self.verdict.problems.is_empty()
-            && checkpoints::newest_where(self.open, names, |_| true)?
-                .is_some_and(|it| it.network != self.trusted.network)
-        {
+    fn history(&mut self, names: &[String], ancestors: Option<&dyn Disk>) -> Result<()> {
+        self.checkpoints(names.iter().filter_map(|name| checkpoints::epoch_of(name)).collect(), ancestors)?;
+        let newest = checkpoints::newest_where(self.open, names, |_| true)?;
+        if self.verdict.problems.is_empty() && newest.as_ref().is_some_and(|it| it.network != self.trusted.network) {
             self.verdict.problems.push("it holds the log of another network".into());
         }
         let mut expected = BTreeMap::new();
@@ -289,10 +290,30 @@ impl<'a> Audit<'a> {
             }
         }
         self.link_runs();
+        if let Some(newest) = newest.filter(|_| self.verdict.problems.is_empty()) {
+            self.check_reach(newest.epoch());
+        }
         Ok(())
     }
 
-    fn checkpoints(&mut self, held: BTreeSet<Epoch>) -> Result<()> {
+    /// Checksums show only that a copy is as it was written. So one that the trusted chain does not reach must not pass, even if
+    /// the break in that chain is waived.
+    fn check_reach(&mut self, newest: Epoch) {
+        let Verdict { checkpoints: (first, last), problems, .. } = &mut self.verdict;
+        if !(*first..=*last).contains(&newest) {
+            problems.push(format!(
+                "the trusted checkpoint, of epoch {}, does not vouch for this copy, whose newest is of epoch {newest}; give \
+                 --digest of that one, from a source that you trust",
+                self.trusted.epoch()
+            ));
+        }
+    }
+
+    fn checkpoints(&mut self, held: BTreeSet<Epoch>, ancestors: Option<&dyn Disk>) -> Result<()> {
+        let from_ancestors = |epoch| -> Result<Option<CertifiedCheckpoint>> {
+            let Some(data) = ancestors.filter(|_| Some(&epoch) > held.last()) else { return Ok(None) };
+            data.open(&checkpoints::file_name(epoch))?.map_or(Ok(None), |file| frame::load(&*file, 0))
+        };
         let read = |epoch, problems: &mut Vec<String>| -> Result<Option<CertifiedCheckpoint>> {
             let name = checkpoints::file_name(epoch);
             let read = held.contains(&epoch).then(|| frame::load(&*(self.open)(&name)?, 0)).transpose()?;
@@ -308,7 +329,10 @@ impl<'a> Audit<'a> {
             let checkpoint = match read(epoch, problems)? {
                 Some(CertifiedCheckpoint { checkpoint, .. }) => checkpoint,
                 None if epoch == self.trusted.epoch() => self.trusted.clone(),
-                None => break,
+                None => match from_ancestors(epoch)? {
+                    Some(CertifiedCheckpoint { checkpoint, .. }) => checkpoint,
+                    None => break,
+                },
             };
             let digest = checkpoint.digest();
             if !child.map_or(digest == self.trusted.digest(), |child| child.descends_from(digest)) {

@@ -82,3 +82,35 @@ fn a_rotten_trust_file_is_renewed_from_the_homes_own_data_after_a_waiver() {
     cluster.await_role(0, Role::Voting);
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
 }
+
+#[test]
+fn verify_fails_if_a_waived_checkpoint_parts_the_trusted_one_from_the_rest() {
+    let mut cluster = after_a_waiver();
+    cluster.terminate(0);
+    let (status, said, _) = run(cluster.path(), "verify --home node-0");
+    assert!(status == 1 && said.contains("does not vouch for this copy"), "it passed unproved: {said}");
+    let verdict = cluster.json(&format!("verify --home node-0 --digest {}", cluster.genesis));
+    assert_eq!(verdict["proved"], serde_json::json!([[1, verdict["state"]]]));
+}
+
+#[test]
+fn an_old_backup_is_proved_through_the_checkpoints_of_its_home_and_fails_without_them() {
+    let mut cluster = Cluster::running(&[1000], "");
+    let paid = cluster.json("transfer --from 0 --to 1 --amount 1")["position"].as_u64();
+    for epoch in 1..=4 {
+        cluster.close_epoch();
+        until("it is filed", || cluster.home(0).data().join(format!("checkpoint-{epoch:010}")).exists());
+        if epoch == 1 {
+            cluster.succeeds("backup --home node-0 --to old");
+        }
+    }
+    let latest = cluster.runtime.block_on(cluster.client([0]).checkpoints(Epoch(4), DEADLINE)).unwrap();
+    cluster.terminate(0);
+    cluster.home(0).trust(&latest[0]).unwrap();
+    let verify = "verify --backup old --home node-0";
+    let verdict = cluster.json(verify);
+    assert!(verdict["proved"][0][1].as_u64() > paid, "it passed unproved: {verdict}");
+    fs::remove_file(cluster.home(0).data().join("checkpoint-0000000002")).unwrap();
+    let (status, said, _) = run(cluster.path(), verify);
+    assert!(status == 1 && said.contains("does not vouch for this copy"), "{said}");
+}

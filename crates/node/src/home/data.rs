@@ -204,6 +204,16 @@ impl Home {
         })
     }
 
+    /// The checkpoint that the node trusts, with those before it if it still has its data.
+    pub fn trusted_for_verifying(&self) -> Result<Trusted> {
+        let checkpoint = Box::new(self.trusted()?.checkpoint);
+        if self.data().is_dir() {
+            Ok(Trusted::Node(checkpoint, Arc::new(existing(&self.data())?)))
+        } else {
+            Ok(Trusted::Checkpoint(checkpoint))
+        }
+    }
+
     /// Checks the stored log and state against what is trusted, and that no history is missing. The node must be stopped.
     pub fn verify(&self, trusted: Trusted) -> Result<Verdict> {
         let (archives, _lock) = (self.archives_to_read()?, self.lock_to_read()?);
