@@ -68,7 +68,7 @@ fn main() -> Result<()> {
         let mut times = Vec::new();
         for n in first..first + 1000 {
             let task = Task::FindReceipt { requester: 0, id: id(n), commit_proof: commit_proof.clone() };
-            let found = |stored| assert!(matches!(stored, TaskResult::Receipt { receipt: Some(_), .. }));
+            let found = |stored| assert!(matches!(stored, TaskResult::Receipt { receipt: Ok(_), .. }));
             timed(&mut times, || store.run::<u64>(Lane::Read, vec![task], found))?;
         }
         report(&format!("find and prove one of the {age} receipts"), times);

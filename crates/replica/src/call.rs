@@ -236,7 +236,7 @@ pub enum CallError {
     /// The node has not reached the position that the call needs.
     #[error("this node has not reached that position; ask again")]
     NotYet,
-    /// The node does not hold entries that old.
+    /// The entry or the checkpoint lies in a gap that the node has, or is waived.
     #[error("this node does not hold that part of the history; ask another")]
     HistoryMissing,
     /// The shell says this and the next, of a call that the replica has not yet answered.
@@ -250,6 +250,9 @@ pub enum CallError {
         "this credential may only pay for its own client, and read those of its receipts that hold no other's payment; ask your bank for anything else"
     )]
     Forbidden,
+    /// The node counts that part of the history as held, but cannot read or prove it just now.
+    #[error("this node cannot read that part of the history until it has mended it, or its archive answers; ask again, or ask another")]
+    Unreadable,
 }
 
 impl CallError {
@@ -286,6 +289,7 @@ impl CallError {
             | Self::NotFound
             | Self::Forbidden => None,
             Self::NotYet => Some(10),
+            Self::Unreadable => Some(50),
             Self::Busy | Self::Pending | Self::CatchingUp => Some(200),
             Self::BeyondWindow | Self::NoQuorum | Self::PendingWithoutQuorum | Self::HistoryMissing => {
                 Some(500)

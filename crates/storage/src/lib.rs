@@ -55,6 +55,6 @@ pub use signing::CosignerFolder;
 pub use store::Store;
 pub use task::{
     ArchiveReport, Committed, EffectsMark, EffectsRun, Lane, Recovered, RecoveredState, StateSyncResult,
-    StateSyncTask, SyncBegun, SyncProgress, SyncStart, Tags, Task, TaskResult,
+    StateSyncTask, SyncBegun, SyncProgress, SyncStart, Tags, Task, TaskResult, Unserved,
 };
 pub use verify::{Trusted, Verdict, verify_archive, verify_archive_under, verify_backup, verify_data};

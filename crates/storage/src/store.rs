@@ -55,7 +55,7 @@ use crate::state::watermarks::Watermarks;
 use crate::state::write_back::ChangeQueue;
 use crate::task::{
     ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
-    TaskResult,
+    TaskResult, Unserved,
 };
 use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, recovery, turn};
 
@@ -115,6 +115,8 @@ struct PublicState {
     pruned: PrunedReadBack,
     /// What the check of the bridges last found.
     unproved: Option<Position>,
+    /// Whether that is part of the start's reading back, and has yet to run.
+    is_bridge_check_due: bool,
 }
 
 /// How far the segments that the start found pruned have been read back. Any later one was read as it was pruned.
@@ -263,6 +265,7 @@ impl Store {
         let is_reading_pages = !page_read_back.is_done();
         let has_pruned = dir.options().reads_back && dir.catalog().pruned().next().is_some();
         let pruned = if has_pruned { PrunedReadBack::Unwanted } else { PrunedReadBack::Done };
+        let is_bridge_check_due = dir.options().reads_back;
         let store = Self {
             dir,
             log: Mutex::new((log, signing_folder)),
@@ -278,7 +281,13 @@ impl Store {
             bridge_check: Mutex::default(),
             reread,
             pruned_read_back: Mutex::new(Reread::of_pruned()),
-            public: Mutex::new(PublicState { standings, is_reading_pages, pruned, ..PublicState::default() }),
+            public: Mutex::new(PublicState {
+                standings,
+                is_reading_pages,
+                pruned,
+                is_bridge_check_due,
+                ..PublicState::default()
+            }),
         };
         store.run_background::<u64>(Vec::new(), |_| ())?;
         // Nobody heard those reports.
@@ -386,6 +395,7 @@ impl Store {
         let suspects = read_back.step(&self.pages)?;
         let mut public = self.public.lock();
         public.unproved = unproved;
+        public.is_bridge_check_due &= !can_tell;
         public.suspect_pages.extend(suspects);
         public.is_reading_pages = !read_back.is_done();
         Ok(is_busy || read_back.has_unread())
@@ -464,6 +474,7 @@ impl Store {
         let unproved = public.unproved.filter(|_| catalog.missing().next().is_some());
         let is_readable = catalog.suspects().is_empty()
             && unproved.is_none()
+            && !(public.is_bridge_check_due && catalog.missing().next().is_some())
             && catalog.unmeasured().is_empty()
             && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
@@ -552,6 +563,8 @@ impl Store {
                 }
                 Task::ProveEach { requester, positions, commit_proof } => {
                     let receipts = scattered::prove_each(&self.dir, &mut reader, &positions, &commit_proof)?;
+                    let unserved = Unserved::At(positions.first().copied().unwrap_or_default());
+                    let receipts = if receipts.is_empty() { Err(unserved) } else { Ok(receipts) };
                     TaskResult::Receipts { requester, receipts }
                 }
                 Task::ReadEntries { requester, from, under, limit, max_bytes } => {
@@ -604,26 +617,28 @@ impl Store {
     fn find_receipts<R>(
         &self,
         reader: &mut Reader,
-        mut unfound: Vec<(R, RequestId, CommitProof)>,
-        mut answer: impl FnMut(R, Option<Receipt>),
+        wanted: Vec<(R, RequestId, CommitProof)>,
+        mut answer: impl FnMut(R, Result<Receipt, Unserved>),
     ) -> Result<()> {
         let places = |id| std::iter::once(id).chain(Fenced::candidates(id));
+        let mut unfound = Vec::from_iter(wanted.into_iter().map(|sought| (sought, Unserved::NotFound)));
         for nth in 0..3 {
-            let wanted = unfound.drain(..).map(|(requester, id, proof)| {
-                ((requester, id, proof.clone()), places(id).nth(nth).unwrap_or(id), proof)
+            let wanted = unfound.drain(..).map(|((requester, id, proof), why)| {
+                (((requester, id, proof.clone()), why), places(id).nth(nth).unwrap_or(id), proof)
             });
-            reader.receipts(wanted.collect(), |(requester, id, proof), receipt| match receipt {
-                Some(receipt) if receipt.entry.uses(id) => answer(requester, Some(receipt)),
-                _ => unfound.push((requester, id, proof)),
+            reader.receipts(wanted.collect(), |(sought, why), receipt| match receipt {
+                Ok(receipt) if receipt.entry.uses(sought.1) => answer(sought.0, Ok(receipt)),
+                Err(here) if why == Unserved::NotFound => unfound.push((sought, here)),
+                _ => unfound.push((sought, why)),
             })?;
         }
-        for (requester, id, proof) in unfound {
+        for ((requester, id, proof), why) in unfound {
             let archived = self.public.lock().policy.archived();
             let find =
                 |place| public::find_receipt(&self.dir, reader, archived, place, proof.clone()).transpose();
             let receipt =
                 places(id).filter_map(find).find(|found| found.as_ref().map_or(true, |it| it.entry.uses(id)));
-            answer(requester, receipt.transpose()?);
+            answer(requester, receipt.transpose()?.ok_or(why));
         }
         Ok(())
     }

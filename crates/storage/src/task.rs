@@ -300,15 +300,15 @@ pub enum TaskResult<T: Tags> {
     Receipt {
         /// The task's tag.
         requester: T::Receipt,
-        /// `None` if the entry was not found or cannot be proved.
-        receipt: Option<Receipt>,
+        /// The receipt, or why there is none.
+        receipt: Result<Receipt, Unserved>,
     },
     /// Answers [`Task::ProveEach`].
     Receipts {
         /// The task's tag.
         requester: T::Receipt,
-        /// None if the first entry is not held or cannot be proved.
-        receipts: Vec<Receipt>,
+        /// Those of the first positions, or why the very first has none.
+        receipts: Result<Vec<Receipt>, Unserved>,
     },
     /// Answers [`Task::ReadEntries`].
     Entries {
@@ -364,6 +364,17 @@ pub enum TaskResult<T: Tags> {
     StateSync(StateSyncResult<T>),
     /// Answers [`StateSyncTask::Finish`], after reporting its gap. `None` if the pages were not the tip's state.
     StateSynced(Option<Box<RecoveredState>>),
+}
+
+/// Why a read gave nothing. It does not show that anything is lost: only [`TaskResult::Gaps`] says that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unserved {
+    /// The entry at this position is not held, or cannot be read or proved just now.
+    At(Position),
+    /// Every segment was searched, and none has the request.
+    NotFound,
+    /// The search met damage or an archive that failed, or a repair was under way.
+    Unsearched,
 }
 
 /// What a node has seen of the public archives, and of its own.

@@ -17,7 +17,7 @@ pub fn code_of(error: CallError) -> Code {
         CallError::Busy | CallError::Pending => Code::Busy,
         CallError::NoQuorum | CallError::PendingWithoutQuorum => Code::NoQuorum,
         CallError::CatchingUp => Code::CatchingUp,
-        CallError::NotYet => Code::NotYet,
+        CallError::NotYet | CallError::Unreadable => Code::NotYet,
         CallError::HistoryMissing => Code::HistoryMissing,
     }
 }

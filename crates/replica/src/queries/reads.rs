@@ -320,11 +320,10 @@ impl Reads {
         }
     }
 
-    /// The disk has found something for a call, or has not.
-    pub fn on_read(&mut self, found: Option<Response>) -> Result<Response, CallError> {
+    /// The disk has answered for a call.
+    pub fn on_read(&mut self) {
         assert!(self.with_disk > 0, "the disk answers only what it was asked");
         self.with_disk -= 1;
-        found.ok_or(CallError::HistoryMissing)
     }
 }
 
@@ -414,7 +413,7 @@ mod tests {
         (0..2 * limits::DISK_READS).for_each(|_| assert!(matches!(ask(0), Routed::Waiting)));
         reads.feed_disk(&mut fixture.out);
         assert_eq!(fixture.out.take_actions().len(), limits::DISK_READS);
-        assert_eq!(reads.on_read(None).err(), Some(CallError::HistoryMissing));
+        reads.on_read();
         reads.feed_disk(&mut fixture.out);
         assert_eq!(fixture.out.take_actions().len(), 1);
     }

@@ -1,6 +1,7 @@
 //! Clients' calls: through the read gate, to whoever can answer each, and back as a reply.
 
 use epochal_protocol::{PublicKey, Receipt, View};
+use epochal_storage::Unserved;
 
 use super::Replica;
 use crate::mempool::Refusal;
@@ -155,8 +156,13 @@ impl Replica {
         self.balances.prove(&self.cx, batch, position, is_readable, &mut self.out);
     }
 
-    pub(super) fn on_read(&mut self, call_id: CallId, found: Option<Response>) {
-        let result = self.reads.on_read(found);
+    pub(super) fn on_read(&mut self, call_id: CallId, found: Result<Response, Unserved>) {
+        let result = found.map_err(|unserved| self.catch_up.backfill().why_not(unserved));
+        self.answer_read(call_id, result);
+    }
+
+    pub(super) fn answer_read(&mut self, call_id: CallId, result: Result<Response, CallError>) {
+        self.reads.on_read();
         self.reply(call_id, result);
     }
 

@@ -2,6 +2,7 @@
 
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{Invalid, LogPage, PublicKey};
+use epochal_storage::Unserved;
 
 use super::Replica;
 use crate::job::Finding;
@@ -311,7 +312,7 @@ impl Replica {
                 self.on_read(requester, receipt.map(Response::Receipt))
             }
             TaskResult::Receipts { requester, receipts } => {
-                self.on_read(requester, (!receipts.is_empty()).then_some(Response::Receipts(receipts)))
+                self.on_read(requester, receipts.map(Response::Receipts))
             }
             TaskResult::Entries { requester, from, under, proved, bytes_read } => match requester {
                 Requester::Peer(peer) => {
@@ -324,19 +325,18 @@ impl Replica {
                     let page = proved
                         .zip(commit_proof)
                         .map(|(proved, commit_proof)| LogPage { proved, commit_proof });
-                    self.on_read(call_id, page.map(Response::Log));
+                    self.on_read(call_id, page.map(Response::Log).ok_or(Unserved::At(from)));
                 }
             },
-            TaskResult::Checkpoints { requester, checkpoints: page, .. } => match requester {
+            TaskResult::Checkpoints { requester, from, checkpoints: page } => match requester {
                 Requester::Peer(peer) => {
                     self.serving.on_checkpoints_read(self.cx.now, peer, page, &mut self.out)
                 }
                 Requester::Client { call_id, .. } => {
                     let is_caught_up = self.epoch_gate.or(self.gate()).is_open();
-                    self.on_read(
-                        call_id,
-                        (!page.is_empty()).then_some(Response::Checkpoints { page, is_caught_up }),
-                    );
+                    let found = (!page.is_empty()).then_some(Response::Checkpoints { page, is_caught_up });
+                    let why_not = self.catch_up.backfill().why_no_checkpoint(from);
+                    self.answer_read(call_id, found.ok_or(why_not));
                 }
             },
             TaskResult::Remains { requester, time, block, bytes_read } => {

@@ -174,6 +174,8 @@ pub struct Catalog {
     summaries: [BTreeMap<u64, u64>; SenderRanges::TIERS],
     /// Where a read met damage, by first leaf.
     suspects: BTreeSet<u64>,
+    /// How many segments have been taken off the list to be repaired, and how many of those repairs have ended.
+    repairs: (u64, u64),
     /// No longer part of the history, and to be deleted once the state file needs none of their effects.
     garbage: Vec<Segment>,
     /// Subtrees that span the gap that is being filled, without which entries just below it cannot be proved.
@@ -338,6 +340,23 @@ impl Catalog {
     /// Takes the segment that begins at this leaf off the list for repair.
     pub fn clear_suspect(&mut self, start: u64) {
         self.suspects.remove(&start);
+    }
+
+    /// Removes the segment that begins at this leaf, until [`Self::end_repair`] says that what is left of it is listed again.
+    pub fn begin_repair(&mut self, start: u64) {
+        self.remove(start);
+        self.repairs.0 += 1;
+    }
+
+    /// Ends the repair that was begun.
+    pub fn end_repair(&mut self) {
+        self.repairs.1 += 1;
+        assert_eq!(self.repairs.0, self.repairs.1, "one segment is repaired at a time");
+    }
+
+    /// How many repairs there have been, unless one is under way.
+    pub fn repairs_done(&self) -> Option<u64> {
+        (self.repairs.0 == self.repairs.1).then_some(self.repairs.1)
     }
 
     /// Hands over the finished segments whose indexes have yet to be written.

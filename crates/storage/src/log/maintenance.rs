@@ -117,7 +117,7 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<Option<Position>
         }
         catalog.clear_suspect(start);
         let Some(segment) = segment else { continue };
-        catalog.remove(start);
+        catalog.begin_repair(start);
         drop(catalog);
         let nodes = match dir.index_of(&segment).and_then(|index| index.nodes()) {
             Err(StoreError::Damaged(_)) => Vec::new(),
@@ -139,6 +139,7 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<Option<Position>
             }
         }
         bridges::keep(dir, nodes)?;
+        dir.catalog().end_repair();
         repaired = repaired.max(Some(Position(segment.leaves.end)));
     }
     Ok(repaired)

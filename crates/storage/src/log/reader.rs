@@ -24,7 +24,7 @@ use crate::file_names::{Kind, SegmentName};
 use crate::log::catalog::{Segment, Stage};
 use crate::log::index::{Index, LOWEST_KEPT_LEVEL, leaves_of};
 use crate::log::record::{EntryRecord, Head, LogRecord, Step, Stretch};
-use crate::{DiskFile, StoreError, archive};
+use crate::{DiskFile, StoreError, Unserved, archive};
 
 /// How many indexes, records and nodes of the log tree a reader caches.
 const MAX_INDEXES: usize = 32;
@@ -128,20 +128,21 @@ impl<'a> Reader<'a> {
     pub fn receipts<Tag>(
         &mut self,
         mut wanted: Vec<(Tag, RequestId, CommitProof)>,
-        mut answer: impl FnMut(Tag, Option<Receipt>),
+        mut answer: impl FnMut(Tag, Result<Receipt, Unserved>),
     ) -> Result<()> {
-        let leaves = self.find(wanted.iter().map(|(_, id, _)| *id).collect())?;
+        let (leaves, otherwise) = self.find(wanted.iter().map(|(_, id, _)| *id).collect())?;
         // The newest go first, as their callers are the likeliest to be waiting still.
         wanted.sort_by_cached_key(|(_, id, _)| Reverse(leaves.get(id).copied()));
         for (tag, id, commit_proof) in wanted {
-            let proved = match leaves.get(&id).zip(commit_proof.ledger_head()) {
-                Some((leaf, under)) => self.proved_entries(Position(leaf + 1), under.position, 1, 0)?,
+            let position = leaves.get(&id).map(|leaf| Position(leaf + 1));
+            let proved = match position.zip(commit_proof.ledger_head()) {
+                Some((position, under)) => self.proved_entries(position, under.position, 1, 0)?,
                 None => None,
             };
             let receipt = |ProvedEntries { mut entries, proof }| {
                 Some(Receipt { entry: entries.pop()?, proof, commit_proof })
             };
-            answer(tag, proved.and_then(receipt));
+            answer(tag, proved.and_then(receipt).ok_or(position.map_or(otherwise, Unserved::At)));
         }
         Ok(())
     }
@@ -221,8 +222,9 @@ impl<'a> Reader<'a> {
     }
 
     /// The leaf of each request that has one. It searches the newest segments first, where nearly every resent
-    /// request is.
-    fn find(&mut self, ids: BTreeSet<RequestId>) -> Result<BTreeMap<RequestId, u64>> {
+    /// request is. It also says why the others have none.
+    fn find(&mut self, ids: BTreeSet<RequestId>) -> Result<(BTreeMap<RequestId, u64>, Unserved)> {
+        let (repairs, mut is_thorough) = (self.dir.catalog().repairs_done(), true);
         let (mut sought, mut found) = (Vec::from_iter(ids), BTreeMap::new());
         let (mut below, mut entered) = (self.dir.catalog().written().0, BTreeSet::new());
         'search: while let Some(last) = below.checked_sub(1).filter(|_| !sought.is_empty()) {
@@ -238,10 +240,13 @@ impl<'a> Reader<'a> {
             let here = self
                 .open(segment)
                 .and_then(|opened| self.check(&opened.segment, opened.index.find(&sought).map(Some)));
-            found.extend(or_none(here)?.into_iter().flatten());
+            let here = or_none(here)?;
+            is_thorough &= here.is_some();
+            found.extend(here.into_iter().flatten());
             sought.retain(|id| !found.contains_key(id));
         }
-        Ok(found)
+        is_thorough &= repairs.is_some() && repairs == self.dir.catalog().repairs_done();
+        Ok((found, if is_thorough { Unserved::NotFound } else { Unserved::Unsearched }))
     }
 
     fn prove(&mut self, leaves: Range<u64>, len: u64, entries: &[Entry]) -> Result<RangeProof, Unreadable> {

@@ -161,7 +161,7 @@ impl Node {
     pub fn receipt(&mut self, id: RequestId, height: usize) -> Option<Receipt> {
         let task = Task::FindReceipt { requester: 0, id, commit_proof: CHAIN.commit_proof(height) };
         match self.run(Lane::Read, vec![task]).unwrap().pop() {
-            Some(TaskResult::Receipt { receipt, .. }) => receipt,
+            Some(TaskResult::Receipt { receipt, .. }) => receipt.ok(),
             other => panic!("{other:?}"),
         }
     }

@@ -88,7 +88,7 @@ fn refusal(error: CallError) -> Refusal {
     let retry_after = error.retry_after().unwrap_or_default();
     match error {
         CallError::Busy | CallError::Pending => Refusal::Busy(retry_after),
-        CallError::NotYet | CallError::BeyondWindow => Refusal::Later(retry_after),
+        CallError::NotYet | CallError::Unreadable | CallError::BeyondWindow => Refusal::Later(retry_after),
         CallError::HistoryMissing => Refusal::Elsewhere,
         CallError::CatchingUp => Refusal::Unavailable,
         CallError::NoQuorum | CallError::PendingWithoutQuorum => Refusal::NoQuorum,
