@@ -508,6 +508,9 @@ components:
         min_position:
           $ref: "#/components/schemas/Uint64"
           description: The highest position that the caller has seen. The answer is never older.
+        accepts_lacking:
+          type: boolean
+          description: If the node lacks the page's first entry, give `lacking` in place of `HISTORY_MISSING`.
     GetAccountsRequest:
       type: object
       additionalProperties: false
@@ -712,10 +715,13 @@ components:
           description: The commit proof's.
         notices:
           $ref: "#/components/schemas/Base64"
-          description: A list of `Notice`s, which is empty if there is nothing new.
+          description: A list of `Notice`s. If there is no `lacking`, it is empty only if there is nothing new.
         proof:
           $ref: "#/components/schemas/Base64"
           description: A `ListProof`. It proves whose the accounts are, and that no entry is left out.
+        lacking:
+          $ref: "#/components/schemas/Base64"
+          description: No bytes, or else the page, as a list of `Item`s whose entries the node lacks. Pass only those that the ledger proves to be waived.
     AccountsResponse:
       type: object
       required: [epoch, position, accounts, proof]

@@ -1,6 +1,7 @@
 //! What the governors have waived, for commands that find a part of the history gone.
 //!
-//! No proof shows a waiver. So it may excuse a command from reading something, and must never vouch for anything.
+//! These commands may have no trust yet, or no right to read the state, so they take a waiver from the nodes' statuses, which prove
+//! nothing. So it may excuse a command from reading something, and must never vouch for anything.
 
 use std::time::Duration;
 

@@ -1,12 +1,14 @@
 //! Follows what happens to one client's accounts, without reading the whole log.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_api::{FeedResponse, GetFeedRequest};
+use epochal_api::problem::Code;
+use epochal_api::{FeedResponse, GetFeedRequest, Problem};
 use epochal_protocol::{
-    AccountId, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, PaymentId, Position,
-    Time, codec,
+    AccountId, ClientId, Epoch, Hold, Item, LedgerHead, ListId, ListProof, Movement, Notice, PaymentId,
+    Position, Time, codec,
 };
 use tokio::time::Instant;
 
@@ -78,9 +80,20 @@ pub struct Feed {
     witnesses: Vec<Arc<Connection>>,
 }
 
-/// One node's verified answer.
+/// What [`Feed::next_page_past_waivers`] gives.
+#[derive(Clone, Debug)]
+pub enum FeedPage {
+    /// The next entries, each with its receipt, or none if there is nothing new.
+    Notices(Vec<Notice>),
+    /// The positions of the feed's next entries, of which there is at least one. Each is waived, and the endpoint lacks it, so
+    /// what it moved cannot be told.
+    Waived(Vec<Position>),
+}
+
+/// One node's verified answer. It has notices or waived positions, and never both.
 struct Page {
     notices: Vec<Notice>,
+    waived: Vec<Position>,
     head: LedgerHead,
     /// Whether the feed had no more under that head.
     is_last: bool,
@@ -134,7 +147,7 @@ impl Feed {
         let began = Instant::now();
         let left = || deadline.saturating_sub(began.elapsed());
         let admitted_at = self.client.admit(deadline).await?;
-        let mut page = self.fetch(left()).await?;
+        let mut page = self.fetch(&[], left()).await?;
         if page.is_last {
             // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
             self.connect_to_all();
@@ -144,7 +157,7 @@ impl Feed {
                 .await;
             self.client.network().check_trust()?;
             if self.client.seen() > page.head.position {
-                match self.fetch(left()).await {
+                match self.fetch(&[], left()).await {
                     Ok(newer) if newer.notices.len() >= page.notices.len() => page = newer,
                     Ok(_) | Err(Error::Unknown { .. }) => {}
                     Err(error) => return Err(error),
@@ -158,8 +171,18 @@ impl Feed {
     /// The next entries, each with its receipt. It asks one endpoint, where [`Self::poll`] waits for most.
     /// But that one can keep back whatever is later than all that the client has seen, so call [`Self::ask_all`] beside it.
     pub async fn next_page(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
-        let page = self.fetch(deadline).await?;
+        let page = self.fetch(&[], deadline).await?;
         Ok(self.pass(page))
+    }
+
+    /// The same, but it goes on past entries that the ledger proves to be [waived](Client::waived), and past no others.
+    ///
+    /// One endpoint may lack a waived entry that another still has. So call this only once [`Self::next_page`] has failed.
+    pub async fn next_page_past_waivers(&mut self, deadline: Duration) -> Result<FeedPage, Error> {
+        let page = self.fetch(&self.client.waived(deadline).await?, deadline).await?;
+        let waived = page.waived.clone();
+        let notices = self.pass(page);
+        Ok(if waived.is_empty() { FeedPage::Notices(notices) } else { FeedPage::Waived(waived) })
     }
 
     /// Asks every endpoint how far the log has come. No later page, of any of the client's feeds, is older than what they prove. It
@@ -187,21 +210,28 @@ impl Feed {
     }
 
     fn pass(&mut self, page: Page) -> Vec<Notice> {
-        self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
+        let last =
+            page.notices.last().map(|last| last.receipt.entry.position).or(page.waived.last().copied());
+        self.next = last.map_or(self.next, Position::next);
         self.ahead = (!page.is_last).then(|| self.ahead.take().unwrap_or_else(ReadAhead::new));
         self.as_of = Some((page.head.epoch, page.head.position));
         self.through = if page.is_last { page.head.position } else { Position(self.next.0 - 1) };
         page.notices
     }
 
-    async fn fetch(&self, deadline: Duration) -> Result<Page, Error> {
+    /// Reads the next page. It may be of items without their entries, if those lie in these proved `waivers`.
+    async fn fetch(&self, waivers: &[Range<Position>], deadline: Duration) -> Result<Page, Error> {
+        let (accepts_lacking, waivers) = (!waivers.is_empty(), Arc::<[_]>::from(waivers));
         let (client, owner, from, seen) = (&self.client, self.owner, self.next, self.client.min_position()?);
         let limit = if self.ahead.is_some() { limits::LONG_PAGE_ENTRIES } else { 0 };
         let ask = move |connection: Arc<Connection>, from| async move {
-            let call = GetFeedRequest { client: owner.0, from, limit, min_position: seen.0 };
+            let call = GetFeedRequest { client: owner.0, from, limit, min_position: seen.0, accepts_lacking };
             Ok::<_, AttemptError>(connection.api()?.get_feed(call).await?.into_inner())
         };
-        let attempt = move |client: Client, connection: Arc<Connection>, ahead: Option<Arc<ReadAhead<_>>>| async move {
+        let attempt = move |client: Client,
+                            connection: Arc<Connection>,
+                            ahead: Option<Arc<ReadAhead<_>>>,
+                            waivers: Arc<[_]>| async move {
             let serves = |answer: &FeedResponse| answer.problem.is_none() && answer.position >= seen.0;
             let call = ask(connection.clone(), from.0);
             let answer = match &ahead {
@@ -210,6 +240,17 @@ impl Feed {
             };
             AttemptError::if_any(answer.problem)?;
             let (bytes, proof): (_, ListProof) = (answer.notices.len(), codec::decode(&answer.proof)?);
+            if accepts_lacking && !answer.lacking.is_empty() {
+                let head = client.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
+                let items: Vec<Item> = codec::decode(&answer.lacking)?;
+                proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
+                client.has_verified(head.position);
+                let waived = waived_prefix(&items, &waivers)?;
+                let (next, items) = (waived.last().map_or(from, |last| last.next()).0, waived.len());
+                let source = connection.endpoint.clone();
+                let content = Page { notices: Vec::new(), waived, head, is_last: false, source };
+                return Ok(paging::Page { content, items, next, has_more: true, is_scant: false, head: 0 });
+            }
             let notices: Vec<Notice> = codec::decode(&answer.notices)?;
             let is_last = notices.is_empty() || proof.path.is_empty();
             // That position is not proved yet, so it may be the greatest.
@@ -231,10 +272,49 @@ impl Feed {
             let notices = client.verify(notices, |notice| &notice.receipt, reads_ahead, &connection).await?;
             let items = notices.len();
             let is_scant = !is_last && is_scant(items, 0, bytes);
-            let content = Page { notices, head, is_last, source: connection.endpoint.clone() };
+            let content =
+                Page { notices, waived: Vec::new(), head, is_last, source: connection.endpoint.clone() };
             Ok(paging::Page { content, items, next, has_more: !is_last, is_scant, head: 0 })
         };
-        let attempt = |client, connection| attempt(client, connection, self.ahead.clone());
+        // An answer that is read ahead may be taken by a call that accepts nothing lacking.
+        let ahead = self.ahead.clone().filter(|_| !accepts_lacking);
+        let attempt = |client, connection| attempt(client, connection, ahead.clone(), waivers.clone());
         client.ask_for_page(Subject::List(ListId::Feed(owner)), from.0, deadline, attempt).await
+    }
+}
+
+/// The positions of the first of these items, as far as they are waived. If the very first is not, another endpoint must give it.
+fn waived_prefix(items: &[Item], waivers: &[Range<Position>]) -> Result<Vec<Position>, AttemptError> {
+    let positions = items.iter().map(|item| Position(item.key));
+    let waived = Vec::from_iter(positions.take_while(|at| waivers.iter().any(|range| range.contains(at))));
+    match items.first() {
+        None => Err(AttemptError::Invalid("it names no item that it lacks".into())),
+        Some(Item { key, .. }) if waived.is_empty() => {
+            let message = format!("it lacks the entry at position {key}, which is not waived");
+            Err(AttemptError::Refused(Problem {
+                code: Code::HistoryMissing.into(),
+                message,
+                ..Problem::default()
+            }))
+        }
+        Some(_) => Ok(waived),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_items_before_the_first_that_is_not_waived_are_passed() {
+        let waivers = [Position(3)..Position(6), Position(8)..Position(10)];
+        let passed = |keys: &[u64]| {
+            let items = Vec::from_iter(keys.iter().map(|&key| Item { key, accounts: Vec::new() }));
+            waived_prefix(&items, &waivers).map(|passed| passed.len()).map_err(|error| error.code())
+        };
+        assert_eq!(passed(&[3, 5, 9]), Ok(3));
+        assert_eq!(passed(&[5, 6, 8]), Ok(1));
+        assert_eq!(passed(&[2, 3]), Err(Some(Code::HistoryMissing)));
+        assert_eq!(passed(&[]), Err(None));
     }
 }

@@ -96,7 +96,7 @@ pub use {
     epochal_api::{GetStatusRequest, StatusResponse},
     epochal_protocol::Sequences,
     error::{Error, Rejection, Stage},
-    feed::{Feed, FeedItem},
+    feed::{Feed, FeedItem, FeedPage},
     follower::Follower,
     imported::{import_operation, imported_sequence},
     notes::{AccountLimits, Allowance},

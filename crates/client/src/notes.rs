@@ -130,6 +130,15 @@ impl Client {
         Ok(entry.request().map(|(request, _)| request.clone()))
     }
 
+    /// The ranges of positions whose entries the governors have waived, ascending, as the ledger's state proves them. No waiver is
+    /// ever taken back, so the list can only be too short.
+    pub async fn waived(&self, deadline: Duration) -> Result<Vec<Range<Position>>, Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let mut waived = self.header(deadline).await?.0.waived;
+        waived.retain(|range| !range.is_empty());
+        self.release(admitted_at, Ok(waived))
+    }
+
     async fn bank_of(&self, account: AccountId, deadline: Duration) -> Result<Bank, Error> {
         let found = self.balance(account, deadline).await?.account;
         let owner = found.ok_or_else(|| Error::Usage(format!("there is no account {account}")))?.owner;

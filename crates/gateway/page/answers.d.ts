@@ -37,8 +37,10 @@ export interface Position {
 
 /** The first rows of a list, and how many it has in all. */
 export interface Part<T> {
-  count: number;
+  /** It is null if the list cannot be read, and `unknown` then says why. */
+  count: number | null;
   rows: T[];
+  unknown?: string;
 }
 
 export interface Overview {

@@ -84,7 +84,8 @@ function card({ currency, available, held, booked, offered }) {
 }
 
 /** @param {Part<unknown>} list */
-function extent({ count, rows }) {
+function extent({ count, rows, unknown }) {
+  if (count === null) return `unknown: ${unknown ?? ""}`;
   return count > rows.length
     ? `the first ${rows.length} of ${money(String(count))}`
     : String(count || "none");
@@ -104,7 +105,7 @@ function draw() {
   show("limits", ...table(LIMITS, limits));
   show(
     "limits-note",
-    accounts.count > accounts.rows.length
+    (accounts.count ?? 0) > accounts.rows.length
       ? `of ${extent(accounts)} accounts`
       : String(limits.length || "none"),
   );

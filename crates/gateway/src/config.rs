@@ -34,9 +34,8 @@ pub struct Config {
     /// The public halves of those that are gone for good. Nothing waits for what is sealed to them.
     #[serde(default)]
     pub(crate) lost_keys: Vec<EncryptionKey>,
-    /// The last position of each waiver past which events are to go on.
-    #[serde(default)]
-    pub(crate) waived_through: Vec<u64>,
+    /// A setting of 486dc0ef, which is accepted so that its configs load.
+    pub(crate) waived_through: Option<serde::de::IgnoredAny>,
     pub(crate) callers: Vec<CallerConfig>,
 }
 

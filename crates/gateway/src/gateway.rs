@@ -23,7 +23,6 @@ use crate::config::Config;
 use crate::delivery_ids::DeliveryIds;
 use crate::error::Error;
 use crate::events::copier::Copier;
-use crate::events::gaps::Crossing;
 use crate::events::stream::Stream;
 use crate::events::{Cursor, Event, Events};
 use crate::import::Importer;
@@ -108,13 +107,14 @@ impl Gateway {
         let importer =
             Importer::open(config, id, (&store, &records), outbox.clone(), ledger.client().clone()).await?;
         tasks.spawn(importer.run().then(|()| std::future::pending()));
+        if config.waived_through.is_some() {
+            tracing::warn!(
+                "`waived_through` does nothing, since waivers are now proved; remove it from the config"
+            );
+        }
         let copier = Copier {
             stream: stream.clone(),
             ledger: ledger.clone(),
-            crossing: Crossing {
-                ledger: ledger.clone(),
-                waived_through: config.waived_through.clone().into(),
-            },
             metrics: metrics.clone(),
             owners: whole_bank.clients().clone(),
             accounts: whole_bank.accounts().clone(),

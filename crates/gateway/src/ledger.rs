@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,6 @@ use epochal_protocol::{
     PaymentId, Position, RequestId, Transfer, is_bic, state_tree,
 };
 use parking_lot::RwLock;
-use serde::Deserialize;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -291,23 +289,18 @@ impl Ledger {
         Ok(self.directory().await?.member(bank).and_then(|listing| listing.bic.clone()))
     }
 
-    /// The entry at a position. No proof shows a waiver, so a node's word for one counts only once no endpoint has given the entry.
+    /// The entry at a position, or `None` if no endpoint gives it and it is waived.
     pub(crate) async fn entry_unless_waived(&self, position: Position) -> Result<Option<Entry>, Error> {
         let missing = match self.client.log(position, 1, TIMEOUT).await {
             Err(error) if is_missing(&error) => error,
             entries => return Ok(entries?.pop()),
         };
-        if self.waived().await?.iter().any(|range| range.contains(&position)) {
-            Ok(None)
-        } else {
-            Err(missing.into())
-        }
+        if self.is_waived(position).await? { Ok(None) } else { Err(missing.into()) }
     }
 
-    /// The positions that the governors have waived, on one node's word.
-    pub(crate) async fn waived(&self) -> Result<Vec<Range<Position>>, Error> {
-        let detail: serde_json::Value = self.client.status(TIMEOUT).await?.detail.parse().unwrap_or_default();
-        Ok(Vec::deserialize(&detail["history"]["policy"]["waived"]).unwrap_or_default())
+    /// Whether the ledger proves that the governors have waived the entry at a position.
+    pub(crate) async fn is_waived(&self, position: Position) -> Result<bool, Error> {
+        Ok(self.client.waived(TIMEOUT).await?.iter().any(|range| range.contains(&position)))
     }
 
     /// The payment with this id, if it was made.

@@ -131,7 +131,8 @@ pub struct HeaderPrefix {
     _closed_at: Position,
     _archives: Vec<(Hash, Position)>,
     _dropped: u64,
-    _waived: Vec<Range<Position>>,
+    /// The positions whose entries the governors have given up. An empty range waives only checkpoints.
+    pub waived: Vec<Range<Position>>,
     _reseated_at_to_rekeyings: [u64; 3],
     _next_rules: Option<Rules>,
     _rules_revision: u64,

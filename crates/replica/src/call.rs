@@ -251,7 +251,9 @@ pub enum CallError {
     )]
     Forbidden,
     /// The node counts that part of the history as held, but cannot read or prove it just now.
-    #[error("this node cannot read that part of the history until it has mended it, or its archive answers; ask again, or ask another")]
+    #[error(
+        "this node cannot read that part of the history until it has mended it, or its archive answers; ask again, or ask another"
+    )]
     Unreadable,
 }
 

@@ -49,7 +49,12 @@ impl From<&Checkpoint> for Trusted {
 
 impl Trusted {
     /// The checkpoint, and the folder that may hold its ancestors.
-    fn find(self, open: Opener, mend: Opener, names: &[String]) -> Result<(Checkpoint, Option<Arc<dyn Disk>>)> {
+    fn find(
+        self,
+        open: Opener,
+        mend: Opener,
+        names: &[String],
+    ) -> Result<(Checkpoint, Option<Arc<dyn Disk>>)> {
         let digest = match self {
             Self::Checkpoint(checkpoint) => return Ok((*checkpoint, None)),
             Self::Node(checkpoint, data) => return Ok((*checkpoint, Some(data))),
@@ -263,7 +268,9 @@ impl<'a> Audit<'a> {
     fn history(&mut self, names: &[String], ancestors: Option<&dyn Disk>) -> Result<()> {
         self.checkpoints(names.iter().filter_map(|name| checkpoints::epoch_of(name)).collect(), ancestors)?;
         let newest = checkpoints::newest_where(self.open, names, |_| true)?;
-        if self.verdict.problems.is_empty() && newest.as_ref().is_some_and(|it| it.network != self.trusted.network) {
+        if self.verdict.problems.is_empty()
+            && newest.as_ref().is_some_and(|it| it.network != self.trusted.network)
+        {
             self.verdict.problems.push("it holds the log of another network".into());
         }
         let mut expected = BTreeMap::new();

@@ -20,7 +20,7 @@ use crate::error::Error;
 use crate::events::asking::keep_asking;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
-use crate::events::gaps::{self, Crossing, Page};
+use crate::events::gaps::{self, Page};
 use crate::events::numbers;
 use crate::events::stream::{Asked, Progress, Stream, gone_back};
 use crate::ledger::{Ledger, too_few_answers};
@@ -40,7 +40,6 @@ const READS_AT_ONCE: usize = 8;
 pub struct Copier {
     pub stream: Arc<Stream>,
     pub ledger: Arc<Ledger>,
-    pub crossing: Crossing,
     pub metrics: Arc<Metrics>,
     pub owners: BTreeSet<ClientId>,
     /// Accounts whose owners are to be followed too, once they are known.
@@ -97,11 +96,7 @@ impl Copier {
                 for (owner, source) in std::mem::take(&mut sources) {
                     if let Some(why) = source.stall {
                         stalled.insert(owner, why);
-                        retries.spawn(self.crossing.clone().await_page(
-                            self.stream.store.clone(),
-                            owner,
-                            source.feed,
-                        ));
+                        retries.spawn(gaps::await_page(self.stream.store.clone(), owner, source.feed));
                     }
                 }
                 sleep(FAILURE_GAP).await;
@@ -229,7 +224,7 @@ impl Copier {
     }
 
     async fn read_page(&self, owner: ClientId, source: &mut Source) -> Result<(), Error> {
-        let notices = match self.crossing.next_page(owner, &mut source.feed, &mut source.gaps).await? {
+        let notices = match gaps::next_page(owner, &mut source.feed, &mut source.gaps).await? {
             Page::Notices(notices) => notices,
             Page::Stalled(why) => return Err(source.stall.insert(why).clone()),
         };

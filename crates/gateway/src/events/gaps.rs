@@ -1,80 +1,66 @@
 //! The *gaps* of the stream: where a feed had entries that are lost and waived.
 //!
-//! No proof shows a waiver, so a feed is followed past one only if the operator has named it. The store then keeps where the gap
-//! ends, and no reader passes that place without being told.
+//! A feed is followed past an entry only if no endpoint gives it, and the ledger proves that it is waived. The store then keeps
+//! where the gap ends, and no reader passes that place without being told.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::Feed;
+use epochal_client::{Feed, FeedPage};
 use epochal_protocol::{ClientId, NetworkId, Notice, Position, codec};
 
 use crate::error::Error;
 use crate::events::cursor::Cursor;
-use crate::ledger::{Ledger, TIMEOUT, is_missing};
+use crate::ledger::{TIMEOUT, is_missing};
 use crate::store::keys::{Key, Table, Value, count, under};
 use crate::store::transactions::Store;
 
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
-/// Reads feeds past the waivers that the operator has named.
-#[derive(Clone)]
-pub struct Crossing {
-    pub ledger: Arc<Ledger>,
-    /// The last position of each.
-    pub waived_through: Arc<[u64]>,
-}
-
 pub enum Page {
     Notices(Vec<Notice>),
-    /// No endpoint has the next entry, and the feed may not pass it.
+    /// No endpoint has the next entry, and it is not waived.
     Stalled(Error),
 }
 
-impl Crossing {
-    /// The feed's next page. The position after each gap that it passes is added to `ends`.
-    pub async fn next_page(
-        &self,
-        owner: ClientId,
-        feed: &mut Feed,
-        ends: &mut Vec<Position>,
-    ) -> Result<Page, Error> {
-        loop {
-            let from = match feed.next_page(TIMEOUT).await {
-                Err(error) if is_missing(&error) => feed.position(),
-                notices => return Ok(Page::Notices(notices?)),
-            };
-            let waived = self.ledger.waived().await?.into_iter().filter(|range| !range.is_empty());
-            let advice = match waived.map(|range| range.end).filter(|&end| end > from).min() {
-                Some(end) if self.waived_through.contains(&(end.0 - 1)) => {
-                    tracing::warn!(%owner, %from, %end, "passing waived history, whose events are lost");
-                    *feed = self.ledger.client().feed(owner, end);
-                    ends.push(end);
-                    continue;
-                }
-                Some(end) => format!(
-                    "if its events there are lost for good, add {} to the gateway's `waived_through`",
-                    end.0 - 1
-                ),
-                None => "it needs an endpoint that has that history and its statements".into(),
-            };
-            let why = format!("no endpoint gives the feed of client {owner} from position {from}; {advice}");
-            return Ok(Page::Stalled(Error::Unavailable(why)));
-        }
+/// The feed's next page. If that lies beyond a gap, the position after the gap is added to `ends`.
+pub async fn next_page(owner: ClientId, feed: &mut Feed, ends: &mut Vec<Position>) -> Result<Page, Error> {
+    match feed.next_page(TIMEOUT).await {
+        Err(error) if is_missing(&error) => {}
+        notices => return Ok(Page::Notices(notices?)),
     }
-
-    /// Returns once a feed that had stalled can go on, or another gateway has stored what it stalled at.
-    pub async fn await_page(self, store: Store, owner: ClientId, mut feed: Feed) -> ClientId {
-        while !matches!(self.next_page(owner, &mut feed, &mut Vec::new()).await, Ok(Page::Notices(_))) {
-            let stored = store.get(Table::Feeds.at(owner.0.into())).await.and_then(|it| Ok(count(it)?));
-            if stored.is_ok_and(|stored| Position(stored) > feed.position()) {
-                break;
+    let earlier_gaps = ends.len();
+    loop {
+        match feed.next_page_past_waivers(TIMEOUT).await {
+            Ok(FeedPage::Waived(lost)) => {
+                tracing::warn!(%owner, ?lost, "passing waived entries, whose events are lost");
+                ends.truncate(earlier_gaps);
+                ends.push(feed.position());
             }
-            tokio::time::sleep(RETRY_GAP).await;
+            Ok(FeedPage::Notices(notices)) => return Ok(Page::Notices(notices)),
+            Err(error) if is_missing(&error) => {
+                return Ok(Page::Stalled(Error::Unavailable(format!(
+                    "no endpoint gives the feed of client {owner} from position {}; it needs one that has that history and \
+                     its statements, or else the governors' waiver and one of this release: {error}",
+                    feed.position()
+                ))));
+            }
+            Err(error) => return Err(error.into()),
         }
-        owner
     }
+}
+
+/// Returns once a feed that had stalled can go on, or another gateway has stored what it stalled at.
+pub async fn await_page(store: Store, owner: ClientId, mut feed: Feed) -> ClientId {
+    // The copier has asked every endpoint in vain, and will do so again before it passes anything.
+    while feed.next_page_past_waivers(TIMEOUT).await.is_err() {
+        let stored = store.get(Table::Feeds.at(owner.0.into())).await.and_then(|it| Ok(count(it)?));
+        if stored.is_ok_and(|stored| Position(stored) > feed.position()) {
+            break;
+        }
+        tokio::time::sleep(RETRY_GAP).await;
+    }
+    owner
 }
 
 /// The row which says that a feed lacks some events before a position.

@@ -269,11 +269,11 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     forward(desk, event, &payment, message).await
 }
 
-/// Whether a payment is waived. A node's word for that counts only before the end of a gap that the operator has named.
+/// Whether a payment is waived, and the feed has passed a gap since it was made.
 async fn is_given_up(desk: &Desk, event: &Event, payment: PaymentId) -> Result<bool, Error> {
     let gaps = desk.gateway.stream().gaps(&desk.caller).await?;
     Ok(!gaps.is_whole_from(event.owner, payment.position)
-        && desk.gateway.ledger().waived().await?.iter().any(|range| range.contains(&payment.position)))
+        && desk.gateway.ledger().is_waived(payment.position).await?)
 }
 
 /// camt.056 and camt.029. Anyone can send a message to any account, and only the payment's other account is heard.

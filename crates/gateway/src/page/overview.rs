@@ -149,8 +149,13 @@ async fn account(
     }))
 }
 
+/// The state has only a hash of a queued payment, so this part alone needs old entries. Without them it is shown as unknown.
 async fn queued(gateway: &Gateway, caller: &Caller) -> Result<Value, Error> {
-    let (queued, mut rows) = (gateway.queued(caller).await?, Vec::new());
+    let queued = match gateway.queued(caller).await {
+        Err(Error::Unavailable(why)) => return Ok(json!({ "count": null, "rows": [], "unknown": why })),
+        queued => queued?,
+    };
+    let mut rows = Vec::new();
     for waiting in queued.iter().take(MAX_ROWS) {
         let Transfer { from, to, amount, reference } = waiting.payment.transfer;
         let currency = gateway.ledger().currency(gateway.ledger().own_account(caller, from).await?.1).await?;

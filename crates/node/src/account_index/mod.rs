@@ -15,4 +15,4 @@ mod store;
 
 pub(crate) use folder::set_store_aside;
 pub use index::Index;
-pub use paging::{Page, Query};
+pub use paging::{FeedPage, Page, Query};

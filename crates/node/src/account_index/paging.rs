@@ -46,6 +46,14 @@ pub struct Page {
     pub next: Option<Position>,
 }
 
+/// One page of a feed.
+pub enum FeedPage {
+    /// Its items, each with its entry.
+    Notices(Vec<Notice>),
+    /// Its items alone, since the node lacks their entries.
+    Lacking(Vec<Item>),
+}
+
 /// Each query gives `None` if the index has failed.
 impl Index {
     /// A page of a statement.
@@ -89,7 +97,8 @@ impl Index {
         Some(Ok(Page { postings, lines: lines.ok()?, through, next }))
     }
 
-    /// A page of a client's feed, and the proof that it leaves nothing out.
+    /// A page of a client's feed, and the proof that it leaves nothing out. One that begins with an entry which the node lacks is
+    /// refused, unless the caller `accepts_lacking`.
     pub async fn feed(
         &self,
         caller: &Caller,
@@ -97,18 +106,26 @@ impl Index {
         from: Position,
         limit: usize,
         min_position: Position,
-    ) -> Option<Result<(Vec<Notice>, ListProof), CallError>> {
+        accepts_lacking: bool,
+    ) -> Option<Result<(FeedPage, ListProof), CallError>> {
         let due = Instant::now() + limits::PAGE_TIMEOUT;
         let (page, slot) = match self.list(caller, ListId::Feed(client), from.0, limit, min_position).await? {
             Ok(found) => found,
             Err(problem) => return Some(Err(problem)),
         };
         let positions = page.items.iter().map(|item| Position(item.key)).collect();
-        Some(prove(caller, positions, due, NOTICE_BYTES).await.map(|receipts| {
-            let proof = page.proof(slot, receipts.len());
-            let notice = |(receipt, Item { accounts, .. })| Notice { receipt, accounts };
-            (receipts.into_iter().zip(page.items).map(notice).collect(), proof)
-        }))
+        Some(match prove(caller, positions, due, NOTICE_BYTES).await {
+            Ok(receipts) => {
+                let proof = page.proof(slot, receipts.len());
+                let notice = |(receipt, Item { accounts, .. })| Notice { receipt, accounts };
+                Ok((FeedPage::Notices(receipts.into_iter().zip(page.items).map(notice).collect()), proof))
+            }
+            Err(CallError::HistoryMissing) if accepts_lacking => {
+                let count = count_lacking(caller, &page.items, due).await;
+                Ok((FeedPage::Lacking(page.items[..count].to_vec()), page.proof(slot, count)))
+            }
+            Err(problem) => Err(problem),
+        })
     }
 
     /// A page of a client's accounts, and the proof that it leaves nothing out.
@@ -243,6 +260,21 @@ async fn floor(caller: &Caller) -> Result<Position, CallError> {
         unreachable!("an answer is of its call's kind")
     };
     Ok(floor)
+}
+
+/// Of how many items in a row the node lacks the entries, as far as a page has room and time. It is known to lack the first.
+async fn count_lacking(caller: &Caller, items: &[Item], due: Instant) -> usize {
+    let mut bytes = 0;
+    for (count, item) in items.iter().enumerate().skip(1) {
+        bytes += borsh::object_length(item).expect("counting cannot fail");
+        let reply = timeout_at(due, caller.ask(Call::Receipts(vec![Position(item.key)]))).await;
+        if bytes > limits::PAGE_BYTES
+            || !reply.is_ok_and(|it| matches!(it.answer, Err(CallError::HistoryMissing)))
+        {
+            return count;
+        }
+    }
+    items.len()
 }
 
 /// Fetches each entry with its proof, until the page is full or is due. The answer spells out each movement again,

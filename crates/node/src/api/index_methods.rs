@@ -6,6 +6,7 @@ use epochal_protocol::{AccountId, ClientId, Position, codec};
 use super::methods::{at_most, from_index, refused};
 use super::responses::proven_at;
 use crate::access::Read;
+use crate::account_index::FeedPage;
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
@@ -18,13 +19,19 @@ pub async fn get_feed(caller: Caller, call: GetFeedRequest) -> FeedResponse {
     let (client, from) = (ClientId(call.client), Position(call.from));
     let limit = at_most(call.limit, limits::STATEMENT_ENTRIES);
     let page = match &caller.dispatcher.statements {
-        Some(index) => index.feed(&caller, client, from, limit, Position(call.min_position)).await,
+        Some(index) => {
+            index.feed(&caller, client, from, limit, Position(call.min_position), call.accepts_lacking).await
+        }
         None => None,
     };
-    from_index(&caller, page, |_, (notices, proof)| {
+    from_index(&caller, page, |_, (page, proof)| {
         let (epoch, position) = proven_at(&proof.slot.commit_proof);
+        let (notices, lacking) = match page {
+            FeedPage::Notices(notices) => (notices, Vec::new()),
+            FeedPage::Lacking(items) => (Vec::new(), codec::encode(&items)),
+        };
         let (notices, proof) = (codec::encode(&notices).into(), codec::encode(&proof).into());
-        FeedResponse { epoch, position, problem: None, notices, proof }
+        FeedResponse { epoch, position, problem: None, notices, proof, lacking: lacking.into() }
     })
 }
 
