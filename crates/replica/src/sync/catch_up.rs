@@ -263,6 +263,12 @@ impl CatchUp {
         if self.salvager.as_ref().is_some_and(Salvager::is_adopting) {
             return;
         }
+        // No peer will ever serve a waived entry, so the sync must not be held for one.
+        if let Some(awaited) =
+            self.salvager.as_mut().and_then(Salvager::awaited_entries).filter(|it| it.is_lost(cx))
+        {
+            client.waivers(cx.now).iter().for_each(|waived| awaited.skip(waived));
+        }
         let leap = client.leap_over_blocks();
         client.is_held =
             self.salvager.as_mut().is_some_and(|salvager| salvager.holds_sync(cx, leap, peers, out));

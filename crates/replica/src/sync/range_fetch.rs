@@ -87,6 +87,13 @@ impl RangeFetch {
         self.from > self.through
     }
 
+    /// Goes on after these positions, if the next page begins among them.
+    pub fn skip(&mut self, positions: &std::ops::Range<Position>) {
+        if positions.contains(&self.from) {
+            *self = Self::new(positions.end, self.through, self.under, None);
+        }
+    }
+
     /// Who served the last page, or is being asked for the next.
     pub fn peer(&self) -> Option<PublicKey> {
         self.peer

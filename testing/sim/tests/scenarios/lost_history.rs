@@ -513,7 +513,6 @@ fn waive(world: &mut World, lost: &Entry, mut holders: Range<usize>) -> Verdict 
 
 /// The waiver is in the state that m3 has yet to fetch, and its own blocks might give the entry.
 #[test]
-#[epochal_known_bug::known_bug("C601", fails_with = "m3 has the newest state")]
 fn a_repair_does_not_wait_for_entries_that_are_waived() -> Verdict {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
     settle(&mut world, None)?;

@@ -5,10 +5,11 @@
 //! the pages, or if the result has the wrong root.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
+use epochal_ledger::{CHUNK_BYTES, ChunkIndex, Held, PageIndex, ProvedChunk};
+use epochal_protocol::notes::{self, HeaderPrefix};
 use epochal_protocol::{LedgerHead, LightClient, Position, PublicKey, Time, TrustError};
 use epochal_storage::{SyncBegun, SyncProgress, SyncStart};
 
@@ -73,6 +74,14 @@ struct Pass {
     unrecorded_tasks: usize,
     /// As last sent to the store.
     recorded: Option<SyncProgress>,
+    waivers: Waivers,
+}
+
+/// What a pass knows of the waived ranges. They are in the first page of the state.
+enum Waivers {
+    Unasked,
+    Asked,
+    Proved(Vec<Range<Position>>),
 }
 
 impl StateSyncClient {
@@ -161,6 +170,9 @@ impl StateSyncClient {
                 self.progress.total_bytes = state_bytes;
                 Claim::Chunk { index, held: pass.plan.held(index), chunk, commit_proof }
             }
+            (Subject::Waivers, StateSyncAnswer::Chunk { chunk, commit_proof, .. }, _) => {
+                Claim::Chunk { index: ChunkIndex::FIRST, held: Held::default(), chunk, commit_proof }
+            }
             (Subject::Effects, StateSyncAnswer::Effects { effects, commit_proof, frontier }, None) => {
                 Claim::Effects { tail, run: effects, frontier, commit_proof }
             }
@@ -199,6 +211,13 @@ impl StateSyncClient {
             (Ok(Proved::Chunk(chunk, position)), Subject::Chunk(index)) if position >= pass.settled => {
                 self.sources.close(now, id, Duration::ZERO);
                 self.on_chunk(index, chunk, position);
+            }
+            (Ok(Proved::Chunk(chunk, _)), Subject::Waivers) => {
+                self.sources.close(now, id, Duration::ZERO);
+                let first = chunk.pages().next().filter(|(index, ..)| *index == PageIndex(0));
+                let header =
+                    first.and_then(|(_, page, _)| notes::gather::<HeaderPrefix>(page.as_chunks().0).ok());
+                pass.waivers = Waivers::Proved(header.map(|header| header.waived).unwrap_or_default());
             }
             (Ok(Proved::Effects(run, tip, commit_proof)), _) if tip.ledger_head.position >= tail_end => {
                 self.sources.close_with_effects(now, id, run.bytes(), run.start.is_some());
@@ -267,6 +286,20 @@ impl StateSyncClient {
     pub fn leap_over_blocks(&self) -> Option<(RangeInclusive<Position>, LedgerHead)> {
         let pass = self.pass.as_ref()?;
         Some((pass.floor.next()..=pass.reach, pass.tail.head()?.0.ledger_head))
+    }
+
+    /// The ranges that a peer has proved to be waived. Until one has, there are none, and a peer is asked. Nothing is written.
+    pub fn waivers(&mut self, now: Time) -> &[Range<Position>] {
+        let Some(pass) = &mut self.pass else { return &[] };
+        if matches!(pass.waivers, Waivers::Unasked)
+            && let Some((peer, id)) = self.sources.ask(now, Subject::Waivers)
+        {
+            pass.waivers = Waivers::Asked;
+            let (at_least, want) =
+                (pass.tail.previous_end(), Want::Chunk(ChunkIndex::FIRST, Held::default()));
+            self.actions.push(StateSyncAction::Send(peer, StateSyncMessage::Ask { id, at_least, want }));
+        }
+        if let Waivers::Proved(waived) = &pass.waivers { waived } else { &[] }
     }
 
     pub fn progress(&self, now: Time) -> StateSyncProgress {
@@ -407,6 +440,7 @@ impl Pass {
             unwritten_chunks: 0,
             unrecorded_tasks: 0,
             recorded: None,
+            waivers: Waivers::Unasked,
         }
     }
 
@@ -423,6 +457,7 @@ impl Pass {
     fn reopen(&mut self, subject: Subject) {
         match subject {
             Subject::Chunk(chunk) => self.plan.set_asked(chunk, None),
+            Subject::Waivers => self.waivers = Waivers::Unasked,
             Subject::Effects => (self.polled, self.is_polling) = (Time(0), false),
         }
     }

@@ -25,6 +25,8 @@ use super::limits::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Subject {
     Chunk(ChunkIndex),
+    /// The first chunk, only to be read for what it says is waived.
+    Waivers,
     Effects,
 }
 
