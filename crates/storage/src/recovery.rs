@@ -109,7 +109,7 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 // The last run may have ended on a failed sync.
                 let synced = frame::synced_length(&*segment.file, name.marker)?;
                 disk::write_again(&*dir.open_strictly(&name.to_string())?, synced)?;
-                let scan = maintenance::adopt(dir, &segment, reached.unwrap_or(0))?;
+                let scan = maintenance::adopt(dir, &segment, None, reached.unwrap_or(0))?;
                 if let Some(leaves) = uploaded(MANIFEST).filter(|_| scan.damaged) {
                     dir.catalog().insert(Segment { name, leaves, stage: Stage::Pruned });
                 }

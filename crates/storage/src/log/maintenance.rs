@@ -40,8 +40,9 @@ pub fn seal(dir: &DataDir) -> Result<()> {
 }
 
 /// Scans a segment that has no writer, and lists it in the catalog. If it is damaged beyond its parity, its intact entries are copied
-/// to fill segments and it is discarded. So it is if it ends before the leaf `until`, which it once reached.
-pub fn adopt(dir: &DataDir, segment: &SegmentFile, until: u64) -> Result<Scan> {
+/// to fill segments and it is discarded. So it is if it ends before the leaf `until`, which it once reached. `first` is the leaf at
+/// which it began, if that is known.
+pub fn adopt(dir: &DataDir, segment: &SegmentFile, first: Option<u64>, until: u64) -> Result<Scan> {
     segment.file.sync()?;
     parity::mend(dir.disk(), &segment.name.to_string())?;
     let mut index = None::<OpenIndex>;
@@ -72,7 +73,7 @@ pub fn adopt(dir: &DataDir, segment: &SegmentFile, until: u64) -> Result<Scan> {
                 lost.push(next..u64::MAX);
                 seams::bridge(dir, segment.name, &lost)?;
                 let reached = found.head.as_ref().map_or(0, |head| head.position().0);
-                remains::keep(dir, segment, &lost, until.max(reached))?;
+                remains::keep(dir, segment, &lost, first, until.max(reached))?;
                 salvage.finish(dir)?;
             }
             let effects_until =
@@ -128,7 +129,7 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<Option<Position>
             Some(file) => {
                 // The archive's copy may be the only good one, so its manifest outlives any damage here.
                 set_manifest_aside(dir, &segment)?;
-                adopt(dir, &SegmentFile { name: segment.name, file }, segment.leaves.end)?;
+                adopt(dir, &SegmentFile { name: segment.name, file }, Some(start), segment.leaves.end)?;
             }
             None => {
                 tracing::warn!(

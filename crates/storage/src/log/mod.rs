@@ -24,6 +24,7 @@ pub mod bridge_file;
 pub mod bridges;
 pub mod catalog;
 pub mod effects_reader;
+pub mod fill_remains;
 pub mod index;
 pub mod maintenance;
 pub mod open_segment;

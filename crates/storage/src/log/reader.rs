@@ -103,6 +103,16 @@ impl<'a> Reader<'a> {
         self.holding(leaf).is_some_and(|segment| !matches!(segment.stage, Stage::Pruned))
     }
 
+    /// The entry at this leaf, with no proof, if it is on this node's own disk.
+    pub fn local_entry(&mut self, leaf: u64) -> Result<Option<Entry>> {
+        if self.is_local(leaf) { or_none(self.entry(leaf)) } else { Ok(None) }
+    }
+
+    /// Whether the entry at this leaf is only in this node's archive.
+    pub fn is_pruned(&self, leaf: u64) -> bool {
+        self.holding(leaf).is_some() && !self.is_local(leaf)
+    }
+
     /// A node of the log tree of length `len`, if it follows from this node's own segments alone.
     pub fn held_node(&mut self, subtree: Subtree, len: u64) -> Result<Option<Hash>> {
         let node = self.known_node(subtree, len)?;

@@ -3,6 +3,9 @@
 //! An entry takes two records, its block and its commit, and a block is the same bytes at every node. So holders that have all lost an
 //! entry may still have it between them. One that has the commit gathers the others' copies of the block, sound or not, and
 //! [combines](super::splicing) them. The commit says which log tree its entries lead to, so no copy is trusted.
+//!
+//! Entries that were fetched have no block. Their damaged records are [aligned by position](super::fill_remains) and combined in the
+//! same way, and the log tree on both sides of the gap judges the result.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -11,21 +14,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_ledger::grow_log_tree;
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::log_tree::{Frontier, RangeProof, cover};
-use epochal_protocol::{Entry, Position, ProvedEntries, Time};
+use epochal_protocol::{Entry, Hash, Position, ProvedEntries, Time};
 
 use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk;
 use crate::disk::frame::{self, Frames};
 use crate::error::Result;
-use crate::file_names::REMAINS;
+use crate::file_names::{Kind, REMAINS, SegmentName};
 use crate::log::reader::Reader;
 use crate::log::record::{LogRecord, Step};
-use crate::log::splicing;
+use crate::log::{fill_remains, splicing};
 
 /// No block's record is longer.
 const MAX_BLOCK_BYTES: u64 = MAX_PAYLOAD_BYTES as u64 * 3 / 2;
 /// How many of peers' copies of a block are combined. Older ones give way, so a false one does not stay.
 const MAX_OFFERS: usize = 4;
+/// No block has this time. Among peers, it stands for the fetched entries from a position on.
+const FETCHED: Time = Time(0);
 
 /// One frame of a file of remains.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -34,11 +39,51 @@ enum Piece {
     Commit(Vec<Step>, Frontier),
     /// The record of the block of this time, and whether it passed its checksum.
     Block(Time, bool, Vec<u8>),
+    /// The leaves of some damaged records of a fill segment, and what is left of their entries.
+    Fetched(Range<u64>, Vec<u8>),
 }
 
-/// Durably keeps the commits of a damaged segment that lie among the `lost` leaves, and every block that no other commit accounts
-/// for. The segment once reached the leaf `until`.
-pub fn keep(dir: &DataDir, segment: &SegmentFile, lost: &[Range<u64>], until: u64) -> Result<()> {
+/// Durably keeps what a damaged segment has left of the `lost` leaves. It began at the leaf `first`, if that is known, and once
+/// reached `until`.
+pub fn keep(
+    dir: &DataDir,
+    segment: &SegmentFile,
+    lost: &[Range<u64>],
+    first: Option<u64>,
+    until: u64,
+) -> Result<()> {
+    if segment.name.kind == Kind::Log {
+        return keep_logged(dir, segment, lost, until);
+    }
+    let runs = fill_remains::damaged_runs(segment, first, until)?;
+    let Some(((lowest, _), (highest, _))) = runs.first().zip(runs.last()) else { return Ok(()) };
+    let leaves = lowest.start..highest.end;
+    save(dir, segment.name, leaves, runs.into_iter().map(|(leaves, run)| Ok(Piece::Fetched(leaves, run))))
+}
+
+/// Durably writes a file of remains beside a segment, to be kept until none of these leaves is missing.
+fn save(
+    dir: &DataDir,
+    beside: SegmentName,
+    leaves: Range<u64>,
+    pieces: impl Iterator<Item = Result<Piece>>,
+) -> Result<()> {
+    let name = beside.beside(&leaves, REMAINS);
+    disk::write_whole(dir.disk(), &name, |file| {
+        let mut frames = Frames::at(0);
+        for piece in pieces {
+            frames.push(&piece?);
+            frames.write(file)?;
+        }
+        Ok(())
+    })?;
+    dir.disk().sync_dir()?;
+    dir.remains().insert(name, leaves);
+    Ok(())
+}
+
+/// Keeps the commits that lie among the `lost` leaves, and every block that no other commit accounts for.
+fn keep_logged(dir: &DataDir, segment: &SegmentFile, lost: &[Range<u64>], until: u64) -> Result<()> {
     let (mut commits, mut times, mut intact, mut first) =
         (Vec::new(), BTreeMap::new(), BTreeSet::new(), None);
     frame::scan(&*segment.file, segment.name.marker, |frame| {
@@ -66,26 +111,20 @@ pub fn keep(dir: &DataDir, segment: &SegmentFile, lost: &[Range<u64>], until: u6
         return Ok(());
     };
     let leaves = lowest.start..ranges.next_back().map_or(lowest.end, |highest| highest.end);
-    let (name, size) = (segment.name.beside(&leaves, REMAINS), segment.file.size()?);
-    disk::write_whole(dir.disk(), &name, |file| {
-        let mut frames = Frames::at(0);
-        for offset in commits {
-            if let Some(LogRecord::Commit(head, steps)) = frame::load(&*segment.file, offset)? {
-                frames.push(&Piece::Commit(steps, head.tip.frontier));
-                frames.write(file)?;
-            }
-        }
-        for (offset, time) in times {
-            let next = intact.range(offset + 1..).next().map_or(size, |&next| next);
-            let body = frame::unchecked_body(&*segment.file, offset..next.min(offset + MAX_BLOCK_BYTES))?;
-            frames.push(&Piece::Block(time, intact.contains(&offset), body));
-            frames.write(file)?;
-        }
-        Ok(())
-    })?;
-    dir.disk().sync_dir()?;
-    dir.remains().insert(name, leaves);
-    Ok(())
+    let commit = |offset| {
+        Ok(match frame::load(&*segment.file, offset)? {
+            Some(LogRecord::Commit(head, steps)) => Some(Piece::Commit(steps, head.tip.frontier)),
+            _ => None,
+        })
+    };
+    let size = segment.file.size()?;
+    let block = |(offset, time): (u64, Time)| {
+        let next = intact.range(offset + 1..).next().map_or(size, |&next| next);
+        let body = frame::unchecked_body(&*segment.file, offset..next.min(offset + MAX_BLOCK_BYTES))?;
+        Ok(Piece::Block(time, intact.contains(&offset), body))
+    };
+    let commits = commits.into_iter().map(commit).filter_map(Result::transpose);
+    save(dir, segment.name, leaves, commits.chain(times.into_iter().map(block)))
 }
 
 /// Deletes the remains whose entries are all held again, or are left to the public archives.
@@ -113,8 +152,13 @@ fn each_piece(dir: &DataDir, around: Position, mut visit: impl FnMut(Piece)) -> 
     Ok(bytes)
 }
 
-/// What is left of the block of this time, which gave the entry at a position or a near one, and how many bytes that read.
+/// What is left of the block of this time, which gave the entry at a position or a near one, and how many bytes that read. For
+/// [`FETCHED`], it is what is left of the entries from that position on.
 pub fn block(dir: &DataDir, around: Position, time: Time) -> Result<(Option<Vec<u8>>, u64)> {
+    if time == FETCHED {
+        let (found, bytes) = fetched(dir, around)?;
+        return Ok((found.map(|(_, run)| run.into_iter().take(MAX_BLOCK_BYTES as usize).collect()), bytes));
+    }
     let mut found = None;
     let bytes = each_piece(dir, around, |piece| match piece {
         Piece::Block(of, is_sound, body) if of == time && (is_sound || found.is_none()) => found = Some(body),
@@ -123,24 +167,43 @@ pub fn block(dir: &DataDir, around: Position, time: Time) -> Result<(Option<Vec<
     Ok((found, bytes))
 }
 
+/// The position of the last of some damaged entries, and what is left of them.
+type Run = (Position, Vec<u8>);
+
+/// The run of fetched entries that begins at a position, and how many bytes that read.
+fn fetched(dir: &DataDir, from: Position) -> Result<(Option<Run>, u64)> {
+    let mut found = None;
+    let bytes = each_piece(dir, from, |piece| match piece {
+        Piece::Fetched(leaves, run) if leaves.start < from.0 && from.0 <= leaves.end => {
+            found = Some((leaves, run))
+        }
+        _ => {}
+    })?;
+    let Some((leaves, run)) = found else { return Ok((None, bytes)) };
+    let run = fill_remains::without(dir, leaves.start..from.0 - 1, run)?;
+    Ok((run.map(|run| (Position(leaves.end), run)), bytes))
+}
+
 /// What an attempt to make entries of the remains has come to.
 pub enum Outcome {
-    /// They are those that the commit recorded.
+    /// They lead to the log tree after them.
     Mended(ProvedEntries),
     /// It needs more copies of the block of this time.
     Wants(Time),
-    /// This node has no commit for them, or lacks the entry before.
+    /// This node has nothing by which to judge them, or lacks the entry before.
     Nothing,
 }
 
-/// The commit that is being mended, if any is.
+/// The entries that are being mended, if any are.
 #[derive(Default)]
 pub struct Mender(Option<Mending>);
 
 struct Mending {
     from: Position,
-    steps: Vec<Step>,
-    after: Frontier,
+    /// The last position, and the root of the log there.
+    end: (Position, Hash),
+    /// Their commit's steps, unless they were fetched.
+    steps: Option<Vec<Step>>,
     /// By time, the copies of each block, the newest first and this node's own last.
     copies: BTreeMap<Time, VecDeque<Vec<u8>>>,
     /// The blocks that are damaged here, in the order in which they are asked for next.
@@ -155,9 +218,12 @@ impl Mender {
         }
         let Some(mending) = &mut self.0 else { return Ok(Outcome::Nothing) };
         let Some(before) = local_frontier(dir, from.0 - 1)? else { return Ok(Outcome::Nothing) };
-        if let Some((time, body)) = offer.filter(|(_, body)| body.len() as u64 <= MAX_BLOCK_BYTES)
+        if let Some((time, mut body)) = offer.filter(|(_, body)| body.len() as u64 <= MAX_BLOCK_BYTES)
             && let Some(copies) = mending.copies.get_mut(&time)
         {
+            if let Some(own) = copies.back().filter(|_| time == FETCHED) {
+                body.truncate(own.len());
+            }
             if copies.len() > MAX_OFFERS {
                 copies.remove(MAX_OFFERS - 1);
             }
@@ -165,9 +231,7 @@ impl Mender {
         }
         if let Some(entries) = mending.entries(&before) {
             self.0 = None;
-            let proof =
-                RangeProof { before: before.peaks().map(|(_, hash)| hash).collect(), after: Vec::new() };
-            return Ok(Outcome::Mended(ProvedEntries { entries, proof }));
+            return Ok(Outcome::Mended(page_after(&before, entries)));
         }
         let Some(time) = mending.damaged.pop_front() else { return Ok(Outcome::Nothing) };
         mending.damaged.push_back(time);
@@ -185,7 +249,8 @@ impl Mending {
             {
                 let damaged = VecDeque::from_iter(steps.iter().filter_map(Step::block).map(|(_, time)| time));
                 let copies = damaged.iter().map(|&time| (time, VecDeque::new())).collect();
-                found = Some(Self { from, steps, after, copies, damaged });
+                let end = (Position(after.leaves()), after.root());
+                found = Some(Self { from, end, steps: Some(steps), copies, damaged });
             }
             (Piece::Block(time, is_sound, body), Some(found)) => {
                 if let Some(copies) = found.copies.get_mut(&time).filter(|it| is_sound || it.is_empty()) {
@@ -195,20 +260,47 @@ impl Mending {
             }
             _ => {}
         })?;
-        Ok(found)
+        if found.is_some() { Ok(found) } else { Self::of_fetched(dir, from) }
     }
 
-    /// The commit's entries after the tree `before`, if some combination of the copies gives them.
+    fn of_fetched(dir: &DataDir, from: Position) -> Result<Option<Self>> {
+        let (Some((last, run)), _) = fetched(dir, from)? else { return Ok(None) };
+        let mut reader = Reader::new(dir);
+        let root = if reader.is_pruned(last.0) { None } else { reader.held_root(last.0)? };
+        let (copies, damaged) = ([(FETCHED, [run].into())].into(), [FETCHED].into());
+        Ok(root.map(|root| Self { from, end: (last, root), steps: None, copies, damaged }))
+    }
+
+    /// The entries after the tree `before`, if some combination of the copies gives them.
     fn entries(&self, before: &Frontier) -> Option<Vec<Entry>> {
         let copies = Vec::from_iter(self.copies.values().map(|all| all.iter().map(Vec::as_slice).collect()));
         splicing::combinations(&copies).find_map(|bodies| {
-            let (bodies, mut entries) = (BTreeMap::from_iter(self.copies.keys().zip(&bodies)), Vec::new());
-            for step in self.steps.iter().filter(|step| step.until >= self.from) {
-                entries.extend(step.entries_with(step.block().map(|(_, time)| &bodies[&time][..]))?);
-            }
-            entries.retain(|entry| entry.position >= self.from);
-            (*grow_log_tree(before.clone(), &entries).after() == self.after).then_some(entries)
+            let entries = self.entries_in(&bodies)?;
+            let is_true = grow_log_tree(before.clone(), &entries).after().matches(self.end.0.0, &self.end.1);
+            is_true.then_some(entries)
         })
+    }
+
+    /// The entries that there would be if these were the records.
+    fn entries_in(&self, bodies: &[Vec<u8>]) -> Option<Vec<Entry>> {
+        let Some(steps) = &self.steps else {
+            let mut run = &bodies[0][..];
+            return (self.from.0..=self.end.0.0).map(|_| Entry::deserialize(&mut run).ok()).collect();
+        };
+        let (bodies, mut entries) = (BTreeMap::from_iter(self.copies.keys().zip(bodies)), Vec::new());
+        for step in steps.iter().filter(|step| step.until >= self.from) {
+            entries.extend(step.entries_with(step.block().map(|(_, time)| &bodies[&time][..]))?);
+        }
+        entries.retain(|entry| entry.position >= self.from);
+        Some(entries)
+    }
+}
+
+/// Entries that are known to follow the tree `before`, as a page for the backfill. It has no bridge.
+pub fn page_after(before: &Frontier, entries: Vec<Entry>) -> ProvedEntries {
+    ProvedEntries {
+        entries,
+        proof: RangeProof { before: before.peaks().map(|(_, hash)| hash).collect(), after: Vec::new() },
     }
 }
 

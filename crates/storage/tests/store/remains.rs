@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
+use epochal_protocol::Position;
 use epochal_storage::{Disk, FaultyDisk, Lane, Task, TaskResult};
 
-use crate::chain::BLOCKS;
+use crate::chain::{BLOCKS, CHAIN};
 use crate::gaps::settled;
 use crate::node::Node;
 
 const BLOCK: u8 = 0;
 const COMMIT: u8 = 3;
+const FILL: u8 = 4;
 
 /// Where the frames of a segment lie that hold records of this kind.
 fn frames(disk: &FaultyDisk, segment: &str, kind: u8) -> Vec<Range<u64>> {
@@ -104,4 +106,49 @@ fn a_false_copy_of_a_block_gives_no_entry_and_does_not_spoil_a_later_one() {
     assert!(node.gap.is_some() && !node.serves_all(BLOCKS));
     mend(&mut node, &mut peer, |block| block);
     assert!(node.gap.is_none() && node.serves_all(BLOCKS));
+}
+
+/// A node that has fetched the entries of one segment again, in pages of this many, and has then lost this `damage` to each of their
+/// records from the second on, and its power.
+fn with_damaged_fills(page: u64, damage: impl Fn(Range<u64>) -> Range<u64>) -> Node {
+    let (disk, segments) = settled();
+    disk.remove(&segments[2]).unwrap();
+    let mut node = Node::open(&disk).unwrap();
+    while let Some(Range { start, end }) = node.gap.clone() {
+        let page = CHAIN.proved_entries(start, end.min(Position(start.0 + page)), CHAIN.entries.len() as u64);
+        node.run(Lane::Background, vec![Task::Backfill(page)]).unwrap();
+    }
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("fill-") && !name.contains('.')) {
+        let file = disk.open(name).unwrap().unwrap();
+        for bytes in frames(&disk, name, FILL).into_iter().skip(1).map(&damage) {
+            file.write_at(bytes.start, &vec![0xff; (bytes.end - bytes.start) as usize]).unwrap();
+        }
+        file.sync().unwrap();
+    }
+    let mut node = Node::open(&disk).unwrap();
+    assert!(!node.serves_all(BLOCKS));
+    node.run(Lane::Background, Vec::new()).unwrap();
+    drop(node);
+    disk.lose_power();
+    let node = Node::open(&disk).unwrap();
+    assert!(node.gap.is_some());
+    node
+}
+
+#[test]
+fn fetched_entries_that_two_nodes_grouped_differently_are_put_together_and_a_false_copy_gives_none() {
+    let near_its_end = |back: u64| move |frame: Range<u64>| frame.end - back..frame.end - back + 4;
+    let (mut node, mut peer) =
+        (with_damaged_fills(4, near_its_end(20)), with_damaged_fills(7, near_its_end(40)));
+    // Each first fetches what the other still serves.
+    let (start, until) = (node.gap.clone().unwrap().start, peer.gap.clone().unwrap().start);
+    assert!(start < until);
+    let page = CHAIN.proved_entries(start, until, CHAIN.entries.len() as u64);
+    node.run(Lane::Background, vec![Task::Backfill(page)]).unwrap();
+    let gap = node.gap.clone();
+
+    mend(&mut node, &mut peer, |run| vec![7; run.len()]);
+    assert_eq!(node.gap, gap);
+    mend(&mut node, &mut peer, |run| run);
+    assert!(node.gap.is_none() && node.serves_all(BLOCKS), "{:?} is left of {gap:?}", node.gap);
 }

@@ -76,7 +76,6 @@ fn an_entry_that_rots_beyond_its_parity_on_every_disk_at_once_is_still_served() 
 
 /// Each node has replaced its record of the entry with one that holds no block and no commit.
 #[test]
-#[epochal_known_bug::known_bug("C621", fails_with = "any node serves the receipt")]
 fn a_repaired_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some() -> Verdict
 {
     let (mut world, request) = with_an_old_transfer()?;
