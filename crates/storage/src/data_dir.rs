@@ -19,7 +19,7 @@ use crate::log::bridge_file::BridgeFile;
 use crate::log::catalog::{Catalog, Segment};
 use crate::log::index::Index;
 use crate::public::ArchiveOrder;
-use crate::{Advice, Archive, Disk, DiskFile, disk};
+use crate::{Advice, Archive, Disk, DiskFile, Origin, disk};
 
 /// The settings of a store.
 #[derive(Clone, Debug)]
@@ -55,6 +55,8 @@ pub struct Options {
     pub reads_back: bool,
     /// A volume of a public archive has two to the power of this many entries. The whole network must agree on it.
     pub volume_level: u32,
+    /// The network's genesis, from which the log is replayed if some entries are left only as blocks.
+    pub origin: Option<Arc<dyn Origin>>,
 }
 
 /// One of the network's public archives.
@@ -85,6 +87,7 @@ impl Default for Options {
             forget_pruned: false,
             reads_back: false,
             volume_level: 16,
+            origin: None,
         }
     }
 }

@@ -39,6 +39,7 @@ use crate::log::writer::Log;
 use crate::log::{bridge_file, bridges, remains};
 use crate::log::{effects_reader, maintenance};
 use crate::public::{self, Keeper, Standing};
+use crate::reexecution::{Progress, Reexecution};
 use crate::salvage_task::{SalvageNeed, SalvageStep};
 use crate::scattered;
 use crate::signing::SigningFolder;
@@ -87,6 +88,7 @@ pub struct Store {
     bridge_check: Mutex<BridgeCheck>,
     reread: Mutex<Reread>,
     pruned_read_back: Mutex<Reread>,
+    reexecution: Mutex<Reexecution>,
     public: Mutex<PublicState>,
 }
 
@@ -117,6 +119,10 @@ struct PublicState {
     unproved: Option<Position>,
     /// Whether that is part of the start's reading back, and has yet to run.
     is_bridge_check_due: bool,
+    /// Where the lowest gap begins, if a [`Task::Mend`] has said that no peer fills it.
+    unfilled: Option<Position>,
+    /// What the execution of that gap's blocks has come to, until the background lane takes it.
+    reexecuted: Vec<Progress>,
 }
 
 /// How far the segments that the start found pruned have been read back. Any later one was read as it was pruned.
@@ -281,6 +287,7 @@ impl Store {
             bridge_check: Mutex::default(),
             reread,
             pruned_read_back: Mutex::new(Reread::of_pruned()),
+            reexecution: Mutex::default(),
             public: Mutex::new(PublicState {
                 standings,
                 is_reading_pages,
@@ -409,12 +416,29 @@ impl Store {
         }
     }
 
-    /// Reads a few more megabytes for a [`Task::Reread`] and for [`Self::want_pruned_read_back`], and says whether to call again at
+    /// Reads a few more megabytes for a [`Task::Reread`], for [`Self::want_pruned_read_back`], and to execute blocks whose
+    /// entries no node has. Says whether to call again at
     /// once; otherwise call in a second. It may wait on the archive, so it wants a thread of its own.
     pub fn reread(&self) -> Result<bool, StoreError> {
         let is_within_reach = self.public.lock().is_own_within_reach;
         let archive = self.dir.options().archive.as_ref().filter(|_| is_within_reach);
-        Ok(self.step_reread(&mut self.reread.lock(), archive)? | self.step_pruned_read_back(archive)?)
+        Ok(self.step_reread(&mut self.reread.lock(), archive)?
+            | self.step_pruned_read_back(archive)?
+            | self.step_reexecution()?)
+    }
+
+    fn step_reexecution(&self) -> Result<bool> {
+        let gap = {
+            let public = self.public.lock();
+            let lowest = self.gaps().into_iter().next();
+            lowest.filter(|gap| Some(gap.start) == public.unfilled && !public.policy.waives(gap))
+        };
+        let progress = self.reexecution.lock().step(&self.dir, gap)?;
+        let is_busy = !matches!(progress, Progress::Idle);
+        if matches!(progress, Progress::EndsBefore(_) | Progress::Made(_)) {
+            self.public.lock().reexecuted.push(progress);
+        }
+        Ok(is_busy)
     }
 
     fn step_pruned_read_back(&self, archive: Option<&Arc<dyn Archive>>) -> Result<bool> {
@@ -680,6 +704,9 @@ impl Store {
                 Task::KeepBridge(proved, under) => bridges::keep_from(&self.dir, proved, under)?,
                 Task::Mend { from, offer } => {
                     let before = self.gaps();
+                    if before.first().is_some_and(|lowest| lowest.start == from) {
+                        self.public.lock().unfilled = Some(from);
+                    }
                     let wanted = backfill.mend(&self.dir, from, offer)?;
                     self.report_history(self.gaps() != before, &mut report);
                     report(TaskResult::Mending(wanted.map(|time| (from, time))));
@@ -699,6 +726,17 @@ impl Store {
                 Task::DiscardEvidence(key) => evidence::discard(self.dir.disk(), &key)?,
                 Task::StateSync(task) => self.run_state_sync(task, state_file, sync, &mut report)?,
                 _ => return Err(WRONG_LANE),
+            }
+        }
+        let reexecuted = std::mem::take(&mut self.public.lock().reexecuted);
+        for progress in reexecuted {
+            match progress {
+                Progress::EndsBefore(ends) => report(TaskResult::GapCuts(ends)),
+                Progress::Made(proved) => {
+                    backfill.keep_mended(&self.dir, proved)?;
+                    self.report_history(true, &mut report);
+                }
+                Progress::Idle | Progress::Busy => {}
             }
         }
         state_file.follow_log(self.dir.disk())?;

@@ -345,6 +345,9 @@ pub enum TaskResult<T: Tags> {
     },
     /// Answers [`Task::Mend`], with its position and the time of a block if peers' remains of that could help.
     Mending(Option<(Position, Time)>),
+    /// The store may be able to make the start of a gap from blocks, up to one of these positions, once it has the entries from there
+    /// on. So peers should be asked for those too.
+    GapCuts(Vec<Position>),
     /// Answers [`Task::Flush`]: its pages can now be read back.
     Flushed(Flushed),
     /// The log may have lost effects up to this position that the state's files lack. The ledger should flush them at once.

@@ -90,11 +90,13 @@ impl World {
     }
 
     /// Like [`Self::new`], and reports what happens to `trace`.
-    pub fn traced(plan: Plan, trace: Trace) -> Verdict<Self> {
+    pub fn traced(mut plan: Plan, trace: Trace) -> Verdict<Self> {
         let participants = Participants::new(&plan);
         let (genesis, genesis_file) = (FaultyDisk::new(0), participants.genesis(&plan));
         let checkpoint = Store::init(Arc::new(genesis.clone()), &genesis_file, std::iter::empty())
             .expect("the plan makes a sound genesis");
+        // As a real home keeps it, in `founded-from/`.
+        plan.store.origin = Some(Arc::new(genesis_file.clone()));
         let mut world = Self {
             link_faults: plan.link_faults,
             history: History::new(checkpoint.clone(), Money::new(&genesis_file, &checkpoint)),

@@ -3,10 +3,11 @@
 use std::fs;
 
 use epochal_client::VerifiedReceipt;
+use epochal_node::Statements;
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
-use crate::command::{eventually, until};
+use crate::command::{DEADLINE, eventually, until};
 use crate::history::wait_until;
 use crate::traffic::Traffic;
 
@@ -36,7 +37,7 @@ fn rot(cluster: &mut Cluster, transfer: &VerifiedReceipt, stride: usize) {
             let name = file.file_name().into_string().unwrap();
             if name.contains("parity-") {
                 fs::remove_file(file.path()).unwrap();
-            } else if name.starts_with("log-") {
+            } else if name.starts_with("log-") || name.starts_with("fill-") {
                 let mut bytes = fs::read(file.path()).unwrap();
                 if let Some(offset) = bytes.windows(64).position(|window| window == signature) {
                     bytes[offset + stride * node..][..16].iter_mut().for_each(|byte| *byte = !*byte);
@@ -80,4 +81,60 @@ fn a_node_that_has_lost_the_bridge_over_a_waived_gap_has_it_again_when_it_is_who
     let earlier = Vec::from_iter(saved.into_iter().filter(|it| it.entry.position < lost.start));
     assert!(!earlier.is_empty());
     cluster.assert_serves(1, &earlier);
+}
+
+#[test]
+fn a_commit_that_only_its_holder_had_is_made_again_from_its_block_once_the_home_has_its_genesis() {
+    const COMMIT: u8 = 3;
+    let mut cluster = Cluster::running(&[1000], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+    cluster.close_epoch();
+    let paid = cluster.json("transfer --from 0 --to 1 --amount 7");
+    // After a start, the state needs none of the earlier segments.
+    for _ in 0..2 {
+        cluster.terminate(0);
+        cluster.start(0);
+        cluster.succeeds("transfer --from 0 --to 1 --amount 9");
+    }
+    let request = cluster.runtime.block_on(cluster.client([0]).log(
+        serde_json::from_value(paid["position"].clone()).unwrap(),
+        1,
+        DEADLINE,
+    ));
+    let request = request.unwrap()[0].request().unwrap().0.bytes().clone();
+    let signature = &request[request.len() - 64..];
+    cluster.terminate(0);
+    for file in fs::read_dir(cluster.home(0).data()).unwrap().map(|file| file.unwrap()) {
+        let (name, mut bytes) = (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap());
+        if name.contains("parity-") {
+            fs::remove_file(file.path()).unwrap();
+        } else if let Some(block) = bytes.windows(64).position(|window| window == signature) {
+            // Every frame begins as the first does, and the kind of its record follows a header of 32 bytes.
+            let is_commit = |&at: &usize| bytes[at..].starts_with(&bytes[..8]) && bytes[at + 32] == COMMIT;
+            Vec::from_iter((block..bytes.len()).filter(is_commit)).iter().for_each(|at| bytes[at + 40] ^= 1);
+            fs::write(file.path(), bytes).unwrap();
+        }
+    }
+    cluster.start(0);
+    until("it asks for its genesis", || {
+        cluster.warnings(0).iter().any(|line| line.contains("founded-from/"))
+    });
+    cluster.terminate(0);
+    fs::create_dir(cluster.home(0).path().join("founded-from")).unwrap();
+    fs::copy(cluster.path().join("genesis.json"), cluster.home(0).path().join(Statements::GENESIS)).unwrap();
+    cluster.start(0);
+    wait_until(&cluster, 0, "whole");
+    assert_eq!(cluster.json("receipt get client:0 1")["position"], paid["position"]);
+}
+
+#[test]
+fn temp_twice() {
+    let (mut cluster, saved) = with_transfers();
+    for nth in [saved.len() / 2, saved.len() / 2 + 1] {
+        rot(&mut cluster, &saved[nth], 16);
+        for node in 0..4 {
+            wait_until(&cluster, node, "whole");
+            cluster.assert_serves(node, &saved);
+        }
+    }
 }

@@ -58,14 +58,13 @@ impl Statements {
 impl Index {
     /// Reads genesis. The store is opened later, by [`Self::run`].
     pub fn new(home: &Home, settings: &Statements) -> Result<Arc<Self>, Error> {
-        let path = home.path().join(&settings.genesis);
-        let text = crate::home::read_text(&path).map_err(Error::file("read", &path))?;
+        let genesis = crate::home::origin::read_genesis(&home.path().join(&settings.genesis))?;
         let folder = home.path().join("statements");
         crate::home::create_private(&folder)?;
         Ok(Arc::new(Self {
             folder,
             data: home.data(),
-            genesis: serde_json::from_str(&text).map_err(|flaw| Error::bad_file(&path, flaw))?,
+            genesis,
             accounts_csv: settings.accounts_csv.as_ref().map(|csv| home.path().join(csv)),
             store: Mutex::default(),
             damaged: Notify::new(),

@@ -19,9 +19,10 @@ use epochal_storage::{
 };
 use rand::Rng;
 
+use crate::home::origin::FoundingFiles;
 use crate::home::{HomeLock, chain};
 use crate::runtime::clock::Clock;
-use crate::{Config, Error, History, Home, Result};
+use crate::{Config, Error, History, Home, Result, Statements};
 
 /// In a home: the folders of public archives that it has published to, one on each line.
 const PUBLISHED: &str = "published-to";
@@ -81,6 +82,7 @@ impl Home {
             reads_back: true,
             forget_pruned: config.history.forget_pruned,
             volume_level: config.history.volume_level,
+            origin: Statements::of(self, config).map(|files| Arc::new(FoundingFiles::new(self, files)) as _),
             ..Options::default()
         })
     }

@@ -9,6 +9,7 @@ pub mod credential;
 pub mod data;
 pub mod import;
 pub mod key_file;
+pub(crate) mod origin;
 pub mod pairing;
 pub mod renewal;
 mod trust;

@@ -346,6 +346,7 @@ impl Replica {
                 self.serving.on_read(now, self.budgets.payer(&self.peers, &peer), bytes_read);
             }
             TaskResult::Mending(wanted) => self.catch_up.backfill().mending.on_attempted(wanted),
+            TaskResult::GapCuts(cuts) => self.catch_up.backfill().on_cuts(cuts),
             TaskResult::Flushed(flushed) => self.out.command(Command::Flushed(flushed)),
             TaskResult::EffectsLost(through) => self.out.command(Command::FlushThrough(through)),
             TaskResult::SuspectPages(pages) => self.out.command(Command::Query(Query::Suspects(pages))),

@@ -68,18 +68,22 @@ impl Backfill {
         offer: Option<(Time, Vec<u8>)>,
     ) -> Result<Option<Time>> {
         match self.mender.mend(dir, from, offer)? {
-            Outcome::Mended(proved) => {
-                tracing::info!(
-                    "the entries from position {from} on were made from the remains of their records"
-                );
-                // They come with no bridge, and no other node has them.
-                Self::keep_bridge(dir)?;
-                self.keep(dir, proved)?;
-                self.finish(dir).map(|()| None)
-            }
+            Outcome::Mended(proved) => self.keep_mended(dir, proved).map(|()| None),
             Outcome::Wants(time) => Ok(Some(time)),
             Outcome::Nothing => Ok(None),
         }
+    }
+
+    /// Stores and syncs entries that were made from remains. They come with no bridge, and no other node has them.
+    pub fn keep_mended(&mut self, dir: &DataDir, proved: ProvedEntries) -> Result<()> {
+        if let Some(Entry { position, .. }) = proved.entries.first() {
+            tracing::info!(
+                "the entries from position {position} on were made from the remains of their records"
+            );
+        }
+        Self::keep_bridge(dir)?;
+        self.keep(dir, proved)?;
+        self.finish(dir)
     }
 
     /// Appends entries, starting a new segment unless they continue the current one and it has room.

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_ledger::grow_log_tree;
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::log_tree::{Frontier, RangeProof, cover};
-use epochal_protocol::{Entry, Hash, Position, ProvedEntries, Time};
+use epochal_protocol::{Block, Entry, Hash, Position, ProvedEntries, Time};
 
 use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk;
@@ -59,6 +59,23 @@ pub fn keep(
     let Some(((lowest, _), (highest, _))) = runs.first().zip(runs.last()) else { return Ok(()) };
     let leaves = lowest.start..highest.end;
     save(dir, segment.name, leaves, runs.into_iter().map(|(leaves, run)| Ok(Piece::Fetched(leaves, run))))
+}
+
+/// Durably keeps the blocks of this segment, past which a state sync is about to take the log. They may be all that is left of the
+/// `skipped` leaves.
+pub fn keep_blocks(
+    dir: &DataDir,
+    beside: SegmentName,
+    skipped: Range<u64>,
+    blocks: Vec<Block>,
+) -> Result<()> {
+    if skipped.is_empty() || blocks.is_empty() {
+        return Ok(());
+    }
+    let piece = |block: Block| {
+        Ok(Piece::Block(block.header().time, true, borsh::to_vec(&LogRecord::Block(Box::new(block)))?))
+    };
+    save(dir, beside, skipped, blocks.into_iter().map(piece))
 }
 
 /// Durably writes a file of remains beside a segment, to be kept until none of these leaves is missing.
@@ -165,6 +182,19 @@ pub fn block(dir: &DataDir, around: Position, time: Time) -> Result<(Option<Vec<
         _ => {}
     })?;
     Ok((found, bytes))
+}
+
+/// The intact blocks that were kept around a position, by ascending time.
+pub fn sound_blocks(dir: &DataDir, around: Position) -> Result<Vec<Block>> {
+    let mut blocks = BTreeMap::new();
+    each_piece(dir, around, |piece| {
+        if let Piece::Block(time, true, body) = piece
+            && let Ok(LogRecord::Block(block)) = borsh::from_slice(&body)
+        {
+            blocks.insert((time, block.header().id()), *block);
+        }
+    })?;
+    Ok(blocks.into_values().collect())
 }
 
 /// The position of the last of some damaged entries, and what is left of them.

@@ -16,6 +16,7 @@ use crate::error::Result;
 use crate::log::catalog::Segment;
 use crate::log::index::OpenIndex;
 use crate::log::record::{Head, LogRecord, Step};
+use crate::log::remains;
 use crate::task::Committed;
 
 /// Beyond this many, the log lane files the checkpoints itself.
@@ -136,9 +137,11 @@ impl Log {
     }
 
     /// Continues the log from a tip that state sync supplied, in a new segment. It has been synced when this
-    /// returns.
+    /// returns. The blocks that it passes are kept as remains.
     pub fn rebase(&mut self, tip: Tip, commit_proof: CommitProof) -> Result<()> {
         self.write(true)?;
+        let skipped = self.head.as_ref().map_or(0, |head| head.position().0)..tip.ledger_head.position.0;
+        remains::keep_blocks(&self.dir, self.segment.name, skipped, self.blocks())?;
         let head = Head::new(tip, Some(commit_proof), self.head.as_ref());
         self.blocks.retain(|(_, _, block)| head.awaits(block.header()));
         self.dir.catalog().set_last_close(Position(0));

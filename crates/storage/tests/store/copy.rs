@@ -57,6 +57,15 @@ fn copy(node: &mut Node, server: &Ledger, effects: &[Effects]) -> Result<bool, S
     finish(node, COPIED, &[])
 }
 
+/// The disk of a node that held some blocks above its log, and has then copied a much later state.
+pub fn synced_past_blocks() -> FaultyDisk {
+    let (disk, (server, effects)) = (founded(0), server());
+    let mut node = Node::open(&disk).unwrap();
+    node.run_to(OLD).unwrap();
+    assert!(copy(&mut node, &server, &effects).unwrap());
+    disk
+}
+
 /// Says that all chunks are in, and that the effects have been followed to this height.
 pub fn advance(height: usize, budget: usize) -> StateSyncTask<u64> {
     let head = CHAIN.ledger_head(height);

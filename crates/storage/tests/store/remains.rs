@@ -1,13 +1,16 @@
 //! Two nodes that have both lost some entries, and have each piece of them between them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use epochal_ledger::Genesis;
 use epochal_protocol::Position;
-use epochal_storage::{Disk, FaultyDisk, Lane, Task, TaskResult};
+use epochal_storage::{Disk, FaultyDisk, Lane, Options, Task, TaskResult};
 
 use crate::chain::{BLOCKS, CHAIN};
+use crate::copy::synced_past_blocks;
 use crate::gaps::settled;
-use crate::node::Node;
+use crate::node::{Node, options};
 
 const BLOCK: u8 = 0;
 const COMMIT: u8 = 3;
@@ -108,9 +111,9 @@ fn a_false_copy_of_a_block_gives_no_entry_and_does_not_spoil_a_later_one() {
     assert!(node.gap.is_none() && node.serves_all(BLOCKS));
 }
 
-/// A node that has fetched the entries of one segment again, in pages of this many, and has then lost this `damage` to each of their
-/// records from the second on, and its power.
-fn with_damaged_fills(page: u64, damage: impl Fn(Range<u64>) -> Range<u64>) -> Node {
+/// A node that has fetched the entries of one segment again, in records of a `page` each. It has then lost four bytes of so many
+/// `records` from the second on, so far `back` from their ends, and its power.
+fn with_damaged_fills(page: u64, records: usize, back: u64) -> Node {
     let (disk, segments) = settled();
     disk.remove(&segments[2]).unwrap();
     let mut node = Node::open(&disk).unwrap();
@@ -118,13 +121,12 @@ fn with_damaged_fills(page: u64, damage: impl Fn(Range<u64>) -> Range<u64>) -> N
         let page = CHAIN.proved_entries(start, end.min(Position(start.0 + page)), CHAIN.entries.len() as u64);
         node.run(Lane::Background, vec![Task::Backfill(page)]).unwrap();
     }
-    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("fill-") && !name.contains('.')) {
-        let file = disk.open(name).unwrap().unwrap();
-        for bytes in frames(&disk, name, FILL).into_iter().skip(1).map(&damage) {
-            file.write_at(bytes.start, &vec![0xff; (bytes.end - bytes.start) as usize]).unwrap();
-        }
-        file.sync().unwrap();
+    let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("fill-")).unwrap();
+    let file = disk.open(&name).unwrap().unwrap();
+    for frame in &frames(&disk, &name, FILL)[1..=records] {
+        file.write_at(frame.end - back, &[0xff; 4]).unwrap();
     }
+    file.sync().unwrap();
     let mut node = Node::open(&disk).unwrap();
     assert!(!node.serves_all(BLOCKS));
     node.run(Lane::Background, Vec::new()).unwrap();
@@ -137,9 +139,7 @@ fn with_damaged_fills(page: u64, damage: impl Fn(Range<u64>) -> Range<u64>) -> N
 
 #[test]
 fn fetched_entries_that_two_nodes_grouped_differently_are_put_together_and_a_false_copy_gives_none() {
-    let near_its_end = |back: u64| move |frame: Range<u64>| frame.end - back..frame.end - back + 4;
-    let (mut node, mut peer) =
-        (with_damaged_fills(4, near_its_end(20)), with_damaged_fills(7, near_its_end(40)));
+    let (mut node, mut peer) = (with_damaged_fills(4, 2, 20), with_damaged_fills(7, 1, 500));
     // Each first fetches what the other still serves.
     let (start, until) = (node.gap.clone().unwrap().start, peer.gap.clone().unwrap().start);
     assert!(start < until);
@@ -151,4 +151,47 @@ fn fetched_entries_that_two_nodes_grouped_differently_are_put_together_and_a_fal
     assert_eq!(node.gap, gap);
     mend(&mut node, &mut peer, |run| run);
     assert!(node.gap.is_none() && node.serves_all(BLOCKS), "{:?} is left of {gap:?}", node.gap);
+}
+
+/// Lets a node execute the blocks that it has for its gap, and gives the positions at which it wants the gap cut.
+fn execute_blocks(node: &mut Node) -> Vec<Position> {
+    let from = node.gap.clone().unwrap().start;
+    node.run(Lane::Background, vec![Task::Mend { from, offer: None }]).unwrap();
+    while node.store.reread().unwrap() {}
+    let results = node.run(Lane::Background, Vec::new()).unwrap().into_iter();
+    results
+        .flat_map(|result| if let TaskResult::GapCuts(cuts) = result { cuts } else { Vec::new() })
+        .collect()
+}
+
+/// A node that a sync has taken past the blocks that it held, and that has then lost its power and started with this genesis.
+fn past_its_blocks(genesis: Genesis) -> (FaultyDisk, Node) {
+    let disk = synced_past_blocks();
+    disk.lose_power();
+    let node = Node::open_with(&disk, Options { origin: Some(Arc::new(genesis)), ..options() }).unwrap();
+    (disk, node)
+}
+
+#[test]
+fn the_blocks_that_a_sync_has_passed_give_their_entries_once_the_rest_of_the_gap_is_filled() {
+    let (disk, mut node) = past_its_blocks(CHAIN.genesis.clone());
+    let gap = node.gap.clone().unwrap();
+    let cut = *execute_blocks(&mut node).iter().max().unwrap();
+    assert!(gap.start < cut && cut < gap.end && node.gap == Some(gap.clone()), "nothing can judge them yet");
+
+    let rest = CHAIN.proved_entries(cut, gap.end, gap.end.0 - 1);
+    node.run(Lane::Background, vec![Task::Backfill(rest)]).unwrap();
+    execute_blocks(&mut node);
+    assert!(node.gap.is_none() && node.serves_all(node.committed));
+    assert!(!has_remains(&disk) && !disk.list().unwrap().iter().any(|name| name.starts_with("replayed-")));
+}
+
+#[test]
+fn a_wrong_genesis_gives_no_entry_and_stops_no_node() {
+    let mut genesis = CHAIN.genesis.clone();
+    genesis.accounts.iter_mut().for_each(|run| run.balance = 0);
+    let (disk, mut node) = past_its_blocks(genesis);
+    let gap = node.gap.clone();
+    assert_eq!((execute_blocks(&mut node), &node.gap), (Vec::new(), &gap));
+    assert!(has_remains(&disk));
 }

@@ -315,7 +315,6 @@ fn with_the_page_before_that_commit_lost() -> Verdict<World> {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("N432", fails_with = "in vain until all are whole")]
 fn a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost() -> Verdict {
     heals(&mut with_the_page_before_that_commit_lost()?, &ALL[..2])
 }
