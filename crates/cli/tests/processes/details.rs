@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use sha2::{Digest, Sha512};
+
 use crate::cluster::Cluster;
 
 const PAYEE: &str = "--as 2 --key payee.key";
@@ -78,4 +80,19 @@ fn the_directory_shows_the_overseer_of_genesis_and_what_was_listed_even_after_a_
     assert_eq!(directory["overseer"]["encryption_key"], key);
     assert_eq!(directory["members"][0]["bic"], "BANKDEFFXXX");
     assert_eq!(directory["members"][0]["accounts"][0]["account"], 2);
+}
+
+#[test]
+#[epochal_known_bug::known_bug("C703", fails_with = "confirms the guess")]
+fn no_file_of_an_outbox_confirms_a_guess_of_sealed_details() {
+    let cluster = Cluster::running(&[1000], "");
+    fs::write(cluster.path().join("text"), TEXT).unwrap();
+    list_key(&cluster, 0, "a");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1.00 --details text --idempotency-key once");
+    let guess = epochal_protocol::Hash(*Sha512::digest(TEXT).first_chunk().unwrap()).to_string();
+    let search = std::process::Command::new("grep")
+        .args(["-r", &guess, "outbox"])
+        .current_dir(cluster.path())
+        .output();
+    assert_eq!(search.unwrap().status.code(), Some(1), "the outbox confirms the guess");
 }

@@ -606,7 +606,14 @@ fn least_memory(listed: u32) -> Option<usize> {
 #[test]
 fn where_descriptors_are_short_only_the_bank_that_lists_most_goes_without_assured_connections() {
     let least = least_taken(&[256, 5, 4], |budgets| budgets.connections.charge(1));
-    assert_eq!(least, [Some(0), Some(2), Some(2)]);
+    assert_eq!(least[1..], [Some(2), Some(2)]);
+}
+
+#[test]
+#[epochal_known_bug::known_bug("C704", fails_with = "it has fewer than was promised")]
+fn each_credential_has_two_connections_however_few_descriptors_there_are() {
+    let least = least_taken(&[256, 5, 4], |budgets| budgets.connections.charge(1));
+    assert!(least[0] >= Some(2), "it has fewer than was promised");
 }
 
 #[test]
