@@ -747,7 +747,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2320 | [Two leads of the operator's tools](2320-leads-of-the-operators-tools.md) | |
 | 2400 | [Which like payments an outbox doubts](2400-which-like-payments-are-doubted.md) | |
 | 2401 | [The leads about the clients, and what came of each](2401-the-leads-about-the-clients.md) | |
-| 2440 | [A gateway passes waived history only on its operator's word](2440-a-gateway-after-a-waiver.md) | |
+| 2440 | [A gateway passes waived history only on its operator's word](2440-a-gateway-after-a-waiver.md) | Replaced by [2570](2570-a-proved-waiver.md) |
 | 2441 | [Five leads on the gateway and the command](2441-leads-on-the-gateway.md) | |
 | 2450 | [The last checks of the fixes](2450-the-last-checks.md) | Measured |
 | 2540 | [A time limit is a moment, and dates follow the business day](2540-a-time-limit-is-a-moment.md) | |
@@ -755,6 +755,9 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2542 | [A removed bank is not paid](2542-a-removed-bank-is-not-paid.md) | |
 | 2500 | [The ledger keeps the gateway's keys](2500-the-ledger-keeps-the-gateways-keys.md) | |
 | 2501 | [Importing a gateway's old keys](2501-importing-a-gateways-old-keys.md) | |
+| 2570 | [A gateway passes a waiver on proof](2570-a-proved-waiver.md) | |
+| 2571 | [Six promises that seemed to have been weakened](2571-six-promises.md) | |
+| 2572 | [Two more ways back from rot, and where that ends](2572-two-more-ways-back-from-rot.md) | |
 
 ## Where the replaced designs are
 

@@ -1,4 +1,4 @@
-# C601. A repair waits for entries that are waived (open)
+# C601. A repair waits for entries that are waived
 
 **Found by** a tester of the fix of [C522](C522-a-repair-first-fetches-the-log.md). It came with the fix of N432.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Its blocks may be the last copy of those entries, so it does not sync past them until a peer has served them, or its salvage has succeeded or failed four times. No peer serves a waived entry.
 
-**Why it is open.** The waiver is in the state that the node has yet to fetch. Until then it sees only that no peer has the entries, which is just when the wait saves them. A peer could prove the waiver against its state root, in a new message. We did not build that.
+**Fix.** We had thought that a proof of the waiver took a new message. But the waived ranges are in the first page of the state, and a chunk comes with its proof. So once a blocking set of peers lacks the entries, the sync asks for the first chunk, reads the ranges, and writes nothing. The wait then skips what is waived. Peers of 486dc0ef serve it too.
 
-**Test.** `a_repair_does_not_wait_for_entries_that_are_waived` is expected to fail.
+**Cost.** One more chunk, of at most 1 MiB, in a repair whose entries peers lack.
+
+**Test.** `a_repair_does_not_wait_for_entries_that_are_waived` was marked, and passes unchanged.

@@ -1,4 +1,4 @@
-# C621. Fetched entries that rot at every holder are not put together (open)
+# C621. Fetched entries that rot at every holder are not put together
 
 **Found by** a tester of [K501](K501-rot-beyond-parity-at-every-holder.md)'s fix. It is a case that the fix leaves, and it breaks P2 and P24.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A repair keeps only the remains of blocks and commits. Fetched entries, and those that a repair has copied out of a damaged segment, are in fill segments, which have neither.
 
-**Why it is open.** No fix has been tried. Nodes group fetched entries differently, so their damaged records cannot be compared byte by byte as blocks are, and no commit is there to judge the result. A fix must align the copies first, and check them against the log tree on both sides of the gap.
+**Fix.** A repair keeps the damaged records of fill segments as remains too. Each holder cuts its copy to begin at the gap, and the log tree on both sides judges the combinations. [2572](../2572-two-more-ways-back-from-rot.md) has the design and its limits.
 
-**Test.** `a_repaired_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some` is expected to fail.
+**Tests.** `a_repaired_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some` was marked, and passes unchanged. `fetched_entries_that_two_nodes_grouped_differently…` has records of four and of seven entries, several in a row, and a false copy.

@@ -6,6 +6,6 @@
 
 **Cause.** The state has only a hash of a queued payment, so `Client::queued` reads the entry of each of the owner's, and fails if one is gone. The overview needs all its parts.
 
-**Why it is open.** No fix was tried. The page would need a way to show one part as unknown. The fault ends when the payment expires, or when its sender cancels it.
+**Fix.** If the queue cannot be read, the overview gives it with no count and with the reason, and the page shows it as unknown. The overview takes the ten seconds for which the entry is sought.
 
-**Test.** The expected failure `the_overview_is_shown_while_a_payment_waits_whose_queuing_was_waived`.
+**Test.** `the_overview_is_shown_while_a_payment_waits_whose_queuing_was_waived` was marked, and now also checks that part.

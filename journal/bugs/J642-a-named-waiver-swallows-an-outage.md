@@ -6,6 +6,6 @@
 
 **Cause.** `Crossing::next_page` passes to the end of the next waiver whenever a page is missing. A node does not say which entry it lacks, so the gateway cannot tell whether that lies in the waiver.
 
-**Why it is open.** No fix was tried. The node would have to name the missing position, and the feed to stall unless the waiver contains it.
+**Fix.** A node serves a feed's items whose entries it lacks, and the gateway passes only those that the state proves to be waived. `waived_through` is gone. [2570](../2570-a-proved-waiver.md) has the design.
 
-**Test.** The expected failure `a_named_waiver_does_not_take_the_events_of_an_earlier_outage`.
+**Test.** `an_outage_before_a_waiver_stalls_only_its_own_callers_and_takes_none_of_their_events` replaces the marked test, which needed the setting. It has the same outage and the same count of events. In place of a sleep, it waits until the gateway has asked for the lacking item and refused to pass it.

@@ -11,7 +11,7 @@ It votes on each byte, and then tries up to 64 ways of settling the stretches on
 
 **Still open.**
 - If every copy has lost the same bytes, no fix is possible. More parity raises the damage that it takes, and some amount always remains that nothing can mend.
-- Commits differ from node to node, so damaged ones are not combined, and one holder must have an intact one. Nor are [the records of fetched entries](C621-rot-in-fetched-entries.md), or segments that only an archive holds. We built neither.
+- Commits differ from node to node, so damaged ones are not combined. One holder must have an intact one, or [intact blocks](../2572-two-more-ways-back-from-rot.md). Segments that only an archive holds are not combined either, nor is a damaged block with a damaged [record of fetched entries](C621-rot-in-fetched-entries.md).
 - A node mends only from the start of a gap, and only if the entry before is on its own disk. So entries that follow a lost one in the same gap are not mended.
 
 In those cases the log goes on, and the governors can waive the gap.

@@ -1,6 +1,6 @@
 # N432. A rotten commit is not redone from sound blocks
 
-**Fixed in part.** It breaks P2, P24, P94 and P147, beyond the fault bound. 02233261 has it too.
+**Fixed,** in two steps. It breaks P2, P24, P94 and P147, beyond the fault bound. 02233261 has it too.
 
 **Found by** a tester who checked our altered tests, and then showed it on real processes, in 3 of 27 networks of two validators. It takes all of these:
 
@@ -18,4 +18,4 @@
 
 **Tests.** `rot_everywhere::a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted` was marked, and passes. It showed the lost entries, and not the halt as we had thought. `two_validators_without_a_state_redo…` shows the halt: with the fix switched off, both stay at `copying`. Its first form had too short a history, and passed either way. Neither outcome has been tried again on real processes.
 
-**Still open.** If the whole page is lost, and the blocks change a word of it that no earlier effect has, no state file has the old value. After four attempts the node syncs, and the entries are lost. `a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost` is marked.
+**The second fix.** If the whole page was lost, and the blocks changed a word of it that no earlier effect had, no state file had the old value. After four attempts the node synced, and dropped the blocks. Now a sync keeps them, and a node that has blocks for a gap which nobody fills replays the log from genesis and executes them. [2572](../2572-two-more-ways-back-from-rot.md) has the design. `a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost` was marked, and passes unchanged.
