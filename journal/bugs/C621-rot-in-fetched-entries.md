@@ -8,4 +8,4 @@
 
 **Fix.** A repair keeps the damaged records of fill segments as remains too. Each holder cuts its copy to begin at the gap, and the log tree on both sides judges the combinations. [2572](../2572-two-more-ways-back-from-rot.md) has the design and its limits.
 
-**Tests.** `a_repaired_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some` was marked, and passes unchanged. `fetched_entries_that_two_nodes_grouped_differently…` has records of four and of seven entries, several in a row, and a false copy.
+**Tests.** `a_repaired_entry_that_rots_on_every_disk_at_once_is_served_if_each_of_its_bytes_is_left_on_some` was marked, and passes unchanged. `fetched_entries_that_two_nodes_grouped_differently…` has records of four and of seven entries, several in a row, and a false copy. We also ran the tester's case once on four real nodes, and both entries came back.

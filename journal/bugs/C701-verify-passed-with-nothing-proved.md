@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools, as [a lead](../1803-what-testers-tried.md). It breaks P149.
 
-**How it showed.** After `waive-checkpoints`, `verify --home` at a founder, which trusts genesis, proved no entry and no state, and exited 0. Looking for the same mistake, we found a case with no waiver: `verify --backup OLD --home DIR`, as the documents give it, once the home's trust has been renewed two or more epochs after the backup. An operator could then erase the only good copy.
+**How it showed.** After `waive-checkpoints`, `verify --home` at a founder, which trusts genesis, proved nothing after the first epoch, and no state, and exited 0. Looking for the same mistake, we found a case with no waiver: `verify --backup OLD --home DIR`, as the documents give it, once the home's trust has been renewed two or more epochs after the backup. An operator could then erase the only good copy.
 
 **Cause.** Only a contradiction was a problem. A chain of checkpoints that simply ended, before it reached the copy's, left everything "unproved", which did not count.
 

@@ -18,4 +18,4 @@
 
 **Tests.** `rot_everywhere::a_rotten_commit_is_redone_from_the_blocks_of_a_peer_whose_pages_have_rotted` was marked, and passes. It showed the lost entries, and not the halt as we had thought. `two_validators_without_a_state_redo…` shows the halt: with the fix switched off, both stay at `copying`. Its first form had too short a history, and passed either way. Neither outcome has been tried again on real processes.
 
-**The second fix.** If the whole page was lost, and the blocks changed a word of it that no earlier effect had, no state file had the old value. After four attempts the node synced, and dropped the blocks. Now a sync keeps them, and a node that has blocks for a gap which nobody fills replays the log from genesis and executes them. [2572](../2572-two-more-ways-back-from-rot.md) has the design. `a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost` was marked, and passes unchanged.
+**The second fix.** If the whole page was lost, and the blocks changed a word of it that no earlier effect had, no state file had the old value. After four attempts the node synced, and dropped the blocks. Now a sync keeps them, and a node that has blocks for a gap which nobody fills replays the log from genesis and executes them. [2572](../2572-two-more-ways-back-from-rot.md) has the design. `a_rotten_commit_is_redone_though_a_whole_page_before_it_is_lost` was marked, and passes unchanged. `the_blocks_that_a_sync_has_passed…` has a gap that is longer than the blocks, and `a_commit_that_has_rotted_at_its_only_holder…` runs the replay on a real node.

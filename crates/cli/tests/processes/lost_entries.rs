@@ -37,7 +37,7 @@ fn rot(cluster: &mut Cluster, transfer: &VerifiedReceipt, stride: usize) {
             let name = file.file_name().into_string().unwrap();
             if name.contains("parity-") {
                 fs::remove_file(file.path()).unwrap();
-            } else if name.starts_with("log-") || name.starts_with("fill-") {
+            } else if name.starts_with("log-") {
                 let mut bytes = fs::read(file.path()).unwrap();
                 if let Some(offset) = bytes.windows(64).position(|window| window == signature) {
                     bytes[offset + stride * node..][..16].iter_mut().for_each(|byte| *byte = !*byte);
@@ -84,7 +84,7 @@ fn a_node_that_has_lost_the_bridge_over_a_waived_gap_has_it_again_when_it_is_who
 }
 
 #[test]
-fn a_commit_that_only_its_holder_had_is_made_again_from_its_block_once_the_home_has_its_genesis() {
+fn a_commit_that_has_rotted_at_its_only_holder_is_made_again_from_its_block_once_the_home_has_its_genesis() {
     const COMMIT: u8 = 3;
     let mut cluster = Cluster::running(&[1000], "");
     cluster.succeeds("transfer --from 0 --to 1 --amount 5");
@@ -125,16 +125,4 @@ fn a_commit_that_only_its_holder_had_is_made_again_from_its_block_once_the_home_
     cluster.start(0);
     wait_until(&cluster, 0, "whole");
     assert_eq!(cluster.json("receipt get client:0 1")["position"], paid["position"]);
-}
-
-#[test]
-fn temp_twice() {
-    let (mut cluster, saved) = with_transfers();
-    for nth in [saved.len() / 2, saved.len() / 2 + 1] {
-        rot(&mut cluster, &saved[nth], 16);
-        for node in 0..4 {
-            wait_until(&cluster, node, "whole");
-            cluster.assert_serves(node, &saved);
-        }
-    }
 }

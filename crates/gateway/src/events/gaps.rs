@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochal_client::{Feed, FeedPage};
+use epochal_client::{Code, Feed, FeedPage};
 use epochal_protocol::{ClientId, NetworkId, Notice, Position, codec};
 
 use crate::error::Error;
@@ -19,7 +19,7 @@ const RETRY_GAP: Duration = Duration::from_secs(1);
 
 pub enum Page {
     Notices(Vec<Notice>),
-    /// No endpoint has the next entry, and it is not waived.
+    /// No endpoint gives the next entry, and it cannot be passed.
     Stalled(Error),
 }
 
@@ -27,6 +27,10 @@ pub enum Page {
 pub async fn next_page(owner: ClientId, feed: &mut Feed, ends: &mut Vec<Position>) -> Result<Page, Error> {
     match feed.next_page(TIMEOUT).await {
         Err(error) if is_missing(&error) => {}
+        // Damage that is being mended, or an archive that is down, may hold up this feed alone.
+        Err(error @ epochal_client::Error::Unknown { code: Some(Code::NotYet), .. }) => {
+            return Ok(Page::Stalled(error.into()));
+        }
         notices => return Ok(Page::Notices(notices?)),
     }
     let earlier_gaps = ends.len();

@@ -292,8 +292,11 @@ async fn prove(
             .map_or(FIRST_FETCH, |room| room + 1);
         let call = Call::Receipts(positions[receipts.len()..].iter().copied().take(room).collect());
         let fetched = match timeout_at(due, caller.ask(call)).await {
-            // The entries before a missing one are served, and the page that begins with it fails.
-            Ok(reply) if matches!(reply.answer, Err(CallError::HistoryMissing)) && !receipts.is_empty() => {
+            // The entries before one that cannot be had are served, and the page that begins with it fails.
+            Ok(reply)
+                if matches!(reply.answer, Err(CallError::HistoryMissing | CallError::Unreadable))
+                    && !receipts.is_empty() =>
+            {
                 break;
             }
             Ok(reply) => reply.answer?,
