@@ -758,6 +758,8 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2570 | [A gateway passes a waiver on proof](2570-a-proved-waiver.md) | |
 | 2571 | [Six promises that seemed to have been weakened](2571-six-promises.md) | |
 | 2572 | [Two more ways back from rot, and where that ends](2572-two-more-ways-back-from-rot.md) | |
+| 2530 | [A verdict for every element of ISO 20022](2530-a-verdict-for-every-element.md) | |
+| 2531 | [What an ISO 20022 message is about, and what the other bank is told](2531-references-and-statuses.md) | |
 
 ## Where the replaced designs are
 

@@ -58,18 +58,22 @@ def repeat_orders(bank: Bank) -> Iterator[str]:
 
 
 def repeat_messages(bank: Bank) -> Iterator[str]:
-    """Only a hold that was open may have another status than it first got."""
+    """Only a hold that was open, or a pacs.002 that was refused, may get another status than at first."""
 
     def statuses(call: Call) -> list[str]:
         return [iso.text(status, "TxSts") for status in iso.find_all(call.got, "TxInfAndSts")]
 
     def repeat(first: Call) -> list[str]:
         call = bank.call(first.path, first.sent)
+        # Once its hold has ended, a refused status gets the payment's, and is told that it has no effect.
+        if statuses(first) == ["RJCT"] and "OrgnlUETR" not in first.got and "no effect" in call.got:
+            return []
         pairs = zip(statuses(first), statuses(call), strict=True)
         has_changed = any(was not in (now, "ACSP", "PDNG") for was, now in pairs)
         return [f"a status changed from {first} to {call}"] * has_changed
 
-    sent = {call.sent: call for call in bank.calls if call.sent and not call.key and call.status == 200}
+    answered = (call for call in bank.calls if call.status == 200 and ">PDNG<" not in call.got)
+    sent = {call.sent: call for call in answered if call.sent and not call.key}
     with ThreadPoolExecutor(16) as pool:
         for problems in pool.map(repeat, sent.values()):
             yield from problems

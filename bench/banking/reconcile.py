@@ -83,7 +83,7 @@ def check_messages(bank: Bank, ledger: dict[str, Movement], books: Books) -> Ite
     for xml in documents(bank):
         for report in iso.find_all(xml, "TxInfAndSts"):
             uetr, status = iso.text(report, "OrgnlUETR"), iso.text(report, "TxSts")
-            if uetr and status == ("RJCT" if uetr in settled else "ACSC"):
+            if uetr and status in (["RJCT"] if uetr in settled else ["ACSC", "ACWP", "BLCK", "ACCC"]):
                 yield f"{uetr} was wrongly reported as {status}: {xml}"
 
 

@@ -36,7 +36,20 @@ pub struct Config {
     pub(crate) lost_keys: Vec<EncryptionKey>,
     /// A setting of 486dc0ef, which is accepted so that its configs load.
     pub(crate) waived_through: Option<serde::de::IgnoredAny>,
+    #[serde(default)]
+    pub(crate) iso20022: IsoSettings,
     pub(crate) callers: Vec<CallerConfig>,
+}
+
+/// What the bank's own systems mean by their ISO 20022 messages.
+#[derive(Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct IsoSettings {
+    /// Whether `ACTC` settles a hold, as systems that were built for FedNow or RTP expect. It is off because elsewhere `ACTC` only
+    /// acknowledges a message, and would settle what its bank has yet to check. Turn it on for such systems (journal 2531).
+    pub accept_with_actc: bool,
+    /// The names in `SttlmInf/ClrSys` that stand for this ledger.
+    pub clearing_systems: Vec<String>,
 }
 
 #[derive(Deserialize)]

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::caller::{Caller, Callers};
-use crate::config::Config;
+use crate::config::{Config, IsoSettings};
 use crate::delivery_ids::DeliveryIds;
 use crate::error::Error;
 use crate::events::copier::Copier;
@@ -82,6 +82,7 @@ struct Parts {
     records: Records,
     probe: Probe,
     delivery_ids: DeliveryIds,
+    iso_settings: IsoSettings,
     metrics: Arc<Metrics>,
     is_stopping: watch::Sender<bool>,
 }
@@ -134,6 +135,7 @@ impl Gateway {
             records,
             probe,
             delivery_ids: DeliveryIds::new(network),
+            iso_settings: config.iso20022.clone(),
             metrics,
             is_stopping,
         };
@@ -281,6 +283,10 @@ impl Gateway {
 
     pub(crate) fn network(&self) -> NetworkId {
         self.ledger().client().network().id()
+    }
+
+    pub(crate) fn iso_settings(&self) -> &IsoSettings {
+        &self.0.iso_settings
     }
 
     pub(crate) fn delivery_ids(&self) -> &DeliveryIds {

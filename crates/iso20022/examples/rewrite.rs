@@ -1,7 +1,7 @@
 //! Serves `check`: for each line of hexadecimal digits, reads the message and prints all that a gateway could write for it.
 
 use epochal_iso20022::*;
-use epochal_protocol::{AccountId, Movement, MovementKind, PaymentId, Position, Reference, Time};
+use epochal_protocol::{AccountId, MemberId, Movement, MovementKind, PaymentId, Position, Reference, Time};
 use serde_json::json;
 
 const DAYS: epochal_protocol::BusinessDays =
@@ -19,9 +19,15 @@ fn main() {
             Ok(message) => {
                 for transaction in message.transactions {
                     match transaction {
-                        Ok(transaction) => {
+                        Ok(mut transaction) => {
+                            if transaction.lacks_uetr() {
+                                transaction.name(Uetr::derived(MemberId(1), "TX"));
+                            }
                             sealed.push(transaction.pack().map_or(0, |bytes| bytes.len()));
                             written.push(transaction.to_xml());
+                            if transaction.kind() == Kind::Status {
+                                written.push(passed_on(&stamp, &transaction));
+                            }
                             if transaction.kind().is_payment() {
                                 written.extend(consequences(&stamp, &transaction));
                             }
@@ -37,6 +43,17 @@ fn main() {
         }
         println!("{}", json!({ "flaws": flaws, "written": written, "sealed": sealed }));
     }
+}
+
+/// What the payer's bank is told of a status.
+fn passed_on(stamp: &Stamp, answer: &Transaction) -> String {
+    let own = [Reason::quoting(answer.status_code()), Reason::note("a note")];
+    let (state, reasons) = (State::Reported(Posting::Unposted), [&own[..], &answer.reasons()].concat());
+    answer_report(
+        stamp,
+        &Status { ids: answer.ids(), state, reasons, line: Some(stamp.clone()) },
+        Some(answer),
+    )
 }
 
 /// The messages that are written once a payment has settled and been returned.

@@ -119,6 +119,16 @@ impl Kind {
         Self::Resolution,
     ];
 
+    /// The kind with this name in any version, or with the name of the Swift MT message that it replaced.
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        let name = name.trim_ascii().to_ascii_lowercase();
+        match name.strip_prefix("mt").map(|number| number.trim_ascii_start().as_bytes()) {
+            Some([b'1', b'0', b'2' | b'3', ..]) => Some(Self::CustomerTransfer),
+            Some([b'2', b'0', b'0'..=b'3' | b'5', ..]) => Some(Self::BankTransfer),
+            _ => Self::ALL.into_iter().find(|kind| name.starts_with(kind.family())),
+        }
+    }
+
     pub(crate) fn layout(self) -> &'static Layout {
         match self {
             Self::CustomerTransfer => &CUSTOMER_TRANSFER,

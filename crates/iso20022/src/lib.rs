@@ -8,6 +8,8 @@
 //! | `element`, `xml` | the tree, and its bytes, by way of `quick-xml` |
 //! | `components` | checks of parties, accounts and the like, by the types of `mx20022-model` |
 //! | `kind`, `shape` | which components each message is made of |
+//! | `verdicts`, `rules` | which elements, and which pairs of them, cannot be carried out |
+//! | `groups`, `original` | what a message says of the earlier one that it is about |
 //! | `message`, `transaction` | splitting a message into transactions that stand alone, and the bytes that are sealed |
 //! | `timing` | the time limit of a payment, and the time before which it must not settle |
 //! | `status`, `statement` | the messages that are written from the ledger alone |
@@ -17,8 +19,11 @@
 mod components;
 mod element;
 mod flaw;
+mod groups;
 mod kind;
 mod message;
+mod original;
+mod rules;
 pub mod samples;
 mod shape;
 mod statement;
@@ -26,12 +31,14 @@ mod status;
 mod timing;
 mod transaction;
 mod values;
+mod verdicts;
 mod xml;
 
 pub use flaw::Flaw;
 pub use kind::Kind;
 pub use message::{Message, Refused, Unreadable};
 pub use statement::{Booking, Report, held_change};
-pub use status::{Ids, Reason, State, Status, refusal, status_report};
+pub use status::{Ids, Posting, Reason, State, Status, answer_report, refusal, status_report};
 pub use transaction::Transaction;
 pub use values::{Bic, Stamp, Uetr, Unit};
+pub use verdicts::UNSUPPORTED;

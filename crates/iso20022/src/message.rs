@@ -7,11 +7,14 @@ use flate2::read::GzDecoder;
 use crate::components::value_of;
 use crate::element::Element;
 use crate::flaw::Flaw;
+use crate::groups::{self, Group, Member};
 use crate::kind::Kind;
 use crate::status::{self, Ids};
-use crate::transaction::{Envelope, MAX_UNPACKED_BYTES, Transaction};
+use crate::transaction::{Envelope, MAX_UNPACKED_BYTES, Transaction, is_given};
 use crate::values::{Bic, Uetr};
+use crate::verdicts::{self, Part};
 use crate::xml::{self, Parsed};
+use crate::{original, rules};
 
 /// The most transactions in one message.
 const MAX_TRANSACTIONS: usize = 10_000;
@@ -36,8 +39,10 @@ pub struct Message {
 /// A transaction that breaks a rule.
 #[derive(Debug)]
 pub struct Refused {
-    /// Those of its ids that could be read.
+    /// Those of its ids that could be read. They lack the UETR if the refusal must leave that free.
     pub ids: Ids,
+    /// Whether it is a payment that goes by its `TxId`, and whose refusal ends that.
+    pub is_known_by_id: bool,
     /// The rule.
     pub flaw: Flaw,
 }
@@ -76,8 +81,13 @@ impl Message {
             let message = Self::read(bytes).map_err(|unreadable| unreadable.flaw)?;
             let several = |_| Flaw::new("Document", "it has several transactions");
             let [only] = <[_; 1]>::try_from(message.transactions).map_err(several)?;
-            let mut only = only.map_err(|refused| refused.flaw)?;
-            only.take_doubt().map(|()| only)
+            let only = only.map_err(|refused| refused.flaw)?;
+            // An objection does not count here, because what an earlier release took must read as it did.
+            match &only.envelope.doubt {
+                Some(doubt) => Err(*doubt.clone()),
+                None if only.lacks_uetr() => Err(only.flaw("FF01", only.kind.layout().uetr, "it is missing")),
+                None => Ok(only),
+            }
         })
     }
 }
@@ -93,77 +103,133 @@ fn split(Parsed { name, document, business_header, doubt }: Parsed) -> Result<Me
         _ => return Err(Flaw::new("Document", format_args!("it must hold one {} alone", layout.root))),
     };
     let bodies = take_transactions(kind, &mut head)?;
-    layout.head.check_content(&head)?;
-    check_totals(kind, &head, &bodies)?;
-    let defaults = take_defaults(kind, &mut head, business_header.as_ref());
-    if defaults.iter().flatten().chain([&head]).map(xml::size).sum::<usize>() * bodies.len()
-        > MAX_COPIED_BYTES
-    {
+    let refused = verdicts::check(kind, Part::Head, &head);
+    // The shapes leave out some elements that are always refused, and the table says better why.
+    layout.head.check_content(&head).map_err(|flaw| refused.clone().err().unwrap_or(flaw))?;
+    let groups = groups::take(&mut head);
+    let members = groups::assign(kind, &groups, bodies)?;
+    check_totals(kind, &head, &members)?;
+
+    let business_header = business_header.as_ref();
+    let objection = business_header
+        .map_or(Ok(()), |header| verdicts::check(kind, Part::BusinessHeader, header))
+        .map_err(|flaw| flaw.within("AppHdr"))
+        .and(refused)
+        .and_then(|()| rules::check_message(kind, &head, business_header, members.len()))
+        .err();
+    let shared = take_shared(&mut head);
+    let common = shared.iter().chain([&head]).map(xml::size).sum::<usize>();
+    let sizes = Vec::from_iter(groups.iter().map(Group::size));
+    let copied = members.iter().map(|member| common + member.group.map_or(0, |index| sizes[index]));
+    if copied.sum::<usize>() > MAX_COPIED_BYTES {
         return Err(Flaw::new(&*head.children[0].name, "it is too long for so many transactions"));
     }
-    let id = head.text_at(layout.stamp[0]).expect("the header was checked");
-    let addressee = business_header.as_ref().and_then(|header| header.get("To"));
-    let is_payee_in_doubt = kind.is_payment()
-        && addressee.is_some_and(|party| party.get(BANK).or(party.get(ORGANISATION)).is_none());
+    let frame = Frame { kind, name, head, business_header, shared, groups, doubt, objection };
+    let transactions = members.into_iter().enumerate().map(|(index, member)| frame.read(index, member));
+    Ok(Message { kind, transactions: transactions.collect() })
+}
 
-    let read = |(index, mut body): (usize, Element)| {
-        defaults.iter().for_each(|default| layout.shape.fill(&mut body, default.iter().cloned()));
-        let organisations = PARTIES.map(|(party, agent)| {
-            let bic = business_header
-                .as_ref()?
-                .get(party)?
-                .text_at(ORGANISATION)
-                .filter(|_| body.get(agent).is_none())?;
-            layout.shape.fill(&mut body, [Bic::new(bic).agent(agent)]);
-            Some(agent)
+/// All that a message says outside its transactions.
+struct Frame<'a> {
+    kind: Kind,
+    /// With its version.
+    name: String,
+    head: Element,
+    business_header: Option<&'a Element>,
+    /// What the group header said for each transaction.
+    shared: Vec<Element>,
+    groups: Vec<Group>,
+    doubt: Option<Flaw>,
+    objection: Option<Flaw>,
+}
+
+impl Frame<'_> {
+    fn read(&self, index: usize, member: Member) -> Result<Transaction, Box<Refused>> {
+        let (kind, layout) = (self.kind, self.kind.layout());
+        let Member { mut body, group, is_whole } = member;
+        let group = group.map(|index| &self.groups[index]);
+        let place = |flaw: Flaw| flaw.within(&format!("{}[{}]", layout.transaction, index + 1));
+        let agrees = rules::check_shared(&self.shared, &body);
+        let organisations = self.fill(&mut body, group);
+        let objection = self
+            .objection
+            .clone()
+            .or_else(|| verdicts::check(kind, Part::Transaction, &body).err().map(place));
+
+        let has_uetr = body.get(layout.uetr).is_some();
+        let is_known_by_id = kind.is_payment() && !has_uetr && body.text_at(layout.id).is_some_and(is_given);
+        let uetr = body.text_at(layout.uetr).and_then(Uetr::parse);
+        let is_named = if has_uetr { uetr.is_some() } else { is_known_by_id || names_a_payment(&body) };
+        let unnamed = "it is missing, and so is any other id by which a payment is known";
+        let sound = layout.shape.check_content(&body).and(rules::require(is_named, layout.uetr, unnamed));
+        if let Err(flaw) = sound {
+            let ids =
+                Ids::of(kind, self.head.text_at(layout.stamp[0]).expect("the header was checked"), &body);
+            return Err(Box::new(match objection {
+                Some(flaw) => Refused { ids: Ids { uetr: None, ..ids }, is_known_by_id: false, flaw },
+                None => Refused { ids, is_known_by_id, flaw: place(flaw) },
+            }));
+        }
+
+        let objection = objection.or_else(|| {
+            let consistent = agrees
+                .and_then(|()| original::check_subject(kind, &body))
+                .and_then(|()| group.map_or(Ok(()), |group| group.check(&body, is_whole)))
+                .and_then(|()| rules::check_transaction(kind, &self.head, &body));
+            consistent.err().map(place)
         });
+        let addressee = self.business_header.and_then(|header| header.get("To"));
+        let envelope = Envelope {
+            doubt: self.doubt.clone().map(Box::new),
+            objection: objection.map(Box::new),
+            control_sum: group.filter(|_| is_whole).and_then(Group::control_sum).cloned().map(Box::new),
+            is_payee_in_doubt: kind.is_payment()
+                && addressee.is_some_and(|party| party.get(BANK).or(party.get(ORGANISATION)).is_none()),
+            organisations,
+        };
+        Ok(Transaction { kind, uetr, head: self.head.clone(), body, envelope })
+    }
+
+    /// Gives a transaction what the message says and it does not. Returns the agents that it got from an `AnyBIC`.
+    fn fill(&self, body: &mut Element, group: Option<&Group>) -> [Option<&'static str>; 2] {
+        let shape = self.kind.layout().shape;
+        self.shared.iter().for_each(|shared| shape.fill(body, [shared.clone()]));
+        if let Some(group) = group {
+            group.fill(self.kind, body);
+        }
         // CBPR+ still uses this version, whose one element that moved in the next is this.
         if let Some(mandate) = body.get_mut("OrgnlTxRef/MndtRltdInf")
-            && name == "pacs.004.001.09"
+            && self.name == "pacs.004.001.09"
         {
             mandate.children = vec![Element::new("DrctDbtMndt").with_all(mandate.children.drain(..))];
         }
-        let uetr = layout.shape.check_content(&body).and_then(|()| {
-            let uetr = body.text_at(layout.uetr).and_then(Uetr::parse);
-            uetr.ok_or_else(|| Flaw::new(layout.uetr, "it is missing, and payments are known by it"))
-        });
-        match uetr {
-            Ok(uetr) => {
-                let envelope =
-                    Envelope { doubt: doubt.clone().map(Box::new), is_payee_in_doubt, organisations };
-                Ok(Transaction { kind, uetr, head: head.clone(), body, envelope })
-            }
-            Err(flaw) => {
-                let flaw = flaw.within(&format!("{}[{}]", layout.transaction, index + 1));
-                Err(Box::new(Refused { ids: Ids::of(kind, id, &body), flaw }))
-            }
-        }
-    };
-    Ok(Message { kind, transactions: bodies.into_iter().enumerate().map(read).collect() })
+        // A recall and its answer name their banks in their assignment.
+        let header = self.business_header.filter(|_| self.head.get("GrpHdr").is_some());
+        PARTIES.map(|(party, agent)| {
+            let party = header?.get(party).filter(|_| body.get(agent).is_none())?;
+            shape.fill(body, [Bic::new(party.text_at(BANK).or(party.text_at(ORGANISATION))?).agent(agent)]);
+            party.get(BANK).is_none().then_some(agent)
+        })
+    }
+}
+
+/// Whether a transaction gives an id by which the gateway can find a UETR.
+fn names_a_payment(body: &Element) -> bool {
+    ["OrgnlTxId", "OrgnlGrpInf/OrgnlMsgId"].iter().any(|path| body.text_at(path).is_some_and(is_given))
 }
 
 fn take_transactions(kind: Kind, root: &mut Element) -> Result<Vec<Element>, Flaw> {
     let name = kind.layout().transaction;
+    let Some(group_name) = kind.layout().group else { return Ok(root.take(name)) };
     let mut bodies = Vec::new();
-    match kind.layout().group {
-        None => bodies = root.take(name),
-        Some(group_name) => {
-            for mut group in root.take(group_name) {
-                bodies.extend(group.take(name));
-                if let Some(other) = group.children.first() {
-                    let problem = format_args!("name each payment in a {name} instead");
-                    return Err(Flaw::new(&*other.name, problem).within(group_name));
-                }
-            }
+    for mut group in root.take(group_name) {
+        bodies.extend(group.take(name));
+        if let Some(other) = group.children.first() {
+            let problem = format_args!("name each payment in a {name} instead");
+            return Err(Flaw::new(&*other.name, problem).within(group_name));
         }
     }
-    match bodies.len() {
-        0 => Err(Flaw::new(name, "it is missing, and each payment must be named by its UETR")),
-        1..=MAX_TRANSACTIONS => Ok(bodies),
-        _ => {
-            Err(Flaw::new(name, format_args!("a message may have {MAX_TRANSACTIONS} at most")).coded("AM18"))
-        }
-    }
+    Ok(bodies)
 }
 
 /// A decimal that is not negative, in units of 10^-17, which is the finest that a control sum can be.
@@ -174,15 +240,22 @@ fn exact(number: &Element) -> Option<u128> {
 }
 
 /// A wrong count or sum means that the message is not the one that its sender meant to send.
-fn check_totals(kind: Kind, head: &Element, bodies: &[Element]) -> Result<(), Flaw> {
+fn check_totals(kind: Kind, head: &Element, members: &[Member]) -> Result<(), Flaw> {
+    let (name, bodies) = (kind.layout().transaction, Vec::from_iter(members.iter().map(|it| &it.body)));
+    rules::require(!bodies.is_empty(), name, "it is missing, so the message names no payment")?;
+    let most = format!("a message may have {MAX_TRANSACTIONS} at most");
+    rules::require(bodies.len() <= MAX_TRANSACTIONS, name, most).map_err(|flaw| flaw.coded("AM18"))?;
     for path in ["GrpHdr/NbOfTxs", "CtrlData/NbOfTxs"] {
         if let Some(count) = head.text_at(path).filter(|count| count.parse() != Ok(bodies.len())) {
             let problem = format!("it says {count}, and the message has {}", bodies.len());
             return Err(Flaw::new(path, problem).coded("AM18"));
         }
     }
-    let Some(amount_name) = kind.layout().amount else { return Ok(()) };
-    for path in ["GrpHdr/CtrlSum", "GrpHdr/TtlIntrBkSttlmAmt", "GrpHdr/TtlRtrdIntrBkSttlmAmt"] {
+    let recalled = Some("OrgnlIntrBkSttlmAmt").filter(|name| bodies.iter().all(|it| it.get(name).is_some()));
+    let Some(amount_name) = kind.layout().amount.or(recalled) else { return Ok(()) };
+    for path in
+        ["CtrlData/CtrlSum", "GrpHdr/CtrlSum", "GrpHdr/TtlIntrBkSttlmAmt", "GrpHdr/TtlRtrdIntrBkSttlmAmt"]
+    {
         let Some(total) = head.get(path) else { continue };
         let mut sum = 0u128;
         for (index, body) in bodies.iter().enumerate() {
@@ -202,8 +275,8 @@ fn check_totals(kind: Kind, head: &Element, bodies: &[Element]) -> Result<(), Fl
     Ok(())
 }
 
-/// Makes the head that of one transaction, and returns what it said for all of them, in the order of precedence.
-fn take_defaults(kind: Kind, head: &mut Element, business_header: Option<&Element>) -> Vec<Vec<Element>> {
+/// Makes the head that of one transaction, and returns what it said for all of them.
+fn take_shared(head: &mut Element) -> Vec<Element> {
     head.take("CtrlData");
     let Some(header) = head.get_mut("GrpHdr") else { return Vec::new() };
     let totals = ["CtrlSum", "GrpRtr", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
@@ -211,19 +284,5 @@ fn take_defaults(kind: Kind, head: &mut Element, business_header: Option<&Elemen
     if let Some(count) = header.get_mut("NbOfTxs") {
         count.text = "1".into();
     }
-    let mut defaults =
-        Vec::from(["IntrBkSttlmDt", "PmtTpInf", "InstgAgt", "InstdAgt"].map(|name| header.take(name)));
-    for (party, agent) in PARTIES {
-        let bic = business_header.and_then(|header| header.get(party)?.text_at(BANK));
-        defaults.extend(bic.map(|bic| vec![Bic::new(bic).agent(agent)]));
-    }
-    let groups = [head.take("OrgnlGrpInfAndSts"), head.take("OrgnlGrpInf")].concat();
-    if let Ok([mut group]) = <[_; 1]>::try_from(groups) {
-        defaults.push(group.take(kind.layout().reasons));
-        defaults.extend(group.text_at("GrpSts").map(|status| vec![Element::leaf("TxSts", status)]));
-        let names = ["OrgnlMsgId", "OrgnlMsgNmId", "OrgnlCreDtTm"];
-        defaults
-            .push(vec![Element::new("OrgnlGrpInf").with_all(names.iter().flat_map(|name| group.take(name)))]);
-    }
-    defaults
+    rules::SHARED.iter().flat_map(|name| header.take(name)).collect()
 }

@@ -32,6 +32,11 @@ impl Shape {
         lists.iter().copied().flatten().copied()
     }
 
+    /// The name and the shape of each part of a sequence.
+    pub fn named_parts(self) -> impl Iterator<Item = (&'static str, Shape)> + Clone {
+        self.parts().map(|(name, shape)| (bare(name), shape))
+    }
+
     /// The path of a flaw begins with the element's name.
     pub fn check(self, element: &Element) -> Result<(), Flaw> {
         match self {
@@ -50,7 +55,7 @@ impl Shape {
                 Err(serde::de::Error::unknown_variant(code, codes))
             };
         }
-        let mut runs = runs(element, self.parts().map(|(name, _)| bare(name)))?.into_iter().peekable();
+        let mut runs = runs(element, self.named_parts().map(|(name, _)| name))?.into_iter().peekable();
         for (index, (name, shape)) in self.parts().enumerate() {
             match runs.next_if(|(at, _)| *at == index) {
                 None if name == bare(name) => return Err(Flaw::missing(name)),
@@ -67,7 +72,7 @@ impl Shape {
         let mut children = children.into_iter().peekable();
         let Some(name) = children.peek().map(|first| first.name.clone()) else { return };
         if element.get(&name).is_none() {
-            let earlier = self.parts().map(|(part, _)| bare(part)).take_while(|part| *part != name);
+            let earlier = self.named_parts().map(|(part, _)| part).take_while(|part| *part != name);
             let is_earlier = |child: &Element| earlier.clone().any(|part| part == child.name);
             let place = element.children.iter().rposition(is_earlier).map_or(0, |last| last + 1);
             element.children.splice(place..place, children);
@@ -96,7 +101,13 @@ const PRIORITY: Shape = Component(check::<credit::Priority3Code>);
 const PAYMENT_TYPE: Shape = Component(check::<credit::PaymentTypeInformation28>);
 const PURPOSE: Shape = Component(check::<Choice<credit::Purpose2Choice>>);
 const REMITTANCE: Shape = Component(check::<credit::RemittanceInformation16>);
-const SETTLEMENT: Shape = Component(check::<credit::SettlementInstruction7>);
+const SETTLEMENT: Shape = Sequence(&[
+    &[("SttlmMtd", Codes(&["INDA", "INGA", "COVE", "CLRG"])), ("SttlmAcct?", ACCOUNT)],
+    &[("ClrSys?", Component(check::<Choice<credit::ClearingSystemIdentification3Choice>>))],
+    &[("InstgRmbrsmntAgt?", AGENT), ("InstgRmbrsmntAgtAcct?", ACCOUNT)],
+    &[("InstdRmbrsmntAgt?", AGENT), ("InstdRmbrsmntAgtAcct?", ACCOUNT)],
+    &[("ThrdRmbrsmntAgt?", AGENT), ("ThrdRmbrsmntAgtAcct?", ACCOUNT)],
+]);
 const SETTLED_AT: Shape = Component(check::<credit::SettlementDateTimeIndication1>);
 const TAX: Shape = Component(check::<credit::TaxInformation8>);
 const FOR_CREDITOR_AGENT: Shape = Component(check::<credit::InstructionForCreditorAgent1>);
@@ -168,8 +179,15 @@ const ASSIGNMENT: Parts = &[(
     Sequence(&[&[("Id", ID), ("Assgnr", PARTY_OR_AGENT), ("Assgne", PARTY_OR_AGENT), ("CreDtTm", TIME)]]),
 )];
 
+const TRANSFER_HEADER: Shape = Sequence(&[
+    MESSAGE_ID,
+    &[("BtchBookg?", FLAG), ("NbOfTxs", COUNT), ("CtrlSum?", SUM), ("TtlIntrBkSttlmAmt?", AMOUNT)],
+    &[("IntrBkSttlmDt?", DATE), ("SttlmInf", SETTLEMENT), ("PmtTpInf?", PAYMENT_TYPE)],
+    AGENTS,
+]);
+
 /// What pacs.008 and pacs.009 have before their transactions.
-pub const TRANSFER_HEAD: Shape = Sequence(&[&[("GrpHdr", Component(check::<credit::GroupHeader93>))]]);
+pub const TRANSFER_HEAD: Shape = Sequence(&[&[("GrpHdr", TRANSFER_HEADER)]]);
 
 pub const CUSTOMER_TRANSFER: Shape = Sequence(&[
     PAYMENT,

@@ -3,12 +3,16 @@
 use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
+use crate::transaction::Transaction;
 use crate::values::{Stamp, Uetr, date_time};
 use crate::xml;
 
 /// A reason's text is split into lines of this many characters, and cut after so many lines.
 const LINE: usize = 105;
 const MAX_LINES: usize = 8;
+
+/// The elements of a status that its payer's bank gets beside the reasons.
+const CARRIED: [&str; 2] = ["ChrgsInf", "AcctSvcrRef"];
 
 /// What names a transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -67,10 +71,25 @@ pub enum State {
     Held,
     /// `ACSC`: the money has moved, finally.
     Settled,
+    /// The money has moved, finally, and the payee's bank has said what it did with it.
+    Reported(Posting),
     /// `ACTC`: a message that moves no money is in the log.
     Passed,
     /// `RJCT`: it moved no money, and never will.
     Rejected,
+}
+
+/// What a payee's bank did with a payment that has settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Posting {
+    /// `ACCC`: it has credited its customer.
+    Credited,
+    /// `ACWC`: it has changed something, such as the date.
+    Changed,
+    /// `ACWP`: it has not credited its customer yet.
+    Unposted,
+    /// `BLCK`: it neither credits the money nor returns it.
+    Blocked,
 }
 
 impl State {
@@ -80,6 +99,10 @@ impl State {
             Self::Pending => "PDNG",
             Self::Held => "ACSP",
             Self::Settled => "ACSC",
+            Self::Reported(Posting::Credited) => "ACCC",
+            Self::Reported(Posting::Changed) => "ACWC",
+            Self::Reported(Posting::Unposted) => "ACWP",
+            Self::Reported(Posting::Blocked) => "BLCK",
             Self::Passed => "ACTC",
             Self::Rejected => "RJCT",
         }
@@ -92,9 +115,21 @@ pub struct Reason(pub(crate) Vec<Element>);
 
 impl Reason {
     /// A code of up to four characters, and a text that may be empty.
-    pub fn new(code: &str, mut text: &str) -> Self {
-        let mut parts = vec![Element::leaf("Rsn/Cd", code)];
-        while !text.is_empty() && parts.len() <= MAX_LINES {
+    pub fn new(code: &str, text: &str) -> Self {
+        let Self(mut parts) = Self::note(text);
+        parts.insert(0, Element::leaf("Rsn/Cd", code));
+        Self(parts)
+    }
+
+    /// The code that the other bank gave, where the status itself must be the ledger's.
+    pub fn quoting(code: &str) -> Self {
+        Self(vec![Element::leaf("Rsn/Prtry", code)])
+    }
+
+    /// A text with no code, which explains a status and does not qualify it.
+    pub fn note(mut text: &str) -> Self {
+        let mut parts = Vec::new();
+        while !text.is_empty() && parts.len() < MAX_LINES {
             let end = match text.char_indices().nth(LINE) {
                 Some((limit, _)) => text[..limit].rfind(' ').map_or(limit, |space| space + 1),
                 None => text.len(),
@@ -148,13 +183,40 @@ impl Status {
             .with_text("TxSts", self.state.code())
             .with_all(self.reasons.iter().map(|reason| reason.named("StsRsnInf")))
             .with(match (&self.line, self.state) {
-                (Some(Stamp { time, .. }), State::Settled) => {
+                (Some(Stamp { time, .. }), State::Settled | State::Reported(_)) => {
                     Some(Element::leaf("FctvIntrBkSttlmDt/DtTm", date_time(*time)))
                 }
                 _ => None,
             })
             .with_text("ClrSysRef", self.line.as_ref().map(|line| line.id.as_str()))
     }
+}
+
+impl Transaction {
+    /// The code of a status.
+    pub fn status_code(&self) -> &str {
+        self.text("TxSts").unwrap_or_default()
+    }
+
+    /// What a status says that its bank did with the money.
+    pub fn posting(&self) -> Option<Posting> {
+        let all = [Posting::Credited, Posting::Changed, Posting::Unposted, Posting::Blocked];
+        all.into_iter().find(|&posting| State::Reported(posting).code() == self.status_code())
+    }
+
+    /// Whether a status says more than the ledger shows by itself, so that the other bank needs its words.
+    pub fn says_more(&self) -> bool {
+        self.posting().is_some() || CARRIED.iter().chain(&["StsRsnInf"]).any(|name| self.text(name).is_some())
+    }
+}
+
+/// A pacs.002 with one status, and with all else that is carried of the answer which brought it about.
+pub fn answer_report(stamp: &Stamp, status: &Status, answer: Option<&Transaction>) -> String {
+    let mut element = status.element();
+    for (answer, name) in answer.into_iter().flat_map(|answer| CARRIED.map(|name| (answer, name))) {
+        Kind::Status.layout().shape.fill(&mut element, answer.body.all(name).cloned());
+    }
+    report(stamp, [element])
 }
 
 fn report(stamp: &Stamp, content: impl IntoIterator<Item = Element>) -> String {

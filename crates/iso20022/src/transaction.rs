@@ -13,6 +13,7 @@ use crate::flaw::Flaw;
 use crate::kind::Kind;
 use crate::status::{Ids, Reason};
 use crate::values::{Bic, Stamp, Uetr, Unit, business_date, date_time};
+use crate::verdicts::UNSUPPORTED;
 use crate::xml;
 
 /// The most that sealed details may inflate to. It bounds the work that another bank can cause with one entry.
@@ -22,7 +23,8 @@ pub const MAX_UNPACKED_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
     pub(crate) kind: Kind,
-    pub(crate) uetr: Uetr,
+    /// It is `None` until the gateway has [named](Self::name) one that came without.
+    pub(crate) uetr: Option<Uetr>,
     /// The message's root, without transactions.
     pub(crate) head: Element,
     pub(crate) body: Element,
@@ -34,6 +36,10 @@ pub struct Transaction {
 pub(crate) struct Envelope {
     /// Why its sender may have meant something else than was read.
     pub doubt: Option<Box<Flaw>>,
+    /// What it says that cannot be carried out. This follows from the message alone, so each copy of it is refused too.
+    pub objection: Option<Box<Flaw>>,
+    /// The amount that a status or an enquiry for a whole group gives.
+    pub control_sum: Option<Box<Element>>,
     /// Whether its business header has an addressee with no BIC.
     pub is_payee_in_doubt: bool,
     /// The agents that only an `AnyBIC` of that header names.
@@ -45,8 +51,13 @@ fn original_ids(original: &Ids) -> [(&'static str, Option<&str>); 2] {
     [("OrgnlEndToEndId", original.end_to_end.as_deref()), ("OrgnlTxId", original.transaction.as_deref())]
 }
 
+/// Whether an id is one, and not a scheme's word for the lack of one.
+pub(crate) fn is_given(id: &str) -> bool {
+    !matches!(id, "NOTPROVIDED" | "NONREF")
+}
+
 /// Gives each number and each BIC its one spelling.
-fn respell(element: &mut Element) {
+pub(crate) fn respell(element: &mut Element) {
     element.text = match &*element.name {
         "BICFI" | "AnyBIC" => Bic::new(&element.text).as_str().into(),
         _ => value_of(element).into(),
@@ -72,7 +83,13 @@ impl Transaction {
             .with(Element::leaf("IntrBkSttlmDt", business_date(days, stamp.time)))
             .with(reason.named("RtrRsnInf"));
         let head = Element::new(Kind::Return.layout().root).with(header);
-        Some(Self { kind: Kind::Return, uetr: original.uetr?, head, body, envelope: Envelope::default() })
+        Some(Self {
+            kind: Kind::Return,
+            uetr: Some(original.uetr?),
+            head,
+            body,
+            envelope: Envelope::default(),
+        })
     }
 
     /// The kind of its message.
@@ -80,9 +97,48 @@ impl Transaction {
         self.kind
     }
 
-    /// The UETR of the payment that it is, or concerns.
+    /// The UETR of the payment that it is, or concerns. One that [lacks it](Self::lacks_uetr) must be named first.
     pub fn uetr(&self) -> Uetr {
-        self.uetr
+        self.uetr.expect("a transaction is named before it is used")
+    }
+
+    /// Whether it came with no UETR, and has yet to be named.
+    pub fn lacks_uetr(&self) -> bool {
+        self.uetr.is_none()
+    }
+
+    /// Writes a UETR into one that lacks it. So all that is sealed has one, and its reader need not know how it came by it.
+    pub fn name(&mut self, uetr: Uetr) {
+        assert!(self.uetr.replace(uetr).is_none(), "a transaction keeps the UETR that it came with");
+        match self.body.get_mut("PmtId") {
+            Some(ids) => {
+                let place = ids.children.iter().take_while(|id| id.name != "ClrSysRef").count();
+                ids.children.insert(place, Element::leaf("UETR", uetr.to_string()));
+            }
+            None => {
+                self.kind.layout().shape.fill(&mut self.body, [Element::leaf("OrgnlUETR", uetr.to_string())])
+            }
+        }
+    }
+
+    /// What it says that cannot be carried out, such as that it is only an advice.
+    pub fn objection(&self) -> Option<&Flaw> {
+        self.envelope.objection.as_deref()
+    }
+
+    /// Puts it in doubt if it names a clearing system, and not by one of these names, which stand for this ledger.
+    pub fn expect_clearing_by(&mut self, names: &[String]) {
+        let path = "GrpHdr/SttlmInf/ClrSys";
+        let named = self.head.get(path).and_then(|choice| choice.children.first());
+        if let Some(other) = named.filter(|name| !names.contains(&name.text)) {
+            let problem = format!("{} is none of the gateway's `clearing_systems`", other.text);
+            self.envelope.doubt.get_or_insert(Flaw::new(path, problem).coded(UNSUPPORTED).into());
+        }
+    }
+
+    /// Whether it is a camt.029 which says that the payment is cancelled.
+    pub fn grants_recall(&self) -> bool {
+        self.text("TxCxlSts") == Some("ACCR") || self.head.text_at("Sts/Conf") == Some("CNCL")
     }
 
     /// What names it.
@@ -99,7 +155,7 @@ impl Transaction {
 
     /// The id at a path within the transaction, unless it says that it has none.
     pub fn given_id(&self, path: &str) -> Option<&str> {
-        self.text(path).filter(|id| *id != "NOTPROVIDED")
+        self.text(path).filter(|id| is_given(id))
     }
 
     /// The text at a path within the transaction, such as `Cdtr/Nm`.
@@ -136,6 +192,12 @@ impl Transaction {
             Ok(minor_units) => Ok(minor_units),
             Err(problem) => Err(self.flaw_in_amount("AM12", problem)),
         }
+    }
+
+    /// The BIC of the bank that it says it is for, if it says so.
+    pub fn addressee(&self) -> Option<Bic> {
+        let named = self.text("InstdAgt/FinInstnId/BICFI");
+        named.or(self.head.text_at("Assgnmt/Assgne/Agt/FinInstnId/BICFI")).map(Bic::new)
     }
 
     /// The bank that a payment is for, and the element that names it: the first agent on the way to the creditor.
@@ -185,7 +247,7 @@ impl Transaction {
 
     /// Checks that whatever it says of the original payment is true. Its reader may go by any of that, and not by the UETR.
     pub fn check_original(&self, original: &Ids, unit: Unit, amount: u64) -> Result<(), Flaw> {
-        let differs = |path| Err(self.flaw("NOOR", path, "it is not that of the payment with this UETR"));
+        let differs = |path| Err(self.misnames(path));
         for (path, known) in original_ids(original) {
             if self.given_id(path).zip(known).is_some_and(|(id, known)| id != known) {
                 return differs(path);
@@ -260,14 +322,15 @@ impl Transaction {
         xml::file("Document", self.kind.name(), &[self.head.clone().with(body)])
     }
 
-    /// Fails if its sender may have meant something else than was read. Until this is called, [`Self::pack`] fails too.
+    /// Fails if it has an [objection](Self::objection), or its sender may have meant something else than was read. Until this
+    /// is called, [`Self::pack`] fails too.
     pub fn take_doubt(&mut self) -> Result<(), Flaw> {
-        self.envelope.doubt.take().map_or(Ok(()), |doubt| Err(*doubt))
+        self.envelope.objection.take().or(self.envelope.doubt.take()).map_or(Ok(()), |doubt| Err(*doubt))
     }
 
     /// The details to seal: its XML, which is compressed with gzip only if it must be, so that any tool can read most.
     pub fn pack(&self) -> Result<Vec<u8>, Flaw> {
-        if let Some(doubt) = &self.envelope.doubt {
+        if let Some(doubt) = self.envelope.objection.as_ref().or(self.envelope.doubt.as_ref()) {
             return Err(*doubt.clone());
         }
         let xml = self.to_xml().into_bytes();

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use chrono::{DateTime, NaiveDate, SecondsFormat};
-use epochal_protocol::{BusinessDays, Currency, Reference, Time};
-use uuid::{Uuid, Variant};
+use epochal_protocol::{BusinessDays, Currency, MemberId, Reference, Time};
+use uuid::{Builder, Uuid, Variant};
 
 use crate::components::value_of;
 use crate::element::Element;
@@ -19,6 +19,15 @@ impl Uetr {
     pub fn of(reference: Reference) -> Option<Self> {
         let uuid = Uuid::from_bytes(reference.0);
         (uuid.get_version_num() == 4 && uuid.get_variant() == Variant::RFC4122).then_some(Self(uuid))
+    }
+
+    /// The UETR of a payment that came with none, from the bank that sends it and its `TxId`.
+    ///
+    /// It goes by the bank's number and not its BIC, so that a repeat is still known after the BIC has changed.
+    pub fn derived(bank: MemberId, transaction: &str) -> Self {
+        let material = [&bank.0.to_be_bytes(), transaction.as_bytes()].concat();
+        let hash = blake3::derive_key("epochal iso20022 uetr of a transaction id", &material);
+        Self(Builder::from_random_bytes(*hash.first_chunk().expect("a hash has 32 bytes")).into_uuid())
     }
 
     pub(crate) fn parse(text: &str) -> Option<Self> {

@@ -103,7 +103,11 @@ fn a_bad_message_is_refused_with_the_name_of_its_element() {
         ("12.50", "-12.50", "CdtTrfTxInf[1]/IntrBkSttlmAmt: write it like"),
         ("12.50", "1e3", "CdtTrfTxInf[1]/IntrBkSttlmAmt: write it like"),
         ("2027-01-08<", "2027-02-30<", "CdtTrfTxInf[1]/IntrBkSttlmDt: "),
-        (&format!("<UETR>{}</UETR>", uetr(1)), "", "CdtTrfTxInf[1]/PmtId/UETR: it is missing"),
+        (
+            &format!("<TxId>TX-9e3779b9</TxId><UETR>{}</UETR>", uetr(1)),
+            "",
+            "CdtTrfTxInf[1]/PmtId/UETR: it is missing",
+        ),
         ("Anne", "&#1;", "CdtTrfTxInf/Cdtr/Nm: it has a character"),
         ("</Cdtr>", "", "CdtTrfTxInf/Cdtr: "),
         ("<NbOfTxs>1", "<NbOfTxs>2", "GrpHdr/NbOfTxs: it says 2"),

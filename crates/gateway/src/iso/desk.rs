@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use epochal_client::SealError;
 use epochal_iso20022::{
-    Bic, Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction, Uetr, Unit,
+    Bic, Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction, UNSUPPORTED, Uetr, Unit,
 };
 use epochal_protocol::{AccountId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Reference};
 use futures_util::{Stream, StreamExt, stream};
@@ -21,6 +21,7 @@ use crate::events::Event;
 use crate::gateway::Gateway;
 use crate::iso::history::{Histories, History, Payment, Side};
 use crate::iso::rejections::rejected_before;
+use crate::iso::sender::ORIGINAL_MESSAGE;
 
 /// About 30 MB, and half a minute of payments at full speed.
 const MAX_REMEMBERED: usize = 100_000;
@@ -100,7 +101,7 @@ pub fn stamp(event: &Event) -> Stamp {
     Stamp { id: event.id().to_string(), time: event.time }
 }
 
-/// The ids of payments whose messages were found true, by the positions of their holds. It only saves opening them again.
+/// The ids of payments whose messages were found true and free of objections, by the positions of their holds. It only saves opening them again.
 #[derive(Clone, Default)]
 pub struct Checked(Arc<Mutex<HashMap<Position, Ids>>>);
 
@@ -297,7 +298,22 @@ impl Desk {
             return Err(message.flaw_in_amount("AM09", "it is not the hold's amount").into());
         }
         self.address(message, [transfer.from, transfer.to], When::At(payment.placed.position)).await?;
-        self.checked.remember(payment.placed.position, message.ids());
+        if message.objection().is_none() {
+            self.checked.remember(payment.placed.position, message.ids());
+        }
+        Ok(())
+    }
+
+    /// Fails if a payment's own message says that it moves no money here. A gateway of an earlier release may have placed its hold.
+    pub fn check_may_settle(&self, payment: &Payment) -> Result<(), Stop> {
+        if !self.checked.0.lock().contains_key(&payment.placed.position)
+            && let Some(Ok(sent)) = self.left_in(&payment.placed)?
+            && let Some(objection) = sent.objection()
+            && objection.code == UNSUPPORTED
+        {
+            let problem = format_args!("the payment cannot be accepted, so reject it: {objection}");
+            return Err(Flaw::new("", problem).coded(UNSUPPORTED).into());
+        }
         Ok(())
     }
 
@@ -385,7 +401,39 @@ impl Desk {
         let ids =
             if message.names_only(&Ids::default()) { Ids::default() } else { self.any_ids(payment).await? };
         let unit = self.unit(payment.placed.currency).await?;
-        Ok(message.check_original(&ids, unit, payment.hold.transfer.amount).is_err())
+        Ok(message.check_original(&ids, unit, payment.hold.transfer.amount).is_err()
+            || Stop::verdict(Box::pin(self.check_reference(message, payment)).await)?.is_err())
+    }
+
+    /// Checks what a message of the caller's says of a payment's message and lines.
+    async fn check_reference(&self, message: &Transaction, payment: &Payment) -> Result<(), Stop> {
+        let ids = payment.ids_or_bare(self.told_ids(payment).await?);
+        message.check_reference(
+            &ids,
+            self.unit(payment.placed.currency).await?,
+            payment.hold.transfer.amount,
+        )?;
+        let line_at = |path| self.gateway.delivery_ids().line_in(message.text(path)?).ok();
+        // A return's `ClrSysRef` is its own.
+        let path = if matches!(message.kind(), Kind::Status | Kind::Enquiry) {
+            "ClrSysRef"
+        } else {
+            "OrgnlClrSysRef"
+        };
+        if line_at(path).is_some_and(|line| !payment.has_line(line)) {
+            return Err(message.misnames(path).into());
+        }
+        // A payer may have sent its payment in several messages, and the log has one. A payee had just one delivery.
+        if let Some(named) = message.given_id(ORIGINAL_MESSAGE)
+            && payment.side == Side::Payee
+            && message.about().is_none_or(Kind::is_payment)
+            && line_at(ORIGINAL_MESSAGE) != Some(payment.placed.id())
+            && let Some(Ok(sent)) = self.left_in(&payment.placed)?
+            && sent.ids().message.is_none_or(|(id, _)| id != named)
+        {
+            return Err(message.misnames(ORIGINAL_MESSAGE).into());
+        }
+        Ok(())
     }
 
     /// Whether a payment has each id that a message gives, and its amount.
@@ -415,6 +463,9 @@ impl Desk {
             return Err(message.flaw("NOOR", "OrgnlUETR", "it is not the payment's").into());
         }
         message.check_original(&ids, self.unit(payment.placed.currency).await?, transfer.amount)?;
+        if when == When::Now {
+            Box::pin(self.check_reference(message, payment)).await?;
+        }
         message.refer_to(&ids);
         if when == When::Now && !self.fits_agents(message, payment).await? {
             self.gateway.refresh_directory().await?;
@@ -477,21 +528,7 @@ impl Desk {
         Ok(is_true.then_some(message))
     }
 
-    /// How a payment stands. The state and the reason's code are the ledger's, and the rest is from its messages.
-    pub async fn full_status(&self, payment: &Payment) -> Result<Status, Error> {
-        let mut status =
-            Status { ids: payment.ids_or_bare(self.told_ids(payment).await?), ..proved_status(payment) };
-        if let Some(end) = payment.end.as_ref().filter(|end| end.movement.kind == MovementKind::Reject)
-            && let Some(answer) = Box::pin(self.sequel(end, Kind::Status, payment)).await?
-            && answer.reason_code() == end.reason.as_deref()
-            && !answer.reasons().is_empty()
-        {
-            status.reasons = answer.reasons();
-        }
-        Ok(status)
-    }
-
-    /// The same, or the ledger's part alone if the gateway lacks a key. It is for a caller who can ask again.
+    /// A payment's [full status](Self::full_status), or the ledger's part alone if the gateway lacks a key. It is for a caller who can ask again.
     pub async fn status(&self, payment: &Payment) -> Result<Status, Error> {
         let last = payment.end.as_ref().unwrap_or(&payment.placed);
         match self.full_status(payment).await {
@@ -501,7 +538,8 @@ impl Desk {
     }
 }
 
-fn proved_status(payment: &Payment) -> Status {
+/// What the ledger alone says of a payment.
+pub fn proved_status(payment: &Payment) -> Status {
     let last = payment.end.as_ref().unwrap_or(&payment.placed);
     let (state, reason) = match last.movement.kind {
         MovementKind::Accept => (State::Settled, None),

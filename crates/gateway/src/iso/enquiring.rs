@@ -1,162 +1,247 @@
 //! pacs.028. The ledger knows all that the other bank could say, so that is not asked.
 //!
-//! A bank that passes a payment on has two legs under one UETR, and the status of one must never be given for the other.
+//! Any bank can send a payment under any UETR, with any ids. Only the id of a delivery is beyond its choice. So an enquiry means
+//! what the caller's own bank sent, which may have yet to arrive, unless it names a delivery.
 
-use epochal_iso20022::{Flaw, Ids, State, Status, Transaction};
-use epochal_protocol::AccountId;
+use epochal_iso20022::{Ids, Kind, State, Status, Transaction};
+use epochal_protocol::{AccountId, MovementKind, PaymentId};
 
 use crate::error::Error;
-use crate::iso::desk::Stop;
+use crate::events::Event;
+use crate::iso::desk::{Stop, stamp};
 use crate::iso::history::{Payment, Side};
-use crate::iso::rejections::{payment_key, rejected_before};
+use crate::iso::naming::side_of;
+use crate::iso::rejections::{payment_key, rejected_before, return_key};
 use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, pending, status_of};
 use crate::ledger::ever_had;
-use crate::order;
 
-/// How far the leg has come that the caller sent.
-enum Onward {
-    Rejected(Flaw),
-    Ordered(Box<order::Status>),
-    Placed(Box<Payment>),
-}
-
-impl Onward {
-    fn payee(&self) -> Option<AccountId> {
-        match self {
-            Self::Rejected(_) => None,
-            Self::Ordered(order) => Some(order.transfer.to),
-            Self::Placed(payment) => Some(payment.hold.transfer.to),
-        }
-    }
-}
-
-fn either_leg(message: &Transaction) -> Flaw {
-    message.flaw(
-        "RC01",
-        "OrgnlUETR",
-        "it fits a leg received and a leg sent, so name one by InstdAgt or OrgnlMsgId",
-    )
-}
+/// Where an enquiry about a return or a recall may give that one's own id. Either may be the payment's instead.
+const OWN_IDS: [&str; 2] = ["OrgnlInstrId", "OrgnlTxId"];
 
 impl Sender {
     pub async fn enquire(&self, message: Transaction) -> Result<Status, Stop> {
-        let (desk, ids) = (&self.desk, Ids { uetr: Some(message.uetr()), ..Ids::default() });
-        let onward = self.onward(&message).await?;
-        if let Some(payment) = self.received(&message, onward.as_ref()).await? {
-            return Ok(desk.status(&payment).await?);
+        if let Some(objection) = message.objection() {
+            return Err(Stop::Ambiguous(objection.clone()));
         }
-        match onward {
-            Some(Onward::Placed(payment)) => Ok(desk.status(&payment).await?),
-            Some(Onward::Ordered(order)) => Ok(status_of(ids, order.state, State::Held)),
-            Some(Onward::Rejected(flaw)) => Fate::Rejected(flaw).status_unless_done(ids),
-            // It may be on its way here, so this is no rejection.
-            None => Ok(pending(ids, "NOOR", "the caller's accounts have no such payment, so send it again")),
+        if let Some(kind) = message.about().filter(|kind| !kind.is_payment()) {
+            return Box::pin(self.enquire_about_sequel(&message, kind)).await;
         }
-    }
-
-    /// The leg that the caller sent, unless the enquiry gives another's ids, or names another member than that leg's two.
-    async fn onward(&self, message: &Transaction) -> Result<Option<Onward>, Error> {
-        let (onward, ledger) = (self.sent(message).await?, self.desk.gateway.ledger());
-        let (Some(payee), Ok((bic, _))) = (onward.as_ref().and_then(Onward::payee), message.next_agent())
-        else {
-            return Ok(onward);
+        let ids = Ids { uetr: Some(message.uetr()), ..Ids::default() };
+        let status = match self.named_delivery(&message) {
+            Some(line) => self.delivered_status(&message, line).await?,
+            None => self.own_status(&message, ids.clone()).await?,
         };
-        let (directory, bic) = (ledger.directory_through(ledger.client().seen()).await?, bic.as_str());
-        let is_its_own = [ledger.bank_of(payee).await?, self.desk.gateway.bank().await?]
-            .iter()
-            .any(|&bank| directory.member(bank).is_some_and(|listing| ever_had(listing, bic)));
-        Ok(if is_its_own || !ledger.lists(bic).await? { onward } else { None })
+        // It may be on its way here, so this is no rejection.
+        let advice = "the caller's accounts have sent no such payment, so send it again. \
+                      To ask about one that they received, give its delivery's id in OrgnlMsgId";
+        Ok(status.unwrap_or_else(|| pending(ids, "NOOR", advice)))
     }
 
-    async fn sent(&self, message: &Transaction) -> Result<Option<Onward>, Error> {
-        let (desk, key) = (&self.desk, payment_key(message.uetr()));
-        let under_key = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
-            Ok(Some(order)) => {
-                let unit = desk.unit(order.currency).await?;
-                let is_meant = message.check_original(&Ids::default(), unit, order.transfer.amount).is_ok();
-                is_meant.then(|| Onward::Ordered(order.into()))
+    /// The status of the payment with this id. A bank may also give a message of its own an id that looks like one.
+    async fn delivered_status(&self, message: &Transaction, line: PaymentId) -> Result<Option<Status>, Stop> {
+        let desk = &self.desk;
+        desk.gateway.catch_up().await?;
+        for payment in self.candidates(message, Side::Payee).await? {
+            if desk.fits_agents(message, &payment).await? && desk.has_all_of(message, &payment).await? {
+                return Ok(Some(desk.status(&payment).await?));
             }
+        }
+        let Some(payment) = desk.sent_so_far(message.uetr()).await? else { return Ok(None) };
+        let own_id = desk.told_ids(&payment).await?.and_then(|(ids, _)| ids.message).map(|(id, _)| id);
+        let is_named = payment.placed.id() == line || own_id.as_deref() == message.text(ORIGINAL_MESSAGE);
+        if is_named { self.placed_status(message, &payment).await } else { Ok(None) }
+    }
+
+    /// The status of the bank's own payment, if the enquiry fits that.
+    async fn own_status(&self, message: &Transaction, ids: Ids) -> Result<Option<Status>, Stop> {
+        let (desk, key) = (&self.desk, payment_key(message.uetr()));
+        let order = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
             Ok(None) => None,
-            Err(Error::Ended(number)) => Some(Onward::Rejected(rejected_before(number))),
-            Err(error) => return Err(error),
+            Ok(Some(order)) => Some(Ok(order)),
+            Err(Error::Ended(number)) => Some(Err(rejected_before(number))),
+            Err(error) => return Err(error.into()),
         };
         desk.gateway.catch_up().await?;
-        let Some(payment) = desk.sent_so_far(message.uetr()).await? else { return Ok(under_key) };
-        let is_meant = desk.reaches(&payment) && !desk.contradicts(message, &payment).await?;
-        Ok(is_meant.then(|| Onward::Placed(payment.into())))
+        if let Some(payment) = desk.sent_so_far(message.uetr()).await? {
+            return self.placed_status(message, &payment).await;
+        }
+        // It was never placed, so its ids are unknown. Of a rejection, so are its amount and its payee.
+        let has_ids = !message.names_only(&Ids::default());
+        let (status, is_unsure) = match order {
+            None => return Ok(None),
+            Some(Ok(order)) => {
+                let unit = desk.unit(order.currency).await?;
+                if message.check_original(&Ids::default(), unit, order.transfer.amount).is_err()
+                    || self.names_another_bank(message, order.transfer.to).await?
+                {
+                    return Ok(None);
+                }
+                (status_of(ids, order.state, State::Held), has_ids && message.addressee().is_none())
+            }
+            Some(Err(flaw)) => {
+                let has_terms =
+                    message.addressee().is_some() || message.text("OrgnlTxRef/IntrBkSttlmAmt").is_some();
+                (Fate::Rejected(flaw).status_unless_done(ids)?, has_ids || has_terms)
+            }
+        };
+        if is_unsure {
+            self.check_no_received_leg_fits(message).await?;
+        }
+        Ok(Some(status))
     }
 
-    /// The received payment that an enquiry is about. Nothing checks an enquiry later, so even a lone payment must fit it.
-    async fn received(
-        &self,
-        message: &Transaction,
-        onward: Option<&Onward>,
-    ) -> Result<Option<Payment>, Stop> {
-        let (desk, mut fitting) = (&self.desk, Vec::new());
+    async fn placed_status(&self, message: &Transaction, payment: &Payment) -> Result<Option<Status>, Stop> {
+        let desk = &self.desk;
+        if !desk.reaches(payment)
+            || desk.contradicts(message, payment).await?
+            || self.names_another_bank(message, payment.hold.transfer.to).await?
+        {
+            return Ok(None);
+        }
+        // The message may give an id that this leg lacks, or that can no longer be read.
+        if !message.names_only(&Ids::default())
+            && (desk.gateway.is_lost(&payment.placed) || !desk.has_all_of(message, payment).await?)
+        {
+            self.check_no_received_leg_fits(message).await?;
+        }
+        Ok(Some(desk.status(payment).await?))
+    }
+
+    /// Whether an enquiry is for another member than the two of a payment to this account.
+    async fn names_another_bank(&self, message: &Transaction, payee: AccountId) -> Result<bool, Error> {
+        let (ledger, Some(bic)) = (self.desk.gateway.ledger(), message.addressee()) else { return Ok(false) };
+        let directory = ledger.directory_through(ledger.client().seen()).await?;
+        let is_its_own = [ledger.bank_of(payee).await?, self.desk.gateway.bank().await?]
+            .iter()
+            .any(|&bank| directory.member(bank).is_some_and(|listing| ever_had(listing, bic.as_str())));
+        Ok(!is_its_own && ledger.lists(bic.as_str()).await?)
+    }
+
+    /// A bank that passes a payment on has two legs under one UETR, and the status of one must never be given for the other.
+    async fn check_no_received_leg_fits(&self, message: &Transaction) -> Result<(), Stop> {
+        let desk = &self.desk;
+        // A message that is no delivery is one of the caller's own.
+        if message.given_id(ORIGINAL_MESSAGE).is_some() {
+            return Ok(());
+        }
         for payment in self.candidates(message, Side::Payee).await? {
-            // Anyone can place a hold with a UETR. One that was never delivered is no payment of the caller's.
-            if self.named_delivery(message).is_none()
-                && !desk.lacks_key(&payment.placed)
-                && !matches!(desk.ids(&payment).await?, Some((_, None)))
-            {
-                continue;
-            }
-            let means_onward = self.means_onward(message, onward, &payment).await?;
-            if (!means_onward || self.may_mean_either(message, onward))
+            if matches!(desk.told_ids(&payment).await?, Some((_, None)))
                 && desk.fits_agents(message, &payment).await?
                 && desk.has_all_of(message, &payment).await?
             {
-                if means_onward {
-                    return Err(Stop::Ambiguous(either_leg(message)));
-                }
-                fitting.push(payment);
+                let problem = "it fits a leg received and a leg sent, so name its message in OrgnlMsgId";
+                return Err(Stop::Ambiguous(message.flaw("RC01", "OrgnlUETR", problem)));
             }
         }
-        desk.meant_by(message, fitting).await
+        Ok(())
     }
 
-    /// Whether an enquiry goes by ids or an amount alone, which an onward leg may or may not have had. They are unknown if it was
-    /// never placed, and the ids also if its key is lost.
-    fn may_mean_either(&self, message: &Transaction, onward: Option<&Onward>) -> bool {
-        let has_ids = !message.names_only(&Ids::default());
-        message.given_id(ORIGINAL_MESSAGE).is_none()
-            && match onward {
-                None => false,
-                Some(Onward::Placed(sent)) => has_ids && self.desk.gateway.is_lost(&sent.placed),
-                Some(_) => {
-                    message.next_agent().is_err()
-                        && (has_ids || message.text("OrgnlTxRef/IntrBkSttlmAmt").is_some())
-                }
+    /// The status of a return, a recall or the answer to one. It has no UETR, since a status beside that is the payment's.
+    async fn enquire_about_sequel(&self, message: &Transaction, kind: Kind) -> Result<Status, Stop> {
+        let (desk, given) =
+            (&self.desk, Vec::from_iter(OWN_IDS.iter().filter_map(|path| message.given_id(path))));
+        let ids = |own: Option<&str>| Ids {
+            message: message.text(ORIGINAL_MESSAGE).map(|id| (id.into(), kind)),
+            transaction: own.map(String::from),
+            ..Ids::default()
+        };
+        // A return that has not settled is known only by its key. This comes first, so that the events are no older.
+        let mut unsettled = None;
+        if kind == Kind::Return && self.named_delivery(message).is_none() {
+            for &id in &given {
+                let key = return_key(message.uetr(), Some(id));
+                let fate = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
+                    Ok(order) => order.map(|order| Fate::Ordered(order.state)),
+                    Err(Error::Ended(number)) => Some(Fate::Rejected(rejected_before(number))),
+                    Err(error) => return Err(error.into()),
+                };
+                unsettled = unsettled.or(fate.zip(Some(id)));
             }
+        }
+        desk.gateway.catch_up().await?;
+        if let Some((event, own)) = self.sequel_meant_by(message, kind, &given).await? {
+            let state = if kind == Kind::Return { State::Settled } else { State::Passed };
+            return Ok(Status {
+                ids: ids(own.as_deref()),
+                state,
+                reasons: Vec::new(),
+                line: Some(stamp(&event)),
+            });
+        }
+        match unsettled {
+            Some((fate, id)) => fate.status_unless_done(ids(Some(id))),
+            None => {
+                let family = kind.family();
+                let advice = format!(
+                    "no {family} with these ids is in the log. Give its own id, such as its RtrId, in OrgnlInstrId, or send it again"
+                );
+                Ok(pending(ids(given.first().copied()), "NOOR", &advice))
+            }
+        }
     }
 
-    /// An enquiry means the onward leg, unless it names a delivery, another bank, or an id which that leg lacks.
-    async fn means_onward(
+    /// The event of the return, recall or answer that fits all that an enquiry gives, and its own id.
+    async fn sequel_meant_by(
         &self,
         message: &Transaction,
-        onward: Option<&Onward>,
-        received: &Payment,
-    ) -> Result<bool, Error> {
-        if self.named_delivery(message).is_some() {
-            return Ok(false);
-        }
-        // Any message that is no delivery is one of the caller's own, which may have yet to come.
-        let names_own_message = message.given_id(ORIGINAL_MESSAGE).is_some();
-        if let Some(Onward::Placed(sent)) = onward
-            && !names_own_message
-            && !self.desk.has_all_of(message, sent).await?
-        {
-            return Ok(false);
-        }
-        if message.next_agent().is_err() {
-            return Ok(onward.is_some() || names_own_message);
-        }
-        let ledger = self.desk.gateway.ledger();
-        Ok(match onward.and_then(Onward::payee) {
-            Some(payee) => {
-                ledger.bank_of(payee).await? == ledger.bank_of(received.hold.transfer.from).await?
+        kind: Kind,
+        given: &[&str],
+    ) -> Result<Option<(Event, Option<String>)>, Error> {
+        let (desk, delivery, reference) =
+            (&self.desk, self.named_delivery(message), message.uetr().reference());
+        let side = match (side_of(message), delivery) {
+            (own, None) => own,
+            (Side::Payer, Some(_)) => Side::Payee,
+            (Side::Payee, Some(_)) => Side::Payer,
+        };
+        let events = desk.gateway.search_so_far(&desk.caller, reference).await?;
+        for payment in desk.payments(reference, side).await? {
+            let transfer = payment.hold.transfer;
+            let other = if side == Side::Payer { transfer.to } else { transfer.from };
+            let original = payment.ids_or_bare(desk.told_ids(&payment).await?);
+            let end_to_end = message.given_id("OrgnlEndToEndId").zip(original.end_to_end.as_deref());
+            if end_to_end.is_some_and(|(named, known)| named != known)
+                || self.names_another_bank(message, other).await?
+            {
+                continue;
             }
-            None => onward.is_some() && names_own_message,
-        })
+            for event in
+                events.iter().filter(|it| it.account == payment.placed.account && payment.concerns(it))
+            {
+                let is_of_kind = match kind {
+                    Kind::Return => event
+                        .movement
+                        .original
+                        .is_some_and(|id| payment.acceptance().map(Event::id) == Some(id)),
+                    _ => event.movement.kind == MovementKind::Message,
+                };
+                if !is_of_kind
+                    || event.is_incoming() != delivery.is_some()
+                    || delivery.is_some_and(|id| id != event.id())
+                {
+                    continue;
+                }
+                let Some(sent) = Box::pin(desk.sequel(event, kind, &payment)).await? else {
+                    // A return with no true message is delivered with one that is made from the ledger.
+                    if kind == Kind::Return && delivery.is_some() {
+                        return Ok(Some((event.clone(), None)));
+                    }
+                    continue;
+                };
+                let Ids { message: assignment, transaction: own, .. } = sent.ids();
+                let is_named = match &own {
+                    _ if delivery.is_some() => true,
+                    Some(own) => given.contains(&&**own),
+                    // Only a return of the whole amount can lack an id, and it leaves nothing for another.
+                    None if kind == Kind::Return => true,
+                    None => assignment.is_some_and(|(id, _)| message.text(ORIGINAL_MESSAGE) == Some(&id)),
+                };
+                let known = [&own, &original.instruction, &original.transaction].map(Option::as_deref);
+                if is_named && given.iter().all(|&id| known.contains(&Some(id))) {
+                    return Ok(Some((event.clone(), own)));
+                }
+            }
+        }
+        Ok(None)
     }
 }

@@ -40,7 +40,8 @@ impl Side {
 #[derive(Clone)]
 pub struct Payment {
     pub side: Side,
-    payer: MemberId,
+    /// The bank that placed the hold.
+    pub payer: MemberId,
     pub hold: Hold,
     pub placed: Event,
     /// Its acceptance, rejection or expiry.
@@ -54,6 +55,11 @@ impl Payment {
     pub fn concerns(&self, event: &Event) -> bool {
         let own = [self.hold.transfer.from, self.hold.transfer.to];
         event.cursor > self.placed.cursor && event.movement.accounts().all(|named| own.contains(&named))
+    }
+
+    /// Whether this is the line of its hold, or of a later event that it [concerns](Self::concerns).
+    pub fn has_line(&self, line: PaymentId) -> bool {
+        line == self.placed.id() || self.later.binary_search(&line.position).is_ok()
     }
 
     /// The event that settled it, if one has.

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use epochal_iso20022::{Flaw, Kind, Message, Reason, Transaction, Uetr, status_report};
+use epochal_iso20022::{Flaw, Kind, Message, Reason, Transaction, Uetr, answer_report};
 use epochal_protocol::{MovementKind, PaymentId, Reference};
 use futures_util::StreamExt;
 use serde::Serialize;
@@ -229,7 +229,8 @@ async fn ending(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
         None => Ok(None),
         Some((_, Some(_))) if payment.side == Side::Payee => Ok(None),
         Some(_) => {
-            let report = status_report(&desk.delivery_stamp(event), &[desk.full_status(&payment).await?]);
+            let (status, answer) = desk.outcome(&payment).await?;
+            let report = answer_report(&desk.delivery_stamp(event), &status, answer.as_ref());
             wrap(desk, event, &payment, Kind::Status, report).await
         }
     }
@@ -276,7 +277,7 @@ async fn is_given_up(desk: &Desk, event: &Event, payment: PaymentId) -> Result<b
         && desk.gateway.ledger().is_waived(payment.position).await?)
 }
 
-/// camt.056 and camt.029. Anyone can send a message to any account, and only the payment's other account is heard.
+/// camt.056, camt.029 and a pacs.002 that ends no hold. Anyone can send a message to any account, and only the payment's other account is heard.
 async fn said(
     desk: &Desk,
     event: &Event,
@@ -285,7 +286,7 @@ async fn said(
 ) -> Result<Option<Delivery>, Stop> {
     let side = match message.kind() {
         Kind::Recall => Side::Payee,
-        Kind::Resolution => Side::Payer,
+        Kind::Resolution | Kind::Status => Side::Payer,
         other => {
             return Err(Flaw::new("Document", format_args!("a {} came with no money", other.family())).into());
         }
@@ -298,5 +299,10 @@ async fn said(
     let payment = payment
         .ok_or_else(|| message.flaw("NOOR", "OrgnlUETR", "its sender has no part in such a payment"))?;
     desk.check_sequel(&mut message, &payment, When::At(event.position)).await?;
+    if message.kind() == Kind::Status {
+        let status = Box::pin(desk.report(&message, &payment, event.position)).await?;
+        let report = answer_report(&desk.delivery_stamp(event), &status, Some(&message));
+        return Ok(wrap(desk, event, &payment, Kind::Status, report).await?);
+    }
     Ok(forward(desk, event, &payment, message).await?)
 }

@@ -13,8 +13,8 @@ use crate::gateway::SHARED;
 use crate::store::records::Records;
 
 /// The log has each code as its index here, so add new ones at the end.
-const CODES: [&str; 12] =
-    ["NARR", "FF01", "AG01", "RC01", "CNOR", "NOOR", "AM01", "AM03", "AM05", "AM09", "AM12", "DT01"];
+const CODES: [&str; 13] =
+    ["NARR", "FF01", "AG01", "RC01", "CNOR", "NOOR", "AM01", "AM03", "AM05", "AM09", "AM12", "DT01", "AG03"];
 const PAGE: usize = 10_000;
 /// The records in which release 02233261 kept its rejections.
 pub const SPACE: &str = "rejections";

@@ -7,14 +7,16 @@ use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::Side;
 use crate::iso::rejections::return_key;
 use crate::iso::saying::carrying;
-use crate::iso::sender::{Fate, Sender, status_of};
+use crate::iso::sender::{Fate, Sender, declined, status_of};
 use crate::order::{self, Action, Money};
 
 impl Sender {
     pub async fn pay_back(&self, message: Transaction, ids: Ids) -> Result<Status, Stop> {
         let key = return_key(message.uetr(), message.text("RtrId"));
         // This waits for the fence, so a return that another signer had under way is in the log when that is searched.
-        match self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await {
+        let earlier = self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await;
+        let is_under_way = matches!(&earlier, Ok(Some(order)) if order.state == order::State::Pending);
+        match earlier {
             Err(error @ Error::Unavailable(_)) => return Err(error.into()),
             Ok(Some(earlier)) if Box::pin(self.repeats_lost_return(&message, &earlier)).await? => {
                 return Ok(status_of(ids, earlier.state, State::Settled));
@@ -24,6 +26,10 @@ impl Sender {
         // This comes before the choice of a payment, so that a later one with the same UETR cannot hide a settled return.
         if let Some(status) = self.settled_return(&message, &ids).await? {
             return Ok(status);
+        }
+        // The true return may follow under this id, so the key is left alone.
+        if let Some(objection) = message.objection() {
+            return Err(declined(objection, is_under_way));
         }
         let fate = match Stop::verdict(self.order_return(&key, &message).await)? {
             Ok(outcome) => return Ok(status_of(ids, outcome, State::Settled)),

@@ -1,12 +1,13 @@
 //! The transactions that take no money from their sender: answers to holds, recalls, and answers to recalls.
 
-use epochal_iso20022::{Flaw, Ids, Kind, Message, Stamp, State, Status, Transaction};
+use epochal_iso20022::{Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction};
 use epochal_protocol::{MovementKind, Refusal};
 
 use crate::error::Error;
 use crate::gateway::SHARED;
 use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::{Payment, Side};
+use crate::iso::naming::side_of;
 use crate::iso::sender::{Sender, line, status_of};
 use crate::order::{self, Action, Order, Payee};
 use crate::tag::ACCEPTANCES;
@@ -17,7 +18,8 @@ const MAX_SEALS: usize = 3;
 impl Sender {
     /// Gives an answer or a recall. One about a payment that the caller no longer has is only looked up, in case it is a repeat.
     pub async fn speak(&self, message: Transaction, ids: Ids) -> Result<Status, Stop> {
-        let side = if message.kind() == Kind::Recall { Side::Payer } else { Side::Payee };
+        message.check_subject()?;
+        let side = side_of(&message);
         let about = async |payment| match message.kind() {
             Kind::Status => self.answer(message.clone(), payment).await,
             _ => Box::pin(self.pass_on(message.clone(), payment, ids.clone())).await,
@@ -35,9 +37,14 @@ impl Sender {
                 return Ok(Status { ids, ..status });
             }
         }
+        Err(self.unknown(unknown))
+    }
+
+    /// The stop of a transaction whose payment is not found.
+    pub fn unknown(&self, unknown: Flaw) -> Stop {
         // It may have been carried out in an earlier network, whose payments this log lacks.
         let has_past = self.desk.gateway.has_former_network();
-        Err(if has_past { Stop::Ambiguous(unknown) } else { unknown.into() })
+        if has_past { Stop::Ambiguous(unknown) } else { unknown.into() }
     }
 
     /// pacs.002. The ledger lets a hold end only once, so of two answers that differ, the first stands.
@@ -45,35 +52,48 @@ impl Sender {
         let (desk, is_own) = (&self.desk, self.desk.reaches(&payment));
         desk.check_sequel(&mut message, &payment, When::Now).await?;
         if is_own && payment.end.is_some() {
-            return Ok(desk.status(&payment).await?);
+            return Box::pin(self.follow_up(message, payment)).await;
         }
         message.take_doubt()?;
         let hold = payment.hold.id;
-        let (key, order, state) = match message.text("TxSts").unwrap_or_default() {
-            "ACCP" | "ACSP" | "ACSC" | "ACCC" | "ACWC" | "ACWP" => {
+        let (key, order, state) = match message.status_code() {
+            _ if self.accepts(&message) => {
                 if !matches!(desk.ids(&payment).await?, Some((_, None))) {
                     return Err(message.flaw("NOOR", "OrgnlUETR", "its hold carries no true payment").into());
                 }
+                desk.check_may_settle(&payment)?;
+                // Sealing costs both banks much, so an acceptance goes bare unless its words add something.
+                let order = if message.says_more() {
+                    carrying(Action::Accept { hold }, message.clone(), &stamp(&payment.placed))?
+                } else {
+                    Action::Accept { hold }.into()
+                };
                 // An acceptance that failed stays so, and one with another id is a new attempt.
                 let attempt = message.text("StsId").map(|id| format!("/id/{id}")).unwrap_or_default();
-                (
-                    format!("{SHARED}{ACCEPTANCES}{hold}{attempt}"),
-                    Action::Accept { hold }.into(),
-                    State::Settled,
-                )
+                (format!("{SHARED}{ACCEPTANCES}{hold}{attempt}"), order, State::Settled)
             }
             "RJCT" if is_own => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;
                 (self.key_by_content(&order, &payment)?, order, State::Rejected)
             }
-            "RCVD" | "ACTC" | "PDNG" if is_own => return Ok(Box::pin(self.present_status(payment)).await?),
+            "RCVD" | "ACTC" | "PDNG" | "BLCK" if is_own => {
+                return Box::pin(self.follow_up(message, self.refreshed(payment).await?)).await;
+            }
             other => {
                 return Err(message
                     .flaw("FF01", "TxSts", format_args!("`{other}` is not ACCP, RJCT or PDNG"))
                     .into());
             }
         };
-        match self.say(&key, &order, &payment).await? {
+        let outcome = self.say(&key, &order, &payment).await?;
+        if is_own && state == State::Settled && message.says_more() && outcome != order::State::Pending {
+            // Another acceptance may have come first, and these words must then follow it.
+            let now = self.refreshed(payment.clone()).await?;
+            if now.end.is_some() {
+                return Box::pin(self.follow_up(message, now)).await;
+            }
+        }
+        match outcome {
             order::State::Done(logged) => {
                 let reasons = if state == State::Rejected { message.reasons() } else { Vec::new() };
                 Ok(Status { ids: desk.any_ids(&payment).await?, state, reasons, line: Some(line(logged)) })
@@ -82,7 +102,11 @@ impl Sender {
                 Ok(status_of(desk.any_ids(&payment).await?, order::State::Pending, state))
             }
             failed => {
-                let mut status = Box::pin(self.present_status(payment)).await?;
+                let now = self.refreshed(payment).await?;
+                if is_own && now.end.is_some() {
+                    return Box::pin(self.follow_up(message, now)).await;
+                }
+                let mut status = desk.status(&now).await?;
                 if status.state == State::Held {
                     status.reasons = status_of(Ids::default(), failed, state).reasons;
                 }
@@ -91,10 +115,10 @@ impl Sender {
         }
     }
 
-    async fn present_status(&self, payment: Payment) -> Result<Status, Error> {
+    /// A payment with all its events that are final now.
+    async fn refreshed(&self, payment: Payment) -> Result<Payment, Error> {
         self.desk.gateway.catch_up().await?;
-        let now = self.desk.payment_of(&payment.placed.movement, payment.side).await?;
-        self.desk.status(&now.unwrap_or(payment)).await
+        Ok(Box::pin(self.desk.payment_of(&payment.placed.movement, payment.side)).await?.unwrap_or(payment))
     }
 
     /// camt.056 and camt.029. One with an id of its own is the same in any message. Any other is known by its assignment's id.
@@ -123,9 +147,32 @@ impl Sender {
                 format!("these words were delivered as {}, so give it one if it is another", line.id);
             return Err(Stop::Ambiguous(message.flaw("AM05", name, problem)));
         }
-        doubt?;
-        let outcome = self.say(&self.key_by_content(&order, &payment)?, &order, &payment).await?;
-        Ok(status_of(ids, outcome, State::Passed))
+        let payment = if message.grants_recall() { self.refreshed(payment).await? } else { payment };
+        let outcome = match doubt.and(check_grant(&message, &payment)) {
+            Ok(()) => self.say(&self.key_by_content(&order, &payment)?, &order, &payment).await?,
+            // An earlier release may have passed it on.
+            Err(flaw) => Box::pin(self.said_before(&order, &payment)).await?.ok_or(flaw)?,
+        };
+        let mut status = status_of(ids, outcome, State::Passed);
+        if status.state == State::Passed && message.grants_recall() && payment.acceptance().is_some() {
+            status
+                .reasons
+                .push(Reason::note("this moves no money, so also return the payment with a pacs.004"));
+        }
+        Ok(status)
+    }
+
+    /// How a message stands if it was given before. This sends nothing new.
+    pub async fn said_before(&self, order: &Order, payment: &Payment) -> Result<Option<order::State>, Stop> {
+        let key = self.key_by_content(order, payment)?;
+        match self.said(&key, order).await {
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(other) => Err(other.into()),
+            Ok(order::State::Refused(_, Refusal::WrongRecipients)) => {
+                self.say(&key, order, payment).await.map(Some)
+            }
+            Ok(state) => Ok(Some(state)),
+        }
     }
 
     /// The line of a message that was sealed with its payment's id in place of its assignment's, under whatever key.
@@ -158,7 +205,7 @@ impl Sender {
     /// Gives an order, and gives it again under the next key if it was sealed to keys that had changed.
     ///
     /// A key is passed only once the ledger has refused its order, so one at most succeeds.
-    async fn say(&self, key: &str, order: &Order, payment: &Payment) -> Result<order::State, Stop> {
+    pub async fn say(&self, key: &str, order: &Order, payment: &Payment) -> Result<order::State, Stop> {
         let ledger = self.desk.gateway.ledger();
         let began = ledger.client().seen();
         let (mut attempt, mut seals) = (0, 0);
@@ -201,7 +248,7 @@ impl Sender {
     }
 
     /// The payment's own details are hashed too, so that nobody but its two banks can confirm a guess of the words.
-    fn key_by_content(&self, order: &Order, payment: &Payment) -> Result<String, Error> {
+    pub fn key_by_content(&self, order: &Order, payment: &Payment) -> Result<String, Error> {
         let secret = self.desk.details(&payment.placed)?.and_then(Result::ok).unwrap_or_default();
         let words = &gist(order.details.as_deref().unwrap_or_default());
         let hash = blake3::keyed_hash(blake3::hash(&secret).as_bytes(), words);
@@ -209,8 +256,17 @@ impl Sender {
     }
 }
 
+/// A payer that is told of a cancellation refunds its customer, so the hold must no longer be able to settle.
+fn check_grant(message: &Transaction, payment: &Payment) -> Result<(), Flaw> {
+    if message.grants_recall() && payment.end.is_none() {
+        let problem = "the hold is open and could still settle, so first reject it with a pacs.002";
+        return Err(message.flaw("NARR", "TxCxlSts", problem));
+    }
+    Ok(())
+}
+
 /// Sealed details, in a form that is the same however they spell numbers and BICs.
-fn gist(details: &[u8]) -> Vec<u8> {
+pub fn gist(details: &[u8]) -> Vec<u8> {
     match Message::unpack(details) {
         Some(Ok(message)) => message.respelled().to_xml().into(),
         _ => details.into(),

@@ -68,6 +68,16 @@ pub fn status_of(ids: Ids, outcome: order::State, done: State) -> Status {
     Status { ids, state, reasons, line: outcome.logged().map(line) }
 }
 
+/// The stop of a payment or a return with an objection, which ends no key. If its key has an order that is under way, an earlier
+/// release may have made that of this very transaction.
+pub fn declined(objection: &Flaw, is_under_way: bool) -> Stop {
+    if is_under_way {
+        Stop::NoAnswer("an order with its name is under way".into())
+    } else {
+        objection.clone().into()
+    }
+}
+
 /// What stands under the key of a payment or a return.
 pub enum Fate {
     /// The log has its rejection, so no order is ever carried out under it.
@@ -151,7 +161,9 @@ impl Sender {
         if side == Side::Payee
             && let Some(id) = self.named_delivery(message)
         {
-            payments.retain(|payment| payment.placed.id() == id);
+            // The answer to a recall may name the recall's delivery.
+            let names_recall = message.about() == Some(Kind::Recall);
+            payments.retain(|payment| payment.placed.id() == id || names_recall && payment.has_line(id));
         }
         Ok(payments)
     }
@@ -177,7 +189,8 @@ impl Sender {
         for payment in &candidates {
             has_match = has_match || self.desk.fits_agents(message, payment).await?;
         }
-        if !has_match || !is_whole {
+        // The stream may have yet to bring the line that the message names.
+        if !has_match || !is_whole || message.text("ClrSysRef").or(message.text("OrgnlClrSysRef")).is_some() {
             self.desk.gateway.refresh_directory().await?;
             candidates = self.candidates(message, side).await?;
         }

@@ -15,7 +15,7 @@ use crate::error::Error;
 use crate::iso::desk::{Stop, When};
 use crate::iso::history::Payment;
 use crate::iso::rejections::{payment_key, return_key};
-use crate::iso::sender::{Fate, Sender, pending, status_of};
+use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, declined, pending, status_of};
 use crate::ledger::TIMEOUT;
 use crate::order::{self, Action, Money, Order, Payee};
 
@@ -23,13 +23,14 @@ use crate::order::{self, Action, Money, Order, Payee};
 const DEFAULT_HOLD_SECONDS: u32 = 3600;
 
 impl Sender {
-    /// The status of each transaction. They run at once, but for payments with one UETR, of which the first must stand.
+    /// The status of each transaction. They run at once, but for payments with one UETR, of which the first must stand, and
+    /// statuses with one, which must keep their order.
     pub async fn send_all(&self, Message { kind, transactions }: Message) -> Result<Vec<Status>, Error> {
         let mut latest = HashMap::new();
         let tasks = transactions.into_iter().map(|each| {
-            let uetr = each.as_ref().map_or_else(|refused| refused.ids.uetr, |it| Some(it.uetr()));
+            let name = name_of(&each).filter(|_| kind.is_payment() || kind == Kind::Status);
             let (sender, (running, ended)) = (self.clone(), oneshot::channel::<()>());
-            let earlier = uetr.filter(|_| kind.is_payment()).and_then(|uetr| latest.insert(uetr, ended));
+            let earlier = name.and_then(|name| latest.insert(name, ended));
             tokio::spawn(async move {
                 let _running = running;
                 if let Some(earlier) = earlier {
@@ -48,14 +49,18 @@ impl Sender {
             ids.uetr = None;
         }
         let work = async {
-            match (transaction, kind) {
-                (Err(refused), _) => Box::pin(self.refuse(*refused, kind)).await,
-                (Ok(it), Kind::CustomerTransfer | Kind::BankTransfer) => Box::pin(self.pay(it)).await,
-                (Ok(it), Kind::Enquiry) => Box::pin(self.enquire(it)).await,
-                (Ok(it), Kind::Return) => Box::pin(self.pay_back(it, ids.clone())).await,
-                (Ok(it), Kind::Status | Kind::Recall | Kind::Resolution) => {
-                    Box::pin(self.speak(it, ids.clone())).await
-                }
+            let mut it = match transaction {
+                Ok(it) => it,
+                Err(refused) => return Box::pin(self.refuse(*refused, kind)).await,
+            };
+            it.expect_clearing_by(&self.desk.gateway.iso_settings().clearing_systems);
+            self.name(&mut it).await?;
+            match kind {
+                _ if kind.is_payment() && it.objection().is_some() => Box::pin(self.decline(it)).await,
+                Kind::CustomerTransfer | Kind::BankTransfer => Box::pin(self.pay(it)).await,
+                Kind::Enquiry => Box::pin(self.enquire(it)).await,
+                Kind::Return => Box::pin(self.pay_back(it, ids.clone())).await,
+                Kind::Status | Kind::Recall | Kind::Resolution => Box::pin(self.speak(it, ids.clone())).await,
             }
         };
         let late = || Err(Stop::NoAnswer("time ran out".into()));
@@ -111,6 +116,23 @@ impl Sender {
         match desk.sent_so_far(uetr).await? {
             Some(payment) => self.repeat(&message, &payment).await,
             None => fate.status_unless_done(ids),
+        }
+    }
+
+    /// Refuses an advice, a copy or their like, and leaves its UETR to the true payment. A copy of one that was placed gets its status.
+    async fn decline(&self, message: Transaction) -> Result<Status, Stop> {
+        let (desk, objection) = (&self.desk, message.objection().expect("only such a payment is declined"));
+        let order = match desk.gateway.status(&desk.caller, &payment_key(message.uetr()), self.wait()).await {
+            Err(Error::Ended(_)) => None,
+            order => order?,
+        };
+        desk.gateway.catch_up().await?;
+        match desk.sent_so_far(message.uetr()).await? {
+            Some(payment) => match self.repeat(&message, &payment).await {
+                Err(Stop::Flaw(_)) => Err(declined(objection, false)),
+                status => status,
+            },
+            None => Err(declined(objection, order.is_some_and(|it| it.state == order::State::Pending))),
         }
     }
 
@@ -208,7 +230,11 @@ impl Sender {
     }
 
     /// Refuses a malformed transaction. A payment's refusal names the UETR only if nothing can ever settle under it.
-    async fn refuse(&self, Refused { ids, flaw }: Refused, kind: Kind) -> Result<Status, Stop> {
+    async fn refuse(&self, refused: Refused, kind: Kind) -> Result<Status, Stop> {
+        let Refused { mut ids, is_known_by_id, flaw } = refused;
+        if let Some(id) = ids.transaction.as_deref().filter(|_| is_known_by_id) {
+            ids.uetr = Some(self.own_uetr(id).await?);
+        }
         match (ids.uetr, ids.transaction.as_deref()) {
             (Some(uetr), _) if kind.is_payment() => {
                 let fate = self.reject(&payment_key(uetr), flaw.clone(), self.could_pay(None).await?).await?;
@@ -226,10 +252,21 @@ impl Sender {
     }
 }
 
+/// The first id by which a transaction names its payment.
+fn name_of(transaction: &Result<Transaction, Box<Refused>>) -> Option<String> {
+    let ids = transaction.as_ref().map_or_else(|refused| refused.ids.clone(), Transaction::ids);
+    let original =
+        transaction.as_ref().ok().and_then(|it| it.text("OrgnlTxId").or(it.text(ORIGINAL_MESSAGE)));
+    ids.uetr.map(|uetr| uetr.to_string()).or(original.map(String::from)).or(ids.transaction)
+}
+
 fn reused(message: &Transaction) -> Flaw {
     message.flaw(
         "AM05",
         "PmtId/UETR",
-        format_args!("another payment has {}, and stands as it was", message.uetr()),
+        format_args!(
+            "another payment has {}, which may follow from its TxId, and stands as it was",
+            message.uetr()
+        ),
     )
 }

@@ -234,7 +234,9 @@ fn what_was_said_of_a_payment_stays_when_its_banks_get_other_bics() {
     let said = || {
         let body = |xml: String| xml[xml.rfind("</CreDtTm>").unwrap()..].to_owned();
         [(&a, 2), (&b, 10)].map(|(api, account)| {
-            let asked = [1, 2, 3].map(|number| body(post(api, "", &pacs028(&uetr(number)))));
+            let ask =
+                |number| if account == 2 { pacs028(&uetr(number)) } else { about_received(api, number) };
+            let asked = [1, 2, 3].map(|number| body(post(api, "", &ask(number))));
             (inbox(api), asked, body(report(api, account, "camt.054")))
         })
     };
@@ -325,10 +327,17 @@ pub fn to(bank: &str, message: &str) -> String {
 /// The message, with the id of the delivery that it answers.
 pub fn about(delivery: &Value, message: &str) -> String {
     let ids = format!(
-        "<OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>",
-        text(&delivery["id"])
+        "<OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>{}</OrgnlMsgNmId>",
+        text(&delivery["id"]),
+        text(&delivery["type"])
     );
     message.replace("<OrgnlUETR>", &format!("<OrgnlGrpInf>{ids}</OrgnlGrpInf><OrgnlUETR>"))
+}
+
+/// An enquiry about the first payment that the bank received under this UETR.
+pub fn about_received(api: &Api, number: u64) -> String {
+    let is_offer = |it: &Value| it["uetr"] == uetr(number) && it["role"] == "payee";
+    about(&inbox(api).into_iter().find(is_offer).unwrap(), &pacs028(&uetr(number)))
 }
 
 #[test]
@@ -361,8 +370,9 @@ fn of_two_banks_payments_under_one_uetr_an_answer_reaches_only_the_one_that_it_n
     assert_eq!(send(&b, &to(A, &about(&offers[0], &accept))), "RJCT RC01");
     assert_eq!(send(&b, &to(A, &accept)), "ACSC");
     assert_eq!(banks.balance(10), 1_000_500);
-    [&accept, &ask, &pay_back].into_iter().for_each(is_ambiguous);
-    assert_eq!([STRANGER, A].map(|bank| send(&b, &to(bank, &ask))), ["ACSP", "ACSC"]);
+    [&accept, &pay_back].into_iter().for_each(is_ambiguous);
+    assert_eq!([&ask, &to(STRANGER, &ask), &to(A, &ask)].map(|it| send(&b, it)), ["PDNG NOOR"; 3]);
+    assert_eq!([0, 1].map(|nth| send(&b, &about(&offers[nth], &ask))), ["ACSP", "ACSC"]);
     assert_eq!(send(&b, &about(&offers[0], &pacs002(&[uetr(1)], Some("AC04")))), "RJCT AC04");
 
     assert_eq!(send(&a, &camt056(&uetr(1), A, B)), "ACTC");
@@ -387,10 +397,11 @@ fn an_enquiry_that_names_one_bank_is_not_answered_with_the_payment_of_another() 
     let (banks, _gateways, [a, b]) = two_banks();
     pay_as_stranger(&banks);
     assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
-    let ask = pacs028(&uetr(1));
+    let ask = about_received(&b, 1);
     assert_eq!([STRANGER, A].map(|bank| send(&b, &to(bank, &ask))), ["ACSC", "PDNG NOOR"]);
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
-    assert_eq!(send(&b, &to(A, &ask)), "ACSP");
+    let second = about(&inbox(&b)[2], &pacs028(&uetr(1)));
+    assert_eq!([ask, second].map(|it| send(&b, &to(A, &it))), ["PDNG NOOR", "ACSP"]);
 }
 
 #[test]
@@ -403,10 +414,10 @@ fn a_bank_that_passes_a_payment_on_under_its_uetr_can_ask_about_either_leg() {
     let ask = pacs028(&uetr(1));
     let enquiries = [to(STRANGER, &ask), about(&inbox(&b)[0], &ask), to(A, &ask), ask];
     let answers = || enquiries.each_ref().map(|enquiry| send(&b, enquiry));
-    assert_eq!(answers(), ["ACSC", "ACSC", "RJCT AC04", "RJCT AC04"]);
+    assert_eq!(answers(), ["PDNG NOOR", "ACSC", "RJCT AC04", "RJCT AC04"]);
     // The next bank cannot hide the leg that it rejected behind one of its own.
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
-    assert_eq!(answers(), ["ACSC", "ACSC", "RJCT AC04", "RJCT AC04"]);
+    assert_eq!(answers(), ["PDNG NOOR", "ACSC", "RJCT AC04", "RJCT AC04"]);
 }
 
 #[test]
@@ -462,7 +473,7 @@ fn a_payment_is_pending_while_the_ledger_is_down_and_one_that_nobody_answers_exp
         });
     });
     until("it is held", || send(&a, &one(2, "2.00")) == "ACSP");
-    until("the other has expired", || send(&b, &pacs028(&uetr(1))) == "RJCT AB05");
+    until("the other has expired", || send(&b, &about_received(&b, 1)) == "RJCT AB05");
     assert_eq!(send(&b, &pacs002(&[uetr(1), uetr(2)], None)), "RJCT AB05, ACSC");
     assert_eq!(
         Vec::from_iter(column(&inbox(&a), "document").into_iter().map(statuses)),

@@ -7,7 +7,8 @@ use super::harness::{Banks, Gateway, column, payment, text, with};
 use super::iso_delivery::payer_with;
 use super::iso_status::naming;
 use super::iso20022::{
-    A, B, MESSAGES, STRANGER, all, hold_as_stranger, inbox, one, report, send, to, two_banks,
+    A, B, MESSAGES, STRANGER, about, about_received, all, hold_as_stranger, inbox, one, report, send, to,
+    two_banks,
 };
 use crate::command::{succeeds, until};
 
@@ -65,16 +66,17 @@ fn an_enquiry_that_fits_a_settled_leg_never_gets_the_rejection_of_the_onward_leg
     let (_banks, _gateways, [a, b]) = two_banks();
     let amount = r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">5.00</IntrBkSttlmAmt></OrgnlTxRef></TxInf>"#;
     for (number, payee, onward, answer) in
-        [(1, STRANGER, "RJCT CNOR", "PDNG RC01"), (2, A, "RJCT AM04", "ACSC")]
+        [(1, STRANGER, "RJCT CNOR", "PDNG RC01"), (2, A, "RJCT AM04", "PDNG NOOR")]
     {
         let ask = pacs028(&uetr(number));
         assert_eq!(send(&a, &one(number, "5.00")), "ACSP");
         assert_eq!(send(&b, &pacs002(&[uetr(number)], None)), "ACSC");
         assert_eq!(send(&b, &pacs009(&uetr(number), "99999.00", B, payee)), onward);
         assert_eq!([send(&b, &ask.replace("</TxInf>", amount)), send(&b, &ask)], [answer, onward]);
+        assert_eq!(send(&b, &about_received(&b, number).replace("</TxInf>", amount)), "ACSC");
     }
     let by_id = naming("<OrgnlTxId>TX-9e3779b9</OrgnlTxId>", &pacs028(&uetr(1)));
-    assert_eq!([send(&b, &by_id), send(&b, &to(A, &by_id))], ["PDNG RC01", "ACSC"]);
+    assert_eq!([send(&b, &by_id), send(&b, &to(A, &by_id))], ["PDNG RC01"; 2]);
 }
 
 #[test]
@@ -101,8 +103,9 @@ fn stops_after_a_lost_key() -> usize {
     let gateways = [payer_with(&banks, ""), banks.gateway(1)];
     let [a, b] = gateways.each_ref().map(Gateway::api);
     let terms = json!({ "reference": uetr(1), "details": "hello", "seconds": 1 });
-    b.post(200, "/v1/holds?wait=60", "cent", &with(payment("10", "2", "0.01"), terms));
-    until("it has expired", || send(&a, &pacs028(&uetr(1))) == "RJCT AB05");
+    let hold = b.post(200, "/v1/holds?wait=60", "cent", &with(payment("10", "2", "0.01"), terms));
+    let ask = about(&json!({ "id": hold["id"], "type": "pacs.008" }), &pacs028(&uetr(1)));
+    until("it has expired", || send(&a, &ask) == "RJCT AB05");
     let key = succeeds(banks.path(), "keygen --encryption new.key");
     succeeds(banks.path(), &format!("member set-encryption-key {key} --as 0 --key localnet/operator-0.key"));
     let mut after = String::from("0");
@@ -175,7 +178,8 @@ fn nothing_waits_for_a_key_that_is_declared_lost() {
     assert_eq!(all(&report(&a, 2, "camt.054"), "Ntry").len(), 2);
     // It cannot tell a repeat from another payment, and so must not reject it.
     assert_eq!([send(&a, &one(1, "5.00")), send(&a, &pacs028(&uetr(1)))], ["PDNG NARR", "ACSC"]);
-    let ask = naming("<OrgnlEndToEndId>FUNDING</OrgnlEndToEndId>", &pacs028(&uetr(2)));
+    let ask = about(&json!({ "id": inbox(&a)[2]["id"], "type": "pacs.009" }), &pacs028(&uetr(2)));
+    let ask = naming("<OrgnlEndToEndId>FUNDING</OrgnlEndToEndId>", &ask);
     assert_eq!(
         [pacs002(&[uetr(2)], None), pacs004("R-2", &uetr(2), "1.00"), ask].map(|it| send(&a, &it)),
         ["ACSC"; 3]

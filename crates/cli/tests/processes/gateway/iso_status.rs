@@ -6,7 +6,8 @@ use epochal_iso20022::samples::*;
 
 use super::harness::{Api, Banks, Gateway, column};
 use super::iso20022::{
-    A, B, STRANGER, all, hold_as_stranger, inbox, one, post, send, set_bic, statuses, to, two_banks,
+    A, B, STRANGER, about_received, all, hold_as_stranger, inbox, one, post, send, set_bic, statuses, to,
+    two_banks,
 };
 use crate::command::succeeds;
 
@@ -113,11 +114,12 @@ fn an_enquiry_about_an_onward_leg_never_gets_the_status_of_the_leg_that_was_rece
     let own =
         "<OrgnlGrpInf><OrgnlMsgId>B-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
     let ask = pacs028(&uetr(1));
-    let enquiries = [naming(own, &ask), naming("<OrgnlTxId>TX-9e3779b9</OrgnlTxId>", &ask), to(A, &ask)];
+    let by_id = naming("<OrgnlTxId>TX-9e3779b9</OrgnlTxId>", &ask);
+    let enquiries = [naming(own, &ask), by_id, to(A, &ask), about_received(&b, 1)];
     let answers = || enquiries.each_ref().map(|enquiry| send(&b, enquiry));
-    assert_eq!(answers(), ["PDNG NOOR", "PDNG NOOR", "ACSC"]);
+    assert_eq!(answers(), ["PDNG NOOR", "PDNG NOOR", "PDNG NOOR", "ACSC"]);
     assert_eq!(send(&b, &pacs008("B-1", &[transfer(&uetr(1), "5.00", B, STRANGER)])), "RJCT CNOR");
-    assert_eq!(answers(), ["RJCT CNOR", "RJCT CNOR", "ACSC"]);
+    assert_eq!(answers(), ["RJCT CNOR", "RJCT CNOR", "PDNG RC01", "ACSC"]);
     assert_eq!(send(&b, &ask), "RJCT CNOR");
 }
 

@@ -1,12 +1,11 @@
 //! Whose payment a message is about: which caller's, which bank's, and which leg.
 
 use epochal_iso20022::samples::*;
-use epochal_known_bug::known_bug;
 use serde_json::json;
 
 use super::harness::{Banks, Gateway, column, payment, text, with};
 use super::iso_status::naming;
-use super::iso20022::{A, B, STRANGER, inbox, one, send, set_bic, to, two_banks};
+use super::iso20022::{A, B, STRANGER, about_received, inbox, one, send, set_bic, to, two_banks};
 use crate::command::succeeds;
 
 /// A bank's gateway on its usual store, with one more caller, `other`.
@@ -104,21 +103,32 @@ fn an_enquiry_with_the_ids_or_the_bank_of_one_leg_never_gets_the_status_of_the_o
     assert_eq!(send(&b, &instructed("OUT", pacs009(&uetr(1), "5.00", B, A))), "ACSP");
     let ask = pacs028(&uetr(1));
     for (name, id, status) in
-        [("TxId", "TX-9e3779b9", "ACSC"), ("InstrId", "IN", "ACSC"), ("InstrId", "OUT", "ACSP")]
+        [("TxId", "TX-9e3779b9", "PDNG RC01"), ("InstrId", "IN", "PDNG NOOR"), ("InstrId", "OUT", "ACSP")]
     {
         assert_eq!(send(&b, &naming(&format!("<Orgnl{name}>{id}</Orgnl{name}>"), &ask)), status);
     }
     assert_eq!([send(&b, &to(STRANGER, &ask)), send(&b, &ask)], ["PDNG NOOR", "ACSP"]);
+    let received = |id| naming(&format!("<OrgnlInstrId>{id}</OrgnlInstrId>"), &about_received(&b, 1));
+    assert_eq!(["IN", "OUT"].map(|id| send(&b, &received(id))), ["ACSC", "PDNG NOOR"]);
 }
 
 #[test]
-#[known_bug("Q408", fails_with = "it was placed after its RJCT")]
 fn a_rejection_that_answers_a_bare_enquiry_holds_for_the_banks_own_payment_too() {
     let (_banks, _gateways, [a, b]) = two_banks();
     assert_eq!(send(&b, &pacs009(&uetr(1), "0.01", B, A)), "ACSP");
     assert_eq!(send(&a, &pacs002(&[uetr(1)], Some("AC04"))), "RJCT AC04");
     let answers = [send(&a, &pacs028(&uetr(1))), send(&a, &one(1, "5.00"))];
     assert_ne!(answers, ["RJCT AC04", "ACSP"], "it was placed after its RJCT");
+    assert_eq!(answers, ["PDNG NOOR", "ACSP"]);
+    // Nor does the very bank that is to be paid make a payment read as settled, by sending its like.
+    assert_eq!(send(&b, &pacs008("M-1", &[transfer(&uetr(2), "5.00", B, A)])), "ACSP");
+    assert_eq!(send(&a, &pacs002(&[uetr(2)], None)), "ACSC");
+    let ask = pacs028(&uetr(2));
+    let by_id = to(B, &naming("<OrgnlTxId>TX-3c6ef372</OrgnlTxId>", &ask));
+    assert_eq!(
+        [ask, by_id, about_received(&a, 2)].map(|it| send(&a, &it)),
+        ["PDNG NOOR", "PDNG NOOR", "ACSC"]
+    );
 }
 
 #[test]
@@ -132,7 +142,9 @@ fn an_enquiry_changes_nothing_and_only_the_payments_own_callers_learn_of_its_rej
     );
     let (a, rejection) = (gateway.api(), pacs002(&[uetr(1)], Some("AC04")));
     assert_eq!([send(&b, &pacs009(&uetr(1), "0.01", B, A)), send(&a, &rejection)], ["ACSP", "RJCT AC04"]);
-    assert_eq!([&gateway.as_caller("reader"), &a].map(|api| send(api, &pacs028(&uetr(1)))), ["RJCT AC04"; 2]);
+    let (ask, callers) =
+        (about_received(&a, 1), ["reader", "bank", "other"].map(|name| gateway.as_caller(name)));
+    assert_eq!(callers.each_ref().map(|api| send(api, &ask)), ["RJCT AC04", "RJCT AC04", "PDNG NOOR"]);
     assert_eq!(
         [send(&gateway.as_caller("other"), &rejection), send(&a, &one(1, "5.00"))],
         ["RJCT NOOR", "ACSP"]

@@ -14,6 +14,8 @@ mod iso20022;
 mod iso_attempts;
 mod iso_delivery;
 mod iso_doubts;
+mod iso_meaning;
+mod iso_sepa;
 mod iso_status;
 mod iso_whose;
 mod kills;
