@@ -405,6 +405,17 @@ impl Desk {
             || Stop::verdict(Box::pin(self.check_reference(message, payment)).await)?.is_err())
     }
 
+    /// The line of this ledger that a message gives as the clearing system's reference, and where it does so.
+    pub fn named_line(&self, message: &Transaction) -> Option<(&'static str, PaymentId)> {
+        // A return's `ClrSysRef` is its own.
+        let path = if matches!(message.kind(), Kind::Status | Kind::Enquiry) {
+            "ClrSysRef"
+        } else {
+            "OrgnlClrSysRef"
+        };
+        Some((path, self.gateway.delivery_ids().line_in(message.text(path)?).ok()?))
+    }
+
     /// Checks what a message of the caller's says of a payment's message and lines.
     async fn check_reference(&self, message: &Transaction, payment: &Payment) -> Result<(), Stop> {
         let ids = payment.ids_or_bare(self.told_ids(payment).await?);
@@ -413,21 +424,14 @@ impl Desk {
             self.unit(payment.placed.currency).await?,
             payment.hold.transfer.amount,
         )?;
-        let line_at = |path| self.gateway.delivery_ids().line_in(message.text(path)?).ok();
-        // A return's `ClrSysRef` is its own.
-        let path = if matches!(message.kind(), Kind::Status | Kind::Enquiry) {
-            "ClrSysRef"
-        } else {
-            "OrgnlClrSysRef"
-        };
-        if line_at(path).is_some_and(|line| !payment.has_line(line)) {
+        if let Some((path, _)) = self.named_line(message).filter(|(_, line)| !payment.has_line(*line)) {
             return Err(message.misnames(path).into());
         }
         // A payer may have sent its payment in several messages, and the log has one. A payee had just one delivery.
         if let Some(named) = message.given_id(ORIGINAL_MESSAGE)
             && payment.side == Side::Payee
             && message.about().is_none_or(Kind::is_payment)
-            && line_at(ORIGINAL_MESSAGE) != Some(payment.placed.id())
+            && self.gateway.delivery_ids().line_in(named) != Ok(payment.placed.id())
             && let Some(Ok(sent)) = self.left_in(&payment.placed)?
             && sent.ids().message.is_none_or(|(id, _)| id != named)
         {

@@ -14,6 +14,7 @@ use crate::iso::naming::side_of;
 use crate::iso::rejections::{payment_key, rejected_before, return_key};
 use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, pending, status_of};
 use crate::ledger::ever_had;
+use crate::order;
 
 /// Where an enquiry about a return or a recall may give that one's own id. Either may be the payment's instead.
 const OWN_IDS: [&str; 2] = ["OrgnlInstrId", "OrgnlTxId"];
@@ -168,16 +169,17 @@ impl Sender {
                 line: Some(stamp(&event)),
             });
         }
-        match unsettled {
-            Some((fate, id)) => fate.status_unless_done(ids(Some(id))),
-            None => {
-                let family = kind.family();
-                let advice = format!(
-                    "no {family} with these ids is in the log. Give its own id, such as its RtrId, in OrgnlInstrId, or send it again"
-                );
-                Ok(pending(ids(given.first().copied()), "NOOR", &advice))
+        let advice = match unsettled {
+            Some((Fate::Ordered(order::State::Done(_)), _)) => {
+                "a return has that RtrId, and does not fit the rest"
             }
-        }
+            Some((fate, id)) => return fate.status_unless_done(ids(Some(id))),
+            None if given.is_empty() => {
+                "the log keeps no MsgId, so give the RtrId, CxlId or CxlStsId in OrgnlInstrId, or send it again"
+            }
+            None => "the log has none with that id in OrgnlInstrId or OrgnlTxId, so send it again",
+        };
+        Ok(pending(ids(given.first().copied()), "NOOR", advice))
     }
 
     /// The event of the return, recall or answer that fits all that an enquiry gives, and its own id.
@@ -187,61 +189,67 @@ impl Sender {
         kind: Kind,
         given: &[&str],
     ) -> Result<Option<(Event, Option<String>)>, Error> {
-        let (desk, delivery, reference) =
-            (&self.desk, self.named_delivery(message), message.uetr().reference());
+        let (desk, reference) = (&self.desk, message.uetr().reference());
+        let delivery = self.named_delivery(message);
         let side = match (side_of(message), delivery) {
             (own, None) => own,
             (Side::Payer, Some(_)) => Side::Payee,
             (Side::Payee, Some(_)) => Side::Payer,
         };
-        let events = desk.gateway.search_so_far(&desk.caller, reference).await?;
+        let mut events = desk.gateway.search_so_far(&desk.caller, reference).await?;
+        events.retain(|event| {
+            delivery.map_or(!event.is_incoming(), |id| event.is_incoming() && event.id() == id)
+        });
         for payment in desk.payments(reference, side).await? {
-            let transfer = payment.hold.transfer;
-            let other = if side == Side::Payer { transfer.to } else { transfer.from };
-            let original = payment.ids_or_bare(desk.told_ids(&payment).await?);
-            let end_to_end = message.given_id("OrgnlEndToEndId").zip(original.end_to_end.as_deref());
-            if end_to_end.is_some_and(|(named, known)| named != known)
-                || self.names_another_bank(message, other).await?
-            {
-                continue;
-            }
-            for event in
-                events.iter().filter(|it| it.account == payment.placed.account && payment.concerns(it))
-            {
-                let is_of_kind = match kind {
-                    Kind::Return => event
-                        .movement
-                        .original
-                        .is_some_and(|id| payment.acceptance().map(Event::id) == Some(id)),
-                    _ => event.movement.kind == MovementKind::Message,
-                };
-                if !is_of_kind
-                    || event.is_incoming() != delivery.is_some()
-                    || delivery.is_some_and(|id| id != event.id())
-                {
-                    continue;
-                }
-                let Some(sent) = Box::pin(desk.sequel(event, kind, &payment)).await? else {
+            for event in events.iter().filter(|event| could_carry(event, kind, &payment)) {
+                let sent = Box::pin(desk.sequel(event, kind, &payment)).await?.map(|sent| sent.ids());
+                let is_named = match &sent {
                     // A return with no true message is delivered with one that is made from the ledger.
-                    if kind == Kind::Return && delivery.is_some() {
-                        return Ok(Some((event.clone(), None)));
-                    }
-                    continue;
-                };
-                let Ids { message: assignment, transaction: own, .. } = sent.ids();
-                let is_named = match &own {
-                    _ if delivery.is_some() => true,
-                    Some(own) => given.contains(&&**own),
+                    None => kind == Kind::Return && delivery.is_some(),
+                    Some(_) if delivery.is_some() => true,
+                    Some(Ids { transaction: Some(own), .. }) => given.contains(&&**own),
                     // Only a return of the whole amount can lack an id, and it leaves nothing for another.
-                    None if kind == Kind::Return => true,
-                    None => assignment.is_some_and(|(id, _)| message.text(ORIGINAL_MESSAGE) == Some(&id)),
+                    Some(_) if kind == Kind::Return => true,
+                    Some(Ids { message: assignment, .. }) => {
+                        assignment.as_ref().map(|(id, _)| &**id) == message.text(ORIGINAL_MESSAGE)
+                    }
                 };
-                let known = [&own, &original.instruction, &original.transaction].map(Option::as_deref);
-                if is_named && given.iter().all(|&id| known.contains(&Some(id))) {
+                let own = sent.map_or_else(|| Some(desk.delivery_stamp(event).id), |ids| ids.transaction);
+                if is_named && self.fits_sequel(message, &payment, event, own.as_deref()).await? {
                     return Ok(Some((event.clone(), own)));
                 }
             }
         }
         Ok(None)
     }
+
+    /// Whether all that an enquiry gives is true of a payment, or of this later event of it, which has the id `own`.
+    async fn fits_sequel(
+        &self,
+        message: &Transaction,
+        payment: &Payment,
+        event: &Event,
+        own: Option<&str>,
+    ) -> Result<bool, Error> {
+        let (desk, transfer) = (&self.desk, payment.hold.transfer);
+        let original = payment.ids_or_bare(desk.told_ids(payment).await?);
+        let known = [own, original.instruction.as_deref(), original.transaction.as_deref()];
+        let (unit, rest) = (desk.unit(event.currency).await?, Ids { transaction: None, ..original.clone() });
+        let other = if payment.side == Side::Payer { transfer.to } else { transfer.from };
+        Ok(OWN_IDS.iter().filter_map(|path| message.given_id(path)).all(|id| known.contains(&Some(id)))
+            && [transfer.amount, event.movement.amount]
+                .iter()
+                .any(|&it| message.check_original(&rest, unit, it).is_ok())
+            && desk.named_line(message).is_none_or(|(_, line)| payment.has_line(line))
+            && !self.names_another_bank(message, other).await?)
+    }
+}
+
+/// Whether an event is a return of a payment, or else a message about it.
+fn could_carry(event: &Event, kind: Kind, payment: &Payment) -> bool {
+    let is_of_kind = match (kind, payment.acceptance()) {
+        (Kind::Return, accepted) => accepted.is_some_and(|it| event.movement.original == Some(it.id())),
+        _ => event.movement.kind == MovementKind::Message,
+    };
+    is_of_kind && event.account == payment.placed.account && payment.concerns(event)
 }

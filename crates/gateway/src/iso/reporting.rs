@@ -99,7 +99,7 @@ impl Desk {
         Ok(match (end_by(payment, when).map(|end| end.movement.kind), message.posting()) {
             (None, _) if !INTERIM.contains(&code) => Err("it may follow only an acceptance, such as ACWP"),
             (None, _) if message.says_more() => Ok(State::Held),
-            (None, _) => Err("with no reason it is not passed on either"),
+            (None, _) => Err("it is passed on only with a reason"),
             (Some(MovementKind::Accept), Some(posting)) => Ok(State::Reported(posting)),
             (Some(MovementKind::Accept), None) => match (code, self.posting(payment, when).await?) {
                 ("RJCT", _) => Err("the payment has settled, and only a pacs.004 gives it back"),
@@ -155,17 +155,17 @@ impl Sender {
                 return Err(Stop::NoAnswer("it is being passed on".into()));
             }
             Ok(Passing::Ordered(order::State::Done(logged))) => {
-                format!("it was passed on as {}", line(logged).id)
+                format!("was passed on as {}", line(logged).id)
             }
             Ok(Passing::Ordered(failed)) => {
                 status.reasons = status_of(status.ids.clone(), failed, status.state).reasons;
-                "it was not passed on, and a new attempt takes a new StsId".into()
+                "was not passed on, and a new attempt takes a new StsId".into()
             }
-            Err(Flaw { path, problem, .. }) => format!("it has no effect: {path}: {problem}"),
+            Err(Flaw { path, problem, .. }) => format!("has no effect ({path}: {problem})"),
         };
         let open =
-            if status.state == State::Held { " accepts nothing, so the hold stays open, and" } else { ":" };
-        status.reasons.push(Reason::note(&format!("{code}{open} {note}")));
+            if status.state == State::Held { ". It accepts nothing, so the hold stays open" } else { "" };
+        status.reasons.push(Reason::note(&format!("{code} {note}{open}")));
         Ok(status)
     }
 

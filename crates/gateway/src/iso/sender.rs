@@ -185,12 +185,11 @@ impl Sender {
         // A store that is being built again may have only one of the payments that the caller was given.
         let is_whole = self.desk.gateway.is_following();
         let mut candidates = self.candidates(message, side).await?;
-        let mut has_match = false;
-        for payment in &candidates {
+        let (mut has_match, line) = (false, self.desk.named_line(message));
+        for payment in candidates.iter().filter(|it| line.is_none_or(|(_, line)| it.has_line(line))) {
             has_match = has_match || self.desk.fits_agents(message, payment).await?;
         }
-        // The stream may have yet to bring the line that the message names.
-        if !has_match || !is_whole || message.text("ClrSysRef").or(message.text("OrgnlClrSysRef")).is_some() {
+        if !has_match || !is_whole {
             self.desk.gateway.refresh_directory().await?;
             candidates = self.candidates(message, side).await?;
         }

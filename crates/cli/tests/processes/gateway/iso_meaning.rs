@@ -70,8 +70,9 @@ fn an_advice_that_an_earlier_release_placed_keeps_its_status_and_cannot_be_accep
     let advice = one(1, "5.00").replace("CLRG", "COVE");
     let terms = json!({ "reference": uetr(1), "details": advice, "seconds": 600 });
     a.post(200, "/v1/holds?wait=60", "old", &with(payment("2", "10", "5.00"), terms));
-    assert_eq!((send(&a, &advice), column(&inbox(&b), "type")), ("ACSP".into(), vec!["pacs.008"]));
+    assert_eq!(column(&inbox(&b), "type"), ["pacs.008"]);
     is_refused(&b, &status(1, "ACCP", ""), "AG03", "SttlmMtd");
+    assert_eq!(send(&a, &advice), "ACSP");
     assert_eq!((send(&b, &status(1, "RJCT", "AG03")), banks.balance(2)), ("RJCT AG03".into(), 1_000_000));
 }
 
@@ -109,8 +110,9 @@ fn only_a_status_that_fits_a_payment_in_every_field_ends_its_hold() {
 fn a_recall_is_granted_only_once_its_hold_cannot_settle() {
     let (_banks, _gateways, [a, b]) = two_banks();
     assert_eq!([send(&a, &one(1, "5.00")), send(&a, &camt056(&uetr(1), A, B))], ["ACSP", "ACTC"]);
-    let grant = about(&inbox(&b)[1], &camt029(&uetr(1), B, A).replace("RJCR", "CNCL"));
+    let grant = camt029(&uetr(1), B, A).replace("RJCR", "CNCL");
     is_refused(&b, &grant, "NARR", "reject it");
+    let grant = about(&inbox(&b)[1], &grant);
     assert_eq!([send(&b, &status(1, "RJCT", "FOCR")), send(&b, &grant)], ["RJCT FOCR", "ACTC"]);
     assert_eq!(column(&inbox(&a), "type"), ["pacs.002", "camt.029"]);
 }
@@ -134,6 +136,13 @@ fn an_enquiry_about_a_return_or_a_recall_gets_that_ones_state() {
     );
     assert_eq!(["CXL-1", "CXL-2"].map(|id| ask(&a, "camt.056", id)), ["ACTC", "PDNG NOOR"]);
     assert_eq!(["R-1", "R-2", "R-3"].map(|id| ask(&b, "pacs.004", id)), ["ACSC", "RJCT AM09", "PDNG NOOR"]);
+    let of_amount = |amount: &str| {
+        let own = naming("<OrgnlTxId>R-1</OrgnlTxId>", &concerning("X", "pacs.004", &pacs028(&uetr(1))));
+        let terms =
+            format!(r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">{amount}</IntrBkSttlmAmt></OrgnlTxRef>"#);
+        send(&b, &own.replace("</TxInf>", &(terms + "</TxInf>")))
+    };
+    assert_eq!(["1.00", "2.00"].map(of_amount), ["ACSC", "PDNG NOOR"]);
     // Neither bank sent what the other did, and each can ask about what it received by its delivery.
     assert_eq!([ask(&b, "camt.056", "CXL-1"), ask(&a, "pacs.004", "R-1")], ["PDNG NOOR"; 2]);
     let last = |api| send(api, &about(&inbox(api).pop().unwrap(), &pacs028(&uetr(1))));
