@@ -145,6 +145,7 @@ impl Sender {
         let mut status = desk.status(&payment).await?;
         let is_plain_repeat = self.accepts(&message)
             && !message.says_more()
+            && message.objection().is_none()
             && payment.acceptance().is_some_and(|accepted| accepted.sealed.is_none());
         if status.state == State::Rejected || is_plain_repeat {
             return Ok(status);

@@ -211,6 +211,7 @@ fn a_status_that_has_no_effect_says_so_and_none_can_contradict_the_ledger() {
     lie("ACCC");
     assert_eq!(send(&b, &status(1, "ACCP", "")), "ACSC");
     ["RJCT", "PDNG", "ACSP", "WHAT"].into_iter().for_each(|code| is_idle(code, "AC04", "ACSC"));
+    assert!(all(&post(&b, "wait=60", &copied(&status(1, "ACCP", ""))), "AddtlInf")[0].contains("no effect"));
     lie("RJCT");
     assert_eq!(column(&inbox(&a), "type"), ["withheld", "pacs.002", "withheld"]);
     assert_eq!(send(&a, &pacs028(&uetr(1))), "ACSC");
