@@ -13,6 +13,7 @@ mod gateway_import;
 mod halves;
 mod hearing;
 mod history;
+mod importing;
 mod keys;
 mod naming;
 mod node_keys;
@@ -60,6 +61,7 @@ fn main() -> ExitCode {
     check_gateway(&mut cases);
     check_gateway_import(&mut cases);
     check_outboxes(&mut cases);
+    check_importing(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -492,6 +494,16 @@ fn check_outboxes(cases: &mut Cases) {
         (QuestionClaims, UNASKED),
     ] {
         cases.check(&format!("outboxes/{flaw:?}"), Outboxes(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_importing(cases: &mut Cases) {
+    use importing::{AGAIN, DENIED, Flaw::*, Importing, MISLED};
+    cases.check("importing", Importing(None), None);
+    for (flaw, failure) in
+        [(NoWait, AGAIN), (WaitingIsLeft, AGAIN), (WaitingIsNamed, MISLED), (CallOffFirst, DENIED)]
+    {
+        cases.check(&format!("importing/{flaw:?}"), Importing(Some(flaw)), Some(failure));
     }
 }
 
