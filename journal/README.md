@@ -705,7 +705,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 1720 | [Tags in the gateway's requests](1720-tags-in-the-gateways-requests.md) | **Superseded** by [2500](2500-the-ledger-keeps-the-gateways-keys.md) |
 | 1721 | [Two gateways that share no store](1721-two-gateways-that-share-no-store.md) | |
 | 1740 | [An ISO 20022 rejection ends the payment's key, in the log](1740-a-rejection-ends-its-key.md) | |
-| 1760 | [An outbox reads its keys from the log](1760-an-outbox-reads-its-keys-from-the-log.md) | |
+| 1760 | [An outbox reads its keys from the log](1760-an-outbox-reads-its-keys-from-the-log.md) | Superseded by [2510](2510-import-old-keys-once.md) |
 | 1761 | [The exit status follows from what was sent](1761-the-exit-status-follows-from-what-was-sent.md) | |
 | 1780 | [Who is a witness](1780-who-is-a-witness.md) | |
 | 1781 | [One check of the history, for `backup` and `verify`](1781-one-check-of-the-history.md) | |
@@ -722,7 +722,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 1950 | [Where the gateway's added time went](1950-where-the-gateways-time-went.md) | |
 | 1951 | [Payments are the bank's, and a caller only reaches some](1951-payments-are-the-banks.md) | |
 | 2000 | [The ledger keeps idempotency keys](2000-the-ledger-keeps-keys.md) | |
-| 2001 | [What the ledger did not know of a key](2001-what-the-ledger-did-not-know-of-a-key.md) | |
+| 2001 | [What the ledger did not know of a key](2001-what-the-ledger-did-not-know-of-a-key.md) | Superseded by [2510](2510-import-old-keys-once.md) |
 | 2020 | [Timeouts need the cosigner](2020-timeouts-need-the-cosigner.md) | |
 | 2040 | [A second reading of what retired keys can do](2040-a-second-reading-of-what-retired-keys-can-do.md) | |
 | 2060 | [Each queued payment is in one line, and lines are served by round robin](2060-one-line-for-each-payment.md) | |
@@ -745,7 +745,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2301 | [Attempts at W21, K20, O145 and O8, none of which was kept](2301-attempts-at-four-stalls.md) | |
 | 2240 | [Keys across an export, and across a gap](2240-keys-across-an-export-and-a-gap.md) | |
 | 2320 | [Two leads of the operator's tools](2320-leads-of-the-operators-tools.md) | |
-| 2400 | [Which like payments an outbox doubts](2400-which-like-payments-are-doubted.md) | |
+| 2400 | [Which like payments an outbox doubts](2400-which-like-payments-are-doubted.md) | Superseded by [2510](2510-import-old-keys-once.md) |
 | 2401 | [The leads about the clients, and what came of each](2401-the-leads-about-the-clients.md) | |
 | 2440 | [A gateway passes waived history only on its operator's word](2440-a-gateway-after-a-waiver.md) | Replaced by [2570](2570-a-proved-waiver.md) |
 | 2441 | [Five leads on the gateway and the command](2441-leads-on-the-gateway.md) | |
@@ -760,6 +760,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2572 | [Two more ways back from rot, and where that ends](2572-two-more-ways-back-from-rot.md) | |
 | 2530 | [A verdict for every element of ISO 20022](2530-a-verdict-for-every-element.md) | |
 | 2531 | [What an ISO 20022 message is about, and what the other bank is told](2531-references-and-statuses.md) | |
+| 2510 | [Import old keys once, and search the log no more](2510-import-old-keys-once.md) | |
 
 ## Where the replaced designs are
 

@@ -6,8 +6,6 @@ Found by a tester of the clients.
 
 **Cause.** The hosts give one key different sequences, and the log shows neither until it has settled.
 
-**Fix.** From protocol version 3 on, the ledger executes each key once. [2000](../2000-the-ledger-keeps-keys.md) gives the cost.
+**Fix.** From protocol version 3 on, the ledger executes each key once. [2000](../2000-the-ledger-keeps-keys.md) gives the cost. Under version 2 no client can see another's request in flight, so all three clients now refuse a key there, and name the upgrade step ([2510](../2510-import-old-keys-once.md)).
 
-**Still open** under version 2. No client can see another's request in flight, and that version's rules cannot change.
-
-**Test.** In `sdk/faults`, `test_two_hosts_that_send_a_key_at_once_pay_it_once` and `test_three_hosts_that_run_payrolls_at_once_pay_each_row_once`. `test_protocol_2.py` runs the first under version 2, where it is expected to fail.
+**Test.** In `sdk/faults`, `test_two_hosts_that_send_a_key_at_once_pay_it_once`, `test_three_hosts_that_run_payrolls_at_once_pay_each_row_once` and `test_no_key_is_taken_below_version_3_and_none_pays_twice_after_the_step`.

@@ -6,21 +6,8 @@
 
 **Cause.** An outbox doubted a like payment only if that was older than its folder.
 
-**Fix.** It doubts a newer one too if that has the key's reference.
+**What failed.** 02233261 signed a keyed payment with a reference of its own just as one with no key. So one log can need opposite answers, and each rule of likeness failed some sound program ([2400](../2400-which-like-payments-are-doubted.md)).
 
-**Test.** `test_a_key_that_an_earlier_release_pays_after_the_folder_began_is_in_doubt`, in `sdk/faults`.
+**Fix.** It is closed by an upgrade step ([2510](../2510-import-old-keys-once.md)). No key is taken until every folder is imported, and the import bars 02233261 from the folders that it reads. The ledger cannot recognise that release's requests, so a host whose folder is left out must be stopped, or shut out by a new signing key.
 
-**Cost.** While the search is open, a key is unknown if the very same payment was made with its reference and no key, as in S317.
-
-**What is left, and no rule can close it.** 02233261 signed a keyed payment with a reference of its own just as one with no key, and let a folder delete a request's file. So one log and one folder can need opposite answers:
-
-| The like payment was | and the new key must | Test |
-|---|---|---|
-| This key's, paid later by another folder | be doubted | `test_a_key_that_an_earlier_release_pays_later_with_its_own_reference_pays_once`, marked |
-| A later one with no key | pay | `test_a_payment_with_no_key_does_not_hold_up_an_equal_one_with_a_key` |
-| This key's, paid by another folder before this one's last signing | be doubted | `test_an_upgraded_folder_doubts_another_folders_key_with_its_own_reference`, marked |
-| Last month's, whose file was deleted | pay | `test_an_upgraded_folder_goes_on_with_a_standing_order_whose_old_files_were_deleted` |
-
-A rule that doubts every like payment was built in Python, and failed the second and the fourth ([2400](../2400-which-like-payments-are-doubted.md)). Those programs follow the documents of 02233261, while two folders with one key did not.
-
-Nor does a folder read on if the network began with version 3, since that would bring S318 back for good. The command of 02233261, tried on such a network, could not verify its sequences and signed nothing.
+**Test.** In `sdk/faults`, `test_an_old_key_gives_its_receipt_on_every_host_and_a_like_payment_is_made` and `test_an_import_bars_releases_that_sign_no_tag_from_the_folder`.

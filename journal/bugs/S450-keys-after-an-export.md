@@ -12,4 +12,4 @@
 
 **Cost.** `opening.json` and `genesis.json` grow by about 74 bytes for each key, and whatever reads them holds all the keys in memory. That was not tried with millions. Each new key lists the outbox's top folder.
 
-**What is left.** A key from before protocol version 3 has no tag. It is only in the old log, which a survivor need not hold, so it pays again from a new folder. `a_key_that_has_no_tag_does_not_pay_again_after_an_export` is marked. The gateway's keys have no such tag either.
+**Keys with no tag.** A key from before protocol version 3 was only in the old log, and paid again from a new folder. Now a network from an export takes no key until the client has imported its old folders, in it or before the export ([2510](../2510-import-old-keys-once.md)). The tests are `a_key_that_has_no_tag_does_not_pay_again_after_an_export` and, in `sdk/faults`, `test_no_old_key_pays_again_after_an_export`.

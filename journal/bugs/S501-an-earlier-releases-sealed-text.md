@@ -6,10 +6,8 @@
 
 **Cause.** Releases up to 02233261 kept no digest, and the sender cannot open its own seal. Only the length can be compared.
 
-**It is open, and no rule can close it.** A true rerun looks just the same to the outbox. To doubt one is to doubt the other, and those keys must still give their receipts.
+**Fix.** A key whose sealed text cannot be compared is unknown, as it is in a folder that has lost it. The error names the request whose receipt to read.
 
-Nor can the text be tested: the content key was random and was not kept, so the folder has only what the log shows to all, from which the seal hides the text.
+**Cost.** A true rerun of such a key is unknown too, since it looks just the same. That is why the bug had been left open. The text cannot be tested either, because the content key was random and was not kept.
 
-**An attempt.** To doubt every such key was built in Python. It passed the marked test, and a true rerun was then unknown too.
-
-**Test.** `test_an_earlier_releases_key_is_not_done_for_another_text_of_the_same_length`, in `sdk/faults`, is expected to fail.
+**Test.** `test_an_earlier_releases_key_is_not_done_for_another_text_of_the_same_length`, in `sdk/faults`.

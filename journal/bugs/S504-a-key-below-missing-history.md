@@ -6,8 +6,8 @@
 
 **Cause.** Since [S319](S319-a-waiver-stops-keyed-payments.md), the search ends for good at a receipt that nodes say is gone. So it does in an earlier release's folder, below that folder's last signing.
 
-**It is open.** To read on past what is missing takes a timeout for every 64 receipts, and would still miss a key among them. To stop is S319. The proof of a window does not show the waivers, and a credential that only pays can read no other.
+**What failed.** A search that never skips took no key at all after a waiver, which was [S319](S319-a-waiver-stops-keyed-payments.md).
 
-**An attempt.** A search that never skips was built in Python. It passed this test, and then no new folder took any key after a waiver, under either version, and nor did an earlier release's. Where the key's own entry is gone, the two cases look the same to a client, so a rule can only choose between this bug and S319 ([2400](../2400-which-like-payments-are-doubted.md)). A key that is still readable below the gap could be found, and that was not built.
+**Fix.** Nothing searches the log. The import reads the keys from the folders, and one whose receipt is gone is unknown for good ([2510](../2510-import-old-keys-once.md)).
 
-**Test.** `test_an_earlier_releases_key_below_missing_history_is_not_paid_again`, in `sdk/faults`, is expected to fail.
+**Test.** `test_an_import_ends_although_history_is_missing_and_frees_no_key`, in `sdk/faults`. It begins with version 2, since the real command of 02233261 signs nothing on a network that began with version 3.

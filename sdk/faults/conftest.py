@@ -15,12 +15,6 @@ def protocol(request: pytest.FixtureRequest) -> list[str]:
     return [f"--protocol-version={request.param}"] if hasattr(request, "param") else []
 
 
-@pytest.fixture
-def has_tags(protocol: list[str]) -> bool:
-    """If so, an outbox keeps no note of its own requests, and a repeat takes a sequence."""
-    return protocol != ["--protocol-version=2"]
-
-
 def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
     if versions := metafunc.definition.get_closest_marker("protocol"):
         metafunc.parametrize("protocol", versions.args, indirect=True)

@@ -7,7 +7,7 @@ import socket
 import subprocess
 import threading
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -101,10 +101,10 @@ class Net:
         with epochal.Client(epochal.Profile.read(self.home / "epochal.toml")) as client:
             return client.sequences(epochal.Sender.client(0)).next
 
-    def move_to_version_3(self) -> None:
+    def move_to_version(self, version: int) -> None:
         """It uses no sequence of the client's."""
         before = self.run("balance 0")["epoch"]
-        for motion in "allow-version 3", "close":
+        for motion in f"allow-version {version}", "close":
             self.run(f"governor {motion} --as 0 --key governor.key")
         wait_until(lambda: self.run("balance 0")["epoch"] > before, "the close")
 
@@ -121,6 +121,48 @@ class Net:
         yield
         for proxy in self.proxies:
             proxy.mutes_after, proxy.is_mute = None, False
+
+
+@contextlib.contextmanager
+def serving(
+    home: Path, role: str = "node", folder: str = "validator-0", binary: Sequence[str] = (EPOCHAL,)
+) -> Iterator[None]:
+    """Runs the one node of the network in that folder, or its cosigner."""
+    words = [*binary, role, "--home", folder, "--stop-with-stdin"]
+    with subprocess.Popen(words, cwd=home, stdin=subprocess.PIPE):
+        yield
+
+
+def listens(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+def found(
+    home: Path, port: int, assemble: str, install: str = "", binary: Sequence[str] = (EPOCHAL,)
+) -> None:
+    """Founds a network of one validator, laid out as a localnet, with more options for two of the steps.
+
+    The folder must have the keys of the operator, the governor and the client, and the public halves of two.
+    """
+
+    def run(line: str) -> Any:
+        return json.loads(subprocess.check_output([*binary, "--json", *line.split()], cwd=home))
+
+    api, peer, cosigner = (f"127.0.0.1:{port + nth}" for nth in range(3))
+    operator, governor = ((home / f"{name}.public").read_text() for name in ("operator-0", "governor"))
+    run(f"cosigner init --home cosigner-0 --address {cosigner} --listen {cosigner} --out pairing")
+    with serving(home, "cosigner", "cosigner-0", binary):
+        wait_until(lambda: listens(port + 2), "the cosigner")
+        run(
+            f"genesis founder --home validator-0 --name bank --stake 1000 --address {peer} --localnet "
+            f"--peer-listen {peer} --api-listen {api} --operator-key {operator} --cosigner pairing "
+            "--out bank.json"
+        )
+        digest = run(f"genesis assemble bank.json --name test --governor {governor} {assemble}")["digest"]
+        run(f"genesis install genesis.json --home validator-0 --digest {digest} {install}")
+    profile = f'endpoints = ["http://{api}"]\ndigest = "{digest}"\nclient = 0\nkey = "client.key"\n'
+    (home / "epochal.toml").write_text(profile)
 
 
 @contextlib.contextmanager

@@ -2,7 +2,6 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 
 import epochal
 import pytest
@@ -10,7 +9,7 @@ import pytest
 from clients import Client, Command
 from network import OPENING_BALANCE, PAYEE, PAYER, Net
 from test_other_folders import sign_for_later
-from test_outbox import TRANSFER, file_of, position_of
+from test_outbox import TRANSFER, position_of
 from test_payroll import PAY, WAGE, results, write
 
 
@@ -72,38 +71,6 @@ def test_a_file_gets_the_receipt_of_the_host_that_paid_its_key(net: Net, command
     assert command.run("submit rent.json") == first
 
 
-def test_a_folder_reads_nothing_that_follows_its_first_call(net: Net, payer: Client) -> None:
-    """S318."""
-    position_of(payer, "rent")
-    net.run(TRANSFER)
-    position_of(payer, "wages")
-    assert len(file_of(payer, "rent").with_name("used").read_text().splitlines()) == 1
-
-
-@pytest.mark.protocol(2)
-def test_keys_pay_once_across_the_move_to_version_3(net: Net, payer: Client, command: Command) -> None:
-    rent = position_of(payer, "rent")
-    sign_for_later(command, "wages", "tax")
-    net.move_to_version_3()
-    second = replace(payer, profile=net.profile("second"))
-    assert (position_of(second, "rent"), position_of(second, "tax")) == (rent, position_of(payer, "tax"))
-    sign_for_later(command, "fee", "fine")
-    assert position_of(second, "fine") == command.run("submit fine.json").position
-    assert position_of(payer, "wages") == position_of(second, "wages")
-    assert net.paid() == 400
-
-
-@pytest.mark.protocol(2)
-def test_a_request_that_was_stored_before_the_move_uses_its_key_up(
-    net: Net, payer: Client, command: Command
-) -> None:
-    sign_for_later(command, "wages", "rent")
-    net.move_to_version_3()
-    position_of(second := Command(net.profile("second")), "tax")
-    assert position_of(payer, "rent") == position_of(second, "rent")
-    assert net.paid() == 200
-
-
 @pytest.mark.validators(4)
 def test_three_hosts_that_run_payrolls_at_once_pay_each_row_once(net: Net) -> None:
     """S315."""
@@ -159,7 +126,6 @@ def test_each_kind_of_order_gets_its_first_receipt_in_a_new_folder(net: Net, com
         f"accept {net.run(place)['outcome']['held']['hold']}",
         "account open USD",
     ]
-    # A new folder finds a key by its search. One that has ended its search gets it from the ledger.
     position_of(second := Command(net.profile("second")), "rent")
     for nth, line in enumerate(lines):
         first = command.run(keyed := f"{line} --idempotency-key {nth}")

@@ -1,7 +1,11 @@
 """Neither a receipt nor an order is taken for its opposite."""
 
+import base64
+
 import epochal
+import httpx
 import pytest
+from epochal.codec import decode
 
 from network import Net
 
@@ -21,3 +25,18 @@ def test_a_brief_approval_is_no_withdrawal(net: Net) -> None:
         f"limit approve --spender 1 --from 2 --to 3 --amount 1.00 --reference {'ab' * 16} --expires-in 500ms"
     )
     assert net.run(f"{line} --sign-to it.json")["signed"]["operation"]["approve_payment"]["seconds"] == 1
+
+
+def test_a_range_of_sequences_gives_the_receipt_of_its_lowest_used_one(net: Net) -> None:
+    """V404. No SDK asks for one, but the API offers it."""
+    voids = [net.run(f"void client:0 {sequence}")["receipt"] for sequence in (300, 500_000)]
+
+    def lowest(first: int, last: int) -> int | None:
+        call = {"sender": "client:0", "sequence": str(first), "through": str(last)}
+        answer = httpx.post(f"{net.urls[0]}/v1/get_receipt", json=call).json()
+        if not answer.get("receipt"):
+            return None
+        return decode(epochal.Receipt, base64.b64decode(answer["receipt"])).entry.position
+
+    first, second = (decode(epochal.Receipt, base64.b64decode(it)).entry.position for it in voids)
+    assert [lowest(1, 299), lowest(1, 500_000), lowest(301, 520_000)] == [None, first, second]

@@ -1,19 +1,14 @@
-"""What an outbox makes of the requests that its client has signed elsewhere, or with an earlier release."""
+"""What an outbox makes of the requests that its client has signed elsewhere."""
 
-import base64
-import json
-import re
 import shutil
 from dataclasses import replace
-from unittest import mock
+from pathlib import Path
 
-import epochal
 import pytest
 from epochal import reference_of
-from epochal.request import sign_tagged
 
 from clients import Client, Command
-from network import PAYEE, PAYER, Net
+from network import PAYEE, PAYER, Net, running
 from test_outbox import OWN_REFERENCE, TRANSFER, file_of, position_of
 
 
@@ -23,99 +18,25 @@ def sign_for_later(command: Command, *keys: str) -> None:
             pytest.fail("nothing was signed")
 
 
-def pay_untagged(net: Net, key: str, amount: int = 100) -> None:
-    """Pays with the key's reference and no nonce, as an earlier release does, or one who passes money on."""
-    reference = reference_of(key).hex()
-    net.run(f"transfer --from {PAYER} --to {PAYEE} --amount {amount}minor --reference {reference}")
-
-
 def test_a_reference_does_not_pass_for_a_key(net: Net, payer: Client) -> None:
-    """S317."""
-    for key, amount in ("invoice", 7), ("rent", 100):
-        pay_untagged(net, key, amount)
-        position_of(payer, key)
-    assert net.paid() == 307
+    """S317 and S316. Whoever passes money on may keep its reference, and a standing order has its own."""
+    for key, reference in ("rent", reference_of("rent").hex()), ("june", OWN_REFERENCE):
+        net.run(f"{TRANSFER} --reference {reference}")
+        position_of(payer, key, reference=reference)
+    assert net.paid() == 400
 
 
-def test_a_like_payment_with_the_keys_reference_from_before_the_folder_is_in_doubt(
-    net: Net, payer: Client
-) -> None:
-    pay_untagged(net, "rent")
-    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
-
-
-def begin_as_an_earlier_release(net: Net, command: Command) -> None:
-    command.run(f"{TRANSFER} --sign-to {net.home}/old.json")
-    signed = json.loads((net.home / "old.json").read_text())["request"]
-    file_of(command, "old").write_bytes(base64.b64decode(signed))
-    net.run("submit old.json")
-
-
-@pytest.mark.protocol(2, 3)
-def test_an_upgraded_folder_doubts_a_key_that_another_folder_of_its_release_had_paid(
-    net: Net, payer: Client, command: Command
-) -> None:
-    """S511."""
-    pay_untagged(net, "wages")
-    begin_as_an_earlier_release(net, command)
-    assert (payer.pay("wages").verdict, net.paid()) == ("unknown", 200)
-
-
-@pytest.mark.known_bug("S447")
-def test_an_upgraded_folder_doubts_another_folders_key_with_its_own_reference(
-    net: Net, command: Command
-) -> None:
-    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
-    begin_as_an_earlier_release(net, command)
-    assert command.pay("may", reference=OWN_REFERENCE).verdict == "unknown"
-
-
-def test_an_upgraded_folder_goes_on_with_a_standing_order_whose_old_files_were_deleted(
-    net: Net, payer: Client, command: Command
-) -> None:
-    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
-    begin_as_an_earlier_release(net, command)
-    position_of(payer, "june", reference=OWN_REFERENCE)
-
-
-@pytest.mark.protocol(2, 3)
-def test_an_earlier_releases_folder_doubts_only_what_followed_its_last_signing(
-    net: Net, payer: Client, command: Command
-) -> None:
-    """Q504. The folder is a backup, and lacks the key "rent". Another host had upgraded before it."""
-    first = position_of(Command(net.profile("second")), "tax")
-    net.run(TRANSFER)
-    begin_as_an_earlier_release(net, command)
-    pay_untagged(net, "rent")
-    position_of(payer, "wages")
-    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 500)
-    assert position_of(payer, "tax") == first
-
-
-def test_a_random_nonce_does_not_hide_an_earlier_releases_reference(net: Net, payer: Client) -> None:
-    """S316. A hardware key gave one to each request with a deadline."""
-    profile, sender = epochal.Profile.read(payer.profile), epochal.Sender.client(0)
-    rent = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, reference_of("rent"))])
-    with epochal.Client(profile) as client:
-        client.submit(
-            sign_tagged(profile.open_key(), client.light_client.network, sender, 1, rent, 2**52, b"a random")
-        )
-    assert (payer.pay("rent").verdict, net.paid()) == ("unknown", 100)
-
-
-@pytest.mark.protocol(2, 3)
-def test_python_reads_a_backlog_in_batches(command: Command, has_tags: bool) -> None:
-    """S318."""
-    profile, sender = epochal.Profile.read(command.profile), epochal.Sender.client(0)
-    with epochal.Client(profile) as client:
-        signer = epochal.Signer(client.light_client.network, profile.open_key(), sender, 1)
-        for _ in range(100):
-            client.submit(signer.sign(epochal.Void()))
-        outbox = epochal.Outbox(command.outbox, client.light_client.network, profile.open_key(), sender)
-        read = epochal.AsyncClient.receipt
-        with mock.patch.object(epochal.AsyncClient, "receipt", autospec=True, side_effect=read) as single:
-            client.submit_once(outbox, "rent", epochal.Void())
-    assert (single.call_count, outbox.used.unknown(range(101 if has_tags else 102), 1)) == (0, [])
+def test_a_return_does_not_hold_up_an_equal_one_under_another_key(net: Net, payer: Client) -> None:
+    """S621 and S622. The others are late, have no key, and have one under a signing key that is replaced."""
+    paid = net.run(f"transfer --from {PAYEE} --to {PAYER} --amount 300minor --reference {OWN_REFERENCE}")
+    line = f"return {paid['position']} --amount 100minor"
+    assert Command(net.profile("second")).run(f"{line} --deadline 2000-01-01T00:00:00Z").reason == "late"
+    net.run(line)
+    net.run(f"{line} --already-returned 100minor --idempotency-key first --deadline 1h")
+    net.run(f"member rotate-client 0 {net.run('keygen new.key')['proved_key']} --as 0 --key operator-0.key")
+    shutil.copy(net.home / "new.key", payer.profile.with_name("client.key"))
+    position_of(payer, "refund", reference=OWN_REFERENCE, returns=str(paid["position"]), returned="200")
+    assert net.paid() == 0
 
 
 def test_a_key_that_another_folder_has_paid_is_not_called_off(
@@ -126,19 +47,6 @@ def test_a_key_that_another_folder_has_paid_is_not_called_off(
     first = position_of(Command(net.profile("second")), "rent")
     net.run("void client:0 2 --key client.key")
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
-
-
-@pytest.mark.protocol(2)
-def test_a_stored_order_is_not_sent_once_its_key_has_paid_another(
-    net: Net, payer: Client, command: Command
-) -> None:
-    """S322."""
-    sign_for_later(command, "wages", "rent")
-    assert Command(net.profile("second")).pay("rent", 90).verdict == "done"
-    answer = payer.pay("rent")
-    assert (answer.verdict, "void sequence 2" in answer.said) == ("unknown", True)
-    net.run("void client:0 2 --key client.key")
-    assert (payer.pay("rent").verdict, net.paid()) == ("reused", 90)
 
 
 def test_a_key_is_refused_for_another_duration_of_a_credential(net: Net, command: Command) -> None:
@@ -181,33 +89,14 @@ def test_two_hosts_that_send_a_key_at_once_pay_it_once(net: Net, payer: Client, 
     assert payer.pay("rent").position == second.pay("rent").position
 
 
-def test_a_lost_key_that_an_earlier_release_paid_with_its_own_reference_is_not_paid_again(
-    net: Net, payer: Client
-) -> None:
-    """That release signed such a key's request just as one with no key."""
-    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
-    payer.pay("rent", reference=OWN_REFERENCE)
-    assert net.paid() == 100
-
-
-def test_a_standing_order_goes_on_in_the_folder_of_an_earlier_release(
-    net: Net, payer: Client, command: Command
-) -> None:
-    """S316. The like payment is the folder's own, under last month's key."""
-    command.run(f"{TRANSFER} --reference {OWN_REFERENCE} --sign-to {net.home}/old.json")
-    signed = json.loads((net.home / "old.json").read_text())["request"]
-    file_of(payer, "may").write_bytes(base64.b64decode(signed))
-    net.run("submit old.json")
-    position_of(payer, "june", reference=OWN_REFERENCE)
-    assert net.paid() == 200
-
-
-def test_the_doubt_about_a_like_payment_says_how_to_go_on(net: Net, payer: Client) -> None:
-    """S316."""
-    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
-    said = payer.pay("june", reference=OWN_REFERENCE).said
-    assert (advice := re.search(r"write (\d+) into (\S+since)", said)), said
-    (payer.profile.parent / advice[2]).write_text(advice[1])
-    for month in "june", "july":
-        position_of(payer, month, reference=OWN_REFERENCE)
-    assert net.paid() == 300
+def test_a_key_that_the_outbox_has_for_another_network_is_in_doubt(payer: Client, tmp_path: Path) -> None:
+    """S450."""
+    (tmp_path / "old").mkdir()
+    with running(tmp_path / "old", 1) as old:
+        position_of(before := Command(old.profile("office")), "rent")
+    before.outbox.rename(payer.outbox)
+    file = file_of(payer, "rent")
+    answer = payer.pay("rent")
+    assert (answer.verdict, f"{file.parent.name}/{file.name}" in answer.said) == ("unknown", True)
+    file.unlink()
+    position_of(payer, "rent")

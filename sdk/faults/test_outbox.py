@@ -1,8 +1,6 @@
 """The same call under a key gets its first outcome, and any other is refused, whatever befalls the outbox."""
 
-import base64
 import fcntl
-import json
 import shutil
 from dataclasses import replace
 from pathlib import Path
@@ -75,13 +73,12 @@ def test_details_that_cannot_be_compared_are_neither_done_nor_refused(net: Net, 
     assert net.paid() == 100
 
 
-@pytest.mark.known_bug("S501")
 @pytest.mark.usefixtures("sealing")
 def test_an_earlier_releases_key_is_not_done_for_another_text_of_the_same_length(payer: Client) -> None:
-    """Releases up to 02233261 kept no digest of the text."""
-    payer.pay("order", details="Alice")
+    """S501. Releases up to 02233261 kept no digest of the text."""
+    position_of(payer, "order", details="Alice")
     file_of(payer, "order").with_suffix(".details").unlink()
-    assert payer.pay("order", details="Carol").verdict != "done"
+    assert payer.pay("order", details="Carol").verdict == "unknown"
 
 
 @pytest.mark.parametrize("at", [0, 37, 67, -40], ids=["key", "sequence", "amount", "signature"])
@@ -123,25 +120,17 @@ def test_a_lost_outbox_that_cannot_read_the_log_does_not_call_its_key_failed(net
         assert payer.pay("rent", timeout=2).verdict == "unknown"
 
 
-@pytest.mark.protocol(2, 3)
-def test_a_copy_that_lacks_one_request_finds_it_in_the_log(
-    net: Net, payer: Client, command: Command, has_tags: bool
-) -> None:
-    """A backup that is taken file by file can be so. Damage to the file `used` changes nothing."""
+def test_a_copy_that_lacks_one_request_finds_it_in_the_log(net: Net, payer: Client, command: Command) -> None:
+    """A backup that is taken file by file can be so."""
     first = position_of(command, "rent")
     position_of(command, "wages")
-    for is_damaged in False, True:
-        file_of(payer, "rent").unlink()
-        if is_damaged:
-            used = file_of(payer, "rent").with_name("used")
-            flip_a_bit(used, 0 if has_tags else used.read_text().index(reference_of("rent")[:8].hex()))
-        assert position_of(payer, "rent") == first
+    file_of(payer, "rent").unlink()
+    assert position_of(payer, "rent") == first
     assert net.paid() == 200
 
 
-@pytest.mark.protocol(2, 3)
 def test_a_key_that_another_host_has_paid_is_not_sent_from_the_first(
-    net: Net, payer: Client, command: Command, has_tags: bool
+    net: Net, payer: Client, command: Command
 ) -> None:
     """K209. The first host had signed two requests, and crashed before it sent them."""
     for key in "wages", "rent":
@@ -149,7 +138,7 @@ def test_a_key_that_another_host_has_paid_is_not_sent_from_the_first(
     first = position_of(replace(payer, profile=net.profile("second")), "rent")
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
     # The sequence that it gave up is no gap.
-    assert position_of(payer, "wages") == net.run(f"receipt get client:0 {3 if has_tags else 2}")["position"]
+    assert position_of(payer, "wages") == net.run("receipt get client:0 3")["position"]
 
 
 def test_a_key_that_is_in_flight_above_a_gap_is_not_paid_by_another_host(
@@ -180,33 +169,6 @@ def test_a_key_is_found_below_a_fence(net: Net, payer: Client, command: Command)
     assert (position_of(payer, "rent"), net.paid()) == (first, 100)
 
 
-@pytest.mark.protocol(2, 3)
-def test_the_log_is_not_searched_below_the_sequence_in_since(
-    net: Net, payer: Client, command: Command, has_tags: bool
-) -> None:
-    position_of(command, "rent")
-    used = file_of(payer, "rent").with_name("used")
-    used.unlink()
-    used.with_name("ended").unlink(missing_ok=not has_tags)
-    used.with_name("since").write_text("1\n")
-    position_of(payer, "wages")
-    assert [line.split()[0] for line in used.read_text().splitlines()] == (["1"] if has_tags else ["1", "2"])
-
-
-@pytest.mark.usefixtures("sealing")
-def test_a_request_that_an_earlier_release_stored_gives_its_receipt(
-    net: Net, payer: Client, command: Command
-) -> None:
-    """It has no tag, and no digest of its details."""
-    (net.home / "details.txt").write_text("Alice")
-    line = f"{TRANSFER} --reference {OWN_REFERENCE} --details {net.home}/details.txt"
-    assert command.run(f"{line} --sign-to {net.home}/old.json").verdict == "done"
-    signed = json.loads((net.home / "old.json").read_text())["request"]
-    file_of(payer, "order").write_bytes(base64.b64decode(signed))
-    first = net.run("submit old.json")["position"]
-    assert (position_of(payer, "order", reference=OWN_REFERENCE, details="Alice"), net.paid()) == (first, 100)
-
-
 def test_a_key_that_was_cut_short_is_paid_after_the_signing_key_is_replaced(
     net: Net, payer: Client, command: Command
 ) -> None:
@@ -224,11 +186,30 @@ def test_a_key_that_was_cut_short_is_paid_after_the_signing_key_is_replaced(
 def test_a_paused_program_that_holds_a_lock_hangs_no_call(
     net: Net, payer: Client, command: Command, lock: str
 ) -> None:
-    """S207."""
+    """S207 and S701. The program may be paying that very key, so neither call may be said to have failed."""
     position_of(command, "wages")
     with next(payer.profile.parent.glob(lock)).open("a") as file:
         fcntl.lockf(file, fcntl.LOCK_EX)
         assert payer.pay("wages", timeout=2).verdict in ("done", "unknown")
-        assert payer.pay("rent", timeout=2).verdict != "hung"
+        assert payer.pay("rent", timeout=2).verdict in ("done", "unknown")
     position_of(payer, "rent")
     assert net.paid() == 200
+
+
+def test_a_held_lock_is_no_failure_of_the_disk(payer: Client) -> None:
+    """S701. A program may take an SDK's error about a file to mean that nothing was paid."""
+    position_of(payer, "wages")
+    with file_of(payer, "wages").with_name("lock").open("a") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        answer = payer.pay("rent", timeout=1)
+    assert (answer.verdict, answer.reason == "Disk") == ("unknown", False)
+
+
+def test_a_host_that_cannot_sign_or_store_does_not_call_a_paid_key_failed(net: Net, command: Command) -> None:
+    """S701. A folder in a file's place stands for a failing disk."""
+    position_of(Command(net.profile("second")), "rent")
+    assert command.run(f"{TRANSFER} --idempotency-key rent --key unmounted/client.key").verdict == "unknown"
+    position_of(command, "wages")
+    (reserved := file_of(command, "wages").with_name("reserved")).unlink()
+    reserved.mkdir()
+    assert (command.pay("rent").verdict, net.paid()) == ("unknown", 200)

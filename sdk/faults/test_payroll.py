@@ -1,7 +1,9 @@
 """A payroll, which only the command has, is checked whole, pays each row once, and keeps what it knows."""
 
 import csv
+import fcntl
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -145,3 +147,18 @@ def test_the_rest_is_checked_when_a_short_batch_has_paid_the_first_part(net: Net
     write(command, "march.csv", *[WAGE] * 1025, (PAYER, PAYEE, OPENING_BALANCE))
     assert "which holds" in command.run(f"{PAY} --idempotency-key march").said
     assert net.paid() == 102_400
+
+
+@pytest.mark.parametrize("options", ["", "--idempotency-key march"])
+def test_a_payroll_is_not_failed_while_another_run_holds_a_lock(command: Command, options: str) -> None:
+    """S701. That run may be beginning the same payroll."""
+    write(command, "march.csv", WAGE)
+    assert command.pay("rent").verdict == "done"
+    (register := command.outbox / "payrolls").mkdir()
+    with next(command.outbox.glob("*/lock")).open("a") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        assert command.run(f"{PAY} {options}", timeout=1).verdict == "unknown"
+    fcntl.flock(folder := os.open(register, os.O_RDONLY), fcntl.LOCK_EX)
+    assert command.run(f"{PAY} {options}", timeout=1).verdict == "unknown"
+    os.close(folder)
+    assert command.run(f"{PAY} {options}").verdict == "done"

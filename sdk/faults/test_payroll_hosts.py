@@ -3,7 +3,6 @@
 import shutil
 
 import epochal
-import pytest
 
 from clients import Command
 from network import OPENING_BALANCE, PAYEE, PAYER, Net
@@ -17,7 +16,6 @@ def pay_unheard(net: Net, host: Command, *rows: tuple[int, int, int]) -> None:
         assert host.run(PAY, timeout=5).verdict == "unknown"
 
 
-@pytest.mark.protocol(2, 3)
 def test_a_payroll_that_another_host_has_reported_does_not_pass_for_the_next(
     net: Net, command: Command
 ) -> None:
@@ -31,7 +29,6 @@ def test_a_payroll_that_another_host_has_reported_does_not_pass_for_the_next(
     assert (command.run(f"{PAY} --idempotency-key april").verdict, net.paid()) == ("done", 200)
 
 
-@pytest.mark.protocol(2, 3)
 def test_a_finished_payroll_does_not_pass_for_the_start_of_a_longer_one(net: Net, command: Command) -> None:
     """S446."""
     write(command, "march.csv", *[WAGE] * 1024)
@@ -40,7 +37,6 @@ def test_a_finished_payroll_does_not_pass_for_the_start_of_a_longer_one(net: Net
     assert (second.run(PAY).reason, net.paid()) == ("already_begun", 102_400)
 
 
-@pytest.mark.protocol(2, 3)
 def test_a_finished_payroll_with_a_key_is_refused_in_a_new_folder_once_it_has_grown(
     net: Net, command: Command
 ) -> None:

@@ -1,7 +1,6 @@
 """A payroll of several parts is one order, whichever run or host signs each part."""
 
 import epochal
-import pytest
 
 from clients import Command
 from network import PAYEE, PAYER, Net
@@ -12,7 +11,6 @@ MARCH = f"{PAY} --idempotency-key march"
 LATER = b"\xcd" * 16
 
 
-@pytest.mark.protocol(2, 3)
 def test_a_payroll_that_was_voided_pays_no_later_part(net: Net, command: Command) -> None:
     """Q507."""
     write(command, "march.csv", *[WAGE] * 1025)
@@ -33,7 +31,6 @@ def test_a_payroll_whose_deadline_has_passed_pays_no_later_part(net: Net, comman
     assert (again.reason, set(results(command)), net.paid()) == ("late", {"late"}, 0)
 
 
-@pytest.mark.protocol(2, 3)
 def test_no_host_goes_on_from_a_file_with_other_rows(net: Net, command: Command) -> None:
     """Q505. The edit moves the one wage from the third part into the second."""
     second, other = Command(net.profile("second")), (PAYER, 5, 1)

@@ -1,9 +1,6 @@
 """An outbox takes new keys although it cannot read every receipt of its client's."""
 
-import base64
 import contextlib
-import json
-import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,18 +10,11 @@ import pytest
 from machine import free_ports, wait_until
 
 from clients import Client, Command
-from network import EPOCHAL, PAYEE, PAYER, Net
-from test_other_folders import pay_untagged
-from test_outbox import TRANSFER, file_of, position_of
+from network import EPOCHAL, PAYEE, PAYER, Net, serving
+from test_import import import_keys, store_untagged
+from test_outbox import TRANSFER, position_of
 
 BANK = "--as 0 --key operator-0.key"
-
-
-@contextlib.contextmanager
-def serving(net: Net, role: str = "node", home: str = "validator-0") -> Iterator[None]:
-    words = [EPOCHAL, role, "--home", home, "--stop-with-stdin"]
-    with subprocess.Popen(words, cwd=net.home, stdin=subprocess.PIPE):
-        yield
 
 
 @pytest.fixture
@@ -33,7 +23,7 @@ def net(tmp_path: Path, protocol: list[str]) -> Iterator[Net]:
     line = f"localnet --once --no-gateway --validators 1 --epoch-length 1h --listen 127.0.0.1:{free_ports()}"
     subprocess.run([EPOCHAL, *line.split(), *protocol], cwd=tmp_path, check=True)
     net = Net(tmp_path / "localnet")
-    with contextlib.closing(net.proxies[0]), serving(net, "cosigner", "cosigner-0"):
+    with contextlib.closing(net.proxies[0]), serving(net.home, "cosigner", "cosigner-0"):
         yield net
 
 
@@ -53,7 +43,7 @@ def require_tokens(net: Net) -> Path:
 
 def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Net, payer: Client) -> None:
     """S311. Nor is it stopped by wide gaps, although it may not read the records that show them."""
-    with serving(net):
+    with serving(net.home):
         net.run(f"return {net.run(TRANSFER)['position']}")
         for sequence in 1000, 500_000:
             net.run(f"void client:0 {sequence} --key client.key")
@@ -61,7 +51,7 @@ def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Ne
         net.run(f"member add-credential pay.token --client 0 --expires 9days {BANK}")
     files = f'token_file = "{net.home}/pay.token"\nca_file = "{require_tokens(net)}"\n'
     payer.profile.write_text(payer.profile.read_text().replace("http:", "https:") + files)
-    with serving(net):
+    with serving(net.home):
         wait_until(
             lambda: Command(payer.profile).run("receipt get client:0 0").verdict == "done", "the token"
         )
@@ -73,7 +63,7 @@ def lose_history(net: Net) -> None:
     config = net.home / "validator-0/config.toml"
     config.write_text(config.read_text() + "\n[history]\nsegment_kib = 64\n")
     profile = epochal.Profile.read(net.home / "epochal.toml")
-    with serving(net), epochal.Client(profile) as client:
+    with serving(net.home), epochal.Client(profile) as client:
         sender = epochal.Sender.client(0)
         signer = epochal.Signer(
             client.light_client.network, profile.open_key(), sender, client.sequences(sender).next
@@ -84,7 +74,7 @@ def lose_history(net: Net) -> None:
             )
         net.run("governor close --as 0 --key governor.key")
         wait_until(lambda: net.run(TRANSFER)["epoch"] > 1, "the close")
-    with serving(net):
+    with serving(net.home):
         net.run(TRANSFER)
     for index in net.home.glob("validator-0/data/*.index"):
         name, span, _ = index.name.split(".")
@@ -97,19 +87,9 @@ def lose_history(net: Net) -> None:
 def waived(net: Net) -> Iterator[None]:
     """The node has lost some of the client's requests, and the governors have waived them."""
     lose_history(net)
-    with serving(net):
+    with serving(net.home):
         net.run("governor waive-history 33 96 --as 0 --key governor.key")
         yield
-
-
-@pytest.mark.protocol(2)
-@pytest.mark.usefixtures("waived")
-def test_the_error_after_a_waiver_of_history_says_how_to_go_on(payer: Client) -> None:
-    """S319."""
-    said = payer.pay("rent", timeout=5).said
-    assert (advice := re.search(r"write (\d+) into (\S+since)", said)), said
-    (payer.profile.parent / advice[2]).write_text(advice[1])
-    position_of(payer, "rent")
 
 
 @pytest.mark.usefixtures("waived")
@@ -118,28 +98,19 @@ def test_a_new_folder_takes_a_key_after_a_waiver_of_history(payer: Client) -> No
 
 
 @pytest.mark.protocol(2)
-@pytest.mark.usefixtures("waived")
-def test_an_earlier_releases_folder_takes_a_key_after_an_older_waiver(
-    payer: Client, command: Command
-) -> None:
-    command.run(f"{TRANSFER} --sign-to old.json")
-    signed = json.loads(payer.profile.with_name("old.json").read_text())["request"]
-    file_of(payer, "old").write_bytes(base64.b64decode(signed))
-    assert payer.pay("rent", timeout=5).verdict == "done"
-
-
-@pytest.mark.known_bug("S319")
-@pytest.mark.protocol(2)
-@pytest.mark.usefixtures("waived")
-def test_a_new_folder_takes_a_key_after_a_waiver_under_version_2(command: Command) -> None:
-    assert command.pay("rent", timeout=5).verdict == "done"
-
-
-@pytest.mark.known_bug("S504")
-def test_an_earlier_releases_key_below_missing_history_is_not_paid_again(net: Net, command: Command) -> None:
-    with serving(net):
-        pay_untagged(net, "rent")
+def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, payer: Client) -> None:
+    """S319 and S504. One old key lies below what is missing, and the receipt of another is gone."""
+    old = Command(net.profile("old"))
+    with serving(net.home):
+        store_untagged(old, "rent")
+        rent = old.run("submit rent.json").position
     lose_history(net)
-    with serving(net):
-        net.run("balance 0")
-        assert command.pay("rent", timeout=10).verdict != "done"
+    with serving(net.home):
+        net.run("governor waive-history 33 96 --as 0 --key governor.key")
+        store_untagged(old, "wages", "--sequence 62")
+        net.move_to_version(3)
+        before = net.paid()
+        found = import_keys(net, f"{old.outbox} --timeout 5s")
+        assert (found["settled"], found["unknown"]) == (1, 1)
+        assert (position_of(payer, "rent"), payer.pay("wages", timeout=5).verdict) == (rent, "unknown")
+        assert (payer.pay("tax", timeout=5).verdict, net.paid()) == ("done", before + 100)

@@ -1,7 +1,8 @@
 """`void` ends a key as its outbox would, and gives the same answer however often it runs."""
 
+import shutil
+
 import epochal
-import pytest
 
 from clients import Client, Command
 from network import Net
@@ -12,7 +13,6 @@ from test_outbox import file_of, position_of
 VOID = "void client:0 1 --key client.key"
 
 
-@pytest.mark.protocol(2, 3)
 def test_a_void_that_is_run_again_gives_its_first_receipt(net: Net, command: Command) -> None:
     """S443."""
     sign_for_later(command, "rent")
@@ -25,14 +25,6 @@ def test_a_void_that_is_run_again_gives_its_first_receipt(net: Net, command: Com
     )
 
 
-@pytest.mark.protocol(2)
-def test_a_void_calls_off_a_key_that_was_signed_before_the_move(net: Net, payer: Client) -> None:
-    """S442."""
-    sign_for_later(signer := Command(net.profile("second")), "rent")
-    net.move_to_version_3()
-    assert (signer.run(VOID).verdict, is_called_off(payer, "rent"), net.paid()) == ("done", True, 0)
-
-
 def test_a_void_calls_off_its_key_after_a_plain_one(net: Net, payer: Client) -> None:
     """S445."""
     sign_for_later(signer := Command(net.profile("second")), "rent")
@@ -41,7 +33,6 @@ def test_a_void_calls_off_its_key_after_a_plain_one(net: Net, payer: Client) -> 
     assert (signer.run(VOID).verdict, is_called_off(payer, "rent"), net.paid()) == ("done", True, 100)
 
 
-@pytest.mark.protocol(2, 3)
 def test_no_void_succeeds_for_a_key_that_has_paid(net: Net, command: Command) -> None:
     """S445."""
     sign_for_later(command, "wages", "rent")
@@ -76,3 +67,27 @@ def test_a_void_calls_off_every_key_that_was_signed_under_its_sequence(net: Net,
     file_of(second, "wages").rename(file_of(command, "wages"))
     assert command.run(VOID).verdict == "done"
     assert (is_called_off(command, "rent"), is_called_off(command, "wages"), net.paid()) == (True, True, 0)
+
+
+def test_any_host_calls_off_a_key_by_its_name(net: Net, payer: Client, command: Command) -> None:
+    """K209. The folder that signed it is lost before its next call."""
+    sign_for_later(command, "wages", "rent")
+    shutil.rmtree(command.outbox)
+    first, again = (Command(net.profile(host)).run("void --idempotency-key rent") for host in "ab")
+    assert (first.verdict, again) == ("done", first)
+    assert (is_called_off(payer, "rent"), command.run("submit rent.json").verdict != "done") == (True, True)
+    assert net.paid() == 0
+
+
+def test_a_void_by_key_takes_the_sequence_that_its_folder_has_signed(net: Net, command: Command) -> None:
+    sign_for_later(command, "rent")
+    void = command.run("void --idempotency-key rent")
+    assert (void.verdict, void.position) == ("done", net.run("receipt get client:0 1")["position"])
+    assert (command.run("submit rent.json").reason, net.next_sequence()) == ("called_off", 2)
+
+
+def test_no_void_by_key_succeeds_once_that_has_paid(net: Net, command: Command) -> None:
+    first = position_of(command, "rent")
+    for host in command, Command(net.profile("second")):
+        answer = host.run("void --idempotency-key rent")
+        assert (answer.verdict, answer.reason, position_of(host, "rent")) == ("refused", "repeated", first)

@@ -1,12 +1,13 @@
 //! The one place that decides whether a failure may have status 1.
 //!
 //! That status tells a script that it may pay again. So each error is held against the record of what this run has sent,
-//! and against what earlier runs have left in the outbox.
+//! and against what earlier runs have left in the outbox. Under an idempotency key, another process or host may have paid too.
+//! So only a fault in the order itself, which would stop that one as well, or an answer about the key, may have status 1.
 
 use std::path::PathBuf;
 
 use clap::{ArgMatches, FromArgMatches};
-use epochal_client::Outbox;
+use epochal_client::{Outbox, OutboxError};
 
 use crate::exit::{self, Repeated, Unsettled};
 use crate::profile::{self, NetworkArgs};
@@ -40,14 +41,17 @@ fn doubt(error: &anyhow::Error, matches: &ArgMatches) -> Option<Unsettled> {
         let is_missing = profile.is_some_and(|profile| !profile.exists());
         return (key.is_some() || is_missing).then_some(Unsettled::NoOutbox);
     };
+    let is_about_the_key =
+        matches!(error.downcast_ref(), Some(OutboxError::InDoubt(_) | OutboxError::NeedsUpgrade(_)));
     if batch.is_some_and(|batch| payroll::is_unfinished(&outbox, batch, key)) {
         Some(Unsettled::Unfinished)
-    } else if reason.as_deref() == Some(exit::KEY_IN_DOUBT) {
-        Some(Unsettled::KeyInDoubt)
-    } else if !is_decided && Outbox::may_have_used(&outbox, key?) {
+    } else if is_decided {
+        None
+    } else if key.is_some_and(|key| Outbox::may_have_used(&outbox, key)) && !is_about_the_key {
         Some(Unsettled::Stored)
     } else {
-        // The outbox may have forgotten the key, and the log could not be asked.
-        exit::is_unanswered(error).then_some(Unsettled::KeyInDoubt)
+        // A failure with no reason is a check of the order.
+        let is_of_this_run = key.is_some() && !matches!(reason.as_deref(), None | Some("malformed"));
+        (is_of_this_run || is_about_the_key).then_some(Unsettled::KeyInDoubt)
     }
 }

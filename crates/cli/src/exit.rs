@@ -11,7 +11,10 @@ use epochal_protocol::{Position, TrustError};
 pub const BAD_USAGE: u8 = 2;
 
 /// The reason of a failure after which the outbox cannot tell what became of an idempotency key.
-pub const KEY_IN_DOUBT: &str = "idempotency_key_in_doubt";
+const KEY_IN_DOUBT: &str = "idempotency_key_in_doubt";
+
+/// The reason of a failure that lasts until the network has moved to protocol version 3, and the old keys are imported.
+const NEEDS_UPGRADE: &str = "idempotency_keys_need_upgrade";
 
 /// The options by which this command was told its network. Advice that left them out could lead to another.
 pub static NETWORK_OPTIONS: OnceLock<String> = OnceLock::new();
@@ -40,8 +43,8 @@ pub enum Unsettled {
         "a request is stored under this idempotency key, and may have settled or may yet; run the same command again"
     )]
     Stored,
-    /// The outbox may be damaged or behind, and the log has not made up for that.
-    #[error("what an earlier run sent is not known; it is safe to run the same command again")]
+    /// The ledger has not said what became of the key, and another run may have paid it, or be paying it.
+    #[error("what another run has sent is not known; it is safe to run the same command again")]
     KeyInDoubt,
     /// A command of several requests has sent some. It is safe to repeat.
     #[error("part of this command was sent, and it is not finished; run the same command again")]
@@ -55,7 +58,7 @@ pub enum Unsettled {
     /// A file's request has an idempotency key that the ledger would not see.
     #[error(
         "nothing was sent: this request has no tag, so the ledger could not tell whether its idempotency key has paid; run \
-         the command that made it again, with this release and that key"
+         `epochal outbox import` if you have not, and then the command that made it again, with that key"
     )]
     Untagged,
     /// The command has an idempotency key or a batch, and no profile with one outbox in which to look for it.
@@ -152,6 +155,7 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
                 OutboxError::Call(error) => reason_of_call(error),
                 OutboxError::KeyReused(_) => "idempotency_key_reused".into(),
                 OutboxError::InDoubt(_) => KEY_IN_DOUBT.into(),
+                OutboxError::NeedsUpgrade(_) => NEEDS_UPGRADE.into(),
                 OutboxError::Malformed(_) => "malformed".into(),
                 OutboxError::Sign(error) => reason_of_signing(error).into(),
                 OutboxError::Disk(_) => "file".into(),
@@ -170,21 +174,30 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
     })
 }
 
-/// Whether the command failed because it got no answer that it could verify.
+/// Whether the command failed because it got no answer that it could verify, or could not use its outbox or take a lock.
 pub fn is_unanswered(error: &anyhow::Error) -> bool {
-    matches!(
-        reason(error).as_deref(),
-        Some(
-            "timed_out"
-                | "unknown_digest"
-                | "token_rejected"
-                | "certificate_rejected"
-                | "wrong_scheme"
-                | "trust_expired"
-                | "trust_conflict"
-                | "trust_renewed"
+    let is_locked =
+        |error: &io::Error| matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock);
+    let is_shut_out = error.chain().any(|cause| {
+        matches!(cause.downcast_ref(), Some(OutboxError::Disk(_)))
+            || cause.downcast_ref().is_some_and(is_locked)
+    });
+    is_shut_out
+        || matches!(
+            reason(error).as_deref(),
+            Some(
+                KEY_IN_DOUBT
+                    | NEEDS_UPGRADE
+                    | "timed_out"
+                    | "unknown_digest"
+                    | "token_rejected"
+                    | "certificate_rejected"
+                    | "wrong_scheme"
+                    | "trust_expired"
+                    | "trust_conflict"
+                    | "trust_renewed"
+            )
         )
-    )
 }
 
 fn reason_of_call(error: &Error) -> String {

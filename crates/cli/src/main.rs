@@ -147,8 +147,11 @@ enum Command {
     Receipt(receipt::Command),
     /// Send a request that was signed earlier, or elsewhere
     Submit(sending::SubmitArgs),
-    /// Use up a sequence, to fill a gap or to call off a request that is in doubt
+    /// Use up a sequence or an idempotency key, to fill a gap or to call off a request that is in doubt
     Void(sending::VoidArgs),
+    /// Import the idempotency keys from before protocol version 3, or from before an export
+    #[command(subcommand)]
+    Outbox(sending::OutboxCommand),
     /// Print, follow or export the verified log
     Log(reading::LogArgs),
     /// Show a node's view of the network, its members and what their changes wait for
@@ -275,6 +278,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Receipt(command) => block_on(command.run(output)),
         Command::Submit(args) => block_on(args.run(output)),
         Command::Void(args) => block_on(args.run(output)),
+        Command::Outbox(command) => block_on(command.run(output)),
         Command::Log(args) => block_on(args.run(output)),
         Command::Status(args) => block_on(args.run(output)),
         Command::Trust(command) => block_on(command.run(output)),

@@ -11,7 +11,7 @@ use epochal_api::{
 };
 use epochal_protocol::{
     AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Position, Posting,
-    ProvedEntries, Receipt, Reference, Request, RequestId, Sequence, codec, lines_of, state_tree,
+    ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
 };
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -313,23 +313,13 @@ impl Client {
     /// The entry of whatever request used that sequence, which may be a fence above it. Nothing if several validators know of
     /// none, which does not prove that there will be none.
     pub async fn receipt(&self, id: RequestId, deadline: Duration) -> Result<Option<VerifiedReceipt>, Error> {
-        self.receipt_through(id, Sequence(0), deadline).await
-    }
-
-    /// The same for any one used sequence from that of `id` through `last`, if that is higher. It need not be the lowest.
-    pub(crate) async fn receipt_through(
-        &self,
-        id: RequestId,
-        last: Sequence,
-        deadline: Duration,
-    ) -> Result<Option<VerifiedReceipt>, Error> {
         let seen = self.min_position()?;
         let attempt = |connection: Arc<Connection>| async move {
             let call = GetReceiptRequest {
                 sender: id.sender.to_string(),
                 sequence: id.sequence.0,
-                through: last.0,
                 min_position: seen.0,
+                ..Default::default()
             };
             let answer = connection.api()?.get_receipt(call).await?.into_inner();
             AttemptError::if_any(answer.problem)
@@ -337,10 +327,8 @@ impl Client {
             let Receipt { entry, proof, commit_proof } = codec::decode(&answer.receipt)?;
             let head = self.keep(self.0.verifier.verify_log(&commit_proof, &connection).await?).await?;
             let commit_proof = self.network().current().relied_on(commit_proof);
-            let own = entry.request().map(|(request, _)| request.id().sequence);
-            let sequence = own.filter(|own| (id.sequence..=last).contains(own)).unwrap_or(id.sequence);
             let run = Run::verify(ProvedEntries { entries: vec![entry], proof }, commit_proof, &head)?;
-            let saved = run.receipt(0, RequestId { sequence, ..id })?;
+            let saved = run.receipt(0, id)?;
             self.has_verified(head.position);
             Ok(saved)
         };

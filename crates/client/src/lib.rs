@@ -100,7 +100,7 @@ pub use {
     follower::Follower,
     imported::{import_operation, imported_sequence},
     notes::{AccountLimits, Allowance},
-    outbox::{Outbox, OutboxError, Pick, deadline_without_key, reference_of},
+    outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
     record_lock::set_lock_timeout,
     sealing::{DecryptionKey, SealError, seal},
     signer::Signer,

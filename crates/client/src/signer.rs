@@ -14,9 +14,7 @@ use crate::{SignError, SigningKey};
 /// The deadlines that stand for none, in microseconds since 1970: the years 9000 to 9998.
 const FAR_DEADLINES: Range<u64> = 221_845_392_000_000_000..253_370_764_800_000_000;
 /// The one that a request under an idempotency key has.
-pub(crate) const NO_DEADLINE: Time = Time(FAR_DEADLINES.start);
-/// The one by which a request shows that it has no idempotency key.
-pub(crate) const NO_KEY: Time = Time(FAR_DEADLINES.start + 1);
+const NO_DEADLINE: Time = Time(FAR_DEADLINES.start);
 
 /// There must be only one for a sender. Whatever it signs must be submitted, or its sequence
 /// [voided](Self::void): a gap ends up blocking the sender.
@@ -97,28 +95,16 @@ impl Signer {
     }
 }
 
-/// How a request shows its idempotency key.
-pub(crate) enum KeyMark {
-    Tag(KeyTag),
-    /// Half of the tag, for a ledger that takes none.
-    Nonce([u8; 8]),
-}
-
-/// The mark follows a deadline, so a request with none gets a far one.
-pub(crate) fn sign_marked(
+/// Signs with the tag of an idempotency key. The tag follows a deadline, so a request with none gets a far one.
+pub(crate) fn sign_tagged(
     key: &SigningKey,
     network: NetworkId,
     id: RequestId,
     operation: &Operation,
     deadline: Option<Time>,
-    mark: KeyMark,
+    tag: KeyTag,
 ) -> Result<Request, SignError> {
-    let deadline = deadline.unwrap_or(NO_DEADLINE);
-    let body = match mark {
-        KeyMark::Tag(tag) => Request::body_with_tag(id, operation, deadline, tag),
-        KeyMark::Nonce(nonce) => Request::body_with_nonce(id, operation, deadline, nonce),
-    };
-    key.sign_body(network, &body)
+    key.sign_body(network, &Request::body_with_tag(id, operation, deadline.unwrap_or(NO_DEADLINE), tag))
 }
 
 /// A body that means the same as the plain one, and that no other request is likely to have.

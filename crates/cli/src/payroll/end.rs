@@ -10,7 +10,7 @@ use epochal_protocol::{HoldId, Operation};
 use super::register::{Name, Record};
 use crate::session::Session;
 
-/// The ledger can only refuse this. Under protocol version 2, a void would call off whatever else wanted its sequence.
+/// The ledger can only refuse this. A void would say that the key was called off.
 const NOTHING: Operation = Operation::Reject { hold: HoldId(u64::MAX) };
 
 pub struct End<'a> {

@@ -41,7 +41,7 @@ pub struct Payroll {
 impl Payroll {
     pub async fn pay(self, output: Output) -> Result<()> {
         let ended = self.signing.network.session(async |session| self.run(session, output).await).await;
-        // With or without a key, only the log can say whether a folder that is lost has paid it.
+        // With or without a key, only the ledger can say whether another run has paid it.
         ended.map_err(|error| {
             if exit::is_unanswered(&error) && check_is_not_begun(&self.batch.path, &self.signing).is_ok() {
                 error.context(Unsettled::KeyInDoubt)
@@ -88,9 +88,7 @@ impl Payroll {
         if !is_recorded()? {
             // The outbox may have been lost, or be another host's.
             let Session { client: calls, timeout, .. } = session;
-            outbox.catch_up(calls, *timeout).await?;
-            for (nth, part @ (key, operation)) in parts.iter().chain(&seal).enumerate() {
-                outbox.recall(calls, key, operation, *timeout).await?;
+            for (nth, part @ (key, _)) in parts.iter().chain(&seal).enumerate() {
                 if (is_begun || nth == 0) && !is_signed(part)? {
                     // A question would race an overlapping run's parts for a sequence, so this run resumes that one.
                     if is_recorded()? {
@@ -136,7 +134,14 @@ impl Payroll {
             }
             check_payers(&unsigned, &payers, &rights, client).context(batch::unusable(&batch.path))
         };
-        let record = register.begin(new, check_new, output)?;
+        let record = match register.begin(new, check_new, output) {
+            // Another host may have begun it since the question, and so have spent the funds that it now lacks.
+            Err(error) if !is_begun && exit::reason(&error).is_none() && !is_signed(&parts[0])? => {
+                let first = outbox.ask_ledger(&session.client, &parts[0].0, session.timeout).await?;
+                return Err(if first.is_some() { error.context(Unsettled::Unfinished) } else { error });
+            }
+            record => record?,
+        };
         // Other options make other parts, and a finished payroll stays finished when they are refused.
         is_signed(&parts[0])?;
         sent::record(Some(Unsettled::Unfinished));

@@ -87,7 +87,6 @@ impl Sending<'_> {
         let Self { session: Session { client, timeout, .. }, outbox, parts, .. } = *self;
         let (used, parts) = (outbox.catch_up(client, *timeout).await?, group.iter().map(|&nth| &parts[nth]));
         for (key, operation) in parts.clone() {
-            outbox.recall(client, key, operation, *timeout).await?;
             outbox.request_given(key, operation, *until, None, used, Pick::FirstFree)?;
         }
         let submits = parts.map(|(key, operation)| outbox.submit(client, key, operation, *until, *timeout));

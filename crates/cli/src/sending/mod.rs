@@ -1,5 +1,6 @@
 //! From an operation to a receipt: sign, keep, send, and say what came of it.
 
+mod import;
 mod void;
 
 use std::cell::{Cell, OnceCell};
@@ -11,11 +12,12 @@ use anyhow::{Context, Result, bail, ensure};
 use epochal_client::{Error, Outbox, OutboxError, Pick, Sequences, Signer, SigningKey, VerifiedReceipt};
 use epochal_keys::Location;
 use epochal_protocol::{
-    ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, Sender, Sequence, TagsKept, Time,
+    ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, Sender, Sequence, Time,
 };
 use rand::Rng;
 use serde_json::{Value, json};
 
+pub use self::import::OutboxCommand;
 pub use self::void::VoidArgs;
 use crate::exit::{self, Unsettled};
 use crate::output::{self, Output};
@@ -126,11 +128,7 @@ impl SigningArgs {
         });
         operation.check_new_keys(sender).context("nothing was signed")?;
         let draft = Draft {
-            deadline: match (&self.idempotency_key, self.sequence) {
-                (None, None) => epochal_client::deadline_without_key(&operation, self.deadline),
-                // Under a chosen sequence, a rerun must make the bytes that any release made.
-                _ => self.deadline,
-            },
+            deadline: self.deadline,
             idempotency_key: self.idempotency_key.clone(),
             returnable: self.returnable.clone(),
             unstated: self.unstated,
@@ -184,6 +182,33 @@ impl SigningArgs {
             None => Ok(saved_light_client(&self.network.profile()?)?
                 .map(|light_client| light_client.latest().network)),
         }
+    }
+}
+
+/// The options of a command that names its sender in full, and signs no order.
+#[derive(clap::Args)]
+#[group(skip)]
+struct SenderArgs {
+    /// The sender's secret key: a file, or a pkcs11: URI [default for the profile's client: the profile's]
+    #[arg(long)]
+    key: Option<Location>,
+    #[command(flatten)]
+    network: NetworkArgs,
+}
+
+impl SenderArgs {
+    /// A void of that sender's, or else of the profile's client.
+    fn void_of(&self, sender: Option<Sender>) -> Result<Draft> {
+        let profile = self.network.profile()?;
+        let client = profile.client.map(Sender::Client);
+        let sender =
+            sender.or(client).context("the profile has no client, so name the sender, like client:7")?;
+        let key = match &self.key {
+            None if client == Some(sender) => profile.key()?,
+            given => given.clone(),
+        };
+        let key = keygen::open(&key.context("give the sender's secret key, with --key FILE")?)?;
+        Ok(Draft::new(sender, key, Operation::Void))
     }
 }
 
@@ -247,8 +272,7 @@ impl Draft {
                         )));
                     }
                 }
-                result if keyed.is_some() => return result.inspect(|settled| outbox.note(&settled.saved)),
-                result => return result.inspect(|settled| outbox.note_without_key(&settled.saved)),
+                result => return result,
             }
         }
     }
@@ -299,6 +323,7 @@ impl Draft {
         if let Some(found) = find().await? {
             return Ok(found);
         }
+        outbox.catch_up(&session.client, session.timeout).await?;
         match self.floor_for_return(session, outbox, returnable).await {
             Ok(used) => Ok(outbox.request_given(key, operation, *deadline, lost, used, Pick::Floor)?),
             // What stands in its way may be this key's own return, which another run has made meanwhile.
@@ -513,8 +538,10 @@ impl SubmitArgs {
         // It may have been sent before, so a failure even to connect leaves it in doubt.
         sent::record(Some(Unsettled::Unknown(self.file.clone())));
         let resend = async |session: &Session| {
+            // The ledger cannot guard a key that has no tag, so such a request may only fetch a receipt.
             if is_keyed && request.tag().is_none() {
-                check_needs_no_tag(session, request.id()).await?;
+                let taker = session.client.receipt(request.id(), session.timeout).await?;
+                ensure!(taker.is_some(), Unsettled::Untagged);
             }
             let saved = first_outcome(session, &request).await?;
             Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false, before: None })
@@ -536,13 +563,6 @@ impl SubmitArgs {
             }
         })
     }
-}
-
-/// Once the ledger keeps keys, a keyed request with no tag may only fetch a receipt.
-async fn check_needs_no_tag(Session { client, timeout, .. }: &Session, id: RequestId) -> Result<()> {
-    let (_, kept) = client.sequences_and_tags(id.sender, *timeout).await?;
-    ensure!(kept == TagsKept::NotYet || client.receipt(id, *timeout).await?.is_some(), Unsettled::Untagged);
-    Ok(())
 }
 
 /// Submits a request from a file. If another has used its idempotency key, the outcome is that one's.

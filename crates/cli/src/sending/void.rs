@@ -1,36 +1,54 @@
 //! Calling a request off, and its idempotency key with it.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use epochal_client::Error;
-use epochal_keys::Location;
 use epochal_protocol::{Operation, Outcome, Request, Sender, Sequence};
 
-use super::{Draft, Settled, keep_and_submit};
+use super::{SenderArgs, Settled, keep_and_submit};
 use crate::exit::{NotVoided, Unsettled};
-use crate::keygen;
 use crate::output::Output;
-use crate::profile::NetworkArgs;
+use crate::receipt;
 use crate::session::Session;
 
 #[derive(clap::Args)]
 pub struct VoidArgs {
-    /// client:7, operator:2 or governor:0
-    sender: Sender,
-    sequence: Sequence,
-    /// The sender's secret key: a file, or a pkcs11: URI
-    #[arg(long)]
-    key: Location,
+    /// client:7, operator:2 or governor:0 [default with --idempotency-key: the profile's client]
+    #[arg(required_unless_present = "idempotency_key")]
+    sender: Option<Sender>,
+    #[arg(required_unless_present = "idempotency_key")]
+    sequence: Option<Sequence>,
+    /// Call this key off for every host, in place of a sequence. It exits with 3 if a request has used the key
+    #[arg(long, value_name = "TEXT", conflicts_with = "sequence")]
+    idempotency_key: Option<String>,
     #[command(flatten)]
-    network: NetworkArgs,
+    signing: SenderArgs,
 }
 
 impl VoidArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let draft = Draft::new(self.sender, keygen::open(&self.key)?, Operation::Void);
+        match (self.sequence, &self.idempotency_key) {
+            (Some(sequence), _) => self.void_sequence(sequence, output).await,
+            (None, Some(key)) => self.void_key(key, output).await,
+            (None, None) => bail!("give a sequence, or --idempotency-key"),
+        }
+    }
+
+    async fn void_key(&self, key: &str, output: Output) -> Result<()> {
+        let draft = self.signing.void_of(self.sender)?.once(key.into());
+        let void = async |session: &Session| {
+            Ok(draft.outbox(session)?.call_off(&session.client, key, session.timeout).await?)
+        };
+        let first = self.signing.network.session(void).await?;
+        ensure!(first.request().operation() == Operation::Void, used_by(first.request()));
+        receipt::show(&first.receipt(), output).context(Unsettled::KeyInDoubt)
+    }
+
+    async fn void_sequence(&self, sequence: Sequence, output: Output) -> Result<()> {
+        let draft = self.signing.void_of(self.sender)?;
         let void = async |session: &Session| {
             let outbox = draft.outbox(session)?;
-            let plain = draft.sign(session.client.network().id(), self.sequence)?;
-            let keyed = outbox.signed_under(self.sequence).unwrap_or_else(|error| {
+            let plain = draft.sign(session.client.network().id(), sequence)?;
+            let keyed = outbox.signed_under(sequence).unwrap_or_else(|error| {
                 output
                     .remark(format_args!("This voids only the sequence, and no idempotency key ({error})."));
                 Vec::new()
@@ -52,12 +70,16 @@ impl VoidArgs {
             }
             let Some(first) = failure else { return Ok(settled) };
             settled.finish();
-            let first = first.context(Unsettled::Incomplete)?.request().id().sequence;
-            Err(Unsettled::Refused(epochal_node::outcome_name(&Outcome::Repeated { first })))
-                .context(format!("the idempotency key is not called off, since sequence {first} has used it"))
+            Err(used_by(first.context(Unsettled::Incomplete)?.request()))
         };
-        self.network.settle(output, void).await
+        self.signing.network.settle(output, void).await
     }
+}
+
+fn used_by(first: &Request) -> anyhow::Error {
+    let first = first.id().sequence;
+    anyhow::Error::new(Unsettled::Refused(epochal_node::outcome_name(&Outcome::Repeated { first })))
+        .context(format!("the idempotency key is not called off, since sequence {first} has used it"))
 }
 
 /// Sends the void. An earlier one is as good, unless it was late, or was meant for another key than the `stored` request's.

@@ -69,6 +69,7 @@ fn every_documented_shape_is_what_the_command_prints() {
         ("A receipt", "transfer --from 0 --to 1 --amount 250minor"),
         ("A payroll", "transfer --batch payroll.csv --results results.csv"),
         ("A signed request", "account open EUR --sign-to payment.json"),
+        ("outbox import", "outbox import"),
         ("balance", "balance 1"),
         ("statement", "statement 1"),
         ("The end of a statement", "statement 3"),

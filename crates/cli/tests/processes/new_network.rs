@@ -49,6 +49,7 @@ fn one_survivor_founds_a_network_with_all_the_money_and_nothing_else_of_the_old_
     let digest = drill.assemble(&export);
     drill.refuses_any_other_money(&digest);
     drill.install(2, &digest);
+    drill.run(&drill.new, "outbox import", &[], "--no-old-keys");
     assert_eq!(drill.manual.untaken(), [""; 0], "the runbook shows these, and the drill does not run them");
 
     let new = &drill.new;
@@ -169,19 +170,20 @@ fn a_key_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
     let rent = "transfer --from 0 --to 1 --amount 5.00 --idempotency-key rent";
     let new = refounded(|old| _ = old.succeeds(rent));
     let before = new.json("balance 1")["balance"].take();
+    new.succeeds("outbox import --no-old-keys");
     new.fails(rent, 4, "of an earlier network used the idempotency key");
     assert_eq!(new.json("balance 1")["balance"], before, "the key paid again");
     new.succeeds(&format!("{rent}-2"));
 }
 
+/// S450. `sdk/faults` has the import's half, with outboxes that earlier releases wrote.
 #[test]
-#[epochal_known_bug::known_bug("S450", fails_with = "the key paid again")]
 fn a_key_that_has_no_tag_does_not_pay_again_after_an_export() {
     let rent = "transfer --from 0 --to 1 --amount 5.00";
     // This is what 02233261 sends under the key.
     let untagged = format!("{rent} --reference {}", epochal_client::reference_of("rent"));
     let new = refounded(|old| _ = old.succeeds(&untagged));
-    run(new.path(), &format!("{rent} --idempotency-key rent"));
+    new.fails(&format!("{rent} --idempotency-key rent"), 4, "epochal outbox import");
     assert_eq!(new.json("balance 1")["balance"], 1_000_500, "the key paid again");
 }
 
@@ -194,6 +196,7 @@ fn a_payroll_of_the_old_network_does_not_pay_again_from_a_new_outbox() {
         payrolls.iter().for_each(|payroll| _ = old.succeeds(payroll));
     });
     fs::write(new.path().join("march.csv"), rows).unwrap();
+    new.succeeds("outbox import --no-old-keys");
     payrolls.iter().for_each(|payroll| new.fails(payroll, 4, "of an earlier network"));
     assert_eq!(new.json("balance 1")["balance"], 1_002_050);
 }

@@ -301,6 +301,18 @@ fn a_payment_under_a_key_settles_while_most_endpoints_are_in_conflict() {
     most_are_in_conflict().succeeds("transfer --from 0 --to 1 --amount 1 --idempotency-key rent");
 }
 
+/// V74. A folder that has ever taken a key has this file, and then needs nothing of the state.
+#[test]
+fn a_used_outbox_pays_under_a_key_while_most_endpoints_are_in_conflict() {
+    let truth = most_are_in_conflict();
+    let folder = truth.path().join(format!("outbox/{:.16}-client-0", truth.client([0]).network().id()));
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::write(folder.join("ready"), "").unwrap();
+    let [first, again] =
+        [(); 2].map(|()| truth.json("transfer --from 0 --to 1 --amount 1 --idempotency-key rent"));
+    assert_eq!((&first["outcome"], &first["position"]), (&"done".into(), &again["position"]));
+}
+
 #[test]
 #[epochal_known_bug::known_bug("V74", fails_with = "rule out retired keys")]
 fn a_payment_in_major_units_settles_while_most_endpoints_are_in_conflict() {

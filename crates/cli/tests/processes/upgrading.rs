@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
+use epochal_client::Error;
 use epochal_node::Config;
+use epochal_protocol::Request;
 use epochal_replica::Role;
 use epochal_storage::{FsDisk, Store};
 
 use crate::cluster::Cluster;
-use crate::command::until;
+use crate::command::{DEADLINE, until};
 use crate::gateway::harness::{Gateway, payment, token_of};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/first-release.tar.xz");
@@ -54,8 +56,13 @@ fn keys(cluster: &Cluster, node: usize) -> (usize, usize) {
     (whole, keyring.secrets().count() - whole)
 }
 
-/// Repeats every command that paid 1 under an idempotency key, and demands that each has paid once. Returns their number.
-fn pay_again(cluster: &Cluster) -> u64 {
+/// Moves to protocol version 3 and imports the outbox. It then repeats every command that paid 1 under an idempotency key, and
+/// demands that each has paid once. Returns their number.
+fn pay_again(cluster: &mut Cluster) -> u64 {
+    cluster.fails("transfer --from 0 --to 1 --amount 0.01 --idempotency-key new", 4, "allow-version");
+    cluster.resolve("allow-version 3");
+    cluster.close_epoch();
+    cluster.succeeds("outbox import");
     let payments: BTreeMap<String, Option<u64>> =
         serde_json::from_slice(&fs::read(cluster.path().join("payments.json")).unwrap()).unwrap();
     assert!(payments.values().any(Option::is_none) && payments.values().any(Option::is_some));
@@ -65,6 +72,19 @@ fn pay_again(cluster: &Cluster) -> u64 {
         assert!(position.is_none_or(|position| receipt["position"] == position), "{key}: {receipt}");
     }
     payments.len() as u64
+}
+
+/// Sends the outbox's requests as the first release would, since a return needs the lowest unused sequence.
+fn send_what_waits(cluster: &Cluster) {
+    let client = cluster.client(0..NODES);
+    let folder = cluster.path().join(format!("outbox/{:.16}-client-0", client.network().id()));
+    for file in fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()) {
+        if file.extension().is_some_and(|extension| extension == "request") {
+            let request = Request::parse(fs::read(file).unwrap().into()).unwrap();
+            let sent = cluster.runtime.block_on(client.submit(&request, DEADLINE));
+            assert!(matches!(sent, Ok(_) | Err(Error::SequenceTaken(_))), "{sent:?}");
+        }
+    }
 }
 
 fn assert_balances(cluster: &Cluster, paid: u64, options: &str) {
@@ -96,7 +116,7 @@ fn a_network_of_the_first_release_is_migrated_and_loses_nothing() {
     for epoch in 1..=3 {
         assert_eq!(cluster.json(&format!("receipt verify receipts/{epoch}.json"))["epoch"], epoch);
     }
-    let paid = pay_again(&cluster) + 5;
+    let paid = pay_again(&mut cluster) + 5;
     cluster.succeeds("transfer --from 0 --to 1 --amount 5");
     assert_balances(&cluster, paid, "");
 
@@ -123,7 +143,7 @@ fn a_network_of_the_first_release_gains_protocol_2_when_its_governors_allow_it()
     (0..NODES).for_each(|node| cluster.migrate(node));
     start_all(&mut cluster);
     (0..NODES).for_each(|node| until("no key is whole", || keys(&cluster, node) == (0, 1)));
-    pay_again(&cluster);
+    send_what_waits(&cluster);
     let message = "message --from 0 --to 1 --reason DUPL";
     cluster.fails(message, 4, "a later protocol version");
     let pay = |cluster: &Cluster| cluster.json("transfer --from 0 --to 1 --amount 0.05")["position"].take();
@@ -142,8 +162,7 @@ fn a_network_of_the_first_release_gains_protocol_2_when_its_governors_allow_it()
     assert_eq!(cluster.json("receipt verify receipts/1.json")["epoch"], 1);
     assert_eq!(cluster.json("audit genesis.json")["digest"], cluster.json("trust show")["digest"]);
 
-    cluster.resolve("allow-version 3");
-    cluster.close_epoch();
+    pay_again(&mut cluster);
     order(200);
 }
 
@@ -163,7 +182,7 @@ fn the_first_releases_public_archive_is_sound_and_is_carried_on() {
     }
     start_all(&mut cluster);
     ["public", "second"].into_iter().for_each(|name| _ = cluster.resolve(&format!("add-archive ../{name}")));
-    pay_again(&cluster);
+    pay_again(&mut cluster);
     cluster.close_epoch();
     until("a quorum has compared every volume", || cluster.status(1).history.archived.0 > 100);
     assert!(volumes(&cluster) > before);

@@ -8,27 +8,49 @@ use std::{fs, io};
 
 use epochal_protocol::{Operation, Outcome, Request, RequestId, Sequence, Time};
 
-use super::tag::Tag;
-use super::{MAX_RACES, Outbox, OutboxError, is_absent, key_of, likeness, lost_every_race, unknown};
+use super::import::UNREAD;
+use super::{MAX_RACES, Outbox, OutboxError, is_absent, key_of, lost_every_race, tag_of, unknown};
 use crate::durable::{read_if_any, replace_privately};
-use crate::signer::{KeyMark, sign_marked};
-use crate::{Client, Error, VerifiedReceipt};
+use crate::signer::sign_tagged;
+use crate::{Client, Error, VerifiedReceipt, imported_sequence};
 
 impl Client {
-    /// The receipt that a [repeated](Outcome::Repeated) request's points to. Any other receipt is returned as it is.
+    /// The receipt that a [repeated](Outcome::Repeated) request's points to, or an [import's](crate::import_operation). Any other
+    /// receipt is returned as it is.
     pub async fn first_receipt(
         &self,
         saved: VerifiedReceipt,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, Error> {
-        let &Outcome::Repeated { first } = saved.outcome() else { return Ok(saved) };
-        if let Some(old) = first.0.checked_sub(Outcome::INHERITED) {
-            return Err(unknown(format!(
-                "sequence {old} of an earlier network used the idempotency key before the export; read its receipt in \
-                 that log"
-            )));
+        let claim = match *saved.outcome() {
+            Outcome::Repeated { first } if first.0 >= Outcome::INHERITED => {
+                return Err(unknown(format!(
+                    "sequence {} of an earlier network used the idempotency key before the export; read its receipt in \
+                     that log",
+                    first.0 - Outcome::INHERITED
+                )));
+            }
+            Outcome::Repeated { first } => self.receipt_named_by(&saved, first, timeout).await?,
+            _ => saved,
+        };
+        match claim.request().tag().and_then(|_| imported_sequence(&claim.request().operation())) {
+            None => Ok(claim),
+            Some(Sequence(old @ UNREAD..)) => Err(unknown(format!(
+                "the idempotency key was signed as sequence {} of an earlier network, or of a part of the log that its \
+                 import could not read; look there for that receipt",
+                old - UNREAD
+            ))),
+            Some(old) => self.receipt_named_by(&claim, old, timeout).await,
         }
-        let found = self.receipt(RequestId { sequence: first, ..saved.request().id() }, timeout).await;
+    }
+
+    async fn receipt_named_by(
+        &self,
+        later: &VerifiedReceipt,
+        first: Sequence,
+        timeout: Duration,
+    ) -> Result<VerifiedReceipt, Error> {
+        let found = self.receipt(RequestId { sequence: first, ..later.request().id() }, timeout).await;
         found.and_then(|found| found.ok_or_else(|| unknown("no node gave it"))).map_err(|error| match error {
             Error::Unknown { reason, .. } => unknown(format!(
                 "sequence {first} has used the idempotency key, and its receipt cannot be read: {reason}"
@@ -39,7 +61,7 @@ impl Client {
 }
 
 impl Outbox {
-    /// Stores the request that the ledger has under this key, and returns its receipt. Call [`Self::catch_up`] first.
+    /// Stores the request that the ledger has under this key, and returns its receipt.
     ///
     /// To ask takes a sequence and an entry, so it is only for a caller that may not simply send its order.
     pub async fn ask_ledger(
@@ -48,42 +70,41 @@ impl Outbox {
         idempotency_key: &str,
         timeout: Duration,
     ) -> Result<Option<VerifiedReceipt>, OutboxError> {
-        if !self.ledger_keeps_keys()? {
-            return Ok(None);
-        }
-        // No two questions are alike, so none is answered with an earlier one's receipt.
-        let long_ago = Time(getrandom::u64().expect("the operating system has randomness") >> 16);
-        let first = match self.void_key(client, idempotency_key, Some(long_ago), timeout).await {
-            Err(error @ (OutboxError::Call(Error::Declined { .. }) | OutboxError::Sign(_))) => {
-                return Err(OutboxError::InDoubt(format!("the ledger could not be asked: {error}")));
-            }
-            first => first?,
-        };
+        self.get_ready(client, timeout).await?;
+        self.check_other_networks(idempotency_key)?;
+        let long_ago = long_ago();
+        let question =
+            self.send_void(client, idempotency_key, Some(long_ago), timeout).await.map_err(unasked)?;
+        let first = client.first_receipt(question, timeout).await.map_err(|error| unasked(error.into()))?;
         if first.request().operation() != Operation::Void {
             self.adopt(idempotency_key, first.request(), timeout)?;
         }
         Ok((first.request().deadline() != Some(long_ago)).then_some(first))
     }
 
-    /// The stored orders that were signed under this sequence, and their idempotency keys.
+    /// The stored orders that were signed under this sequence, and their idempotency keys. It reads the whole folder.
     pub fn signed_under(&self, sequence: Sequence) -> io::Result<Vec<(String, Request)>> {
+        let mut found = Vec::new();
         if is_absent(&self.folder) {
-            return Ok(Vec::new());
+            return Ok(found);
         }
-        self.find_stored(|stored| stored.id().sequence == sequence && stored.operation() != Operation::Void)
+        for file in fs::read_dir(&self.folder)? {
+            let path = file?.path();
+            if let Some(key) = key_of(&path)
+                && let Some(Ok(stored)) = read_if_any(&path)?.map(|bytes| Request::parse(bytes.into()))
+                && stored.id().sequence == sequence
+                && stored.operation() != Operation::Void
+            {
+                found.push((key, stored));
+            }
+        }
+        Ok(found)
     }
 
     /// A void that is meant only for this request's key, if the request has a tag.
     pub fn void_of(&self, stored: &Request) -> Result<Option<Request>, OutboxError> {
         let Some(tag) = stored.tag() else { return Ok(None) };
-        Ok(Some(sign_marked(
-            &self.key,
-            self.network,
-            stored.id(),
-            &Operation::Void,
-            None,
-            KeyMark::Tag(tag),
-        )?))
+        Ok(Some(sign_tagged(&self.key, self.network, stored.id(), &Operation::Void, None, tag)?))
     }
 
     /// Ends a key whose stored request this void has [called off](Request::calls_off), unless another request has used it.
@@ -96,32 +117,39 @@ impl Outbox {
         void: VerifiedReceipt,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
-        self.catch_up(client, timeout).await?;
-        if let Some(first) = self.with_nonce(client, idempotency_key, timeout).await? {
-            Ok(first)
-        } else if void.request().tag().is_none() && self.ledger_keeps_keys()? {
-            self.void_key(client, idempotency_key, None, timeout).await
-        } else {
-            Ok(client.first_receipt(void, timeout).await?)
+        if void.request().tag().is_some() {
+            return Ok(client.first_receipt(void, timeout).await?);
         }
+        self.get_ready(client, timeout).await?;
+        let void = self.send_void(client, idempotency_key, None, timeout).await?;
+        Ok(client.first_receipt(void, timeout).await?)
     }
 
-    /// Returns each such request with its key. It reads the whole folder, so it is only for what is rare.
-    pub(super) fn find_stored(
+    /// Calls a key off for every host, unless a request has used it. The folder need not have the key.
+    ///
+    /// Returns the receipt of the key's first request. The key is called off if that is a void.
+    pub async fn call_off(
         &self,
-        is_sought: impl Fn(&Request) -> bool,
-    ) -> io::Result<Vec<(String, Request)>> {
-        let mut found = Vec::new();
-        for file in fs::read_dir(&self.folder)? {
-            let path = file?.path();
-            if let Some(key) = key_of(&path)
-                && let Some(Ok(stored)) = read_if_any(&path)?.map(|bytes| Request::parse(bytes.into()))
-                && is_sought(&stored)
-            {
-                found.push((key, stored));
+        client: &Client,
+        idempotency_key: &str,
+        timeout: Duration,
+    ) -> Result<VerifiedReceipt, OutboxError> {
+        let path = self.path_of(idempotency_key)?;
+        self.get_ready(client, timeout).await?;
+        self.check_other_networks(idempotency_key)?;
+        // The void takes a stored request's sequence if it can, since that would otherwise stay a gap.
+        if let Some(stored) = self.locked(timeout, || self.read_sound(&path))? {
+            let void = self.sign(Some(idempotency_key), stored.id().sequence, &Operation::Void, None)?;
+            match client.submit(&void, timeout).await {
+                Err(Error::SequenceTaken(taker)) if *taker.request() == stored => {
+                    return Ok(client.first_receipt(*taker, timeout).await?);
+                }
+                Err(Error::SequenceTaken(_)) => {}
+                answer => return Ok(client.first_receipt(answer?, timeout).await?),
             }
         }
-        Ok(found)
+        let void = self.send_void(client, idempotency_key, None, timeout).await?;
+        Ok(client.first_receipt(void, timeout).await?)
     }
 
     /// What becomes of a key whose request was sent, given the entry that has that request's sequence.
@@ -133,12 +161,9 @@ impl Outbox {
         answer: Result<VerifiedReceipt, Error>,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
-        let is_of_key = |taker: &Request| {
-            taker.nonce() == Some(Tag::of_key(idempotency_key).0) && taker.operation() != Operation::Void
-        };
         let first = match answer {
             Ok(own) => client.first_receipt(own, timeout).await?,
-            Err(Error::SequenceTaken(taker)) if is_of_key(taker.request()) => {
+            Err(Error::SequenceTaken(taker)) if is_order_of(idempotency_key, taker.request()) => {
                 client.first_receipt(*taker, timeout).await?
             }
             Err(Error::CalledOff(void)) => self.end_key(client, idempotency_key, *void, timeout).await?,
@@ -164,11 +189,13 @@ impl Outbox {
         let is_executed = |saved: VerifiedReceipt| {
             saved.request() == stored && !matches!(saved.outcome(), Outcome::Repeated { .. })
         };
-        Ok(stored.tag().is_none() || client.receipt(stored.id(), timeout).await?.is_some_and(is_executed))
+        // Release 486dc0ef takes an import's request for the key's first, and stores it.
+        Ok(imported_sequence(&stored.operation()).is_none()
+            && client.receipt(stored.id(), timeout).await?.is_some_and(is_executed))
     }
 
-    /// Sends a void with the key's tag under a new sequence. Returns the receipt of the key's first request, or else the void's.
-    async fn void_key(
+    /// Sends a void with the key's tag under a new sequence, and returns its own receipt.
+    pub(super) async fn send_void(
         &self,
         client: &Client,
         idempotency_key: &str,
@@ -180,7 +207,7 @@ impl Outbox {
             let void = self.sign(Some(idempotency_key), sequence, &Operation::Void, until)?;
             match client.submit(&void, timeout).await {
                 Err(Error::SequenceTaken(_)) => {}
-                answer => return Ok(client.first_receipt(answer?, timeout).await?),
+                answer => return Ok(answer?),
             }
         }
         Err(lost_every_race().into())
@@ -192,15 +219,28 @@ impl Outbox {
         self.locked(timeout, || {
             let own = read_if_any(&path)?.and_then(|bytes| Request::parse(bytes.into()).ok());
             own.iter().try_for_each(|own| self.release(own.id().sequence))?;
-            // With no file of digests, another's sealed details would pass for those of an earlier release's request.
-            let digests = likeness::digests_beside(&path);
-            if first.details().is_some()
-                && first.details() != own.and_then(|own| own.details())
-                && is_absent(&digests)
-            {
-                replace_privately(&digests, &[])?;
-            }
             Ok(replace_privately(&path, first.bytes())?)
         })
     }
+}
+
+/// The deadline of a void that only asks. No two questions are alike, so none is answered with an earlier one's receipt.
+pub(super) fn long_ago() -> Time {
+    Time(getrandom::u64().expect("the operating system has randomness") >> 16)
+}
+
+/// A question that fails leaves the key in doubt, even if an order that failed so would not.
+pub(super) fn unasked(error: OutboxError) -> OutboxError {
+    match error {
+        OutboxError::Call(Error::Declined { .. }) | OutboxError::Sign(_) => {
+            OutboxError::InDoubt(format!("the ledger could not be asked: {error}"))
+        }
+        error => error,
+    }
+}
+
+/// Whether the request is no void, and has the key's tag. Under protocol version 2, its nonce was the first half of that.
+pub(super) fn is_order_of(idempotency_key: &str, request: &Request) -> bool {
+    request.nonce().is_some_and(|nonce| tag_of(idempotency_key).0.starts_with(&nonce))
+        && request.operation() != Operation::Void
 }

@@ -5,14 +5,14 @@
 //! the command and the other SDKs share.
 //!
 //! Each request also carries a tag of its key, and the ledger executes only the first with each. So a folder that has forgotten a
-//! key, or never had it, gets that key's first outcome. Keys from before the ledger kept tags are looked for in the log.
+//! key, or never had it, gets that key's first outcome. Keys from before the ledger kept tags are [imported](import) once, and
+//! no new key is taken [until they are](readiness).
 
 mod first;
+mod import;
 mod likeness;
 mod lines;
-mod recall;
-mod tag;
-mod used;
+mod readiness;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -20,23 +20,24 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::codec::Malformed;
-use epochal_protocol::{KeyTag, NetworkId, Operation, Request, RequestId, Sender, Sequence, Time};
+use epochal_protocol::{KeyTag, NetworkId, Operation, Reference, Request, RequestId, Sender, Sequence, Time};
 use parking_lot::Mutex;
 
+pub use self::import::{Imported, OldFolders, UsedTwice};
 use self::likeness::Likeness;
-use self::tag::Tag;
-pub use self::tag::{deadline_without_key, reference_of};
-use self::used::Used;
-use crate::durable::{read_if_any, replace_privately};
+use crate::durable::{folder_of, read_if_any, replace_privately};
 use crate::record_lock::{lock_exclusively, lock_timeout, still_locked};
-use crate::signer::{KeyMark, sign_marked};
+use crate::signer::sign_tagged;
 use crate::{Client, Code, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
 
 /// The longest idempotency key, which must fit a file's name in hexadecimal.
 const MAX_KEY_BYTES: usize = 100;
 /// How often a request may lose its sequence to others of the same sender before the call gives up.
 const MAX_RACES: usize = 16;
+/// The line that an import puts first in `reserved`. Releases that sign keys with no tag cannot read it, and so sign nothing more.
+const BARRIER: &str = "imported\n";
 
 /// Why an outbox has no receipt. After any of these, it is safe to call again with the same key.
 #[derive(Debug, thiserror::Error)]
@@ -53,35 +54,21 @@ pub enum OutboxError {
     /// The outbox cannot tell what became of the key, for this reason. Nothing was signed, and a new key could pay twice.
     #[error("the idempotency key may have paid, so do not use a new one: {0}")]
     InDoubt(String),
+    /// The ledger may lack some of the sender's keys, until someone takes this step. Nothing was signed under the key.
+    #[error("no idempotency key can be used yet, and this one may have paid before: {0}")]
+    NeedsUpgrade(String),
     /// The idempotency key cannot be used.
     #[error(transparent)]
     Malformed(#[from] Malformed),
     /// The operation is malformed, or the signing key failed.
     #[error(transparent)]
     Sign(#[from] SignError),
-    /// The folder cannot be read or written.
+    /// The folder cannot be read, written or locked. Another call may have paid the key, or be paying it, so do not use a new one.
     #[error("cannot use the outbox: {0}")]
     Disk(#[from] io::Error),
 }
 
 impl OutboxError {
-    /// The log has another order under the key. The folder's own may still wait for the sequence `live`.
-    fn used_for(logged: &Request, live: Option<Sequence>) -> Self {
-        let Some(live) = live else { return Self::KeyReused(logged.clone()) };
-        Self::InDoubt(format!(
-            "it was used for another operation, as {logged:?}, and this one was signed too; void sequence {live}, so that \
-             they cannot both settle"
-        ))
-    }
-
-    fn untagged(logged: &Request, folder: &Path) -> Self {
-        Self::InDoubt(format!(
-            "{logged:?} is the same payment, is not in the folder, and does not show its key; only if your books show \
-             that it was another payment, {}",
-            advice_to_skip(logged.id().sequence, folder)
-        ))
-    }
-
     fn elsewhere(file: &Path) -> Self {
         Self::InDoubt(format!(
             "{} shows that it was used on another network, whose payments an export may have brought here; only if that \
@@ -90,10 +77,14 @@ impl OutboxError {
         ))
     }
 
+    fn damaged(file: &Path) -> Self {
+        Self::InDoubt(format!("{} is damaged; put it back from a backup", file.display()))
+    }
+
     fn unsure_of(request: &Request) -> Self {
         Self::InDoubt(format!(
             "it was used for this operation as {request:?}, but the outbox cannot compare the sealed details; read that \
-             receipt"
+             receipt or, if there is none, call the key off with `epochal void --idempotency-key`"
         ))
     }
 }
@@ -108,10 +99,13 @@ pub enum Pick {
     Floor,
 }
 
-enum Lookup {
-    Found(Request),
-    /// No request under these sequences has the key.
-    Unused(Sequences),
+/// A reference that follows from an idempotency key, so that a rerun builds the same operation.
+pub fn reference_of(idempotency_key: &str) -> Reference {
+    Reference(*Sha512::digest(idempotency_key).first_chunk().expect("a digest has 64 bytes"))
+}
+
+fn tag_of(idempotency_key: &str) -> KeyTag {
+    KeyTag(reference_of(idempotency_key).0)
 }
 
 /// One sender's stored requests. Any number of tasks and processes may share the folder.
@@ -124,21 +118,19 @@ pub struct Outbox {
     network: NetworkId,
     key: SigningKey,
     sender: Sender,
-    used: Mutex<Used>,
-    /// Held while receipts are read, so that concurrent calls fetch each only once.
-    catching_up: tokio::sync::Mutex<()>,
+    /// Held while the ledger is asked whether it has all keys, so that concurrent calls ask only once.
+    asking: tokio::sync::Mutex<()>,
 }
 
 impl Outbox {
     /// The sender's outbox under `folder`, which is created when it is first written.
     pub fn new(folder: &Path, network: NetworkId, key: impl Into<SigningKey>, sender: Sender) -> Self {
-        let folder = folder.join(format!("{network:.16}-{sender}").replace(':', "-"));
-        let used = Used::new(folder.join("used")).into();
-        Self { folder, network, key: key.into(), sender, used, catching_up: Default::default() }
+        let folder = folder.join(format!("{network:.16}{}", ending_of(sender)));
+        Self { folder, network, key: key.into(), sender, asking: Default::default() }
     }
 
-    /// Whether some sender's outbox under `folder` has a request under the key, or cannot be read. If not, nothing has
-    /// been sent under that key.
+    /// Whether some sender's outbox under `folder` has a request under the key, or cannot be read. If not, that folder
+    /// has sent nothing under the key.
     pub fn may_have_used(folder: &Path, idempotency_key: &str) -> bool {
         let Ok(name) = file_name(idempotency_key) else { return false };
         match fs::read_dir(folder) {
@@ -194,17 +186,12 @@ impl Outbox {
         if matches!(result, Err(Error::Declined { code: Code::WrongKey, .. }))
             && request.key() != self.key.public()
         {
-            let mark = request.tag().map_or(KeyMark::Nonce(Tag::of_key(idempotency_key).0), KeyMark::Tag);
-            let twin = self.twin(request, mark).map_err(|error| Error::Usage(error.to_string()))?;
+            let twin =
+                self.twin(idempotency_key, request).map_err(|error| Error::Usage(error.to_string()))?;
             result = match client.submit(&twin, timeout).await {
                 Ok(_) | Err(Error::SequenceTaken(_)) => client.submit(request, timeout).await,
                 failed => failed,
             };
-        }
-        match &result {
-            Ok(saved) => self.note(saved),
-            Err(Error::SequenceTaken(saved) | Error::CalledOff(saved)) => self.note(saved),
-            Err(_) => {}
         }
         self.conclude(client, idempotency_key, request, result, timeout).await.map_err(|error| match error {
             OutboxError::Call(error) => error,
@@ -212,7 +199,7 @@ impl Outbox {
         })
     }
 
-    /// The request that the folder or the log has under the key. If there is none, it is signed and stored first.
+    /// The request that the folder has under the key. If there is none, it is signed and stored first.
     ///
     /// So it is if the stored one is `lost`, whose deadline then stays. Pass a request there only after
     /// [`Error::SequenceTaken`].
@@ -225,12 +212,11 @@ impl Outbox {
         lost: Option<&Request>,
         timeout: Duration,
     ) -> Result<Request, OutboxError> {
-        match self.look_up(client, idempotency_key, operation, lost, timeout).await? {
-            Lookup::Found(request) => Ok(request),
-            Lookup::Unused(used) => {
-                self.request_given(idempotency_key, operation, until, lost, used, Pick::FirstFree)
-            }
+        if let Some(request) = self.find(client, idempotency_key, operation, lost, timeout).await? {
+            return Ok(request);
         }
+        let used = self.catch_up(client, timeout).await?;
+        self.request_given(idempotency_key, operation, until, lost, used, Pick::FirstFree)
     }
 
     /// As [`Self::request`], except that it signs no order.
@@ -242,25 +228,11 @@ impl Outbox {
         lost: Option<&Request>,
         timeout: Duration,
     ) -> Result<Option<Request>, OutboxError> {
-        Ok(match self.look_up(client, idempotency_key, operation, lost, timeout).await? {
-            Lookup::Found(request) => Some(request),
-            Lookup::Unused(_) => None,
-        })
-    }
-
-    async fn look_up(
-        &self,
-        client: &Client,
-        idempotency_key: &str,
-        operation: &Operation,
-        lost: Option<&Request>,
-        timeout: Duration,
-    ) -> Result<Lookup, OutboxError> {
         let path = self.path_of(idempotency_key)?;
         let live = || {
             self.locked(timeout, || Ok(self.read_request(&path, operation)?.filter(|it| Some(it) != lost)))
         };
-        let mut stored = match live() {
+        let stored = match live() {
             // Another folder may have used the key first, for this very operation.
             Err(OutboxError::KeyReused(other)) if !self.is_first(client, &other, timeout).await? => {
                 match self.ask_ledger(client, idempotency_key, timeout).await? {
@@ -272,37 +244,24 @@ impl Outbox {
             }
             stored => stored?,
         };
-        // The ledger guards a request that has a tag. Under a sequence that is used, any request can only fetch a receipt.
-        let is_used =
-            |id: RequestId| lost.map(Request::id) == Some(id) || self.used.lock().load().knows(id.sequence);
-        if let Some(request) = stored.take_if(|it| it.tag().is_some() || is_used(it.id())) {
-            return Ok(Lookup::Found(request));
+        match stored {
+            // The ledger cannot guard a request with no tag, so that is sent only to fetch its receipt.
+            Some(old) if old.tag().is_none() && client.receipt(old.id(), timeout).await?.is_none() => {
+                self.get_ready(client, timeout).await?;
+                Ok(Some(self.twin(idempotency_key, &old)?))
+            }
+            stored => Ok(stored),
         }
-        let (used, kept) = client.sequences_and_tags(self.sender, timeout).await?;
-        if let Some(request) = stored.take_if(|it| it.id().sequence < used.floor) {
-            return Ok(Lookup::Found(request));
-        }
-        self.search(client, used, kept, timeout).await?;
-        self.recall_after(client, idempotency_key, operation, lost, timeout).await?;
-        let Some(stored) = live()? else { return Ok(Lookup::Unused(used)) };
-        if stored.tag().is_some()
-            || !self.ledger_keeps_keys()?
-            || self.used.lock().knows(stored.id().sequence)
-        {
-            return Ok(Lookup::Found(stored));
-        }
-        // It was stored with no tag, so it is sent as a twin that has one.
-        Ok(Lookup::Found(self.twin(&stored, KeyMark::Tag(KeyTag(reference_of(idempotency_key).0)))?))
     }
 
-    /// The same with this mark, under the present signing key. Only one of the two can settle.
-    fn twin(&self, request: &Request, mark: KeyMark) -> Result<Request, SignError> {
+    /// The same with the key's tag, under the present signing key. Only one of the two can settle.
+    fn twin(&self, idempotency_key: &str, request: &Request) -> Result<Request, SignError> {
         let operation = request.details().into_iter().fold(request.operation(), |bare, it| bare.with(*it));
-        sign_marked(&self.key, self.network, request.id(), &operation, request.deadline(), mark)
+        self.sign(Some(idempotency_key), request.id().sequence, &operation, request.deadline())
     }
 
-    /// As [`Self::request`], for a caller that has read the sender's sequences itself. It looks only in the folder, so call
-    /// [`Self::catch_up`] and then [`Self::recall`] first.
+    /// As [`Self::request`], for a caller that has read the sender's sequences itself. It asks the ledger nothing, so call
+    /// [`Self::catch_up`] first.
     pub fn request_given(
         &self,
         idempotency_key: &str,
@@ -320,7 +279,11 @@ impl Outbox {
         self.locked(lock_timeout(), || {
             match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
                 Some(request) => Ok(request),
-                None => self.sign_and_reserve(Some(idempotency_key), operation, until, used, pick, keep),
+                None => {
+                    self.check_is_ready()?;
+                    self.check_other_networks(idempotency_key)?;
+                    self.sign_and_reserve(Some(idempotency_key), operation, until, used, pick, keep)
+                }
             }
         })
     }
@@ -336,26 +299,43 @@ impl Outbox {
     }
 
     fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
-        let Some(bytes) = read_if_any(path)? else { return Ok(None) };
-        let is_sound =
-            |request: &Request| request.id().sender == self.sender && request.is_signed(self.network);
-        let Some(request) = Request::parse(bytes.into()).ok().filter(is_sound) else {
-            return Err(OutboxError::InDoubt(format!(
-                "{} is damaged; put it back from a backup",
-                path.display()
-            )));
-        };
+        let Some(request) = self.read_sound(path)? else { return Ok(None) };
         match Likeness::of(&request, operation, path)? {
             Likeness::Other => return Err(OutboxError::KeyReused(request)),
-            Likeness::Unsure if !is_absent(&likeness::digests_beside(path)) => {
-                return Err(OutboxError::unsure_of(&request));
-            }
-            // Earlier releases kept no digests, and their keys must still give their receipts.
-            Likeness::Same | Likeness::Unsure => {}
+            Likeness::Unsure => return Err(OutboxError::unsure_of(&request)),
+            Likeness::Same => {}
         }
         // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
         File::open(&self.folder)?.sync_all()?;
         Ok(Some(request))
+    }
+
+    /// The request in that file, which must be the sender's, for this network.
+    fn read_sound(&self, path: &Path) -> Result<Option<Request>, OutboxError> {
+        let Some(bytes) = read_if_any(path)? else { return Ok(None) };
+        let is_sound =
+            |request: &Request| request.id().sender == self.sender && request.is_signed(self.network);
+        Request::parse(bytes.into()).ok().filter(is_sound).map(Some).ok_or_else(|| OutboxError::damaged(path))
+    }
+
+    /// An export can lack the old network's last payments, and its members may have settled those by hand.
+    fn check_other_networks(&self, idempotency_key: &str) -> Result<(), OutboxError> {
+        let name = file_name(idempotency_key)?;
+        if !is_absent(&self.folder.join(&name)) {
+            return Ok(());
+        }
+        let files = self.folders_in(folder_of(&self.folder))?.into_iter().map(|folder| folder.join(&name));
+        let other = files.filter(|file| !file.starts_with(&self.folder)).find(|file| file.exists());
+        other.map_or(Ok(()), |file| Err(OutboxError::elsewhere(&file)))
+    }
+
+    /// The sender's folders in that outbox, one for each network.
+    fn folders_in(&self, outbox: &Path) -> io::Result<Vec<PathBuf>> {
+        let (ending, mut folders) = (ending_of(self.sender), Vec::new());
+        for entry in fs::read_dir(outbox)? {
+            folders.extend(Some(entry?.path()).filter(|path| path.to_string_lossy().ends_with(&ending)));
+        }
+        Ok(folders)
     }
 
     /// Signs a request that will be sent later, under a sequence that this outbox then gives to no other.
@@ -381,7 +361,7 @@ impl Outbox {
 
     /// A sequence that is not used, as far as `used` tells, and that no request of this outbox waits for.
     pub fn free_sequence(&self, used: Sequences) -> io::Result<Sequence> {
-        Ok(first_free(&self.reserved()?, used))
+        Ok(first_free(&reserved_in(&self.folder)?, used))
     }
 
     /// The request is kept before its sequence is reserved. After a crash between the two, another request may take the
@@ -395,8 +375,7 @@ impl Outbox {
         pick: Pick,
         keep: impl FnOnce(&Request) -> io::Result<()>,
     ) -> Result<Request, OutboxError> {
-        self.keep_last_floor()?;
-        let mut reserved = self.reserved()?.split_off(&used.floor);
+        let mut reserved = reserved_in(&self.folder)?.split_off(&used.floor);
         let sequence = match pick {
             Pick::FirstFree => first_free(&reserved, used),
             Pick::Floor => used.floor,
@@ -414,38 +393,26 @@ impl Outbox {
         sequence: Sequence,
         operation: &Operation,
         until: Option<Time>,
-    ) -> Result<Request, OutboxError> {
-        let mark = match idempotency_key {
-            None => {
-                return Ok(Signer::new(self.network, self.key.clone(), self.sender, sequence)
-                    .sign_until(operation, until)?);
-            }
-            Some(key) if self.ledger_keeps_keys()? => KeyMark::Tag(KeyTag(reference_of(key).0)),
-            Some(key) => KeyMark::Nonce(Tag::of_key(key).0),
-        };
-        Ok(sign_marked(
-            &self.key,
-            self.network,
-            RequestId { sender: self.sender, sequence },
-            operation,
-            until,
-            mark,
-        )?)
+    ) -> Result<Request, SignError> {
+        let id = RequestId { sender: self.sender, sequence };
+        match idempotency_key {
+            Some(key) => sign_tagged(&self.key, self.network, id, operation, until, tag_of(key)),
+            None => Signer::new(self.network, self.key.clone(), self.sender, sequence)
+                .sign_until(operation, until),
+        }
     }
 
     /// Leaves the sequence of a request that is given up to the next one, since it would otherwise stay a gap.
     fn release(&self, sequence: Sequence) -> io::Result<()> {
-        self.write_reserved(self.reserved()?.iter().filter(|reserved| **reserved != sequence))
+        self.write_reserved(reserved_in(&self.folder)?.iter().filter(|reserved| **reserved != sequence))
     }
 
     fn write_reserved<'a>(&self, reserved: impl Iterator<Item = &'a Sequence>) -> io::Result<()> {
-        let lines: String = reserved.map(|sequence| format!("{sequence}\n")).collect();
+        let mut lines: String = reserved.map(|sequence| format!("{sequence}\n")).collect();
+        if reserved_text(&self.folder)?.starts_with(BARRIER) {
+            lines.insert_str(0, BARRIER);
+        }
         replace_privately(&self.folder.join("reserved"), lines.as_bytes())
-    }
-
-    fn reserved(&self) -> io::Result<BTreeSet<Sequence>> {
-        let bytes = read_if_any(&self.folder.join("reserved"))?.unwrap_or_default();
-        String::from_utf8_lossy(&bytes).lines().map(|line| line.parse().map_err(io::Error::other)).collect()
     }
 
     fn path_of(&self, idempotency_key: &str) -> Result<PathBuf, Malformed> {
@@ -513,13 +480,18 @@ fn first_free(reserved: &BTreeSet<Sequence>, used: Sequences) -> Sequence {
         .unwrap_or(used.floor)
 }
 
-fn advice_to_skip(sequence: Sequence, folder: &Path) -> String {
-    format!(
-        "write {} into {}; after that, any key from up to there that the folder has lost, or that another folder has \
-         paid, can pay twice",
-        sequence.next(),
-        folder.join("since").display()
-    )
+fn reserved_in(folder: &Path) -> io::Result<BTreeSet<Sequence>> {
+    let text = reserved_text(folder)?;
+    text.trim_start_matches(BARRIER).lines().map(|line| line.parse().map_err(io::Error::other)).collect()
+}
+
+fn reserved_text(folder: &Path) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&read_if_any(&folder.join("reserved"))?.unwrap_or_default()).into())
+}
+
+/// What follows the network in the name of a sender's folder.
+fn ending_of(sender: Sender) -> String {
+    format!("-{sender}").replace(':', "-")
 }
 
 /// A link to a volume that is not mounted is not absent.

@@ -45,6 +45,8 @@ fn state(position: Position, listings: &[MemberListing]) -> ([LeafProof; 4], Has
         .copy_from_slice(&codec::encode(&[8u64, 1].map(|slots| (slots, vec![RECORDS_PER_LEAF]))));
     // An empty table of governors comes before the rules.
     header.leaf[52..60].copy_from_slice(&EPOCH_SECONDS.to_le_bytes());
+    // The protocol version follows the third table, which is empty, and the rules.
+    header.leaf[168..172].copy_from_slice(&u32::from(epochal_protocol::TAGS_FROM_VERSION).to_le_bytes());
     directory.leaf[LEAF_BYTES - 32..].copy_from_slice(&directory_digest(None, &digests(listings), &[]).0);
     let top =
         |proof: &LeafProof, levels| climb(Domain::STATE_LEAF.hash(&*proof.leaf), 0, &proof.path[..levels]);

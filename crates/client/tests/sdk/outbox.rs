@@ -31,7 +31,7 @@ async fn a_request_that_was_called_off_is_never_signed_again() {
         let result = outbox.submit(&client, "a", &opening(), None, DEADLINE).await;
         assert!(matches!(result, Err(OutboxError::Call(Error::CalledOff(_)))), "{result:?}");
     }
-    assert_eq!(scene.history().entries.len(), 1);
+    assert!(scene.history().entries.iter().all(|it| it.request().unwrap().0.operation() == Operation::Void));
 }
 
 /// S404.

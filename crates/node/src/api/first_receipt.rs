@@ -1,4 +1,4 @@
-//! The first receipt in a range of a sender's sequences, by which an outbox crosses a gap without asking about each of them.
+//! The first receipt in a range of a sender's sequences, by which a client crosses a gap without asking about each of them.
 
 use epochal_ledger::WindowView;
 use epochal_protocol::{CommitProof, Hash, Position, RecordRange, RequestId, Sequence, Slot};

@@ -84,7 +84,7 @@ from .operations import (
     Unqueue,
     Void,
 )
-from .outbox import Outbox
+from .outbox import Outbox, reference_of
 from .profile import Profile
 from .proofs import Receipt
 from .records import Account, CurrencyStatus, parse_account, printed_account
@@ -94,7 +94,6 @@ from .sealing import DecryptionKey, seal
 from .slots import Sequences
 from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Listing, Mark
 from .trust import Conflict, Expired, LightClient
-from .used import reference_of
 
 __all__ = [
     "Accept",

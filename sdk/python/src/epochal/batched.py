@@ -72,13 +72,8 @@ class Submitting:
         answer = await endpoint.call("submit", {"request": base64.b64encode(bytes(request)).decode()})
         return await self.receipt_in(answer, request.sender, request.sequence, endpoint)
 
-    async def receipt_in(
-        self, answer: Answer, sender: Sender, sequence: int, by: Endpoint, last: int = 0
-    ) -> Receipt:
-        """It must be for that sequence, or for a later one up to `last`."""
+    async def receipt_in(self, answer: Answer, sender: Sender, sequence: int, by: Endpoint) -> Receipt:
         receipt = decode(Receipt, unbase64(answer.get("receipt")))
-        if (own := receipt.entry.request) and sequence < own.sequence <= last:
-            sequence = own.sequence
         _check_is_for(receipt.entry, sender, sequence)
         head, commit_proof = await self.verify(receipt.commit_proof, by)
         receipt.proof.verify([receipt.entry], head)

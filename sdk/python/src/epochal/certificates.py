@@ -56,6 +56,10 @@ class Checkpoint:
     def digest(self) -> bytes:
         return hash_as("checkpoint", encode(self))
 
+    def recovers_from(self, parent: "Checkpoint") -> bool:
+        """Whether this is a recovery checkpoint after that one. It is trusted only if given out of band."""
+        return self.previous == hash_as("recovery link", parent.digest)
+
 
 @dataclass(frozen=True)
 class QuorumSignature:

@@ -27,7 +27,6 @@ from .entry import Entry
 from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .fence import Fence
 from .flow import Flow
-from .key_search import KeySearch
 from .keyed import KeyedCall
 from .limits import (
     DEADLINE,
@@ -49,7 +48,7 @@ from .paging import Attempt, Page, Readers
 from .profile import Profile
 from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LogPage, Receipt, RecordsProof
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
-from .request import Request, Sender, unsigned_void
+from .request import Request, Sender
 from .resolver import Resolver, Waiting
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
 from .seen import Seen, SeenFile
@@ -122,7 +121,7 @@ class AsyncClient:
         self._verified_epoch = self._verified = 0
         self._flow = Flow(len(endpoints))
         self._readers = Readers(endpoints)
-        self._catching_up = defaultdict[Sender, asyncio.Lock](asyncio.Lock)
+        self._asking_ledger = defaultdict[Sender, asyncio.Lock](asyncio.Lock)
         retry_loop = functools.partial(self._retry_loop, flow=self._flow)
         self._submitting = Submitting(retry_loop, self._verify_log, self._has_verified)
         self._submissions = Batcher[Request, Receipt](
@@ -217,13 +216,8 @@ class AsyncClient:
 
         `until` is the request's own deadline, of which the first call's counts.
         """
-        search = KeySearch(self, self._catching_up[outbox.sender], outbox, deadline)
-        return await KeyedCall(self, search, outbox, idempotency_key, operation, deadline).submit(until)
-
-    @_fenced
-    async def _receipt_of_used(self, sender: Sender, sequence: int, deadline: float) -> Receipt:
-        """As `receipt`, for a sequence that is proved to be used. Unlike that, these travel in batches."""
-        return await self._submissions.ask(unsigned_void(sender, sequence), 1, deadline)
+        asking = self._asking_ledger[outbox.sender]
+        return await KeyedCall(self, asking, outbox, idempotency_key, operation, deadline).submit(until)
 
     @_fenced
     async def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:
@@ -231,20 +225,11 @@ class AsyncClient:
 
         None if several validators know of none, which does not prove that there will be none.
         """
-        return await self._receipt_through(sender, sequence, sequence, deadline)
-
-    @_fenced
-    async def _receipt_through(
-        self, sender: Sender, first: int, last: int, deadline: float
-    ) -> Receipt | None:
-        """The same for any one used sequence from `first` through `last`. It need not be the lowest."""
-        call = {"sender": str(sender), "sequence": str(first), "min_position": str(self.seen)}
-        if last > first:
-            call["through"] = str(last)
+        call = {"sender": str(sender), "sequence": str(sequence), "min_position": str(self.seen)}
 
         async def attempt(endpoint: Endpoint) -> Receipt:
             answer = await endpoint.call("get_receipt", {**call})
-            return await self._submitting.receipt_in(answer, sender, first, endpoint, last)
+            return await self._submitting.receipt_in(answer, sender, sequence, endpoint)
 
         try:
             return await self._ask(attempt, deadline)

@@ -64,9 +64,6 @@ class SealError(EpochalError):
 class OutcomeUnknown(EpochalError):
     """The deadline passed. A request may yet get its entry: resend the same bytes, never a new sequence."""
 
-    last_code: str | None = None
-    """What the last validator to answer a read said, if it named a problem."""
-
 
 class Declined(EpochalError):
     """Not final: several validators, or the only endpoint, would not take the call.

@@ -2,36 +2,47 @@
 
 Each request carries a tag of its key. The ledger executes only the first with each tag, and answers any other
 as `Repeated`. So a void with the tag calls a key off for good. A late one uses no key up, and is how an
-outbox asks what a key has.
+outbox asks what a key has. `epochal outbox import` enters the keys from before the ledger kept tags, and no
+new key is taken until it has.
 """
 
 import asyncio
 import contextlib
+import functools
 import secrets
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from .certificates import Checkpoint
+from .endpoint import Endpoint
 from .entry import INHERITED, Repeated
-from .errors import CalledOff, Declined, KeyReused, OutcomeUnknown, SequenceTaken
-from .key_search import KeySearch
+from .errors import CalledOff, Declined, Invalid, KeyReused, OutcomeUnknown, SequenceTaken
 from .limits import MAX_RACES
-from .operations import Operation, Void
-from .outbox import Outbox, in_doubt
+from .operations import Operation, Reject, Void
+from .outbox import Outbox, in_doubt, reference_of
 from .proofs import Receipt
-from .request import Request
-from .used import Place, reference_of, tag_of_key
+from .request import Request, Role
+from .slots import TAGS_FROM_VERSION, TagsKept
 
 if TYPE_CHECKING:
     from .client import AsyncClient
 
 _LOST_EVERY_RACE = "it lost every race for a sequence; call again with the same key"
 """That is final for the bytes that were signed, but another caller may sign again under the same key."""
+_ALL_IMPORTED = "\0imported"
+"""The key whose use says that the ledger has all others."""
+_IMPORTS = range(2**62, 2**63)
+"""An import rejects the hold with an old sequence's place in this range."""
+_UNREAD = 2**61
+"""Is added to an old sequence whose receipt the import has not seen."""
+_ANCESTOR_STRIDE = 128
 
 
 @dataclass(frozen=True)
 class KeyedCall:
     client: "AsyncClient"
-    search: KeySearch
+    asking: asyncio.Lock
+    """Held while the ledger is asked whether it has all keys, so that concurrent calls ask only once."""
     outbox: Outbox
     key: str
     operation: Operation
@@ -53,21 +64,19 @@ class KeyedCall:
     async def _first_after(self, request: Request) -> Receipt | None:
         """Sends the request. Returns the receipt of the key's first request, or None if it lost a race."""
         try:
-            return await self._first_of(self._note(await self._send(request)))
+            return await self._first_of(await self._send(request))
         except SequenceTaken as taken:
-            taker = _request_of(self._note(taken.receipt))
-            is_of_key = Place.NONCE.tag_of(taker) == tag_of_key(self.key) and taker.operation != Void()
+            # Under protocol version 2, a request had only the first half of the tag, as its nonce.
+            taker, nonce = _request_of(taken.receipt), int.from_bytes(reference_of(self.key)[:8], "little")
+            is_of_key = taker.nonce == nonce and taker.operation != Void()
             return await self._first_of(taken.receipt) if is_of_key else None
         except CalledOff as voided:
-            # A void ends one request. The key ends only if no other has used it, and once none can.
-            void = _request_of(self._note(voided.receipt))
-            window = await self.client._sequences_and_tags(self.outbox.sender, self.deadline)
-            await self.search.catch_up(*window)
-            if await self.search.with_nonce(self.key):
-                return None
-            if void.tag is None and self.outbox.ended() is not None:
-                return await self._void_key(None)
-            return await self._first_of(voided.receipt)
+            void = voided.receipt
+        # A plain void ends one request. The key ends only if no other has used it, and once none can.
+        if _request_of(void).tag is None:
+            await self._get_ready()
+            void = await self._send_void(self.key, None)
+        return await self._first_of(void)
 
     async def _send(self, request: Request) -> Receipt:
         try:
@@ -75,39 +84,78 @@ class KeyedCall:
         except Declined as declined:
             if declined.code != "WRONG_KEY" or request.key == self.outbox.public_key:
                 raise
-        twin = await asyncio.to_thread(self.outbox.twin, request, request.tag or tag_of_key(self.key))
+        twin = await asyncio.to_thread(self.outbox.twin, self.key, request)
         # If the twin takes the sequence, it is then known by its tag.
         with contextlib.suppress(SequenceTaken):
             await self.client.submit(twin, self.deadline)
         return await self.client.submit(request, self.deadline)
 
     async def _request(self, until: int | None, lost: Request | None) -> Request:
-        """The request that the folder or the log has under the key, or else a new one."""
+        """The request that the folder has under the key, or else a new one."""
         outbox, stored = self.outbox, await self._stored()
-        live = None if stored == lost else stored
-        await asyncio.to_thread(outbox.used.load)
-        # The ledger guards a request that has a tag. Under a used sequence, any can only fetch a receipt.
-        if live and (
-            live.tag or outbox.used.knows(live.sequence) or (lost and lost.sequence == live.sequence)
-        ):
-            return live
-        used, kept = await self.client._sequences_and_tags(outbox.sender, self.deadline)
-        if live and live.sequence < used.floor:
-            return live
-        past = await self.search.catch_up(used, kept)
-        if stored is None:
-            await asyncio.to_thread(outbox.check_other_networks, self.key)
-        logged = await self.search.with_nonce(self.key)
-        if logged := logged or await self.search.like_payment(self.key, self.operation, past):
-            await asyncio.to_thread(outbox.recall, self.key, self.operation, logged, lost, self.deadline)
-        window = used.floor, used.next
-        request = await asyncio.to_thread(
-            outbox.sign, self.key, self.operation, until, window, lost, self.deadline
+        if stored is None or stored == lost:
+            await self._get_ready()
+            used = await self.client.sequences(outbox.sender, self.deadline)
+            return await asyncio.to_thread(
+                outbox.sign, self.key, self.operation, until, (used.floor, used.next), lost, self.deadline
+            )
+        if stored.tag and outbox.is_ready():
+            return stored
+        # Under a sequence that is used, any request can only fetch a receipt.
+        if await self.client.receipt(stored.sender, stored.sequence, self.deadline):
+            return stored
+        await self._get_ready()
+        return stored if stored.tag else await asyncio.to_thread(outbox.twin, self.key, stored)
+
+    async def _get_ready(self) -> None:
+        """Fails unless the ledger has all of the sender's keys, since one that it lacks may have paid."""
+        if self.outbox.is_ready():
+            return
+        try:
+            async with asyncio.timeout(self.deadline):
+                await self.asking.acquire()
+        except TimeoutError:
+            raise in_doubt("another call is still asking the ledger") from None
+        try:
+            if not self.outbox.is_ready():
+                await self._check_ledger_has_all_keys()
+                await asyncio.to_thread(self.outbox.write_ready, self.deadline)
+        finally:
+            self.asking.release()
+
+    async def _check_ledger_has_all_keys(self) -> None:
+        sender = self.outbox.sender
+        _, kept = await self.client._sequences_and_tags(sender, self.deadline)
+        if kept is TagsKept.NOT_YET:
+            raise in_doubt(
+                "the ledger keeps keys only from protocol version 3 on; have the governors run "
+                "`epochal governor allow-version`, and after the next close run `epochal outbox import`"
+            )
+        # An export numbers members and governors anew, so only a client has keys from before it.
+        has_older_network = sender.role is Role.CLIENT and self.client.light_client.network.endswith(
+            b"export"
         )
-        if request.tag or outbox.ended() is None or outbox.used.knows(request.sequence):
-            return request
-        # It was stored with no tag, so it is sent as a twin that has one.
-        return await asyncio.to_thread(outbox.twin, request, reference_of(self.key))
+        if kept is TagsKept.ALWAYS and not has_older_network:
+            return
+        if isinstance((await self._send_void(_ALL_IMPORTED, _long_ago())).entry.outcome, Repeated):
+            return
+        if has_older_network or not await self._began_with_tags():
+            raise in_doubt(
+                f"the ledger may lack keys that {sender} used before protocol version 3 or before an export; "
+                "run `epochal outbox import` once, with every outbox that it has used"
+            )
+        # So no other folder need follow the checkpoints back.
+        await self._send_void(_ALL_IMPORTED, None)
+
+    async def _began_with_tags(self) -> bool:
+        """Whether genesis says so. Nodes may have lost its checkpoint, and an import is then the way on."""
+        oldest = self.client.light_client.latest
+        try:
+            while oldest.epoch > 0 and oldest.next_version >= TAGS_FROM_VERSION:
+                oldest = await self.client._ask(functools.partial(_ancestor_of, oldest), self.deadline)
+        except (OutcomeUnknown, Declined):
+            return False
+        return oldest.next_version >= TAGS_FROM_VERSION
 
     async def _stored(self) -> Request | None:
         try:
@@ -115,9 +163,10 @@ class KeyedCall:
         except KeyReused as reused:
             if await self._is_first(reused.request):
                 raise
-        # Another folder may have used the key first, for this very operation. No two questions are alike.
-        long_ago = secrets.randbits(48)
-        first = _request_of(receipt := await self._void_key(long_ago))
+        # Another folder may have used the key first, for this very operation.
+        await self._get_ready()
+        question = await self._send_void(self.key, long_ago := _long_ago())
+        first = _request_of(receipt := await self._first_of(question))
         if first.operation != Void():
             await asyncio.to_thread(self.outbox.adopt, self.key, first, self.deadline)
         elif first.deadline != long_ago:
@@ -126,41 +175,72 @@ class KeyedCall:
 
     async def _is_first(self, stored: Request) -> bool:
         """Whether a stored request is the key's first, as far as the ledger can tell."""
-        if stored.tag is None or self.outbox.ended() is None:
-            return True
+        # Release 486dc0ef takes an import's request for the key's first, and stores it.
+        if _imported_sequence(stored) is not None:
+            return False
         own = await self.client.receipt(stored.sender, stored.sequence, self.deadline)
         return own is not None and own.entry.request == stored and not isinstance(own.entry.outcome, Repeated)
 
-    async def _void_key(self, until: int | None) -> Receipt:
-        """Sends a void with the key's tag. Returns the receipt of the key's first request, or its own."""
+    async def _send_void(self, key: str, until: int | None) -> Receipt:
+        """Sends a void with that key's tag under a new sequence, and returns its own receipt."""
         for _ in range(MAX_RACES + 1):
             used = await self.client.sequences(self.outbox.sender, self.deadline)
-            void = await asyncio.to_thread(self.outbox.sign_void, self.key, until, (used.floor, used.next))
+            void = await asyncio.to_thread(self.outbox.sign_void, key, until, (used.floor, used.next))
             with contextlib.suppress(SequenceTaken):
-                return await self._first_of(await self.client.submit(void, self.deadline))
+                return await self.client.submit(void, self.deadline)
         raise OutcomeUnknown(_LOST_EVERY_RACE)
 
     async def _first_of(self, receipt: Receipt) -> Receipt:
-        if not isinstance(outcome := receipt.entry.outcome, Repeated):
+        """Follows a repeat to the request that it repeats, and an import's request to the old one."""
+        if isinstance(outcome := receipt.entry.outcome, Repeated):
+            if (earlier := outcome.first - INHERITED) >= 0:
+                raise in_doubt(
+                    f"sequence {earlier} of an earlier network used it before the export; read that receipt"
+                )
+            receipt = await self._receipt_of_first(outcome.first)
+        if (old := _imported_sequence(_request_of(receipt))) is None:
             return receipt
-        if (old := outcome.first - INHERITED) >= 0:
+        if old >= _UNREAD:
             raise in_doubt(
-                f"sequence {old} of an earlier network used it before the export; read that receipt"
+                f"it was signed as sequence {old - _UNREAD} of an earlier network, "
+                "or of a part of the log that its import could not read; look there for that receipt"
             )
+        return await self._receipt_of_first(old)
+
+    async def _receipt_of_first(self, sequence: int) -> Receipt:
         why = "no node gave it"
         try:
-            if (
-                first := await self.client.receipt(self.outbox.sender, outcome.first, self.deadline)
-            ) is not None:
+            if (first := await self.client.receipt(self.outbox.sender, sequence, self.deadline)) is not None:
                 return first
         except OutcomeUnknown as error:
             why = str(error)
-        raise in_doubt(f"sequence {outcome.first} has used it, and its receipt cannot be read: {why}")
+        raise in_doubt(f"sequence {sequence} has used it, and its receipt cannot be read: {why}")
 
-    def _note(self, receipt: Receipt) -> Receipt:
-        if _request_of(receipt).tag is None:
-            self.outbox.used.note(receipt.entry)
-        return receipt
+
+async def _ancestor_of(trusted: Checkpoint, endpoint: Endpoint) -> Checkpoint:
+    """The checkpoint that is a stride before a trusted one, or else genesis."""
+    start, chain = max(trusted.epoch - _ANCESTOR_STRIDE, 0), list[Checkpoint]()
+    while start + len(chain) < trusted.epoch:
+        if not (page := (await endpoint.checkpoints(start + len(chain)))[0]):
+            raise Invalid("it withholds a checkpoint")
+        chain += [each.checkpoint for each in page]
+    for parent in reversed(chain[: trusted.epoch - start]):
+        if trusted.previous != parent.digest and not trusted.recovers_from(parent):
+            raise Invalid("its checkpoints do not lead to the trusted one")
+        trusted = parent
+    return trusted
+
+
+def _long_ago() -> int:
+    """The deadline of a void that only asks. No two are alike, so none gets an earlier one's receipt."""
+    return secrets.randbits(48)
+
+
+def _imported_sequence(request: Request) -> int | None:
+    operation = request.operation
+    if request.tag and isinstance(operation, Reject) and operation.hold in _IMPORTS:
+        return operation.hold - _IMPORTS.start
+    return None
 
 
 def _request_of(receipt: Receipt) -> Request:

@@ -5,26 +5,32 @@ key is used again. `docs/formats.md` gives the files, which the command and the 
 """
 
 import contextlib
+import hashlib
 import itertools
 import os
 import tempfile
 from collections.abc import Iterable, Iterator
 from os import PathLike
 from pathlib import Path
-from typing import Literal
 
 from .codec import encode, require
 from .errors import KeyReused, Malformed, OutcomeUnknown
 from .limits import DEADLINE
 from .operations import Detailed, Details, Operation, Void, bare
 from .record_lock import Turn
-from .request import Request, SecretKey, Sender, SigningKey, sign_tagged
+from .request import Request, Sender, SigningKey, sign_tagged
 from .sealing import text_digest
-from .used import Place, Used, checked_line, reference_of, sound_lines, tag_of_key
 
 MAX_KEY_BYTES = 100
 
+_BARRIER = b"imported\n"
+"""An import puts this first in `reserved`, so that releases which sign no tags cannot read that."""
 _TURN = Turn()
+
+
+def reference_of(idempotency_key: str) -> bytes:
+    """A reference that follows from an idempotency key, so that a rerun builds the same operation."""
+    return hashlib.sha512(idempotency_key.encode()).digest()[:16]
 
 
 def in_doubt(why: str) -> OutcomeUnknown:
@@ -44,7 +50,7 @@ class Outbox:
         # This comes first, so that it fails on a link to a volume that is not mounted.
         own.mkdir(parents=True, exist_ok=True)
         self._folder, self._network, self._key, self.sender = own.resolve(), network, key, sender
-        self.used, self.public_key = Used(self._folder / "used"), key.public
+        self.public_key = key.public
         for above in self._folder.parents[:2]:
             sync_folder(above)
 
@@ -64,14 +70,17 @@ class Outbox:
     ) -> Request:
         """Signs and stores a request, unless one other than `lost` is stored. `used` is (floor, next).
 
-        One that takes the place of `lost` keeps its deadline. Unlike `submit_once`, this reads no log.
+        One that takes the place of `lost` keeps its deadline. This asks the ledger nothing, so send the
+        request with `submit_once`, which waits until the ledger has all of the sender's keys.
         """
         path, until = self._path_of(idempotency_key), until if lost is None else lost.deadline
         with self._locked(timeout):
             request = self._read(path, operation)
             if request is not None and request != lost:
                 return request
-            reserved = {each for each in self._numbers_in("reserved") if each >= used[0]}
+            if request is None:
+                self._check_other_networks(path)
+            reserved = {each for each in self._reserved() if each >= used[0]}
             sequence = _first_free(reserved, used)
             request = self._sign(idempotency_key, sequence, operation, until)
             self._keep_digest(path, operation)
@@ -82,102 +91,33 @@ class Outbox:
 
     def sign_void(self, idempotency_key: str, until: int | None, used: tuple[int, int]) -> Request:
         """A void with the key's tag, under a sequence that no stored request waits for."""
-        return self._sign(idempotency_key, _first_free(self._numbers_in("reserved"), used), Void(), until)
+        return self._sign(idempotency_key, _first_free(self._reserved(), used), Void(), until)
 
     def adopt(self, idempotency_key: str, first: Request, timeout: float) -> None:
         """Stores the key's first request in place of the folder's own."""
         path = self._path_of(idempotency_key)
         with self._locked(timeout):
-            own_details, digests = None, path.with_suffix(".details")
             with contextlib.suppress(Malformed):
-                self._release(own := Request(_bytes_of(path) or b""))
-                own_details = own.details
-            # With no file of digests, another's sealed details would pass for an earlier release's.
-            if first.details not in (None, own_details) and not os.path.lexists(digests):
-                self._write(digests, b"")
+                # Its sequence is left to the next request, since it would otherwise stay a gap.
+                self._reserve(self._reserved() - {Request(_bytes_of(path) or b"").sequence})
             self._write(path, bytes(first))
 
-    def holds(self, request: Request) -> bool:
-        """Whether it is stored under some key. This reads the whole folder."""
-        return any(_bytes_of(path) == bytes(request) for path in self._folder.glob("*.request"))
-
-    def has_keys_nonce(self, request: Request) -> bool:
-        """Only an external key signs a random nonce, and a key that this process can read is not one."""
-        is_local = isinstance(self._key, SecretKey) and request.key == self.public_key
-        return is_local and request.nonce is not None
-
-    def recall(
-        self,
-        idempotency_key: str,
-        operation: Operation,
-        logged: Request,
-        lost: Request | None,
-        timeout: float,
-    ) -> None:
-        """Stores a request that the log has under the key, unless the folder's own may have an entry."""
-        path = self._path_of(idempotency_key)
-        with self._locked(timeout):
-            own, is_same = self._read(path, operation), _is_same(logged, operation, path)
-            live = None if own == lost else own
-            if live and self.used.knows(live.sequence):
-                return
-            if Place.NONCE.tag_of(logged) != tag_of_key(idempotency_key):
-                if is_same is False:
-                    return
-                raise in_doubt(
-                    f"{logged} is the same payment, is not in the folder, and does not show its key; "
-                    "only if your books show that it was another payment, "
-                    f"{self._advice_to_skip(logged.sequence)}"
-                )
-            if live and is_same is False:
-                raise in_doubt(
-                    f"it was used for another operation, as {logged}, and this one was signed too; "
-                    f"void sequence {live.sequence}, so that they cannot both settle"
-                )
-            if is_same is False:
-                raise KeyReused(logged)
-            if is_same is None and (own is None or own.details != logged.details):
-                raise _unsure_of(logged)
-            if live:
-                self._release(live)
-            self._write(path, bytes(logged))
-
-    def twin(self, request: Request, tag: bytes) -> Request:
-        """The same with this tag, under the present signing key. Only one of the two can settle."""
+    def twin(self, idempotency_key: str, request: Request) -> Request:
+        """The same with the key's tag, under the present signing key. Only one of the two can settle."""
         operation = Detailed(request.details, request.operation) if request.details else request.operation
-        sequence = request.sequence
-        return sign_tagged(self._key, self._network, self.sender, sequence, operation, request.deadline, tag)
+        return self._sign(idempotency_key, request.sequence, operation, request.deadline)
 
-    def since(self) -> int:
-        """The first sequence at which the log is searched for keys."""
-        return min(self._numbers_in("since"), default=0)
+    def is_ready(self) -> bool:
+        """Whether the folder has seen that the ledger has all of the sender's keys."""
+        return (self._folder / "ready").exists()
 
-    def known(self) -> int:
-        """The sequence below which an earlier release's folder has all of its own requests."""
-        return min(self._numbers_in("known"), default=0)
-
-    def began(self, end: int, timeout: float) -> int:
-        """The sequence from which this folder's requests have tags. The first call makes it `end`.
-
-        A folder that has requests by then is an earlier release's, and knows its keys as far as its last
-        signing. Its lowest reservation is the floor of that moment, so even a backup doubts what followed.
-        """
+    def write_ready(self, timeout: float) -> None:
+        """Records that it has."""
         with self._locked(timeout):
-            if began := self._numbers_in("began"):
-                return min(began)
-            reserved = self._numbers_in("reserved")
-            if reserved and not self._numbers_in("known") and any(self._folder.glob("*.request")):
-                self._write(self._folder / "known", b"%d\n" % min(reserved))
-            self._write(self._folder / "began", b"%d\n" % end)
-            return end
+            self._write(self._folder / "ready", b"")
 
-    def ended(self) -> int | None:
-        """Where the search for keys ends, once the folder has seen that the ledger keeps them."""
-        return min(self._numbers_in("ended"), default=None)
-
-    def check_other_networks(self, idempotency_key: str) -> None:
-        """An export carries no key that has no tag, so only the folder for the old network knows those."""
-        own = self._path_of(idempotency_key)
+    def _check_other_networks(self, own: Path) -> None:
+        """An export can lack the old network's last payments, which may have been settled by hand."""
         for folder in self._root.glob(f"*-{self.sender.role}-{self.sender.number}"):
             if (file := folder / own.name).exists() and folder.resolve() != self._folder:
                 raise in_doubt(
@@ -186,35 +126,9 @@ class Outbox:
                     "or its whole folder if the networks are unrelated"
                 )
 
-    def bound_search(self, bound: Literal["since", "ended"], sequence: int, timeout: float) -> None:
-        with self._locked(timeout):
-            self._write(self._folder / bound, b"%d\n" % sequence)
-
-    def behind(self, why: str, unread: list[int]) -> OutcomeUnknown:
-        """The error of a call that could not read every receipt."""
-        advice = "".join(
-            f"; if the receipt of sequence {each} is gone for good, {self._advice_to_skip(each)}"
-            for each in unread
-        )
-        return in_doubt(
-            f"the outbox has yet to read all that {self.sender} has sent; "
-            f"try again with the same key, and it reads on ({why}){advice}"
-        )
-
-    def _advice_to_skip(self, sequence: int) -> str:
-        since = self._folder / "since"
-        return (
-            f"write {sequence + 1} into {since}; after that, any key from up to there "
-            "that the folder has lost, or that another folder has paid, can pay twice"
-        )
-
     def _sign(self, idempotency_key: str, sequence: int, operation: Operation, until: int | None) -> Request:
-        tag = tag_of_key(idempotency_key) if self.ended() is None else reference_of(idempotency_key)
+        tag = reference_of(idempotency_key)
         return sign_tagged(self._key, self._network, self.sender, sequence, operation, until, tag)
-
-    def _release(self, request: Request) -> None:
-        """Leaves its sequence to the next request, since it would otherwise stay a gap."""
-        self._reserve(self._numbers_in("reserved") - {request.sequence})
 
     def _read(self, path: Path, operation: Operation) -> Request | None:
         if (data := _bytes_of(path)) is None:
@@ -227,8 +141,7 @@ class Outbox:
         is_same = _is_same(request, operation, path)
         if is_same is False:
             raise KeyReused(request)
-        # Earlier releases kept no digests, and their keys must still give their receipts.
-        if is_same is None and os.path.lexists(path.with_suffix(".details")):
+        if is_same is None:
             raise _unsure_of(request)
         # Its writer may have been killed before it synced the folder, and a power loss would forget the key.
         sync_folder(self._folder)
@@ -238,17 +151,21 @@ class Outbox:
         """Earlier lines stay, since a crash may leave the earlier request in place."""
         if isinstance(operation, Detailed) and (sealed := operation.details.sealed):
             path, digest = path.with_suffix(".details"), text_digest(sealed)
-            line = checked_line(f"{sealed.commitment.hex()} {digest.hex()}") if digest else b""
+            line = _checked_line(f"{sealed.commitment.hex()} {digest.hex()}") if digest else b""
             self._write(path, (_bytes_of(path) or b"") + line)
 
-    def _numbers_in(self, name: str) -> set[int]:
+    def _reserved(self) -> set[int]:
         try:
-            return set(map(int, (_bytes_of(self._folder / name) or b"").split()))
+            return set(map(int, self._reserved_text().removeprefix(_BARRIER).split()))
         except ValueError as error:
-            raise in_doubt(f"{self._folder / name} is damaged") from error
+            raise in_doubt(f"{self._folder / 'reserved'} is damaged") from error
 
     def _reserve(self, sequences: Iterable[int]) -> None:
-        self._write(self._folder / "reserved", "".join(f"{each}\n" for each in sorted(sequences)).encode())
+        barrier = _BARRIER if self._reserved_text().startswith(_BARRIER) else b""
+        self._write(self._folder / "reserved", barrier + b"".join(b"%d\n" % it for it in sorted(sequences)))
+
+    def _reserved_text(self) -> bytes:
+        return _bytes_of(self._folder / "reserved") or b""
 
     def _path_of(self, idempotency_key: str) -> Path:
         encoded = idempotency_key.encode()
@@ -298,7 +215,7 @@ def _is_same(request: Request, operation: Operation, path: Path) -> bool | None:
     if encode(had.sealed) == encode(asked.sealed):
         return True
     digest = text_digest(asked.sealed)
-    for commitment, kept in sound_lines(_bytes_of(path.with_suffix(".details")) or b""):
+    for commitment, kept in _sound_lines(_bytes_of(path.with_suffix(".details")) or b""):
         if digest and commitment == had.sealed.commitment.hex():
             return kept == digest.hex()
     return None
@@ -307,8 +224,22 @@ def _is_same(request: Request, operation: Operation, path: Path) -> bool | None:
 def _unsure_of(request: Request) -> OutcomeUnknown:
     return in_doubt(
         f"it was used for this operation as {request.sender}#{request.sequence}, "
-        "but the outbox cannot compare the sealed details; read that receipt"
+        "but the outbox cannot compare the sealed details; read that receipt or, if there is none, "
+        "call the key off with `epochal void --idempotency-key`"
     )
+
+
+def _checked_line(text: str) -> bytes:
+    """It ends in a checksum, so that damage costs only the lines that it touches."""
+    return f"{text} {reference_of(text)[:4].hex()}\n".encode()
+
+
+def _sound_lines(data: bytes) -> Iterator[list[str]]:
+    """The words of each line that is sound."""
+    for line in data.split(b"\n"):
+        text = line.rpartition(b" ")[0].decode(errors="replace")
+        if _checked_line(text) == line + b"\n":
+            yield text.split()
 
 
 def _bytes_of(path: Path) -> bytes | None:

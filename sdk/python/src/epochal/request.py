@@ -36,8 +36,6 @@ from .text import read_text
 _KEY_BYTES, _SIGNATURE_BYTES, _MAX_BYTES = 32, 64, 48 << 10
 _FAR_DEADLINES = range(221_845_392_000_000_000, 253_370_764_800_000_000)
 """Those that stand for none: the years 9000 to 9998."""
-NO_KEY = _FAR_DEADLINES.start + 1
-"""The deadline by which the command shows that a request has no idempotency key."""
 NO_DEADLINE = _FAR_DEADLINES.start
 """The one that a request under an idempotency key has."""
 
@@ -232,12 +230,6 @@ def _sign(key: SigningKey, network: bytes, body: _Body) -> Request:
     return Request._of(key.public + encoded + signature, body)
 
 
-def unsigned_void(sender: Sender, sequence: int) -> Request:
-    """It can never settle. Under a used sequence it fetches the receipt, since nodes look for that first."""
-    body = _Body(sender, sequence, Void(), None)
-    return Request._of(bytes(_KEY_BYTES) + encode(body) + bytes(_SIGNATURE_BYTES), body)
-
-
 def sign_tagged(
     key: SigningKey,
     network: bytes,
@@ -247,7 +239,7 @@ def sign_tagged(
     deadline: int | None,
     tag: bytes,
 ) -> Request:
-    """Signs with a tag, or with half of one as the nonce. A request with no deadline gets a far one."""
+    """Signs with the tag of an idempotency key. A request with no deadline gets a far one."""
     halves = [int.from_bytes(tag[at : at + 8], "little") for at in range(0, len(tag), 8)]
     deadline = NO_DEADLINE if deadline is None else deadline
     return _sign(key, network, _Body(sender, sequence, operation, deadline, *halves))

@@ -67,7 +67,6 @@ class RetryLoop(Generic[T]):
         self._declined: dict[Endpoint, Problem] = {}
         self._failed: set[Endpoint] = set()
         self._is_unconfirmed = False
-        self._code: str | None = None
         self.reason = NEVER_SENT
         """Why there is no answer yet."""
 
@@ -95,9 +94,7 @@ class RetryLoop(Generic[T]):
             problem = next(iter(self._declined.values()))
             advice = " (only a receipt is final, so do not sign this under a new sequence)"
             raise Declined(problem.code, str(problem) + (advice if self._flow else ""))
-        failure = unknown(self.reason)
-        failure.last_code = self._code
-        raise failure
+        raise unknown(self.reason)
 
     def eject_silent(self) -> None:
         """Called at a deadline, since a resend would otherwise begin with the same silent validators."""
@@ -166,7 +163,7 @@ class RetryLoop(Generic[T]):
         pause = limits.MIN_PAUSE * 2 ** min(self._tries[endpoint] - 1, 8)
         self._failed.discard(endpoint)
         if isinstance(error, Problem):
-            pause, self._code = max(pause, error.retry_after), error.code
+            pause = max(pause, error.retry_after)
             # A validator that is behind may not yet know of a sender, a key or an entry.
             is_informed = error.position >= self._seen
             if error.code in _HOPELESS or (error.code in _NOT_YET_KNOWN and is_informed):

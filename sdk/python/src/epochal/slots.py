@@ -19,7 +19,7 @@ _SPACED = 2**62
 """Added to the address of a segment in which each client has a leaf to itself."""
 _CHAINS = 7
 _ZERO = bytes(32)
-_TAGS_FROM_VERSION = 3
+TAGS_FROM_VERSION = 3
 
 
 @dataclass(frozen=True)
@@ -124,7 +124,7 @@ class SlotProof:
         # The rules, the governors' threshold and the default ceiling lie between the tables and the version.
         start = len(encode(_tables(self.header, head)))
         version, _, motions = struct.unpack_from("<116xIIQ", self.header.leaf, start)
-        if version < _TAGS_FROM_VERSION:
+        if version < TAGS_FROM_VERSION:
             return TagsKept.NOT_YET
         return TagsKept.SINCE_UPGRADE if motions else TagsKept.ALWAYS
 

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from .certificates import CertifiedCheckpoint, Checkpoint, Committee, LedgerHead, Qc
 from .codec import U64, Hash, decode, encode, require
-from .domains import hash_as
 from .errors import Invalid, Malformed, Renewed
 from .errors import TrustError as TrustError
 from .fence import Fence, Renewal, record_beside, resolve
@@ -168,7 +167,7 @@ class LightClient:
         parent = self.held(epoch - 1)
         if parent is None:
             raise Behind(epoch - 1)
-        if checkpoint.previous == hash_as("recovery link", parent.digest):
+        if checkpoint.recovers_from(parent):
             raise Invalid(f"no committee signed it; if the network has been recovered, {_RENEW}")
         if checkpoint.previous != parent.digest:
             raise overruled if parent is self.pinned else Diverges("it follows another checkpoint")

@@ -21,6 +21,7 @@ import epochal.transport.Readers;
 import epochal.transport.Reads;
 import epochal.transport.Submissions;
 import epochal.transport.Verifier;
+import epochal.trust.Checkpoint;
 import epochal.trust.DirectoryPage;
 import epochal.trust.LeafProof;
 import epochal.trust.LedgerHead;
@@ -84,6 +85,7 @@ public final class Client implements AutoCloseable {
     private final List<Endpoint> endpoints;
     private final Bytes network;
     final Verifier verifier;
+    private final LightClient trust;
     volatile boolean isClosed;
     final Duration timeout;
     private final Reads reads;
@@ -100,6 +102,7 @@ public final class Client implements AutoCloseable {
         this.book = book;
         this.timeout = timeout;
         endpoints = book == null ? given : book.inUse();
+        trust = lightClient;
         network = lightClient.pinned().network();
         verifier = new Verifier(lightClient, given, fence, book);
         reads = new Reads(endpoints, timeout, verifier::check);
@@ -170,20 +173,14 @@ public final class Client implements AutoCloseable {
      * which does not prove that there will be none.
      */
     public Optional<Receipt> receipt(Sender sender, long sequence) {
-        return receiptThrough(sender, sequence, 0);
+        return verifier.fenced(() -> findReceipt(sender, sequence));
     }
 
-    /** Does the same for any one used sequence from that one through {@code last}, if that is higher. */
-    Optional<Receipt> receiptThrough(Sender sender, long sequence, long last) {
-        return verifier.fenced(() -> findReceipt(sender, sequence, last));
-    }
-
-    private Optional<Receipt> findReceipt(Sender sender, long sequence, long last) {
+    private Optional<Receipt> findReceipt(Sender sender, long sequence) {
         long seen = verifier.begin();
         var call = GetReceiptRequest.newBuilder()
                 .setSender(sender.toString())
                 .setSequence(sequence)
-                .setThrough(last)
                 .setMinPosition(seen)
                 .build();
         try {
@@ -193,10 +190,7 @@ public final class Client implements AutoCloseable {
                 var proved = Borsh.decode(
                         Responses.ProvedEntry.class, response.getReceipt().toByteArray());
                 Entry entry = proved.verify(proof -> verifier.verifyLog(proof, endpoint));
-                long own = entry.content() instanceof Entry.Executed executed
-                        ? executed.request().sequence()
-                        : sequence;
-                return Receipt.of(entry, sender, 0 <= sequence && sequence < own && own <= last ? own : sequence);
+                return Receipt.of(entry, sender, sequence);
             }));
         } catch (DeclinedException e) {
             if (e.code().equals("NOT_FOUND")) {
@@ -599,6 +593,16 @@ public final class Client implements AutoCloseable {
 
     Standing standing(Sender sender) {
         return verifier.fenced(() -> readSequences(sender));
+    }
+
+    /** Returns the protocol version that the network began with, by following its checkpoints back. */
+    int firstVersion() {
+        Checkpoint oldest = trust.latest();
+        while (oldest.epoch() > 0) {
+            Checkpoint child = oldest;
+            oldest = verifier.fenced(() -> reads.ask(verifier.begin(), endpoint -> endpoint.ancestorOf(child)));
+        }
+        return oldest.nextVersion();
     }
 
     /** Returns the member whose client this is, with proof. Details are sealed to the members of two accounts' owners. */

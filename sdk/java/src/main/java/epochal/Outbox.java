@@ -2,7 +2,6 @@ package epochal;
 
 import static epochal.MalformedException.require;
 
-import epochal.UsedSequences.Place;
 import epochal.codec.Bytes;
 import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
@@ -10,6 +9,7 @@ import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import epochal.transport.DurableFiles;
+import epochal.trust.TagsKept;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +21,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Pays under your own idempotency keys, so that a rerun after a crash pays once.
@@ -29,18 +31,29 @@ import java.util.UUID;
  * again. Each request carries a tag of its key, and the ledger executes only the first with each. So a folder that has
  * forgotten a key, or never had it, gets that key's first outcome. Threads, processes, the command and the other SDKs may
  * share the folder. It syncs two files for each payment: to send thousands a second, use a {@link Signer}.
+ *
+ * <p>If the network began before protocol version 3, or from an export, it takes no new key until {@code epochal outbox
+ * import} has run.
  */
 public final class Outbox {
     private static final int MAX_KEY_BYTES = 100;
     /** How often a request may lose its sequence to others of the same sender before the call gives up. */
     private static final int MAX_RACES = 16;
 
+    /** The tag whose use says that the ledger has all of the sender's keys. */
+    private static final UUID ALL_IMPORTED = referenceOf("\0imported");
+    /** An import rejects the hold whose number is this plus an old sequence. */
+    private static final long IMPORTED = 1L << 62;
+    /** Is added to an old sequence whose receipt the import has not seen. */
+    private static final long UNREAD = 1L << 61;
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** What is asked for under one key, and the files and the tag of that key. */
     private record Call(Path file, Path digests, UUID tag, Operation operation) {
-        String nonce() {
-            return UsedSequences.tagOf(tag);
+        /** Under protocol version 2, a request had only the first half of the tag, as its nonce. */
+        boolean isKeyOf(Request request) {
+            return request.nonce().equals(Optional.of(Long.reverseBytes(tag.getMostSignificantBits())));
         }
     }
 
@@ -49,8 +62,8 @@ public final class Outbox {
     private final Sender sender;
     private final Path root;
     private final OutboxFolder folder;
-    private final UsedSequences used;
-    private final KeySearch search;
+    /** Held while the ledger is asked whether it has all keys, so that concurrent calls ask only once. */
+    private final Lock asking = new ReentrantLock();
 
     Outbox(Client client, Path root, SigningKey key, Sender sender) throws IOException {
         this.client = client;
@@ -62,8 +75,6 @@ public final class Outbox {
         folder = new OutboxFolder(Files.createDirectories(root.resolve(name)).toRealPath(), client.timeout);
         DurableFiles.syncFolder(folder.resolve(".."));
         DurableFiles.syncFolder(folder.resolve("../.."));
-        used = new UsedSequences(folder.resolve("used"));
-        search = new KeySearch(client, key, sender, folder, used);
     }
 
     /** Returns a reference that follows from an idempotency key, so that a rerun builds the same operation. */
@@ -124,32 +135,77 @@ public final class Outbox {
     /** Sends the request. Returns the receipt of the key's first request, or nothing if this one lost a race. */
     private Optional<Receipt> firstAfter(Call call, Request request) throws IOException {
         try {
-            return Optional.of(firstOf(note(send(call, request))));
+            return Optional.of(firstOf(send(call, request)));
         } catch (SequenceTakenException e) {
-            Request taker = note(e.receipt()).request();
-            boolean isOfKey = Place.NONCE.tagIn(taker).equals(call.nonce()) && !taker.isVoid();
-            return isOfKey ? Optional.of(firstOf(e.receipt())) : Optional.empty();
+            Request taker = e.receipt().request();
+            return call.isKeyOf(taker) && !taker.isVoid() ? Optional.of(firstOf(e.receipt())) : Optional.empty();
         } catch (CalledOffException e) {
-            // A void ends one request. The key ends only if no other has used it, and once none can.
-            boolean isPlain = note(e.receipt()).request().tag().isEmpty();
-            search.catchUp(client.standing(sender));
-            if (search.withNonce(call.nonce()).isPresent()) {
-                return Optional.empty();
+            if (e.receipt().request().tag().isPresent()) {
+                return Optional.of(firstOf(e.receipt()));
             }
-            return Optional.of(
-                    isPlain && folder.ledgerKeepsKeys() ? voidKey(call, Optional.empty()) : firstOf(e.receipt()));
+            // A plain void ends one request. The key ends only if no other has used it, and once none can.
+            getReady();
+            return Optional.of(firstOf(sendVoid(call.tag, Optional.empty())));
         }
     }
 
-    /**
-     * Sends a void with the key's tag, which calls the key off for good. A late one uses no key up, and only asks. Returns
-     * the receipt of the key's first request, or else the void's.
-     */
-    private Receipt voidKey(Call call, Optional<Instant> deadline) throws IOException {
+    /** Fails unless the ledger has all of the sender's keys, since one that it lacks may have paid. */
+    private void getReady() throws IOException {
+        if (folder.isReady()) {
+            return;
+        }
+        OutboxFolder.await(asking, client.timeout, "another call is still asking the ledger");
+        try {
+            if (!folder.isReady()) {
+                checkLedgerHasAllKeys();
+                folder.writeReady();
+            }
+        } finally {
+            asking.unlock();
+        }
+    }
+
+    private void checkLedgerHasAllKeys() throws IOException {
+        TagsKept kept = client.standing(sender).tags();
+        if (kept == TagsKept.NOT_YET) {
+            throw inDoubt("the ledger keeps keys only from protocol version 3 on; have the governors run"
+                    + " `epochal governor allow-version`, and after the next close run `epochal outbox import`");
+        }
+        // An export numbers members and governors anew, so only a client has keys from before it.
+        boolean hasOlderNetwork = sender.role() == Sender.Role.CLIENT
+                && new String(client.network().toArray(), StandardCharsets.ISO_8859_1).endsWith("export");
+        if ((kept == TagsKept.ALWAYS && !hasOlderNetwork)
+                || sendVoid(ALL_IMPORTED, Optional.of(longAgo())).outcome() instanceof Outcome.Repeated) {
+            return;
+        }
+        if (hasOlderNetwork || !beganWithTags()) {
+            throw inDoubt("the ledger may lack keys that " + sender + " used before protocol version 3 or before an"
+                    + " export; run `epochal outbox import` once, with every outbox that it has used");
+        }
+        // So no other folder need follow the checkpoints back.
+        sendVoid(ALL_IMPORTED, Optional.empty());
+    }
+
+    /** Returns whether genesis says so. Nodes may have lost its checkpoint, and an import is then the way on. */
+    private boolean beganWithTags() {
+        try {
+            return client.firstVersion() >= TagsKept.FROM_VERSION;
+        } catch (OutcomeUnknownException | DeclinedException e) {
+            return false;
+        }
+    }
+
+    /** Returns the deadline of a void that only asks. No two are alike, so none gets an earlier one's receipt. */
+    private static Instant longAgo() {
+        return Instant.EPOCH.plus(RANDOM.nextLong(1L << 48), ChronoUnit.MICROS);
+    }
+
+    /** Sends a void with that tag, which calls its key off for good. A late one uses no key up, and only asks. */
+    private Receipt sendVoid(UUID tag, Optional<Instant> deadline) throws IOException {
         for (int races = 0; races <= MAX_RACES; races++) {
             long sequence = folder.freeSequence(client.sequences(sender));
             try {
-                return firstOf(client.submit(sign(call, true, sequence, new Operation.Void(), deadline)));
+                return client.submit(sign(tag, sequence, new Operation.Void(), deadline));
             } catch (SequenceTakenException e) {
                 // The next sequence may be free.
             }
@@ -157,28 +213,38 @@ public final class Outbox {
         throw lostEveryRace();
     }
 
+    /** Follows a repeat to the request that it repeats, and an import's request to the old one. */
     private Receipt firstOf(Receipt receipt) {
-        if (!(receipt.outcome() instanceof Outcome.Repeated repeated)) {
-            return receipt;
+        Receipt claim = receipt;
+        if (receipt.outcome() instanceof Outcome.Repeated repeated) {
+            if (repeated.first() >= Outcome.Repeated.INHERITED) {
+                throw inDoubt("sequence " + (repeated.first() - Outcome.Repeated.INHERITED)
+                        + " of an earlier network used it before the export; read that receipt");
+            }
+            claim = receiptOfFirst(repeated.first());
         }
-        if (repeated.first() >= Outcome.Repeated.INHERITED) {
-            throw inDoubt("sequence " + (repeated.first() - Outcome.Repeated.INHERITED)
-                    + " of an earlier network used it before the export; read that receipt");
+        Optional<Long> old = importedSequence(claim.request());
+        if (old.isPresent() && old.get() >= UNREAD) {
+            throw inDoubt("it was signed as sequence " + (old.get() - UNREAD) + " of an earlier network, or of a part"
+                    + " of the log that its import could not read; look there for that receipt");
         }
-        try {
-            return client.receipt(sender, repeated.first())
-                    .orElseThrow(() -> new OutcomeUnknownException("no node gave it"));
-        } catch (OutcomeUnknownException e) {
-            throw inDoubt(
-                    "sequence " + repeated.first() + " has used it, and its receipt cannot be read: " + e.getMessage());
-        }
+        return old.map(this::receiptOfFirst).orElse(claim);
     }
 
-    private Receipt note(Receipt receipt) {
-        if (receipt.request().tag().isEmpty()) {
-            used.note(receipt);
+    private static Optional<Long> importedSequence(Request request) {
+        return request.tag().isPresent()
+                        && request.operation() instanceof Operation.Reject reject
+                        && reject.hold() >= IMPORTED
+                ? Optional.of(reject.hold() - IMPORTED)
+                : Optional.empty();
+    }
+
+    private Receipt receiptOfFirst(long sequence) {
+        try {
+            return client.receipt(sender, sequence).orElseThrow(() -> new OutcomeUnknownException("no node gave it"));
+        } catch (OutcomeUnknownException e) {
+            throw inDoubt("sequence " + sequence + " has used it, and its receipt cannot be read: " + e.getMessage());
         }
-        return receipt;
     }
 
     /**
@@ -194,58 +260,38 @@ public final class Outbox {
             }
         }
         try {
-            client.submit(twin(call, request.tag().isPresent(), request));
+            client.submit(twin(call, request));
         } catch (SequenceTakenException e) {
             // It may have gone to the first of the two.
         }
         return client.submit(request);
     }
 
-    /** Returns the request that the folder or the log has under the key, or else a new one. */
+    /** Returns the request that the folder has under the key, or else a new one. */
     private Request request(Call call, Optional<Instant> deadline, Optional<Request> lost) throws IOException {
         Optional<Request> stored = stored(call);
         boolean isLive = stored.isPresent() && !stored.equals(lost);
-        used.load();
-        // The ledger guards a request that has a tag. Under a sequence that is used, any can only fetch a receipt.
+        // The ledger cannot guard a request with no tag, so that is sent only to fetch its receipt.
         if (isLive
                 && (stored.get().tag().isPresent()
-                        || used.knows(stored.get().sequence())
-                        || stored.map(Request::sequence).equals(lost.map(Request::sequence)))) {
+                        || client.receipt(sender, stored.get().sequence()).isPresent())) {
             return stored.get();
         }
-        Client.Standing standing = client.standing(sender);
-        if (isLive
-                && Long.compareUnsigned(
-                                stored.get().sequence(), standing.window().floor())
-                        < 0) {
-            return stored.get();
+        getReady();
+        if (isLive) {
+            return twin(call, stored.get());
         }
-        search.catchUp(standing);
         if (stored.isEmpty()) {
             checkOtherNetworks(call);
         }
-        Optional<Request> logged = search.withNonce(call.nonce());
-        Optional<Request> untagged =
-                logged.isPresent() ? Optional.empty() : search.likePayment(call.tag, call.operation);
+        Sequences window = client.sequences(sender);
         return folder.locked(() -> {
             Optional<Request> own = read(call);
-            Optional<Request> live = own.equals(lost) ? Optional.empty() : own;
-            if (live.isPresent() && used.knows(live.get().sequence())) {
-                return live.get();
-            }
-            if (untagged.isPresent() && Likeness.of(untagged.get(), call.operation, call.digests) != Likeness.OTHER) {
-                throw inDoubt(untagged.get() + " is the same payment, is not in the folder, and does not show its key;"
-                        + " only if your books show that it was another payment, "
-                        + search.adviceToSkip(untagged.get().sequence()));
-            }
-            if (logged.isPresent()) {
-                return recall(call, logged.get(), own, live);
-            }
-            return live.isPresent() ? guarded(call, live.get()) : signAndReserve(call, deadline, standing.window());
+            return own.isPresent() && !own.equals(lost) ? own.get() : signAndReserve(call, deadline, window);
         });
     }
 
-    /** An export carries no key that has no tag, so only the sender's folder for the old network knows those. */
+    /** An export can lack the old network's last payments, and its members may have settled those by hand. */
     private void checkOtherNetworks(Call call) throws IOException {
         try (var folders =
                 Files.newDirectoryStream(root, "*-" + sender.toString().replace(':', '-'))) {
@@ -260,16 +306,11 @@ public final class Outbox {
         }
     }
 
-    /** A request that was stored with no tag is sent as a twin that has one, if the ledger takes that. */
-    private Request guarded(Call call, Request stored) throws IOException {
-        return stored.tag().isEmpty() && folder.ledgerKeepsKeys() ? twin(call, true, stored) : stored;
-    }
-
-    private Request twin(Call call, boolean hasTag, Request request) {
+    private Request twin(Call call, Request request) {
         Operation operation = request.details()
                 .<Operation>map(details -> new Operation.Detailed(details, request.operation()))
                 .orElse(request.operation());
-        return sign(call, hasTag, request.sequence(), operation, request.deadline());
+        return sign(call.tag, request.sequence(), operation, request.deadline());
     }
 
     private Optional<Request> stored(Call call) throws IOException {
@@ -280,9 +321,10 @@ public final class Outbox {
             if (isFirst(e.stored)) {
                 throw e;
             }
-            // Another folder may have used the key first, for this very operation. No two questions are alike.
-            Instant longAgo = Instant.EPOCH.plus(RANDOM.nextLong(1L << 48), ChronoUnit.MICROS);
-            Receipt receipt = voidKey(call, Optional.of(longAgo));
+            // Another folder may have used the key first, for this very operation.
+            getReady();
+            Instant longAgo = longAgo();
+            Receipt receipt = firstOf(sendVoid(call.tag, Optional.of(longAgo)));
             Request first = receipt.request();
             if (first.isVoid()) {
                 throw first.deadline().equals(Optional.of(longAgo)) ? e : new CalledOffException(receipt);
@@ -295,34 +337,12 @@ public final class Outbox {
     }
 
     /** Returns whether a stored request is the key's first, as far as the ledger can tell. */
-    private boolean isFirst(Request stored) throws IOException {
-        return stored.tag().isEmpty()
-                || !folder.ledgerKeepsKeys()
-                || client.receipt(sender, stored.sequence())
+    private boolean isFirst(Request stored) {
+        // Release 486dc0ef takes an import's request for the key's first, and stores it.
+        return importedSequence(stored).isEmpty()
+                && client.receipt(sender, stored.sequence())
                         .filter(own -> own.request().equals(stored) && !(own.outcome() instanceof Outcome.Repeated))
                         .isPresent();
-    }
-
-    /** Stores a request that the log has under the key, in place of any that has no entry. */
-    private Request recall(Call call, Request logged, Optional<Request> own, Optional<Request> live)
-            throws IOException {
-        Likeness likeness = Likeness.of(logged, call.operation, call.digests);
-        if (live.isPresent() && likeness == Likeness.OTHER) {
-            throw inDoubt(
-                    "it was used for another operation, as " + logged + ", and this one was signed too; void sequence "
-                            + live.get().sequence() + ", so that they cannot both settle");
-        }
-        if (likeness == Likeness.OTHER) {
-            throw new KeyReusedException(logged);
-        }
-        if (likeness == Likeness.UNSURE && !own.flatMap(Request::details).equals(logged.details())) {
-            throw unsureOf(logged);
-        }
-        if (live.isPresent()) {
-            folder.release(live.get());
-        }
-        DurableFiles.replace(call.file, logged.toBytes());
-        return logged;
     }
 
     /** Stores the key's first request in place of the folder's own. */
@@ -330,37 +350,31 @@ public final class Outbox {
         if (own.isPresent()) {
             folder.release(own.get());
         }
-        // With no file of digests, another's sealed details would pass for those of an earlier release's request.
-        if (first.details().isPresent()
-                && !first.details().equals(own.flatMap(Request::details))
-                && Files.notExists(call.digests)) {
-            DurableFiles.replace(call.digests, new byte[0]);
-        }
         DurableFiles.replace(call.file, first.toBytes());
         return first;
     }
 
     private Request signAndReserve(Call call, Optional<Instant> deadline, Sequences window) throws IOException {
         long sequence = folder.freeSequence(window);
-        NavigableSet<Long> reserved = folder.numbersIn("reserved").tailSet(window.floor(), true);
+        NavigableSet<Long> reserved = folder.reserved().tailSet(window.floor(), true);
         reserved.add(sequence);
-        Request request = sign(call, folder.ledgerKeepsKeys(), sequence, call.operation, deadline);
+        Request request = sign(call.tag, sequence, call.operation, deadline);
         Likeness.keepDigest(call.operation, call.digests);
         // In the other order, a crash between the two would leave a gap that nothing fills.
         DurableFiles.replace(call.file, request.toBytes());
-        folder.writeNumbers("reserved", reserved);
+        folder.writeReserved(reserved);
         return request;
     }
 
-    /** A ledger that takes no tag gets half of it as the nonce. Either follows a deadline, so none becomes a far one. */
-    private Request sign(Call call, boolean hasTag, long sequence, Operation operation, Optional<Instant> deadline) {
+    /** The tag follows a deadline, so a request with none gets a far one. */
+    private Request sign(UUID tag, long sequence, Operation operation, Optional<Instant> deadline) {
         var body = new Request.Body(
                 sender,
                 sequence,
                 operation,
                 Optional.of(deadline.orElse(Signer.noDeadline())),
-                Optional.of(Long.reverseBytes(call.tag.getMostSignificantBits())),
-                hasTag ? Optional.of(Long.reverseBytes(call.tag.getLeastSignificantBits())) : Optional.empty());
+                Optional.of(Long.reverseBytes(tag.getMostSignificantBits())),
+                Optional.of(Long.reverseBytes(tag.getLeastSignificantBits())));
         return Signer.sign(key, client.network(), body);
     }
 
@@ -379,8 +393,7 @@ public final class Outbox {
         if (likeness == Likeness.OTHER) {
             throw new KeyReusedException(request);
         }
-        // Earlier releases kept no digests, and their keys must still give their receipts.
-        if (likeness == Likeness.UNSURE && !Files.notExists(call.digests)) {
+        if (likeness == Likeness.UNSURE) {
             throw unsureOf(request);
         }
         // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
@@ -398,7 +411,7 @@ public final class Outbox {
     }
 
     private static OutcomeUnknownException unsureOf(Request request) {
-        return inDoubt(
-                "it was used for " + request + ", but the outbox cannot compare the sealed details; read that receipt");
+        return inDoubt("it was used for " + request + ", but the outbox cannot compare the sealed details;"
+                + " read that receipt or, if there is none, call the key off with `epochal void --idempotency-key`");
     }
 }

@@ -10,22 +10,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The lock of an outbox's folder, and its files of sequences. */
+/** The lock of an outbox's folder, and the files that belong to no one key. */
 record OutboxFolder(Path path, Duration timeout) {
     /** A file lock belongs to the whole process, so its threads take turns at each folder. */
     private static final Map<Path, Lock> TURNS = new ConcurrentHashMap<>();
+
+    /** An import puts this line first in {@code reserved}, so that releases which sign no tags cannot read that. */
+    private static final String BARRIER = "imported";
 
     interface Work<T> {
         T run() throws IOException;
@@ -37,7 +40,7 @@ record OutboxFolder(Path path, Duration timeout) {
 
     /** Returns the floor, so that gaps are filled, unless it is reserved. */
     long freeSequence(Sequences window) throws IOException {
-        NavigableSet<Long> reserved = numbersIn("reserved");
+        NavigableSet<Long> reserved = reserved();
         long sequence = window.floor();
         while (reserved.contains(sequence)) {
             sequence = Long.compareUnsigned(sequence, window.next()) < 0 ? window.next() : sequence + 1;
@@ -47,65 +50,69 @@ record OutboxFolder(Path path, Duration timeout) {
 
     /** Leaves the sequence of a request that is given up to the next one, since it would otherwise stay a gap. */
     void release(Request request) throws IOException {
-        NavigableSet<Long> reserved = numbersIn("reserved");
+        NavigableSet<Long> reserved = reserved();
         reserved.remove(request.sequence());
-        writeNumbers("reserved", reserved);
+        writeReserved(reserved);
     }
 
-    /** Returns whether the folder has seen that the ledger keeps keys. */
-    boolean ledgerKeepsKeys() throws IOException {
-        return numberIn("ended").isPresent();
+    /** Returns whether the folder has seen that the ledger has all of the sender's keys. */
+    boolean isReady() {
+        return Files.exists(path.resolve("ready"));
     }
 
-    /** Returns whether the request is stored under some key. It reads the whole folder. */
-    boolean holds(Request request) throws IOException {
-        try (var files = Files.newDirectoryStream(path, "*.request")) {
-            for (Path file : files) {
-                if (Arrays.equals(Files.readAllBytes(file), request.toBytes())) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    void writeReady() throws IOException {
+        DurableFiles.replace(path.resolve("ready"), new byte[0]);
     }
 
-    Optional<Long> numberIn(String name) throws IOException {
-        return numbersIn(name).stream().findFirst();
-    }
-
-    NavigableSet<Long> numbersIn(String name) throws IOException {
-        Path file = path.resolve(name);
+    NavigableSet<Long> reserved() throws IOException {
         var numbers = new TreeSet<Long>(Long::compareUnsigned);
         try {
-            if (!Files.notExists(file)) {
-                Files.readAllLines(file).forEach(line -> numbers.add(Long.parseUnsignedLong(line.strip())));
-            }
+            reservedLines().stream()
+                    .dropWhile(BARRIER::equals)
+                    .forEach(line -> numbers.add(Long.parseUnsignedLong(line.strip())));
         } catch (NumberFormatException e) {
-            throw Outbox.inDoubt(file + " is damaged");
+            throw Outbox.inDoubt(path.resolve("reserved") + " is damaged");
         }
         return numbers;
     }
 
-    void writeNumbers(String name, Collection<Long> sequences) throws IOException {
-        String lines = sequences.stream()
-                .map(each -> Long.toUnsignedString(each) + "\n")
+    void writeReserved(Collection<Long> sequences) throws IOException {
+        String lines = Stream.concat(
+                        reservedLines().stream().takeWhile(BARRIER::equals),
+                        sequences.stream().map(Long::toUnsignedString))
+                .map(line -> line + "\n")
                 .collect(Collectors.joining());
-        DurableFiles.replace(path.resolve(name), lines.getBytes(StandardCharsets.US_ASCII));
+        DurableFiles.replace(path.resolve("reserved"), lines.getBytes(StandardCharsets.US_ASCII));
     }
 
-    <T> T locked(Work<T> work) throws IOException {
-        Lock turn = TURNS.computeIfAbsent(path, unused -> new ReentrantLock());
-        long began = System.nanoTime();
+    private List<String> reservedLines() throws IOException {
+        Path file = path.resolve("reserved");
+        return Files.notExists(file) ? List.of() : Files.readAllLines(file);
+    }
+
+    /** Takes a turn, or else leaves the key in doubt for that reason. */
+    static void await(Lock turn, Duration timeout, String why) {
         try {
             if (!turn.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-                throw Outbox.inDoubt(path + " stayed locked");
+                throw Outbox.inDoubt(why);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw Outbox.inDoubt("the thread was interrupted");
         }
+    }
+
+    <T> T locked(Work<T> work) throws IOException {
+        Lock turn = TURNS.computeIfAbsent(path, unused -> new ReentrantLock());
+        long began = System.nanoTime();
+        await(turn, timeout, path + " stayed locked");
         try (var lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            RecordLocks.lock(lock, timeout.minusNanos(System.nanoTime() - began));
+            try {
+                RecordLocks.lock(lock, timeout.minusNanos(System.nanoTime() - began));
+            } catch (IOException e) {
+                // Its holder may be paying the very key.
+                throw Outbox.inDoubt("cannot use " + path + ": " + e.getMessage());
+            }
             return work.run();
         } finally {
             turn.unlock();

@@ -78,11 +78,6 @@ public final class Signer {
         return Instant.EPOCH.plus(FAR_FROM, ChronoUnit.MICROS);
     }
 
-    /** Returns the deadline by which the command shows that a request has no idempotency key. */
-    static Instant noKey() {
-        return noDeadline().plus(1, ChronoUnit.MICROS);
-    }
-
     static Request sign(SigningKey key, Bytes network, Request.Body body) {
         byte[] encoded = Borsh.encode(body);
         byte[] framed = Domains.frame(network, "request", encoded);

@@ -48,6 +48,8 @@ import java.util.function.Consumer;
 
 /** The connection to one validator. Nothing that it says is believed here. */
 public final class Endpoint implements AutoCloseable {
+    private static final long ANCESTOR_STRIDE = 128;
+
     /** A page of checkpoints, and the epoch that the validator says it is in. */
     record Checkpoints(List<CertifiedCheckpoint> page, long epoch, boolean isCaughtUp, String owner) {}
 
@@ -132,6 +134,24 @@ public final class Endpoint implements AutoCloseable {
             page.add(certified);
         }
         return new Checkpoints(page, response.getEpoch(), response.getCaughtUp(), response.getOwner());
+    }
+
+    /** Returns the checkpoint that is a stride before a trusted one, or else genesis. Their digests link the two. */
+    public Checkpoint ancestorOf(Checkpoint trusted) {
+        long start = Math.max(trusted.epoch() - ANCESTOR_STRIDE, 0);
+        var chain = new ArrayList<CertifiedCheckpoint>();
+        while (start + chain.size() < trusted.epoch()) {
+            verifyThat(chain.addAll(checkpoints(start + chain.size()).page()), "it withholds a checkpoint");
+        }
+        Checkpoint child = trusted;
+        while (child.epoch() > start) {
+            Checkpoint parent = chain.get((int) (child.epoch() - start - 1)).checkpoint();
+            verifyThat(
+                    child.previous().equals(parent.digest()) || child.recoversFrom(parent),
+                    "its checkpoints do not lead to the trusted one");
+            child = parent;
+        }
+        return child;
     }
 
     /** Returns a page of the directory, which is not verified yet. */

@@ -266,7 +266,6 @@ public final class Reads {
 
         T run(long deadline) throws InterruptedException {
             String reason = "no validator answered";
-            String code = "";
             for (long now = Scheduling.now(); now < deadline; now = Scheduling.now()) {
                 if (endpoints.get(0).isClosed()) {
                     throw new OutcomeUnknownException("the client is closed");
@@ -287,12 +286,10 @@ public final class Reads {
                 }
                 String said = endpoints.get(result.validator) + ": " + onError(result.validator, result.error);
                 reason = AttemptError.of(result.error).replaces(reason) ? said : reason;
-                String named = AttemptError.of(result.error).code;
-                code = named.isEmpty() ? code : named;
             }
             // Otherwise the next call would begin with the same silent validators.
             ejectOvertaken(Scheduling.now());
-            throw new OutcomeUnknownException(reason, code);
+            throw new OutcomeUnknownException(reason);
         }
 
         /** Prefers whoever has been asked least, and then the order given. Being ejected counts as one try. */

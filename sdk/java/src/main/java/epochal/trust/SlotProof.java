@@ -15,7 +15,6 @@ import java.util.Optional;
 /** The leaf that holds a sender's window or a client's list, and the first leaf of the state, which says where that is. */
 public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof commitProof) {
     private static final int CHAINS = 7;
-    private static final int TAGS_FROM_VERSION = 3;
 
     private record Tables(Table clients, Table members, Table governors) {}
 
@@ -46,7 +45,7 @@ public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof 
         // The rules, the governors' threshold and the default ceiling lie between the tables and the version.
         int at = Borsh.encode(Borsh.decodePrefix(Tables.class, header.leaf().toArray())).length + 116;
         ByteBuffer fields = littleEndian(header.leaf());
-        if (fields.getInt(at) < TAGS_FROM_VERSION) {
+        if (fields.getInt(at) < TagsKept.FROM_VERSION) {
             return TagsKept.NOT_YET;
         }
         long motions = fields.getLong(at + 2 * Integer.BYTES);

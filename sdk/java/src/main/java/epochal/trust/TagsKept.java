@@ -4,5 +4,8 @@ package epochal.trust;
 public enum TagsKept {
     NOT_YET,
     SINCE_UPGRADE,
-    ALWAYS
+    ALWAYS;
+
+    /** The first protocol version that keeps them. */
+    public static final int FROM_VERSION = 3;
 }

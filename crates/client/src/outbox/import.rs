@@ -1,0 +1,346 @@
+//! Telling the ledger, once, of the keys whose requests have no tag. Those were signed before protocol version 3.
+//!
+//! Each such request first gets a final fate. If it still waits, a void that only asks takes its sequence, so that its bytes can
+//! never settle unguarded. A key whose request has an entry is then tied to that by [one that does nothing](import_operation).
+//! Keys that were called off come last, since another folder may have paid one. Only then is the import declared complete.
+//!
+//! No request in the old folders changes, and every step may be repeated. So after a kill, the import is simply run again.
+
+use std::collections::{BTreeSet, HashSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use epochal_protocol::{Hash, Operation, Outcome, Request, Sender, Sequence};
+use futures_util::future::{join_all, try_join_all};
+
+use super::first::{is_order_of, long_ago};
+use super::{
+    BARRIER, MAX_RACES, Outbox, OutboxError, is_absent, key_of, lines, lost_every_race, reference_of,
+    reserved_in, reserved_text,
+};
+use crate::durable::{read_if_any, replace_privately};
+use crate::{Client, Code, Error, VerifiedReceipt, import_operation};
+
+/// Is added to an old sequence whose receipt the import has not seen, so that nobody takes that receipt for the key's.
+pub(super) const UNREAD: u64 = 1 << 61;
+/// How many keys are in flight together.
+const AT_ONCE: usize = 256;
+/// The file that lists what an unfinished import has done. It only saves work, so it is never synced.
+const PROGRESS: &str = "importing";
+
+/// One sender's folders in some outboxes.
+#[derive(Debug, Default)]
+pub struct OldFolders {
+    /// Those for this network.
+    pub own: Vec<PathBuf>,
+    /// Those for a network from whose export this one descends.
+    pub earlier: Vec<PathBuf>,
+    /// Those with old keys for a network that may be earlier, or unrelated. They are imported only if you move them to `earlier`.
+    pub doubtful: Vec<PathBuf>,
+}
+
+/// What an import has found among the requests that have no tag.
+#[derive(Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Imported {
+    /// How many have their receipt, which their key now gives in any folder.
+    pub settled: u64,
+    /// How many were voided, so that their key is called off.
+    pub called_off: u64,
+    /// How many will never settle. Their key is signed again at its next call.
+    pub unsettled: u64,
+    /// How many are of an earlier network, or have a receipt that cannot be read. Their key is unknown for good.
+    pub unknown: u64,
+    /// How many an interrupted import had dealt with.
+    pub done_before: u64,
+    /// The keys that had been used twice before the import.
+    pub used_twice: Vec<UsedTwice>,
+}
+
+/// A key under which two requests have settled. One folder cannot have known of the other's.
+#[derive(Debug, PartialEq, Eq, serde::Serialize)]
+pub struct UsedTwice {
+    /// The key.
+    pub idempotency_key: String,
+    /// The sequence whose receipt the ledger gives for the key, and then the other.
+    pub sequences: [Sequence; 2],
+}
+
+/// A stored request that has no tag.
+struct Old {
+    key: String,
+    request: Request,
+    is_of_this_network: bool,
+}
+
+enum Fate {
+    Settled,
+    /// Its sequence went to a twin with the tag, so the ledger has the key.
+    Tagged,
+    CalledOff,
+    Unsettled,
+    Unknown,
+}
+
+impl Old {
+    /// What stands for it in the file of progress: its tag, and the end of its signature.
+    fn name(&self) -> String {
+        format!(
+            "{} {}",
+            reference_of(&self.key),
+            Hash(*self.request.bytes().last_chunk().expect("it is signed"))
+        )
+    }
+}
+
+impl Outbox {
+    /// Adds the sender's folders in that outbox. Returns whether any of them has a request.
+    pub fn find_old_folders(&self, outbox: &Path, found: &mut OldFolders) -> Result<bool, OutboxError> {
+        let (predecessor, mut has_request) = (self.network.predecessor().map(|it| it.to_string()), false);
+        for folder in self.folders_in(outbox)? {
+            has_request |= keys_in(&folder)?.next().is_some();
+            let name = folder.file_name().unwrap_or_default();
+            if Some(name) == self.folder.file_name() {
+                found.own.push(folder);
+            } else if !matches!(self.sender, Sender::Client(_)) {
+                // An export numbers members and governors anew, so this folder is another's.
+            } else if predecessor.as_ref().is_some_and(|it| name.to_string_lossy().starts_with(it)) {
+                found.earlier.push(folder);
+            } else if self.old_requests(&folder, false)?.next().is_some() {
+                found.doubtful.push(folder);
+            }
+        }
+        Ok(has_request)
+    }
+
+    /// Enters the old keys of these folders in the ledger, and declares that the sender has no others. Every host may then use keys.
+    ///
+    /// So stop each program that signs keys with no tag, and give every folder at once. **A key that is left out can pay twice.**
+    /// After any failure it is safe to call again.
+    pub async fn import(
+        &self,
+        client: &Client,
+        folders: &OldFolders,
+        timeout: Duration,
+    ) -> Result<Imported, OutboxError> {
+        let used = self.sequences_with_tags(client, timeout).await?.0;
+        self.create()?;
+        folders.own.iter().try_for_each(|folder| self.bar_old_releases(folder, timeout))?;
+        let path = self.folder.join(PROGRESS);
+        let done = read_if_any(&path)?.unwrap_or_default();
+        let done = HashSet::<&str>::from_iter(lines::sound(&done));
+        let mut run = Run {
+            outbox: self,
+            client,
+            timeout,
+            // This fills the gaps that a killed run has left.
+            next: used.floor.max(Sequence(used.next.0.saturating_sub(AT_ONCE as u64))),
+            reserved: BTreeSet::new(),
+            progress: File::options().append(true).create(true).open(&path)?,
+            called_off: Vec::new(),
+            found: Imported::default(),
+        };
+        for folder in folders.own.iter().chain([&self.folder]) {
+            run.reserved.append(&mut reserved_in(folder)?);
+        }
+        let (own, earlier) = (folders.own.iter(), folders.earlier.iter());
+        let mut batch = Vec::new();
+        for (folder, is_of_this_network) in own.map(|it| (it, true)).chain(earlier.map(|it| (it, false))) {
+            for old in self.old_requests(folder, is_of_this_network)? {
+                match old? {
+                    old if done.contains(old.name().as_str()) => run.found.done_before += 1,
+                    old => batch.push(old),
+                }
+                if batch.len() == AT_ONCE {
+                    run.import(std::mem::take(&mut batch)).await?;
+                }
+            }
+        }
+        run.import(batch).await?;
+        for batch in std::mem::take(&mut run.called_off).chunks(AT_ONCE) {
+            run.enter(batch.iter().map(|old| (old, Operation::Void)).collect()).await?;
+        }
+        self.declare_all_imported(client, timeout).await?;
+        // Another import may have removed it.
+        let _ = fs::remove_file(path);
+        Ok(run.found)
+    }
+
+    /// Release 02233261 could otherwise add a key with no tag, during the import or after it.
+    ///
+    /// The barrier would stop 486dc0ef too, which signs tags. So a folder that has that release's file `began` gets none.
+    fn bar_old_releases(&self, folder: &Path, timeout: Duration) -> Result<(), OutboxError> {
+        let old = Self { folder: folder.into(), key: self.key.clone(), asking: Default::default(), ..*self };
+        old.locked(timeout, || {
+            let text = reserved_text(folder)?;
+            if !text.starts_with(BARRIER) && is_absent(&folder.join("began")) {
+                replace_privately(&folder.join("reserved"), format!("{BARRIER}{text}").as_bytes())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// The name of another network's folder has too little of its id to check a signature with.
+    fn old_requests(
+        &self,
+        folder: &Path,
+        is_of_this_network: bool,
+    ) -> io::Result<impl Iterator<Item = Result<Old, OutboxError>>> {
+        let read = move |file: io::Result<(String, PathBuf)>| {
+            let (key, path) = file?;
+            let request = if is_of_this_network {
+                self.read_sound(&path)?
+            } else {
+                let parsed = read_if_any(&path)?.map(|bytes| Request::parse(bytes.into()));
+                parsed.transpose().map_err(|_| OutboxError::damaged(&path))?
+            };
+            Ok(request.filter(|it| it.tag().is_none()).map(|request| Old {
+                key,
+                request,
+                is_of_this_network,
+            }))
+        };
+        Ok(keys_in(folder)?.map(read).filter_map(Result::transpose))
+    }
+}
+
+/// Each key that the folder has, with the file of its request.
+fn keys_in(folder: &Path) -> io::Result<impl Iterator<Item = io::Result<(String, PathBuf)>> + use<>> {
+    let with_key = |entry: fs::DirEntry| key_of(&entry.path()).map(|key| (key, entry.path()));
+    Ok(fs::read_dir(folder)?.filter_map(move |entry| entry.map(with_key).transpose()))
+}
+
+/// One import under way.
+struct Run<'a> {
+    outbox: &'a Outbox,
+    client: &'a Client,
+    timeout: Duration,
+    /// The lowest sequence that it has not tried.
+    next: Sequence,
+    /// The sequences for which the folders' requests wait.
+    reserved: BTreeSet<Sequence>,
+    progress: File,
+    called_off: Vec<Old>,
+    found: Imported,
+}
+
+impl Run<'_> {
+    async fn import(&mut self, batch: Vec<Old>) -> Result<(), OutboxError> {
+        let fates = try_join_all(batch.iter().map(|old| self.fate_of(old))).await?;
+        let (mut settled, mut unknown, mut done) = (Vec::new(), Vec::new(), Vec::new());
+        for (old, fate) in batch.into_iter().zip(fates) {
+            let (count, list) = match fate {
+                Fate::Settled => (&mut self.found.settled, &mut settled),
+                Fate::Tagged => (&mut self.found.settled, &mut done),
+                Fate::CalledOff => (&mut self.found.called_off, &mut self.called_off),
+                Fate::Unsettled => (&mut self.found.unsettled, &mut done),
+                Fate::Unknown => (&mut self.found.unknown, &mut unknown),
+            };
+            *count += 1;
+            list.push(old);
+        }
+        let naming = |offset: u64| {
+            move |old: &Old| import_operation(Sequence(old.request.id().sequence.0.saturating_add(offset)))
+        };
+        let receipts = self.enter(settled.iter().map(|old| (old, naming(0)(old))).collect()).await?;
+        self.enter(unknown.iter().map(|old| (old, naming(UNREAD)(old))).collect()).await?;
+
+        let mut names = Vec::from_iter(done.iter().chain(&unknown).map(Old::name));
+        for (old, rival) in join_all(receipts.into_iter().map(|(old, saved)| self.rival_of(old, saved))).await
+        {
+            match rival {
+                // It stays out of the file, so that a rerun reports it too.
+                Some(first) => self.found.used_twice.push(UsedTwice {
+                    idempotency_key: old.key.clone(),
+                    sequences: [first, old.request.id().sequence],
+                }),
+                None => names.push(old.name()),
+            }
+        }
+        let text = String::from_iter(names.iter().map(|name| lines::checked(name)));
+        Ok(self.progress.write_all(text.as_bytes())?)
+    }
+
+    async fn fate_of(&self, Old { key, request, is_of_this_network }: &Old) -> Result<Fate, OutboxError> {
+        if !is_of_this_network {
+            return Ok(Fate::Unknown);
+        }
+        let taker = match self.client.receipt(request.id(), self.timeout).await {
+            Ok(Some(taker)) => taker,
+            Ok(None) => {
+                let question =
+                    self.outbox.sign(Some(key), request.id().sequence, &Operation::Void, Some(long_ago()))?;
+                match self.client.submit(&question, self.timeout).await {
+                    Err(Error::SequenceTaken(taker)) => *taker,
+                    answer => answer?,
+                }
+            }
+            // A credential that only pays may read neither proofs nor netted sets.
+            Err(
+                Error::Unknown { code: Some(Code::HistoryMissing), .. }
+                | Error::Declined { code: Code::HistoryMissing | Code::Forbidden, .. },
+            ) => return Ok(Fate::Unknown),
+            Err(error) => return Err(error.into()),
+        };
+        let (taker, time) = (taker.request(), taker.entry.time);
+        // A twin with no tag was signed after a change of the signing key.
+        Ok(if taker == request || is_order_of(key, taker) {
+            if taker.tag().is_some() { Fate::Tagged } else { Fate::Settled }
+        } else if taker.calls_off(request, time) {
+            Fate::CalledOff
+        } else {
+            Fate::Unsettled
+        })
+    }
+
+    /// Sends each operation with its key's tag, and returns the receipts in any order.
+    async fn enter<'a>(
+        &mut self,
+        mut waiting: Vec<(&'a Old, Operation)>,
+    ) -> Result<Vec<(&'a Old, VerifiedReceipt)>, OutboxError> {
+        let (Self { outbox, client, timeout, .. }, mut entered) = (&*self, Vec::new());
+        let (outbox, client, timeout) = (*outbox, *client, *timeout);
+        for _ in 0..=MAX_RACES {
+            let mut requests = Vec::new();
+            for (old, operation) in &waiting {
+                requests.push(outbox.sign(Some(&old.key), self.take_sequence(), operation, None)?);
+            }
+            let answers = join_all(requests.iter().map(|request| client.submit(request, timeout))).await;
+            for (each, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {
+                match answer {
+                    Err(Error::SequenceTaken(_) | Error::CalledOff(_)) => waiting.push(each),
+                    answer => entered.push((each.0, answer?)),
+                }
+            }
+            if waiting.is_empty() {
+                return Ok(entered);
+            }
+            self.next = self.next.max(client.sequences(outbox.sender, timeout).await?.next);
+        }
+        Err(lost_every_race().into())
+    }
+
+    fn take_sequence(&mut self) -> Sequence {
+        while self.reserved.contains(&self.next) {
+            self.next = self.next.next();
+        }
+        let taken = self.next;
+        self.next = taken.next();
+        taken
+    }
+
+    /// The sequence of another order that the ledger has under the key, as far as that can be read.
+    async fn rival_of<'a>(&self, old: &'a Old, saved: VerifiedReceipt) -> (&'a Old, Option<Sequence>) {
+        if !matches!(saved.outcome(), Outcome::Repeated { .. }) {
+            return (old, None);
+        }
+        let first = self.client.first_receipt(saved, self.timeout).await.ok();
+        (
+            old,
+            first
+                .map(|first| first.request().id().sequence)
+                .filter(|first| *first != old.request.id().sequence),
+        )
+    }
+}

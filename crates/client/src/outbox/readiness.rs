@@ -1,0 +1,105 @@
+//! Whether the ledger has all of a sender's idempotency keys. Until it does, a key that it lacks may have paid, so none is taken.
+//!
+//! It does if the network began with protocol version 3 or later, and from no export. On any other, an [import](super::import)
+//! says so by using the tag of one well-known key. An export carries that tag with the rest. Once true, the answer stays so, and
+//! a folder keeps it in a file.
+
+use std::time::Duration;
+
+use epochal_protocol::{Epoch, Outcome, Sender, TAGS_FROM_VERSION, TagsKept};
+
+use super::first::{long_ago, unasked};
+use super::{Outbox, OutboxError};
+use crate::durable::replace_privately;
+use crate::{Client, Sequences};
+
+/// The key whose use says that the ledger has all others. No argument of a command can hold its zero byte.
+const ALL_IMPORTED: &str = "\0imported";
+/// The empty file by which a folder remembers that.
+const READY: &str = "ready";
+
+impl Outbox {
+    /// Returns the sequences to sign a new key's request above. It fails unless the ledger has all of the sender's keys.
+    ///
+    /// They may be too low, as [`Client::sequences_to_try`] says. That costs a race, and the tag still lets the key pay only once.
+    pub async fn catch_up(&self, client: &Client, timeout: Duration) -> Result<Sequences, OutboxError> {
+        self.get_ready(client, timeout).await?;
+        Ok(client.sequences_to_try(self.sender, timeout).await?)
+    }
+
+    pub(super) async fn get_ready(&self, client: &Client, timeout: Duration) -> Result<(), OutboxError> {
+        if self.check_is_ready().is_ok() {
+            return Ok(());
+        }
+        let turn = tokio::time::timeout(timeout, self.asking.lock()).await;
+        let _turn = turn.map_err(|_| super::unknown("another call is still asking the ledger"))?;
+        if self.check_is_ready().is_ok() {
+            return Ok(());
+        }
+        let kept = self.sequences_with_tags(client, timeout).await?.1;
+        // An export numbers members and governors anew, so only a client has keys from before it.
+        let has_older_network =
+            self.network.predecessor().is_some() && matches!(self.sender, Sender::Client(_));
+        if kept == TagsKept::Always && !has_older_network {
+            return self.write_ready(timeout);
+        }
+        let question =
+            self.send_void(client, ALL_IMPORTED, Some(long_ago()), timeout).await.map_err(unasked)?;
+        if matches!(question.outcome(), Outcome::Repeated { .. }) {
+            self.write_ready(timeout)
+        } else if !has_older_network && began_with_tags(client, timeout).await {
+            // So no other folder need follow the checkpoints back.
+            self.declare_all_imported(client, timeout).await
+        } else {
+            Err(OutboxError::NeedsUpgrade(format!(
+                "the ledger may lack keys that {} used before protocol version 3 or before an export; run `epochal outbox \
+                 import` once, with every outbox that it has used",
+                self.sender
+            )))
+        }
+    }
+
+    /// The sender's proved sequences. It fails if the ledger takes no tags.
+    pub(super) async fn sequences_with_tags(
+        &self,
+        client: &Client,
+        timeout: Duration,
+    ) -> Result<(Sequences, TagsKept), OutboxError> {
+        match client.sequences_and_tags(self.sender, timeout).await? {
+            (_, TagsKept::NotYet) => Err(OutboxError::NeedsUpgrade(format!(
+                "the ledger keeps keys only from protocol version {TAGS_FROM_VERSION} on; have the governors run `epochal \
+                 governor allow-version {}`, and after the next close run `epochal outbox import`",
+                epochal_protocol::VERSION
+            ))),
+            found => Ok(found),
+        }
+    }
+
+    pub(super) async fn declare_all_imported(
+        &self,
+        client: &Client,
+        timeout: Duration,
+    ) -> Result<(), OutboxError> {
+        self.send_void(client, ALL_IMPORTED, None, timeout).await?;
+        self.write_ready(timeout)
+    }
+
+    pub(super) fn check_is_ready(&self) -> Result<(), OutboxError> {
+        if self.folder.join(READY).exists() {
+            return Ok(());
+        }
+        Err(OutboxError::InDoubt(
+            "the outbox has yet to learn that the ledger has all keys; call `catch_up`".into(),
+        ))
+    }
+
+    fn write_ready(&self, timeout: Duration) -> Result<(), OutboxError> {
+        self.locked(timeout, || Ok(replace_privately(&self.folder.join(READY), &[])?))
+    }
+}
+
+/// Whether the checkpoint of genesis says so. Nodes may have lost it, and an import is then the way on.
+async fn began_with_tags(client: &Client, timeout: Duration) -> bool {
+    let page = client.checkpoints(Epoch(0), timeout).await.unwrap_or_default();
+    page.first().is_some_and(|genesis| genesis.checkpoint.next_version >= TAGS_FROM_VERSION.into())
+}

@@ -1,0 +1,225 @@
+"""No key is taken until the ledger has all of its client's, and an import gives it those that have no tag."""
+
+import base64
+import json
+import re
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import epochal
+import pytest
+from epochal import reference_of
+from machine import wait_until
+
+from clients import Client, Command
+from network import EPOCHAL, Net, running
+from test_ledger_keys import is_called_off
+from test_outbox import OWN_REFERENCE, TRANSFER, file_of, flip_a_bit, position_of
+from test_payroll import PAY, WAGE, write
+
+pytestmark = pytest.mark.protocol(2)
+
+
+def store_untagged(host: Command, key: str, options: str = "", reference: str = "") -> None:
+    """Leaves the request in the outbox and in a file, unsent, just as 02233261 signs one under a key."""
+    line = f"{TRANSFER} --reference {reference or reference_of(key).hex()} --sign-to {key}.json {options}"
+    assert host.run(line).verdict == "done"
+    signed = json.loads(host.profile.with_name(f"{key}.json").read_text())["request"]
+    file_of(host, key).write_bytes(base64.b64decode(signed))
+
+
+def pay_untagged(host: Command, key: str, reference: str = "") -> int | None:
+    store_untagged(host, key, reference=reference)
+    return host.run(f"submit {key}.json").position
+
+
+def import_keys(net: Net, options: str) -> Any:
+    return net.run(f"outbox import {options}")
+
+
+def kill_import(net: Net, host: Command, folders: list[Path]) -> None:
+    """Starts one, and kills it once the proxy has gone mute."""
+    words = [EPOCHAL, "outbox", "import", *map(str, folders)]
+    with subprocess.Popen(words, cwd=host.profile.parent) as run:
+        wait_until(lambda: net.proxies[0].is_mute, "the import's request")
+        run.kill()
+
+
+def is_refused_for(payer: Client, key: str, step: str) -> bool:
+    answer = payer.pay(key)
+    return answer.verdict == "unknown" and step in answer.said
+
+
+def test_no_key_is_taken_below_version_3_and_none_pays_twice_after_the_step(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S315, and K209 under version 2."""
+    second = replace(payer, profile=net.profile("second"))
+    write(command, "march.csv", WAGE)
+    assert is_refused_for(payer, "rent", "epochal governor allow-version")
+    for line in PAY, f"{TRANSFER} --idempotency-key rent --sign-to rent.json", "void --idempotency-key rent":
+        assert command.run(line).reason == "idempotency_keys_need_upgrade", line
+    assert command.run("outbox import --no-old-keys").reason == "idempotency_keys_need_upgrade"
+    assert (net.next_sequence(), list(payer.outbox.glob("*/*.request"))) == (1, [])
+    net.move_to_version(3)
+    assert is_refused_for(payer, "rent", "epochal outbox import")
+    import_keys(net, "--no-old-keys")
+    assert (position_of(payer, "rent"), net.paid()) == (position_of(second, "rent"), 100)
+
+
+def test_an_old_key_gives_its_receipt_on_every_host_and_a_like_payment_is_made(
+    net: Net, payer: Client
+) -> None:
+    """S447. No rule of likeness could tell the two apart."""
+    old = Command(net.profile("old"))
+    may = pay_untagged(old, "may", OWN_REFERENCE)
+    # Its own folder needs no step for that.
+    assert position_of(replace(payer, profile=old.profile), "may", reference=OWN_REFERENCE) == may
+    net.move_to_version(3)
+    assert import_keys(net, str(old.outbox))["settled"] == 1
+    assert payer.pay("may", 90, reference=OWN_REFERENCE).verdict == "reused"
+    assert position_of(payer, "may", reference=OWN_REFERENCE) == may
+    assert (position_of(payer, "june", reference=OWN_REFERENCE) != may, net.paid()) == (True, 200)
+
+
+def test_an_import_bars_releases_that_sign_no_tag_from_the_folder(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S447. They fail on a line of `reserved` that is no number."""
+    pay_untagged(command, "rent")
+    net.move_to_version(3)
+    assert command.run("outbox import").verdict == "done"
+    position_of(payer, "wages")
+    assert file_of(payer, "rent").with_name("reserved").read_text().split()[0] == "imported"
+
+
+def test_a_file_from_before_the_move_does_not_pay_its_key_again(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S441. An SDK's `submit` sends any bytes, and stands for a request that is in flight."""
+    for key in "wages", "tax", "rent":
+        store_untagged(command, key)
+    net.move_to_version(3)
+    assert (is_refused_for(payer, "rent", "epochal outbox import"), net.paid()) == (True, 0)
+    assert import_keys(net, str(command.outbox))["unsettled"] == 3
+    assert payer.submit(payer.profile.with_name("rent.json")).verdict != "done"
+    first = position_of(Command(net.profile("second")), "rent")
+    assert (position_of(payer, "rent"), net.paid()) == (first, 100)
+    position_of(payer, "wages")
+
+
+def test_a_waiting_request_in_a_folder_that_was_left_out_is_sent_with_a_tag(
+    net: Net, payer: Client, command: Command
+) -> None:
+    store_untagged(command, "wages")
+    store_untagged(command, "rent", "--sequence 50")
+    net.move_to_version(3)
+    import_keys(net, "--no-old-keys")
+    first = position_of(Command(net.profile("second")), "rent")
+    assert (position_of(payer, "rent"), net.paid()) == (first, 100)
+
+
+def test_a_key_that_was_voided_stays_called_off_unless_another_folder_paid_it(
+    net: Net, payer: Client
+) -> None:
+    """S314 and S442. The folders are imported in the order of their names."""
+    voiding, paying = (Command(net.profile(name)) for name in "ab")
+    for sequence, key in enumerate(["rent", "wages"], 1):
+        store_untagged(voiding, key)
+        net.run(f"void client:0 {sequence}")
+    first = pay_untagged(paying, "rent")
+    net.move_to_version(3)
+    assert import_keys(net, f"{voiding.outbox} {paying.outbox}")["called_off"] == 2
+    assert (is_called_off(payer, "wages"), position_of(payer, "rent"), net.paid()) == (True, first, 100)
+
+
+def test_an_import_names_a_key_that_two_folders_had_paid(net: Net) -> None:
+    hosts = [Command(net.profile(name)) for name in "ab"]
+    for host in hosts:
+        pay_untagged(host, "rent")
+    net.move_to_version(3)
+    for _ in range(2):
+        found = import_keys(net, " ".join(str(host.outbox) for host in hosts))
+        assert found["used_twice"] == [{"idempotency_key": "rent", "sequences": [1, 2]}]
+
+
+def test_a_doubtful_import_frees_no_key(net: Net, command: Command, tmp_path: Path) -> None:
+    old = Command(net.profile("old"))
+    pay_untagged(old, "rent")
+    net.move_to_version(3)
+    (foreign := tmp_path / "foreign/0123456789abcdef-client-0").mkdir(parents=True)
+    shutil.copy(file := file_of(old, "rent"), foreign)
+    for folders, advice in [
+        ("", "--no-old-keys"),
+        ("missing", "cannot read"),
+        (file.parent, "give the outbox itself"),
+        (foreign.parent, "--earlier-networks"),
+    ]:
+        answer = command.run(f"outbox import {folders}")
+        assert (answer.verdict, advice in answer.said) == ("failed", True), answer
+    flip_a_bit(file, -1)
+    assert "is damaged" in command.run(f"outbox import {old.outbox}").said
+    assert (is_refused_for(command, "rent", "epochal outbox import"), net.paid()) == (True, 100)
+
+
+def test_an_import_that_is_killed_goes_on_where_it_was(net: Net, command: Command) -> None:
+    """Each run is killed as it sends a later key. No key is taken until the last has ended."""
+    old, count = Command(net.profile("old")), 1500
+    store_untagged(old, "rent")
+    profile, sender = epochal.Profile.read(net.home / "epochal.toml"), epochal.Sender.client(0)
+    with epochal.Client(profile) as client:
+        signer = epochal.Signer(client.light_client.network, profile.open_key(), sender, 2)
+        orders = {str(nth): epochal.Transfers.of([epochal.Transfer(2, 3, 1)]) for nth in range(count)}
+        requests = {key: signer.sign(order) for key, order in orders.items()}
+        for key, request in requests.items():
+            file_of(old, key).write_bytes(bytes(request))
+        with ThreadPoolExecutor(64) as pool:
+            positions = [it.entry.position for it in pool.map(client.submit, requests.values())]
+        net.move_to_version(3)
+        keys = [bytes.fromhex(it.stem).decode() for it in old.outbox.glob("*/*.request")]
+        for key in keys[300::400]:
+            with net.losing_answers_after(reference_of(key)[:6]):
+                kill_import(net, command, [old.outbox])
+        assert is_refused_for(command, "rent", "epochal outbox import")
+        found = import_keys(net, f"{old.outbox} --profile {command.profile}")
+        assert (found["done_before"] > 0, found["used_twice"]) == (True, [])
+        assert found["done_before"] + found["settled"] + found["unsettled"] == count + 1
+        outbox = epochal.Outbox(command.outbox, client.light_client.network, profile.open_key(), sender)
+        with ThreadPoolExecutor(16) as pool:
+            again = pool.map(lambda key: client.submit_once(outbox, key, orders[key]).entry.position, orders)
+            assert (list(again), net.paid()) == (positions, count)
+
+
+@pytest.mark.protocol(3)
+def test_a_network_that_began_with_version_3_needs_no_import_after_its_upgrade(
+    net: Net, payer: Client
+) -> None:
+    """Trust starts after the upgrade, so the folder must follow the checkpoints back."""
+    first = position_of(Command(net.home / "epochal.toml"), "rent")
+    net.move_to_version(4)
+    digest = net.run("trust show")["digest"]
+    payer.profile.write_text(re.sub('digest = ".*"', f'digest = "{digest}"', payer.profile.read_text()))
+    assert (position_of(payer, "rent"), net.paid()) == (first, 100)
+    # It has told the ledger, so another folder only asks.
+    before = net.next_sequence()
+    position_of(replace(payer, profile=net.profile("second")), "wages")
+    assert net.next_sequence() == before + 2
+
+
+def test_a_network_from_an_export_takes_no_key_until_the_import(
+    net: Net, payer: Client, tmp_path: Path
+) -> None:
+    """S450. The old network never ran version 3."""
+    old = Command(net.profile("old"))
+    pay_untagged(old, "rent")
+    (tmp_path / "new").mkdir()
+    with running(tmp_path / "new", 1, f"--predecessor={net.run('trust show')['network']}") as new:
+        payer = replace(payer, profile=new.profile("office"))
+        assert is_refused_for(payer, "rent", "epochal outbox import")
+        assert import_keys(new, str(old.outbox))["unknown"] == 1
+        assert is_refused_for(payer, "rent", "sequence 1 of an earlier network")
+        assert (payer.pay("wages").verdict, new.paid()) == ("done", 100)
