@@ -1,5 +1,6 @@
 # For the checks that need a running network. `start_localnet [EPOCHAL_BINARY [FLAG...]]` moves to a scratch folder
 # and sets $epochal, $apis, $consoles, $pids and $cosigner_pids. Whatever is in $started is stopped on exit.
+# The binary is by default $EPOCHAL, or else is built.
 # shellcheck shell=bash disable=SC2034
 
 started=()
@@ -22,6 +23,7 @@ start_localnet() {
   local root
   root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
   # With the examples, it shares every dependency with `cargo test --workspace`.
+  set -- "${1:-${EPOCHAL:-}}" "${@:2}"
   [[ -n $1 ]] || cargo build --quiet --manifest-path "$root/Cargo.toml" --workspace --bins --examples
   epochal=$(realpath "${1:-${CARGO_TARGET_DIR:-$root/target}/debug/epochal}")
   scratch=$(mktemp -d)

@@ -3,6 +3,7 @@
 //! With no argument it runs every case. Given part of a name, it runs those cases and shows traces.
 
 mod block_time;
+mod cases;
 mod closing;
 mod disaster;
 mod explore;
@@ -30,12 +31,13 @@ mod unbonding;
 mod vouching;
 mod witness;
 
-use std::{env, process::ExitCode, time::Instant};
+use std::{env, process::ExitCode};
 
-use explore::{Rules, STALL, explore};
+use cases::Cases;
+use explore::STALL;
 
 fn main() -> ExitCode {
-    let mut cases = Cases { filter: env::args().nth(1), run: 0, surprises: 0 };
+    let mut cases = Cases::named(env::args().nth(1));
     check_roll_call(&mut cases);
     check_summons(&mut cases);
     check_seating(&mut cases);
@@ -62,8 +64,7 @@ fn main() -> ExitCode {
     check_gateway_import(&mut cases);
     check_outboxes(&mut cases);
     check_importing(&mut cases);
-    println!("{} cases, {} surprises", cases.run, cases.surprises);
-    if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if cases.run() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn check_roll_call(cases: &mut Cases) {
@@ -544,34 +545,5 @@ fn check_gateway_import(cases: &mut Cases) {
     cases.check("gateway's import", Import { flaw: None }, None);
     for flaw in [FormatNotRaised, NoFence, MarkFirst, NoMarkNeeded, NoFormerStoreNeeded] {
         cases.check(&format!("gateway's import/{flaw:?}"), Import { flaw: Some(flaw) }, Some(TWICE));
-    }
-}
-
-struct Cases {
-    filter: Option<String>,
-    run: usize,
-    surprises: usize,
-}
-
-impl Cases {
-    fn check(&mut self, name: &str, rules: impl Rules, expected: Option<&'static str>) {
-        if self.filter.as_ref().is_some_and(|filter| !name.contains(filter)) {
-            return;
-        }
-        let began = Instant::now();
-        let outcome = explore(rules, expected);
-        let surprise = outcome.failure != expected;
-        self.run += 1;
-        self.surprises += usize::from(surprise);
-        println!(
-            "{:8} {name:36} {:>8} states {:>3}s  {}",
-            if surprise { "SURPRISE" } else { "ok" },
-            outcome.states,
-            began.elapsed().as_secs(),
-            outcome.failure.unwrap_or("holds"),
-        );
-        if surprise || self.filter.is_some() {
-            outcome.trace.iter().for_each(|step| println!("             {step}"));
-        }
     }
 }
