@@ -89,7 +89,8 @@ impl Rules for Import {
         add(state.is_import_on_its_way, "the ledger", "runs the import", &|next| {
             (next.is_import_on_its_way, next.has_tag) = (false, true);
         });
-        let is_done = matches!(state.step, Step::Read(has_run) if !has_run || state.has_tag || has(Flaw::MarkFirst));
+        let is_done =
+            matches!(state.step, Step::Read(has_run) if !has_run || state.has_tag || has(Flaw::MarkFirst));
         add(is_done, "the gateway", "makes the mark", &|next| next.has_mark = true);
         let may_order = state.is_format_raised && (state.has_mark || has(Flaw::NoMarkNeeded));
         add(may_order, "the gateway", "signs the order", &|next| next.is_order_on_its_way = true);
@@ -100,7 +101,8 @@ impl Rules for Import {
         add(true, "the bank", "loses the old store", &|next| next.is_old_store_lost = true);
         add(true, "the members", "found a new network from an export", &|next| {
             (next.is_exported, next.step) = (true, Step::Begun);
-            (next.is_old_on_its_way, next.is_import_on_its_way, next.is_order_on_its_way) = Default::default();
+            (next.is_old_on_its_way, next.is_import_on_its_way, next.is_order_on_its_way) =
+                Default::default();
         });
         moves
     }
