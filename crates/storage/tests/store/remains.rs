@@ -29,6 +29,18 @@ fn frames(disk: &FaultyDisk, segment: &str, kind: u8) -> Vec<Range<u64>> {
     found
 }
 
+/// The node of a damaged disk, once it has met and repaired the damage, and has then lost its power.
+fn after_repair(disk: &FaultyDisk) -> Node {
+    let mut node = Node::open(disk).unwrap();
+    assert!(!node.serves_all(BLOCKS));
+    node.run(Lane::Background, Vec::new()).unwrap();
+    drop(node);
+    disk.lose_power();
+    let node = Node::open(disk).unwrap();
+    assert!(node.gap.is_some());
+    node
+}
+
 /// A node that has met and repaired this `damage` to each record of a kind in one segment, and has then lost its power.
 fn damaged(kind: u8, damage: impl Fn(Range<u64>) -> Range<u64>) -> (FaultyDisk, Node) {
     let (disk, segments) = settled();
@@ -38,13 +50,7 @@ fn damaged(kind: u8, damage: impl Fn(Range<u64>) -> Range<u64>) -> (FaultyDisk, 
         file.write_at(bytes.start, &vec![0; (bytes.end - bytes.start) as usize]).unwrap();
     }
     file.sync().unwrap();
-    let mut node = Node::open(&disk).unwrap();
-    assert!(!node.serves_all(BLOCKS));
-    node.run(Lane::Background, Vec::new()).unwrap();
-    drop(node);
-    disk.lose_power();
-    let node = Node::open(&disk).unwrap();
-    assert!(node.gap.is_some());
+    let node = after_repair(&disk);
     (disk, node)
 }
 
@@ -127,14 +133,7 @@ fn with_damaged_fills(page: u64, records: usize, back: u64) -> Node {
         file.write_at(frame.end - back, &[0xff; 4]).unwrap();
     }
     file.sync().unwrap();
-    let mut node = Node::open(&disk).unwrap();
-    assert!(!node.serves_all(BLOCKS));
-    node.run(Lane::Background, Vec::new()).unwrap();
-    drop(node);
-    disk.lose_power();
-    let node = Node::open(&disk).unwrap();
-    assert!(node.gap.is_some());
-    node
+    after_repair(&disk)
 }
 
 #[test]
