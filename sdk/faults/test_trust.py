@@ -102,7 +102,8 @@ def test_profiles_that_share_a_trust_file_each_follow_banks_that_move(net: Net, 
 
         wait_until(has_kept, "the listings on disk")
 
-    edit(net.home / "epochal.toml", follow_committee=False)
+    # Held to one endpoint, the operators' profile reads no directory, and so writes none of these files.
+    edit(net.home / "epochal.toml", follow_committee=False, endpoints=net.urls[:1])
     for stale in net.home.glob("epochal.endpoints*"):
         stale.unlink()
     old = [proxy.url for proxy in net.proxies[:3]]
