@@ -135,6 +135,12 @@ tests:
       - {series: 'epochal_certificate_expiry_timestamp_seconds{instance="ill"}', values: 100000x1500}
       - {series: 'epochal_credential_expiry_timestamp_seconds{instance="well"}', values: 900000x1500}
       - {series: 'epochal_credential_expiry_timestamp_seconds{instance="ill"}', values: 100000x1500}
+      - {series: 'epochal_own_idempotency_keys{instance="well"}', values: 0+10x1500}
+      - {series: 'epochal_own_idempotency_keys{instance="filling"}', values: 0+100x1500}
+      - {series: 'epochal_own_idempotency_keys{instance="ill"}', values: 900000x1500}
+      - {series: 'epochal_own_idempotency_keys_quota{instance="well"}', values: 1000000x1500}
+      - {series: 'epochal_own_idempotency_keys_quota{instance="filling"}', values: 1000000x1500}
+      - {series: 'epochal_own_idempotency_keys_quota{instance="ill"}', values: 1000000x1500}
       - {series: 'epochal_own_key_changes{instance="well"}', values: 0x1500}
       - {series: 'epochal_own_key_changes{instance="ill"}', values: 1x1500}
     promql_expr_test:
@@ -151,6 +157,8 @@ tests:
           - {labels: '{alertname="EpochalCertificateExpiring", instance="ageing"}', value: 1}
           - {labels: '{alertname="EpochalCertificateExpiring", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalCertificateNearlyExpired", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalKeyQuotaFilling", instance="filling"}', value: 1}
+          - {labels: '{alertname="EpochalKeyQuotaFilling", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalTokenExpiring", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalKeyChangePending", instance="ill"}', value: 1}
   - interval: 1m

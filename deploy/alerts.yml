@@ -202,6 +202,16 @@ groups:
           summary: "The archive has not caught up for half an hour. What it lacks cannot be pruned."
           action: "The log says why the archive fails. If it says nothing, the link is too slow."
 
+      - alert: EpochalKeyQuotaFilling
+        expr: >-
+          epochal_own_idempotency_keys > 0.8 * epochal_own_idempotency_keys_quota
+          or predict_linear(epochal_own_idempotency_keys[1d], 14 * 86400) > epochal_own_idempotency_keys_quota
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "This bank has used four fifths of its quota of idempotency keys, or will use all of it within two weeks."
+          action: "Ask the governors to raise its quota of accounts, which its keys count against. At the quota, its gateways take no new order."
+
       - alert: EpochalCertificateExpiring
         expr: epochal_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: ticket}

@@ -49,7 +49,7 @@ fn found(home: &Path, accounts: u64) -> Result<()> {
     let (genesis, mut rng, began) = (bank::genesis(CLIENTS), SeededRng::seed_from_u64(1), Instant::now());
     let imported = (CLIENTS..accounts).map(|account| {
         let (balance, owner) = (rng.random_range(1 << 24..1 << 34), ClientId((account % CLIENTS) as u32));
-        Ok(Account::new(balance, owner, genesis.rules.stake_currency))
+        Ok(epochal_ledger::Imported::Account(Account::new(balance, owner, genesis.rules.stake_currency)))
     });
     Store::init(Arc::new(FsDisk::open(home.join("data"))?), &genesis, imported)?;
     println!("founded in {:.1?}", began.elapsed());

@@ -184,7 +184,7 @@ impl Export {
                 .collect(),
             supplies: known.map(|it| (it.currency, it.supply)).collect(),
             released,
-            tags: ledger.tags()?,
+            tags: ledger.tags(|_| Ok::<_, Damage>(()))?,
         })
     }
 
@@ -202,8 +202,8 @@ impl Export {
 }
 
 impl Opening {
-    /// The format that this release writes and reads.
-    pub const FORMAT: u32 = 1;
+    /// The format that this release writes. It also reads format 1, which has the slots of its tags here and not in a file.
+    pub const FORMAT: u32 = 2;
 
     /// Gives a genesis these rules, clients, currencies and tags. It must have these founders, and no clients yet.
     pub fn fill(self, genesis: &mut Genesis) -> Result<(), BadOpening> {

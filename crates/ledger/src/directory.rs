@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use epochal_protocol::state_tree::Record;
-use epochal_protocol::{LedgerHead, Request, RequestId};
+use epochal_protocol::{KeyTag, LedgerHead, MemberId, Request, RequestId, Sender};
 use rustc_hash::FxHashMap;
 
 use crate::Snapshot;
@@ -18,6 +18,8 @@ use crate::eligibility::{self, Skip};
 use crate::layout::Records;
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Page, PageIndex, RECORDS_PER_PAGE};
+use crate::tag_answers::TagAnswers;
+use crate::tags::{self, KeyQuota, TagAnswer};
 
 /// The most pages that are being fetched at once.
 const MAX_MISSES: usize = 64;
@@ -26,6 +28,7 @@ const MAX_MISSES: usize = 64;
 pub struct Directory {
     committed: Snapshot,
     pages: PageCache,
+    tags: TagAnswers,
     /// Oldest first.
     speculative: VecDeque<DirectoryUpdate>,
     /// The records that have been looked for in those blocks since they last changed. A leader asks about each sender many times.
@@ -53,6 +56,7 @@ struct PageCache {
 /// The records as they stand after some of the speculative blocks.
 struct View<'a> {
     pages: &'a mut PageCache,
+    tags: &'a mut TagAnswers,
     speculative: Option<(&'a VecDeque<DirectoryUpdate>, &'a mut FxHashMap<u64, Record>)>,
 }
 
@@ -125,6 +129,10 @@ impl Records for View<'_> {
         found.insert(address, record);
         Ok(record)
     }
+
+    fn recall_tag(&mut self, tag: (Sender, KeyTag), count: u64) -> Option<Result<bool, Damage>> {
+        Some(self.tags.is_used(tag, count).ok_or_else(|| Damage::new(String::new())))
+    }
 }
 
 /// Following the ledger.
@@ -133,7 +141,13 @@ impl Directory {
     pub(crate) fn new(committed: Snapshot, capacity: usize) -> Self {
         let (pages, arrivals, awaited, misses) = Default::default();
         let pages = PageCache { pages, arrivals, capacity, awaited, misses };
-        Self { committed, pages, speculative: VecDeque::new(), found: FxHashMap::default() }
+        Self {
+            committed,
+            pages,
+            tags: TagAnswers::default(),
+            speculative: VecDeque::new(),
+            found: FxHashMap::default(),
+        }
     }
 
     /// The ledger has executed another block.
@@ -173,6 +187,16 @@ impl Directory {
     pub fn supply(&mut self, page: PageIndex, content: Box<Page>) {
         self.pages.insert(page, content);
     }
+
+    /// The tags that have been missed since the last call. Each must be [answered](Self::supply_tag).
+    pub fn take_missed_tags(&mut self) -> Vec<(Sender, KeyTag)> {
+        self.tags.take_misses()
+    }
+
+    /// Takes what [the ledger says](crate::Ledger::answer_tag) of a tag.
+    pub fn supply_tag(&mut self, tag: (Sender, KeyTag), answer: TagAnswer) {
+        self.tags.supply(tag, answer);
+    }
 }
 
 /// Questions. They see the committed ledger, unless they say otherwise.
@@ -185,13 +209,17 @@ impl Directory {
     /// Whether the pages are cached that decide if the request would get an entry.
     pub fn can_judge(&mut self, request: &Request) -> bool {
         let Snapshot { tip, registry } = &self.committed;
-        let mut view = View { pages: &mut self.pages, speculative: None };
+        let mut view = View { pages: &mut self.pages, tags: &mut self.tags, speculative: None };
         eligibility::judge(registry, &mut view, request, tip.ledger_head.time).is_ok()
     }
 
     /// Why the request would get no entry in the open epoch, if it is known that it would not.
     pub fn why_skipped(&mut self, request: &Request) -> Option<Skip> {
-        judge(&self.committed, &mut View { pages: &mut self.pages, speculative: None }, request)
+        judge(
+            &self.committed,
+            &mut View { pages: &mut self.pages, tags: &mut self.tags, speculative: None },
+            request,
+        )
     }
 
     /// The tip and the registry after the speculative blocks.
@@ -204,15 +232,26 @@ impl Directory {
         let snapshot = self.speculative.back().map_or(&self.committed, |update| &update.snapshot);
         judge(
             snapshot,
-            &mut View { pages: &mut self.pages, speculative: Some((&self.speculative, &mut self.found)) },
+            &mut View {
+                pages: &mut self.pages,
+                tags: &mut self.tags,
+                speculative: Some((&self.speculative, &mut self.found)),
+            },
             request,
         )
+    }
+
+    /// How much of its quota of idempotency keys a member has used, or `None` if a page must be fetched first.
+    pub fn key_quota(&mut self, member: MemberId) -> Option<KeyQuota> {
+        let mut view = View { pages: &mut self.pages, tags: &mut self.tags, speculative: None };
+        self.committed.registry.member(member)?;
+        tags::quota(&self.committed.registry, &mut view, Sender::Operator(member), Some(member)).ok()
     }
 
     /// Whether the request's sequence already has an entry, or `None` if a page must be fetched first.
     pub fn is_used(&mut self, id: RequestId) -> Option<bool> {
         let Some(slot) = self.committed.registry.window_of(id.sender) else { return Some(false) };
-        let mut view = View { pages: &mut self.pages, speculative: None };
+        let mut view = View { pages: &mut self.pages, tags: &mut self.tags, speculative: None };
         ReplayWindow::read(&view.record(slot).ok()?).is_used(id.sequence, &mut view).ok()
     }
 }
@@ -238,7 +277,7 @@ mod tests {
     }
 
     fn read(pages: &mut PageCache, address: u64) -> Option<Record> {
-        View { pages, speculative: None }.record(address).ok()
+        View { pages, tags: &mut TagAnswers::default(), speculative: None }.record(address).ok()
     }
 
     #[test]

@@ -199,7 +199,7 @@ impl<'a> Run<'a> {
     /// - Other senders' operations can affect whether a later request is eligible, so each is performed at once.
     /// - A hold can take from the heap, and so can a sequence that borrows a ring. Their order decides their
     ///   addresses, so all earlier requests are performed before a ring is borrowed.
-    /// - Whether there is room for a tag depends on the tags before it, so those are claimed first.
+    /// - Whether there is room for a tag can depend on the requests before it. So near a quota, those are performed first.
     fn stride<'r>(
         &mut self,
         first: u32,
@@ -211,7 +211,9 @@ impl<'a> Run<'a> {
         self.context.state.prefetch(windows)?;
 
         for (index, request) in (first..).zip(requests) {
-            if request.tag().is_some() {
+            if request.tag().is_some()
+                && !tags::has_ample_room(&mut self.context, request.id().sender, STRIDE)?
+            {
                 self.enter_all(batch)?;
             }
             let mut eligibility = self.judge(request)?;
@@ -271,7 +273,7 @@ impl<'a> Run<'a> {
         self.epoch == self.context.registry.header.epoch
     }
 
-    /// Performs the requests in order, after prefetching their accounts together so that the reads overlap.
+    /// Performs the requests in order, after prefetching their accounts and tags together so that the reads overlap.
     fn enter_all(&mut self, batch: &mut Batch) -> Result<(), Damage> {
         if let (Some(salt), Some(first)) = (&mut self.context.salt, batch.admitted.first()) {
             salt.take_in(self.context.time, first.request);
@@ -279,17 +281,26 @@ impl<'a> Run<'a> {
         let opened = self.context.registry.accounts;
         let accounts = batch.transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
         self.context.state.prefetch(accounts.filter(|account| account.0 < opened).filter_map(address_of))?;
+        let tagged = batch.admitted.iter().filter_map(|it| it.request.senders_tag());
+        let mut searches = tags::descend(&mut self.context, tagged)?.into_iter();
         for Admitted { request, transfers, action } in batch.admitted.drain(..) {
-            self.enter(request, &batch.transfers[transfers], action)?;
+            let ruled = request.tag().and_then(|tag| self.use_tag(request, tag, searches.next()).transpose());
+            self.enter(request, &batch.transfers[transfers], action, ruled)?;
         }
         batch.transfers.clear();
         Ok(())
     }
 
-    fn enter(&mut self, request: &Request, transfers: &[Transfer], action: Action) -> Result<(), Damage> {
+    /// A request whose tag has `ruled` on it does nothing more.
+    fn enter(
+        &mut self,
+        request: &Request,
+        transfers: &[Transfer],
+        action: Action,
+        ruled: Option<Verdict>,
+    ) -> Result<(), Damage> {
         let id = request.id();
         let is_late = request.deadline().is_some_and(|deadline| self.context.time >= deadline);
-        let ruled = request.tag().and_then(|tag| self.use_tag(request, tag).transpose());
         let verdict = ruled.unwrap_or_else(|| match action {
             Action::Accusation(charge) => evidence::press(self.context.edit(), *charge),
             Action::Fenced(found) => Ok(Outcome::Fenced(found)),
@@ -314,12 +325,14 @@ impl<'a> Run<'a> {
 
     /// Gives the outcome of a request whose tag is used. Otherwise it uses the tag, whatever then comes of the request, unless that
     /// is a late void, which only asks.
-    #[cold]
-    fn use_tag(&mut self, request: &Request, tag: KeyTag) -> Result<Option<Outcome>, Failure> {
-        let first = tags::first_use(&mut self.context, request.id().sender, tag)?;
-        if first.is_none() && tags::would_claim(request, self.context.time) {
-            tags::claim(&mut self.context, request.id(), tag)?;
-        }
+    fn use_tag(
+        &mut self,
+        request: &Request,
+        tag: KeyTag,
+        search: Option<tags::Search>,
+    ) -> Result<Option<Outcome>, Failure> {
+        let claims = tags::would_claim(request, self.context.time);
+        let first = tags::use_tag(&mut self.context, (request.id(), tag), search, claims)?;
         Ok(first.map(|first| Outcome::Repeated { first }))
     }
 

@@ -3,6 +3,7 @@
 use borsh::BorshDeserialize;
 use epochal_protocol::Time;
 use epochal_protocol::notes::{BUCKET_SLOTS, Key, SLOT_RECORDS, buckets_in, gather};
+use epochal_protocol::state_tree::Record;
 
 use crate::layout::Committed;
 use crate::{Damage, InheritedTags, Ledger};
@@ -38,10 +39,14 @@ impl Ledger {
         Ok(found)
     }
 
-    /// The tags for a new network to take over, if any key has been used.
-    pub fn tags(&mut self) -> Result<Option<InheritedTags>, Damage> {
+    /// The tags for a new network to take over, if any key has been used. It gives `each` the content of
+    /// [their file](InheritedTags::FILE_NAME), a slot at a time.
+    pub fn tags<E: From<Damage>>(
+        &mut self,
+        each: impl FnMut(&Record) -> Result<(), E>,
+    ) -> Result<Option<InheritedTags>, E> {
         let root = self.committed().registry.header.tags;
-        (root != 0).then(|| InheritedTags::read(&mut Committed(self.state()), root)).transpose()
+        (root != 0).then(|| InheritedTags::read(&mut Committed(self.state()), root, each)).transpose()
     }
 
     /// The overseer, if the governors have named one.

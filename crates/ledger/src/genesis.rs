@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS};
 use epochal_protocol::log_tree::Frontier;
-use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
+use epochal_protocol::state_tree::{FIRST_ACCOUNT, RECORDS_PER_LEAF, Record};
 use epochal_protocol::{
     Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
     Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, TAGS_FROM_VERSION,
@@ -14,12 +14,14 @@ use epochal_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::evidence;
+use crate::layout::{Heap, Leaf};
 use crate::limits::MAX_GOVERNORS;
 use crate::member::{Member, Tenure};
 use crate::operations::clients;
 use crate::registry::Registry;
 use crate::salt::{SALTED_FROM_VERSION, Salt};
 use crate::state::{MemoryPages, PAGE_BYTES, Page, PageIndex, RECORDS_PER_PAGE, page_hash, state_root};
+use crate::tags::WrongTags;
 use crate::{GenesisDirectory, InheritedTags, Ledger, Rules, Tip};
 
 /// The cache of a ledger whose pages are all in memory anyway.
@@ -148,6 +150,27 @@ pub struct AccountRun {
     pub owners: u32,
 }
 
+/// One item of the files that go with a genesis: first its accounts, and then any tags that it inherits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Imported {
+    /// The next opening account.
+    Account(Account),
+    /// The next slot of [the file of tags](InheritedTags::FILE_NAME).
+    Tag(Record),
+}
+
+/// Why the first state could not be built.
+enum Unbuilt<E> {
+    WrongTags,
+    Other(E),
+}
+
+impl<E> From<WrongTags> for Unbuilt<E> {
+    fn from(_: WrongTags) -> Self {
+        Self::WrongTags
+    }
+}
+
 /// What is wrong with a genesis.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the genesis is not valid: {0}")]
@@ -171,7 +194,7 @@ impl Genesis {
     /// caller must discard the pages that it has been given.
     pub fn build<E: From<BadGenesis>>(
         &self,
-        imported: impl Iterator<Item = Result<Account, E>>,
+        imported: impl Iterator<Item = Result<Imported, E>>,
         mut page: impl FnMut(PageIndex, &Page, Hash) -> Result<(), E>,
     ) -> Result<Checkpoint, E> {
         self.validate()?;
@@ -184,8 +207,14 @@ impl Genesis {
         let mut currencies = self.listed_currencies()?;
         let mut owned = vec![List::default(); self.clients.len()];
 
+        let mut imported = imported.peekable();
+        let listed =
+            std::iter::from_fn(|| match imported.next_if(|item| !matches!(item, Ok(Imported::Tag(_))))? {
+                Ok(Imported::Account(account)) => Some(Ok(account)),
+                other => other.err().map(Err),
+            });
         let mut accounts =
-            self.accounts.iter().flat_map(AccountRun::accounts).map(Ok).chain(imported).peekable();
+            self.accounts.iter().flat_map(AccountRun::accounts).map(Ok).chain(listed).peekable();
         let mut address = FIRST_ACCOUNT;
         let mut salt = self.salt_record();
         while accounts.peek().is_some() || salt.is_some() {
@@ -208,8 +237,12 @@ impl Genesis {
             }
             emit(index, &bytes)?;
         }
-        let (registry, own_pages) = self.own_region(currencies, &owned);
-        own_pages.iter().try_for_each(|(index, bytes)| emit(*index, bytes))?;
+        let (mut registry, mut own) = self.own_region(currencies, &owned);
+        if let Some(tags) = &self.tags {
+            registry.header.tags = own.plant(tags, imported, &mut registry.header.heap, &mut emit)?;
+        }
+        registry.changes(None).into_iter().for_each(|written| own.put(written));
+        own.0.iter().try_for_each(|(index, bytes)| emit(*index, bytes))?;
         hashes.sort_unstable();
 
         let ledger_head = LedgerHead {
@@ -238,7 +271,7 @@ impl Genesis {
         Ok((checkpoint, ledger.expect("the pages are those that were just hashed")))
     }
 
-    /// Checks everything except the imported accounts, which [`Self::build`] checks as it reads them.
+    /// Checks everything except the tags and the imported accounts, which [`Self::build`] checks as it reads them.
     pub fn validate(&self) -> Result<(), BadGenesis> {
         let Rules { epoch_seconds, trusting_seconds, unbonding_seconds, .. } = self.rules;
         demand!(is_name(&self.name), "the network's name must be 1 to 64 printable bytes");
@@ -291,10 +324,8 @@ impl Genesis {
         }
         demand!((1..=VERSION).contains(&self.version), "this release runs protocol versions 1 to {VERSION}");
         demand!(self.version > 1 || self.directory.is_empty(), "a directory takes `\"version\": 2`");
-        if let Some(tags) = &self.tags {
-            demand!(self.version >= TAGS_FROM_VERSION.into(), "tags take `\"version\": {TAGS_FROM_VERSION}`");
-            demand!(tags.is_sound(), "the slots of its tags must be distinct, and in ascending order");
-        }
+        let takes_tags = self.version >= TAGS_FROM_VERSION.into();
+        demand!(takes_tags || self.tags.is_none(), "tags take `\"version\": {TAGS_FROM_VERSION}`");
         let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
         self.directory.validate(founders.len(), member_of).map_err(BadGenesis)?;
         for (nth, run) in self.accounts.iter().enumerate() {
@@ -334,12 +365,8 @@ impl Genesis {
         Ok(currencies)
     }
 
-    /// The pages below the accounts that are not all zeros. `owned` has each client's list of accounts.
-    fn own_region(
-        &self,
-        currencies: Vec<CurrencyStatus>,
-        owned: &[List],
-    ) -> (Registry, BTreeMap<PageIndex, Box<Page>>) {
+    /// The registry, and what lies on the heap but for the tags. `owned` has each client's list of accounts.
+    fn own_region(&self, currencies: Vec<CurrencyStatus>, owned: &[List]) -> (Registry, OwnPages) {
         let smallest_stake = self.founders.iter().map(|founder| founder.stake).min().unwrap_or_default();
         let mut registry = Registry::new(self.rules, self.governor_threshold, smallest_stake, self.time);
         (registry.header.version, registry.header.allowed_version) = (self.version, self.version);
@@ -348,13 +375,8 @@ impl Genesis {
         for founder in &self.founders {
             registry.add_member(founder.to_member());
         }
-        let mut pages = BTreeMap::new();
-        let mut put = |(address, record): (u64, Record)| {
-            if record != Record::default() {
-                let page = pages.entry(PageIndex::of(address)).or_insert_with(|| Box::new([0; PAGE_BYTES]));
-                page.as_chunks_mut().0[(address % RECORDS_PER_PAGE) as usize] = record;
-            }
-        };
+        let mut pages = OwnPages::default();
+        let mut put = |written| pages.put(written);
         let seats = registry.seats();
         evidence::remember_committee(&mut registry.header, &seats).into_iter().for_each(&mut put);
         let salt = self.salt();
@@ -367,11 +389,52 @@ impl Genesis {
             (address.expect("it has just been enrolled")..).zip(list.to_records()).for_each(&mut put);
         }
         self.directory.enter(&mut registry);
-        if let Some(tags) = &self.tags {
-            registry.header.tags = tags.plant(&mut registry.header.heap, &mut put);
-        }
-        registry.changes(None).into_iter().for_each(&mut put);
         (registry, pages)
+    }
+}
+
+/// The pages below the accounts that are not all zeros, and have yet to be given out.
+#[derive(Default)]
+struct OwnPages(BTreeMap<PageIndex, Box<Page>>);
+
+impl OwnPages {
+    fn put(&mut self, (address, record): (u64, Record)) {
+        if record != Record::default() {
+            let page = self.0.entry(PageIndex::of(address)).or_insert_with(|| Box::new([0; PAGE_BYTES]));
+            page.as_chunks_mut().0[(address % RECORDS_PER_PAGE) as usize] = record;
+        }
+    }
+
+    /// Writes the tree of tags, and returns the address of its root. Each page that it fills goes to `emit` at once.
+    fn plant<E: From<BadGenesis>>(
+        &mut self,
+        tags: &InheritedTags,
+        imported: impl Iterator<Item = Result<Imported, E>>,
+        heap: &mut Heap,
+        emit: &mut impl FnMut(PageIndex, &Page) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let slots = imported.map(|item| match item.map_err(Unbuilt::Other)? {
+            Imported::Tag(slot) => Ok(slot),
+            Imported::Account(_) => Err(Unbuilt::WrongTags),
+        });
+        let mut filled = BTreeMap::new();
+        let put = |address: u64, leaf: &Leaf| {
+            (address..).zip(*leaf).for_each(|written| self.put(written));
+            let index = PageIndex::of(address);
+            let records = filled.remove(&index).unwrap_or(0) + RECORDS_PER_LEAF;
+            if records < RECORDS_PER_PAGE {
+                filled.insert(index, records);
+                return Ok(());
+            }
+            self.0.remove(&index).map_or(Ok(()), |page| emit(index, &page).map_err(Unbuilt::Other))
+        };
+        tags.plant(slots, heap, put).map_err(|why| match why {
+            Unbuilt::Other(error) => error,
+            Unbuilt::WrongTags => E::from(BadGenesis(format!(
+                "its idempotency keys are missing or damaged; give the export's table of accounts, with the export's {} beside it",
+                InheritedTags::FILE_NAME
+            ))),
+        })
     }
 }
 

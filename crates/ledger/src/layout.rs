@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
-use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
-use epochal_protocol::{ClientId, DIRECTORY_RECORD, FIRST_SEGMENT, LIST_RECORDS, SPACED, Segments, codec};
+use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, RECORDS_PER_LEAF, Record};
+use epochal_protocol::{
+    ClientId, DIRECTORY_RECORD, FIRST_SEGMENT, KeyTag, LIST_RECORDS, SPACED, Segments, Sender, codec,
+};
 
 use crate::state::{Damage, State};
 
@@ -20,8 +22,23 @@ const FIRST_ON_HEAP: u64 = FIRST_CURRENCY + MAX_CURRENCIES as u64;
 pub trait Records {
     fn record(&mut self, address: u64) -> Result<Record, Damage>;
 
+    /// The records of the leaf that begins at this address.
+    fn leaf(&mut self, address: u64) -> Result<Leaf, Damage> {
+        let mut leaf = Leaf::default();
+        (address..).zip(&mut leaf).try_for_each(|(at, record)| self.record(at).map(|read| *record = read))?;
+        Ok(leaf)
+    }
+
+    /// Whether this tag is used while its sender's count is at this number, if these records keep that apart from the tree.
+    fn recall_tag(&mut self, _: (Sender, KeyTag), _count: u64) -> Option<Result<bool, Damage>> {
+        None
+    }
+
     /// The value that [`spread`] laid over `width` records.
-    fn gather<T: BorshDeserialize>(&mut self, address: u64, width: u64) -> Result<T, Damage> {
+    fn gather<T: BorshDeserialize>(&mut self, address: u64, width: u64) -> Result<T, Damage>
+    where
+        Self: Sized,
+    {
         let records: Vec<_> =
             (address..address + width).map(|at| self.record(at)).collect::<Result<_, _>>()?;
         T::deserialize(&mut records.as_flattened())
@@ -29,10 +46,18 @@ pub trait Records {
     }
 }
 
+/// The records of one leaf of the state's tree.
+pub type Leaf = [Record; RECORDS_PER_LEAF as usize];
+
 /// The speculative tip.
 impl Records for State {
     fn record(&mut self, address: u64) -> Result<Record, Damage> {
         self.get(address)
+    }
+
+    fn leaf(&mut self, address: u64) -> Result<Leaf, Damage> {
+        let mut leaf = Leaf::default();
+        self.get_run(address, &mut leaf).map(|()| leaf)
     }
 }
 
@@ -100,6 +125,12 @@ impl Heap {
     /// over 2^38 records, so much of the upper half is left for closes, which cannot be refused.
     pub fn is_open_to_members(self) -> bool {
         self.0 < FIRST_ACCOUNT / 2
+    }
+
+    /// Whether it will be open to members after any few hundred requests of clients. Between them those take at most a little
+    /// more than it has already, since a table grows by doubling once it is full.
+    pub fn is_far_from_full(self) -> bool {
+        self.0 < FIRST_ACCOUNT / 16
     }
 
     /// Gives out this many records of zeros, and returns the address of the first.

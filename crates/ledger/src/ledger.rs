@@ -11,8 +11,8 @@ use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
     Account, AccountId, ClientId, CommitProof, CurrencyStatus, DIRECTORY_PAGE_LISTINGS, DIRECTORY_RECORD,
-    DirectoryPage, Entry, Epoch, FreezeProof, Hash, Hold, LedgerHead, List, ListId, MemberId, PublicKey,
-    RecordRange, Request, RequestId, Sender, Slot, SlotProof, Time,
+    DirectoryPage, Entry, Epoch, FreezeProof, Hash, Hold, KeyTag, LedgerHead, List, ListId, MemberId,
+    PublicKey, RecordRange, Request, RequestId, Sender, Slot, SlotProof, Time,
 };
 
 use crate::context::ExecutionContext;
@@ -26,6 +26,7 @@ use crate::registry::Registry;
 use crate::replay_window::ReplayWindow;
 use crate::salt::Salt;
 use crate::state::{Damage, PageFetch, PageIndex, PageSource, RECORDS_PER_PAGE, State};
+use crate::tags::{self, TagAnswer, TagReadAhead};
 use crate::{Directory, DirectoryUpdate, Rules, Sequences, Snapshot, Tip, lists};
 
 /// A [`Directory`] may cache one page for every so many of the ledger's, or this many if that is more.
@@ -193,6 +194,20 @@ impl Ledger {
         }
         let opened = accounts.into_iter().filter(|account| account.0 < registry.accounts);
         Ok(self.state.plan_fetches(opened.filter_map(state_tree::address_of)))
+    }
+
+    /// Begins to have the paths of these tags fetched.
+    pub fn read_tags_ahead(
+        &mut self,
+        tags: impl Iterator<Item = (Sender, KeyTag)>,
+    ) -> Result<TagReadAhead, Damage> {
+        let root = self.newest().registry.header.tags;
+        TagReadAhead::new(&mut self.state, root, tags)
+    }
+
+    /// Whether a tag is used at the committed tip, for a directory.
+    pub fn answer_tag(&mut self, tag: (Sender, KeyTag)) -> Result<TagAnswer, Damage> {
+        tags::answer(&self.committed.registry, &mut Committed(&mut self.state), tag)
     }
 
     /// The underlying state, for flushing its pages and warming its cache.

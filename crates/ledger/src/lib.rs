@@ -44,6 +44,7 @@ mod snapshot;
 mod state;
 mod status;
 mod supply_check;
+mod tag_answers;
 mod tags;
 
 pub use directory::{Directory, DirectoryUpdate};
@@ -62,4 +63,4 @@ pub use snapshot::{Snapshot, Tip};
 pub use state::*;
 pub use status::*;
 pub use supply_check::Imbalance;
-pub use tags::InheritedTags;
+pub use tags::{InheritedTags, KeyQuota, TagAnswer, TagReadAhead};

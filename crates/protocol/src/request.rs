@@ -177,6 +177,11 @@ impl Request {
         self.id
     }
 
+    /// Its tag, if it has one, with the sender among whose tags that counts.
+    pub fn senders_tag(&self) -> Option<(Sender, KeyTag)> {
+        Some((self.id.sender, self.tag()?))
+    }
+
     /// The whole encoding, with the key and the signature.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes

@@ -82,6 +82,9 @@ pub struct Status {
     pub history: HistoryStatus,
     /// The attempt by which this node has [its turn to stop](crate::TurnStep), if it has one.
     pub turn: Option<u32>,
+    /// How much of their quota of idempotency keys its own member's clients have used, if the node can tell just now.
+    #[serde(default)]
+    pub key_quota: Option<epochal_ledger::KeyQuota>,
     /// The number of requests in the mempool.
     pub held_requests: usize,
     /// For how many microseconds each limit has held requests back since the node started.

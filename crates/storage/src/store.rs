@@ -16,8 +16,8 @@ use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
 use epochal_ledger::{Genesis, HistoryPolicy, PageIndex, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Account, Block, CertifiedCheckpoint, Checkpoint, CommitProof, Fenced, Hash, Position, QuorumSignature,
-    Receipt, RequestId,
+    Block, CertifiedCheckpoint, Checkpoint, CommitProof, Fenced, Hash, Position, QuorumSignature, Receipt,
+    RequestId,
 };
 use parking_lot::Mutex;
 
@@ -141,7 +141,7 @@ impl Store {
     pub fn init(
         data: Arc<dyn Disk>,
         genesis: &Genesis,
-        imported: impl Iterator<Item = Result<Account, StoreError>>,
+        imported: impl Iterator<Item = Result<epochal_ledger::Imported, StoreError>>,
     ) -> Result<Checkpoint, StoreError> {
         if data.list()?.iter().any(|name| SegmentName::parse(name).is_some()) {
             return Err(StoreError::NotEmpty);

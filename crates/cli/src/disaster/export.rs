@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use epochal_disaster::{Export, Opening, OpeningAccount};
+use epochal_ledger::InheritedTags;
 use epochal_protocol::{
     Account, ClientId, Freeze, Hold, MemberId, RequestId, Sender, Sequence, Sequences, Transfer,
 };
@@ -66,6 +67,9 @@ impl ExportArgs {
             let (accounts, freezes) = write_accounts(&mut export, &opening, folder)?;
             let holds = write_holds(&mut export, &folder.path().join("holds.csv"))?;
             write_sequences(&mut export, &folder.path().join("sequences.csv"))?;
+            if opening.tags.is_some() {
+                write_tags(&mut export, &folder.path().join(InheritedTags::FILE_NAME))?;
+            }
             let left = LeftBehind::write(&mut export.ledger, folder.path())?;
             // It is written last, so a folder that has it is whole.
             files::Json::OPENING.write(&folder.opening_file(), &opening)?;
@@ -111,6 +115,12 @@ fn write_holds(export: &mut Export, path: &Path) -> Result<usize> {
     }
     file.finish()?;
     Ok(holds.len())
+}
+
+fn write_tags(export: &mut Export, path: &Path) -> Result<()> {
+    let mut file = Draft::new(path, b"")?;
+    export.ledger.tags(|slot| anyhow::Ok(file.write_all(slot)?))?;
+    file.finish()
 }
 
 /// Tells each client which of its requests in doubt got no entry, so that it can pay those again and no others.

@@ -38,7 +38,7 @@ impl ExportFolder {
         let Versioned { format } = files::read_json(&file)
             .with_context(|| format!("{folder} is not a whole export from `epochal disaster export`"))?;
         ensure!(
-            format == Opening::FORMAT,
+            (1..=Opening::FORMAT).contains(&format),
             "{folder} is an export of format {format}; use the release that wrote it"
         );
         files::read_json(&file)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, MemoryPages, Rules};
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Imported, MemoryPages, Rules};
 use epochal_node::Import;
 use epochal_protocol::{Checkpoint, ClientId, Currency, Quota};
 use serde_json::json;
@@ -35,7 +35,7 @@ impl GenesisFiles {
     pub fn build(&self, pages: &MemoryPages, output: Output) -> Result<Checkpoint> {
         let genesis: Genesis = files::read_json(&self.genesis)?;
         let imported = self.import(&genesis, output)?;
-        genesis.build(imported.into_iter().flatten().map(|row| Ok(row?)), |index, page, _| {
+        genesis.build(imported.into_iter().flat_map(Import::items).map(|row| Ok(row?)), |index, page, _| {
             pages.insert(index, page);
             Ok(())
         })
@@ -50,8 +50,13 @@ impl GenesisFiles {
             holding.accounts += accounts;
             holding.total += u128::from(accounts) * u128::from(balance);
         };
-        let imported = self.import(&genesis, output)?.into_iter().flatten();
-        let imported = imported.map(|row| Ok(row.inspect(|it| add(it.owner, it.currency, 1, it.balance))?));
+        let imported = self.import(&genesis, output)?.into_iter().flat_map(Import::items);
+        let imported = imported.map(|item| {
+            if let Ok(Imported::Account(account)) = &item {
+                add(account.owner, account.currency, 1, account.balance);
+            }
+            Ok(item?)
+        });
         let checkpoint = genesis.build(imported, |_, _, _| anyhow::Ok(()))?;
         for &AccountRun { count, balance, currency, first_owner, owners } in &genesis.accounts {
             for nth in (0..owners).take_while(|&nth| u64::from(nth) < count) {

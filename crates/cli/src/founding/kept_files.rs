@@ -25,10 +25,15 @@ pub fn keep(home: &Home, genesis: &Genesis, accounts_csv: Option<&Path>) -> Resu
     let folder = folder_of(&genesis_copy);
     fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     if let Some(path) = accounts_csv {
-        let mut draft = files::Draft::new(&csv_copy, b"")?;
-        io::copy(&mut files::open(path)?, &mut draft)
-            .with_context(|| format!("cannot copy {}", path.display()))?;
-        draft.finish()?;
+        let tags = Import::tags_file(path, genesis).zip(Import::tags_file(&csv_copy, genesis));
+        for (from, to) in tags.into_iter().chain([(path.into(), csv_copy)]) {
+            let (mut draft, failure) =
+                (files::Draft::new(&to, b"")?, || format!("cannot copy {}", from.display()));
+            // The tags are read with the rights that the table beside them is read with.
+            let mut file = owner::on_file(path, || fs::File::open(&from)).with_context(failure)?;
+            io::copy(&mut file, &mut draft).with_context(failure)?;
+            draft.finish()?;
+        }
     }
     files::write_text(&genesis_copy, &serde_json::to_string_pretty(genesis)?)
 }
@@ -45,6 +50,6 @@ pub fn kept_genesis(home: &Home) -> Result<Option<Genesis>> {
 /// Whether this network was founded from these files.
 pub fn founded(network: NetworkId, genesis: &Genesis, accounts_csv: Option<&Path>) -> Result<bool> {
     let open = |path| owner::on_file(path, || Import::open(path, genesis));
-    let rows = accounts_csv.map(open).transpose()?.into_iter().flatten().map(|row| Ok(row?));
+    let rows = accounts_csv.map(open).transpose()?.into_iter().flat_map(Import::items).map(|row| Ok(row?));
     Ok(genesis.build(rows, |_, _, _| anyhow::Ok(()))?.network == network)
 }

@@ -364,7 +364,7 @@ impl Drill {
         let [client, other] = [0, 1].map(|id| genesis["clients"][id]["key"].as_str().unwrap());
         for (file, from, to, refusal) in [
             ("genesis.json", client, other, "other keys"),
-            ("export/opening.json", r#""format": 1"#, r#""format": 2"#, "an export of format 2"),
+            ("export/opening.json", r#""format": 2"#, r#""format": 3"#, "an export of format 3"),
             ("export/accounts.csv", "\n8,2,EUR,1.00", "\n8,2,EUR,0.99", "the old network had"),
             ("export/accounts.csv", "\n8,2,EUR,1.00", "\n8,0,EUR,1.00", "not the agreed one"),
         ] {

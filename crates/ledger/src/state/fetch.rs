@@ -11,7 +11,7 @@ use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use super::State;
 use super::changes::Changes;
 use super::fetched::FetchedPages;
-use super::page::{Damage, PAGE_BYTES, PageIndex, PageSource};
+use super::page::{Damage, PAGE_BYTES, Page, PageIndex, PageSource};
 
 /// Pages in one fetch: enough to keep a disk busy, and few enough that a block's are shared among threads.
 const FETCH_PAGES: usize = 128;
@@ -51,6 +51,11 @@ impl State {
     /// Whether the cache seems to hold every page, so that looking for missing ones would be a waste of time.
     pub fn is_resident(&self) -> bool {
         self.cache.len() as u64 >= self.tree.pages()
+    }
+
+    /// A page's content, if the cache holds it whole.
+    pub(crate) fn cached(&self, page: PageIndex) -> Option<&Page> {
+        Some(&self.cache.frame(self.cache.peek(page)?).bytes)
     }
 
     /// How many fetched pages may wait outside the cache until they are used.

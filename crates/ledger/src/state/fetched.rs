@@ -20,6 +20,11 @@ impl FetchedPages {
         Self { pages, frames, hashes }
     }
 
+    /// The pages as they were read, which may be stale or torn.
+    pub(crate) fn contents(&self) -> impl Iterator<Item = (PageIndex, &Page)> {
+        self.iter().map(|(page, frame, _)| (page, &frame.bytes))
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = (PageIndex, &Frame, Node)> {
         self.pages
             .iter()

@@ -11,7 +11,9 @@
 
 mod large_blocks;
 mod recording;
+mod signed_log;
 mod version_2;
+mod version_3;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -38,10 +38,13 @@ fn imported_accounts_follow_the_runs_and_name_the_network() {
     let account = |balance, owner| Account::new(balance, ClientId(owner), currency("CHF"));
     let pages = Arc::new(MemoryPages::new());
     let build = |owner| {
-        genesis.build::<BadGenesis>((0..300).map(|balance| Ok(account(balance, owner))), |index, page, _| {
-            pages.insert(index, page);
-            Ok(())
-        })
+        genesis.build::<BadGenesis>(
+            (0..300).map(|balance| Ok(epochal_ledger::Imported::Account(account(balance, owner)))),
+            |index, page, _| {
+                pages.insert(index, page);
+                Ok(())
+            },
+        )
     };
     assert!(build(2).is_err());
     let checkpoint = build(1).unwrap();

@@ -1,6 +1,6 @@
 //! The ledger executes only a sender's first request with each tag.
 
-use epochal_ledger::{Genesis, Skip};
+use epochal_ledger::{BadGenesis, Damage, Genesis, Imported, InheritedTags, Skip};
 use epochal_protocol::Outcome::{Done, Refused, Repeated};
 use epochal_protocol::*;
 
@@ -80,4 +80,59 @@ fn a_replay_reaches_the_same_state_however_it_divides_a_block() {
         Vec::from_iter(heads).last().map(|head| (head.position, head.state_root)).unwrap()
     });
     assert_eq!(roots, [(Position(600), roots[0].1); 3]);
+}
+
+/// Voids by three clients, of which every seventh repeats an earlier tag.
+fn many_tagged(count: u64) -> Vec<Request> {
+    let void = |nth: u64| {
+        let (sender, used) = (client(nth as u32 % 3), if nth % 7 == 6 { nth - 3 } else { nth });
+        let (id, key) = (RequestId { sender, sequence: Sequence(nth / 3) }, key(sender));
+        let body =
+            Request::body_with_tag(id, &Operation::Void, NEVER, KeyTag(u128::from(used).to_le_bytes()));
+        Request::assemble(key.public(), &body, key.sign(NetworkId::ZERO, SigningDomain::Request, &body))
+            .unwrap()
+    };
+    (0..count).map(void).collect()
+}
+
+#[test]
+fn tags_that_are_sought_together_give_the_state_that_they_give_one_at_a_time() {
+    let requests = many_tagged(1500);
+    let heads = [1, 7, requests.len()].map(|size| {
+        let mut ledger = Net::newest().ledger;
+        let time = ledger.tip().ledger_head.time.next();
+        for part in requests.chunks(size) {
+            assert_eq!(ledger.execute(Epoch(1), time, part).unwrap().skipped, []);
+            ledger.commit().unwrap();
+        }
+        let head = ledger.tip().ledger_head;
+        (head.log_root, head.state_root)
+    });
+    assert_eq!(heads, [heads[0]; 3]);
+}
+
+#[test]
+fn a_genesis_takes_the_same_tags_from_their_file_as_from_a_list_and_refuses_any_other_file() {
+    let (mut net, mut slots) = (Net::newest(), Vec::new());
+    net.block(&many_tagged(1500));
+    let each = |slot: &[u8; 32]| {
+        slots.push(*slot);
+        Ok::<_, Damage>(())
+    };
+    let in_file = net.ledger.tags(each).unwrap();
+    let listed =
+        InheritedTags::listed(in_file.as_ref().unwrap().salt(), slots.iter().copied().map(Hash).collect());
+    let build = |tags, slots: &[[u8; 32]]| {
+        let genesis = Genesis { version: VERSION, tags, ..genesis(&[10; 4]) };
+        genesis.build::<BadGenesis>(slots.iter().map(|slot| Ok(Imported::Tag(*slot))), |_, _, _| Ok(()))
+    };
+    let founded = build(in_file.clone(), &slots).unwrap();
+    assert_eq!(founded, build(Some(listed), &[]).unwrap());
+
+    let (mut changed, mut swapped) = (slots.clone(), slots.clone());
+    changed[700][31] ^= 1;
+    swapped.swap(700, 701);
+    for wrong in [&[][..], &slots[1..], &changed, &swapped] {
+        assert!(build(in_file.clone(), wrong).unwrap_err().0.contains("tags.bin beside it"));
+    }
 }

@@ -37,7 +37,7 @@ impl Indexer {
             None => {
                 let imported = || -> Result<_, IndexError> {
                     let import = accounts_csv.map(|path| Import::open(path, genesis));
-                    Ok(import.transpose()?.into_iter().flatten().map(|row| Ok(row?)))
+                    Ok(import.transpose()?.into_iter().flat_map(Import::items).map(|row| Ok(row?)))
                 };
                 // A dry run first, so that wrong files leave nothing behind.
                 if genesis.build(imported()?, |_, _, _| Ok::<_, IndexError>(()))?.network != network {

@@ -1,11 +1,11 @@
-//! Opening balances from a CSV file, one row at a time, since there may be billions.
+//! Opening balances from a CSV file, one row at a time, since there may be billions. An export's idempotency keys lie beside it.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use epochal_input::{AmountColumn, Column, Flaw, Table};
-use epochal_ledger::{Genesis, GenesisCurrency};
+use epochal_ledger::{Genesis, GenesisCurrency, Imported, InheritedTags};
 use epochal_protocol::{Account, ClientId, Currency, Freeze};
 
 use crate::{Error, Result};
@@ -38,6 +38,8 @@ pub struct Import<R = File> {
     /// What is wrong with the first whole number that stated no unit, should the file have major units too.
     ambiguity: Option<Flaw>,
     progress: Option<Progress>,
+    /// The file of tags, if the genesis inherits any in one.
+    tags: Option<(PathBuf, BufReader<File>)>,
 }
 
 struct Progress {
@@ -52,7 +54,35 @@ impl Import {
     pub fn open(path: &Path, genesis: &Genesis) -> Result<Self> {
         let file = File::open(path).map_err(Error::file("read", path))?;
         let next_number = genesis.accounts.iter().fold(0, |sum, run| run.count.saturating_add(sum));
-        Ok(Self { next_number, ..Self::new(file, path, genesis.clients.len(), &genesis.currencies)? })
+        let open = |path: PathBuf| {
+            File::open(&path).map_err(Error::file("read", &path)).map(|it| (path, BufReader::new(it)))
+        };
+        let tags = Self::tags_file(path, genesis).map(open).transpose()?;
+        Ok(Self { next_number, tags, ..Self::new(file, path, genesis.clients.len(), &genesis.currencies)? })
+    }
+
+    /// The file of tags that goes with this table, if the genesis needs one.
+    pub fn tags_file(table: &Path, genesis: &Genesis) -> Option<PathBuf> {
+        genesis
+            .tags
+            .as_ref()
+            .is_some_and(InheritedTags::has_file)
+            .then(|| table.with_file_name(InheritedTags::FILE_NAME))
+    }
+
+    /// All that a genesis takes from files: the accounts, and then the tags.
+    pub fn items(mut self) -> impl Iterator<Item = Result<Imported>> {
+        let mut tags = self.tags.take();
+        let next_tag = move || {
+            let (path, file) = tags.as_mut()?;
+            let mut slot = [0; _];
+            let read = match file.fill_buf() {
+                Ok([]) => return None,
+                _ => file.read_exact(&mut slot),
+            };
+            Some(read.map(|()| Imported::Tag(slot)).map_err(Error::file("read", path)))
+        };
+        self.map(|account| account.map(Imported::Account)).chain(std::iter::from_fn(next_tag))
     }
 
     /// Tells `report` how many accounts have been read and what percentage of the file, each time that rises.
@@ -89,6 +119,7 @@ impl<R: Read> Import<R> {
             has_major: false,
             ambiguity: None,
             progress: None,
+            tags: None,
         })
     }
 

@@ -195,7 +195,7 @@ impl Home {
             Some(keyring) if !marker.exists() => {
                 let rows = import
                     .into_iter()
-                    .flatten()
+                    .flat_map(Import::items)
                     .map(|row| row.map_err(|why| StoreError::Import(why.to_string())));
                 let checkpoint = genesis.build(rows, |_, _, _| Ok(()))?;
                 if keyring.checkpoint().checkpoint != checkpoint {
@@ -316,12 +316,12 @@ fn clear_remains(marker: &Path, data: &dyn Disk, keys: &dyn Disk) -> std::io::Re
     }
 }
 
-fn found_state(data: Arc<dyn Disk>, genesis: &Genesis, mut import: Option<Import>) -> Result<Checkpoint> {
+fn found_state(data: Arc<dyn Disk>, genesis: &Genesis, import: Option<Import>) -> Result<Checkpoint> {
     // The store takes only its own error type, so the error for a bad row is kept here and returned in its place.
     let mut bad_row = None;
     let accounts = import
-        .iter_mut()
-        .flatten()
+        .into_iter()
+        .flat_map(Import::items)
         .map(|row| row.map_err(|error| StoreError::Import(bad_row.insert(error).to_string())));
     let founded = Store::init(data, genesis, accounts);
     bad_row.map_or(founded.map_err(Error::from), Err)

@@ -37,6 +37,6 @@ impl Origin for FoundingFiles {
         let genesis = read_genesis(&self.genesis).map_err(failed)?;
         let import =
             self.accounts_csv.as_ref().map(|csv| Import::open(csv, &genesis)).transpose().map_err(failed)?;
-        genesis.build(import.into_iter().flatten().map(|row| row.map_err(failed)), page)
+        genesis.build(import.into_iter().flat_map(Import::items).map(|row| row.map_err(failed)), page)
     }
 }

@@ -2,9 +2,9 @@
 
 use epochal_ledger::{
     ChunkIndex, Damage, DirectoryUpdate, DraftChunk, Execution, FetchedPages, Flush, Flushed, Held, Ledger,
-    Page, PageFetch, PageIndex,
+    Page, PageFetch, PageIndex, TagAnswer,
 };
-use epochal_protocol::{AccountId, CommitProof, Entry, Epoch, Payload, Position, Slot, Time};
+use epochal_protocol::{AccountId, CommitProof, Entry, Epoch, KeyTag, Payload, Position, Sender, Slot, Time};
 
 use crate::{CallError, CallId, ChunkRequest, Delivery, Response};
 
@@ -57,6 +57,8 @@ pub enum Query {
     Balances(Vec<(CallId, Subject)>),
     /// Pages that the replica's directory lacks.
     Pages(Vec<PageIndex>),
+    /// Tags of which the directory must know whether they are used.
+    Tags(Vec<(Sender, KeyTag)>),
     /// Pages that may have rotted on the disk.
     Suspects(Vec<PageIndex>),
 }
@@ -72,6 +74,8 @@ pub enum Report {
     Balances(Vec<(CallId, Result<Response, CallError>)>),
     /// The answer to [`Query::Pages`].
     Pages(Vec<(PageIndex, Box<Page>)>),
+    /// The answer to [`Query::Tags`].
+    Tags(Vec<((Sender, KeyTag), TagAnswer)>),
     /// The answer to [`Query::Suspects`]: the sound copies that the ledger has, and the pages of which it has none.
     Suspects(Vec<(PageIndex, Box<Page>)>, Vec<PageIndex>),
     /// The answer to [`Command::Draft`]. There is no draft unless some commit proof covers the ledger.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use epochal_ledger::{
     ChunkIndex, DraftChunk, FetchedPages, Held, Ledger, Page, PageFetch, PageIndex, RECORDS_PER_PAGE,
+    TagReadAhead,
 };
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{Balance, CommitProof, Entry, Epoch, Payload, Request, Sender, Slot, Time};
@@ -62,6 +63,8 @@ struct Waiting<T> {
     fetched: Vec<FetchedPages>,
     /// For a query: whether the pages of its accounts' owners have been asked for. Only the accounts' own pages say which those are.
     has_sought_owners: bool,
+    /// The tags whose paths have yet to be fetched to their ends.
+    tags: TagReadAhead,
 }
 
 #[derive(Default)]
@@ -88,6 +91,7 @@ impl Outputs {
             outstanding: 0,
             fetched: Vec::new(),
             has_sought_owners: false,
+            tags: TagReadAhead::default(),
         }
     }
 
@@ -96,6 +100,14 @@ impl Outputs {
             waiting.pages += pages.pages();
             waiting.outstanding += 1;
             self.outputs.push(ExecutorOutput::Fetch(Fetch { ticket: waiting.ticket, purpose, pages }));
+        }
+    }
+
+    /// Has the next level of its tags' paths fetched, once the last has come.
+    fn follow_tags<T>(&mut self, waiting: &mut Waiting<T>, ledger: &Ledger, purpose: Purpose) {
+        if waiting.is_ready() {
+            let fetches = waiting.tags.next_round(ledger.state_at_tip().0, &waiting.fetched);
+            self.fetch(waiting, fetches, purpose);
         }
     }
 }
@@ -189,6 +201,11 @@ impl Executor {
             (Command::Query(query), Some(open)) => {
                 let fetches = open.fetches_for(&query);
                 let mut waiting = self.out.enqueue(query);
+                if let Query::Tags(tags) = &waiting.work {
+                    // Any damage is met again when the query is answered.
+                    waiting.tags = open.ledger.read_tags_ahead(tags.iter().copied()).unwrap_or_default();
+                    self.out.follow_tags(&mut waiting, &open.ledger, Purpose::Query);
+                }
                 self.out.fetch(&mut waiting, fetches, Purpose::Query);
                 self.queries.push_back(waiting);
             }
@@ -230,13 +247,15 @@ impl Executor {
 
     /// The pages of a block that has been cancelled are dropped.
     fn on_fetched(&mut self, Fetched { ticket, pages }: Fetched) {
-        let Some(OpenLedger { blocks, warming, .. }) = &mut self.open else { return };
+        let Some(OpenLedger { blocks, warming, ledger, .. }) = &mut self.open else { return };
         if let Some(block) = blocks.iter_mut().find(|block| block.ticket == ticket) {
             block.on_fetched(pages);
+            self.out.follow_tags(block, ledger, Purpose::Block);
         } else if let Some(warming) = warming.as_mut().filter(|warming| warming.ticket == ticket) {
             warming.on_fetched(pages);
         } else if let Some(query) = self.queries.iter_mut().find(|query| query.ticket == ticket) {
             query.on_fetched(pages);
+            self.out.follow_tags(query, ledger, Purpose::Query);
         }
     }
 
@@ -259,6 +278,10 @@ impl Executor {
             }
             (Query::Balances(_), None) => refuse(&waiting.work, &mut self.out),
             (Query::Pages(pages), _) => self.out.report(Report::Pages(open.copies_of(pages)?)),
+            (Query::Tags(tags), _) => {
+                let answers = tags.iter().map(|&tag| Ok((tag, open.ledger.answer_tag(tag)?)));
+                self.out.report(Report::Tags(answers.collect::<Result<_, Fatal>>()?))
+            }
             (Query::Suspects(pages), _) => self.out.report(open.judge_suspects(pages)),
         }
         self.queries.remove(place);
@@ -307,6 +330,9 @@ impl OpenLedger {
             && let Some(block) = self.blocks.get_mut(self.planned)
         {
             let fetches = self.ledger.plan_fetches(block.work.requests())?;
+            block.tags =
+                self.ledger.read_tags_ahead(block.work.requests().iter().filter_map(Request::senders_tag))?;
+            out.follow_tags(block, &self.ledger, Purpose::Block);
             out.fetch(block, fetches, Purpose::Block);
             pages += block.pages;
             self.planned += 1;
@@ -396,6 +422,7 @@ impl OpenLedger {
                     _ => 0..0,
                 }))
                 .collect(),
+            Query::Tags(_) => Vec::new(),
             Query::Pages(pages) | Query::Suspects(pages) => {
                 pages.iter().map(|page| page.0 * RECORDS_PER_PAGE).collect()
             }

@@ -367,5 +367,9 @@ impl ExecutorHandle {
         if !misses.is_empty() {
             out.command(Command::Query(Query::Pages(misses)));
         }
+        let tags = self.directory.take_missed_tags();
+        if !tags.is_empty() {
+            out.command(Command::Query(Query::Tags(tags)));
+        }
     }
 }

@@ -63,7 +63,10 @@ impl Replica {
             Routed::Waiting => {}
             Routed::Reply(result) => self.reply(call_id, result),
             Routed::Status { is_fresh } => {
-                self.reply(call_id, Ok(Response::Status(Box::new(self.status_if(is_fresh)))))
+                let mut status = self.status_if(is_fresh);
+                let own = status.member.zip(self.catch_up.executor_mut());
+                status.key_quota = own.and_then(|(member, executor)| executor.directory().key_quota(member));
+                self.reply(call_id, Ok(Response::Status(Box::new(status))))
             }
             Routed::Turn { step, is_fresh } => {
                 self.step_turn(*step, is_fresh);

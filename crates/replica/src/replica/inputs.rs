@@ -425,6 +425,10 @@ impl Replica {
                 pages.into_iter().for_each(|(page, content)| executor.directory().supply(page, content));
                 self.reads.mark_dirty();
             }
+            (Report::Tags(answers), Some(executor)) => {
+                answers.into_iter().for_each(|(tag, answer)| executor.directory().supply_tag(tag, answer));
+                self.reads.mark_dirty();
+            }
             (Report::Suspects(copies, rotten), Some(_)) => {
                 self.out.store(Task::RestorePages(copies));
                 self.catch_up.mender.ask(&rotten, &self.peers, &mut self.out);

@@ -214,6 +214,7 @@ impl Replica {
                 archives: self.catch_up.archives(),
             },
             turn: self.turn.taken(),
+            key_quota: None,
             held_requests: self.requests.held(),
             limited_us: self.limited.by_name(),
         }

@@ -102,6 +102,12 @@ pub fn gather(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> Registry
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    if let Some(quota) = status.key_quota {
+        let help = "Idempotency keys that this member's clients have used";
+        registry.register("own_idempotency_keys", help, ConstGauge::new(quota.used as f64));
+        let help = "How many they may use. After that, a request with a new key is refused";
+        registry.register("own_idempotency_keys_quota", help, ConstGauge::new(quota.limit as f64));
+    }
     if let Some(expiry) = auth.certificate_expiry() {
         let help = "When the certificate chain that the client API serves expires";
         registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(expiry));

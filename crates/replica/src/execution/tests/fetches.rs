@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use epochal_ledger::{
-    AccountRun, BadGenesis, Damage, GenesisClient, Ledger, MemoryPages, Page, PageIndex, PageSource, Tip,
+    AccountRun, BadGenesis, Damage, Genesis, GenesisClient, InheritedTags, Ledger, MemoryPages, Page,
+    PageIndex, PageSource, Tip,
 };
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    AccountId, ClientId, CommitProof, Epoch, MemberId, NetworkId, Operation, Payload, Reference, Request,
-    RequestId, Sender, Sequence, Time, Transfer,
+    AccountId, ClientId, CommitProof, Domain, Epoch, KeyTag, MemberId, NetworkId, Operation, Payload,
+    Reference, Request, RequestId, Sender, Sequence, SigningDomain, Time, Transfer,
 };
 
 use crate::execution::*;
@@ -22,16 +23,24 @@ const CACHE_BYTES: usize = 256 << 10;
 /// Far beyond the pages that warm the cache, and on pages of their own.
 const COLD: [AccountId; 3] = [AccountId(70_000), AccountId(80_000), AccountId(90_000)];
 
-/// Counts the reads of accounts' pages.
+const PAYER: Sender = Sender::Client(ClientId(0));
+
+fn tag(nth: u64) -> KeyTag {
+    KeyTag(u128::from(nth).to_le_bytes())
+}
+
+/// Counts the reads of accounts' pages, and of all the others.
 #[derive(Default)]
 struct CountedPages {
     pages: MemoryPages,
     reads: AtomicUsize,
+    other_reads: AtomicUsize,
 }
 
 impl PageSource for CountedPages {
     fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
         self.reads.fetch_add(usize::from(page >= PageIndex::FIRST_ACCOUNT), Ordering::Relaxed);
+        self.other_reads.fetch_add(usize::from(page < PageIndex::FIRST_ACCOUNT), Ordering::Relaxed);
         self.pages.read(page, into)
     }
 }
@@ -50,7 +59,18 @@ impl Rig {
     }
 
     fn with_owners(owners: u32) -> Self {
-        let mut genesis = testing::genesis(&[1]);
+        Self::founded(testing::genesis(&[1]), owners, CACHE_BYTES)
+    }
+
+    /// Its tree of tags is ten times its cache, which has room for the pages of one block.
+    fn with_tags() -> Self {
+        let mut slots = Vec::from_iter((0..200_000u32).map(|nth| Domain::TAG.digest(&nth)));
+        slots.sort_unstable();
+        let tags = Some(InheritedTags::listed(slots[0], slots));
+        Self::founded(Genesis { tags, ..testing::genesis(&[1]) }, 1, 5 * CACHE_BYTES)
+    }
+
+    fn founded(mut genesis: Genesis, owners: u32, cache_bytes: usize) -> Self {
         let (currency, first_owner) = (genesis.rules.stake_currency, ClientId(0));
         genesis.clients =
             vec![GenesisClient { member: MemberId(0), key: node_key(9).public() }; owners as usize];
@@ -63,7 +83,7 @@ impl Rig {
         });
         let ledger_head = built.unwrap().ledger_head;
         let tip = Tip { ledger_head, frontier: Frontier::default() };
-        let ledger = Ledger::open(source.clone(), hashes, tip, CACHE_BYTES).unwrap();
+        let ledger = Ledger::open(source.clone(), hashes, tip, cache_bytes).unwrap();
         let mut rig = Self { executor: Executor::default(), source, fetches: Vec::new(), time: genesis.time };
         rig.command(Command::Open(Box::new(ledger), Some(CommitProof::Checkpoint(Arc::new(ledger_head)))));
         while let Some(warming) = rig.fetches.pop() {
@@ -103,6 +123,33 @@ impl Rig {
         let payload = Payload::new([&Request::sign(NetworkId::ZERO, &node_key(9), id, &operation).unwrap()]);
         self.time = self.time.next();
         self.command(Command::Execute { serial, epoch: Epoch(1), time: self.time, payload })
+    }
+
+    /// Sends a block of voids, each of whose tags is its sequence.
+    fn execute_tagged(&mut self, serial: u64, sequences: std::ops::Range<u64>) -> Vec<Report> {
+        let void = |sequence| {
+            let (id, key) = (RequestId { sender: PAYER, sequence: Sequence(sequence) }, node_key(9));
+            let body = Request::body_with_tag(id, &Operation::Void, Time(u64::MAX), tag(sequence));
+            let signature = key.sign(NetworkId::ZERO, SigningDomain::Request, &body);
+            Request::assemble(key.public(), &body, signature).unwrap()
+        };
+        let payload = Payload::new(&Vec::from_iter(sequences.map(void)));
+        self.time = self.time.next();
+        self.command(Command::Execute { serial, epoch: Epoch(1), time: self.time, payload })
+    }
+
+    /// Runs fetches until there are none. Returns the last reports, and how many pages of tags the fetches and the executor read.
+    fn finish_all(&mut self) -> (Vec<Report>, usize, usize) {
+        let (source, mut reports, mut ahead, mut blocking) = (self.source.clone(), Vec::new(), 0, 0);
+        let reads = || source.other_reads.swap(0, Ordering::Relaxed);
+        reads();
+        while let Some(fetch) = self.fetches.pop() {
+            let fetched = fetch.run();
+            ahead += reads();
+            reports = self.give(ExecutorInput::Fetched(fetched));
+            blocking += reads();
+        }
+        (reports, ahead, blocking)
     }
 
     fn read(&mut self, account: AccountId) -> Vec<Report> {
@@ -173,4 +220,34 @@ fn a_damaged_page_fails_the_ledger_and_every_waiting_read_is_told_to_retry() {
     reports.extend(rig.read(COLD[2]));
     let is_refusal = |report: &Report| matches!(report, Report::Balances(answers) if matches!(answers[..], [(_, Err(CallError::CatchingUp))]));
     assert!(reports.len() == 3 && reports.iter().all(is_refusal), "{reports:?}");
+}
+
+#[test]
+fn the_paths_of_a_blocks_tags_are_read_ahead() {
+    let mut rig = Rig::with_tags();
+    // The first block finds the place of the member's count, which then stays cached.
+    rig.execute_tagged(0, 0..1);
+    rig.finish_all();
+    assert!(rig.execute_tagged(1, 1..31).is_empty());
+    let (reports, ahead, blocking) = rig.finish_all();
+    assert!(matches!(&reports[..], [Report::Executed(1, done, _)] if done.entries.len() == 30));
+    assert!(ahead > 30 && blocking < 3, "{ahead} pages were read ahead, and {blocking} by the executor");
+}
+
+#[test]
+fn a_question_about_cold_tags_delays_no_block_and_sees_only_what_is_committed() {
+    let mut rig = Rig::with_tags();
+    rig.execute_tagged(0, 0..1);
+    rig.finish_all();
+    let asked = Vec::from_iter((0..30).map(|nth| (PAYER, tag(nth))));
+    assert!(rig.command(Command::Query(Query::Tags(asked))).is_empty());
+    let waiting = std::mem::take(&mut rig.fetches);
+    assert!(!waiting.iter().any(Fetch::is_urgent));
+    assert!(matches!(rig.execute_tagged(1, 0..0)[..], [Report::Executed(1, ..)]));
+
+    rig.fetches = waiting;
+    let (reports, _, blocking) = rig.finish_all();
+    let [Report::Tags(answers)] = &reports[..] else { panic!("{reports:?}") };
+    assert!(answers.len() == 30 && answers.iter().all(|(_, answer)| !answer.is_used && answer.count == 0));
+    assert!(blocking < 3, "the executor read {blocking} pages");
 }
