@@ -36,4 +36,6 @@ An acceptance carries its pacs.002 only if that says more than the ledger does. 
 
 The payee's bank can seal any words. So one function, which both gateways call, decides from the ledger's state at that position which code may be told. A status that comes by itself is never told as `ACSC` or `RJCT`, so a program that books on those books once.
 
+`bench/day --restore` found one fault in this work, 31 times in one day. A refused copy of an acceptance, repeated after the payment had settled, got `ACSC` with no word that it had no effect.
+
 `ACTC` accepts only by a setting. In FedNow it is the acceptance. Elsewhere it says only that a message is well formed, and would settle payments that the bank has yet to screen.

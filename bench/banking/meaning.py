@@ -71,7 +71,8 @@ class Meaning(Deal):
         """Sends the true payment, and gives the id of its delivery unless the payer lacks the money."""
         amounts = {self.uetr: self.amount}
         write = partial(iso.pacs008, name=self.name) if self.id else iso.pacs009
-        call = self.payer.post("/v1/iso20022/messages", lambda: self.named(write(*self.banks, amounts)))
+        path = f"/v1/iso20022/messages?expires_in={self.seconds}"
+        call = self.payer.post(path, lambda: self.named(write(*self.banks, amounts)))
         [status] = iso.find_all(call.got, "TxInfAndSts")
         expect((iso.text(status, "TxSts"), iso.text(status, "Cd")), ("ACSP", ""), ("RJCT", "AM04"))
         if iso.text(status, "TxSts") == "RJCT":

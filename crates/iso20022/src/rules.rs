@@ -27,8 +27,15 @@ const NEEDS: [(&str, &str); 12] = [
     ("CdtrAgtAcct", "CdtrAgt"),
 ];
 
+/// CBPR+ marks an advice in two more places than its settlement method.
+const ADVICE: &str = "it marks an advice, which moves no money";
+
 pub fn require(holds: bool, path: &str, problem: impl std::fmt::Display) -> Result<(), Flaw> {
     if holds { Ok(()) } else { Err(Flaw::new(path, problem)) }
+}
+
+fn require_support(holds: bool, path: &str, problem: &str) -> Result<(), Flaw> {
+    require(holds, path, problem).map_err(|flaw| flaw.coded(UNSUPPORTED))
 }
 
 /// The rules about a whole message, which has so many transactions.
@@ -44,9 +51,10 @@ pub fn check_message(
         "AppHdr/MsgDefIdr",
         format_args!("the document is a {}", kind.family()),
     )?;
+    let service = business_header.and_then(|header| header.text_at("BizSvc")).unwrap_or_default();
+    require_support(!service.split('.').any(|part| part == "adv"), "AppHdr/BizSvc", ADVICE)?;
     let is_batch = matches!(head.text_at("GrpHdr/BtchBookg").map(str::trim_ascii), Some("true" | "1"));
-    require(!is_batch || count == 1, "GrpHdr/BtchBookg", "each transaction is booked by itself")
-        .map_err(|flaw| flaw.coded(UNSUPPORTED))
+    require_support(!is_batch || count == 1, "GrpHdr/BtchBookg", "each transaction is booked by itself")
 }
 
 /// InstructedAgentRule and its like, as far as the two values differ. `shared` is what the group header gave.
@@ -64,6 +72,8 @@ pub fn check_shared(shared: &[Element], body: &Element) -> Result<(), Flaw> {
 
 /// The rules about a transaction that has been given what its header says. The path of a flaw leaves out its name.
 pub fn check_transaction(kind: Kind, head: &Element, body: &Element) -> Result<(), Flaw> {
+    let instrument = "PmtTpInf/LclInstrm/Prtry";
+    require_support(body.text_at(instrument) != Some("ADV"), instrument, ADVICE)?;
     for parent in [Some(body), body.get("RtrChain"), body.get("UndrlygCstmrCdtTrf")].into_iter().flatten() {
         for (name, needed) in NEEDS {
             require(

@@ -39,6 +39,8 @@ fn a_payment_that_says_it_settles_otherwise_cannot_be_sent() {
             ("CLRG", "COVE", "SttlmMtd"),
             ("</SttlmMtd>", &format!("</SttlmMtd>{}", agent("InstdRmbrsmntAgt", B)), "InstdRmbrsmntAgt"),
             ("<PmtTpInf>", "<PmtTpInf><ClrChanl>BOOK</ClrChanl>", "ClrChanl"),
+            ("<Cd>INST</Cd>", "<Prtry>ADV</Prtry>", "LclInstrm/Prtry"),
+            ("<Document", &header("<BizSvc>swift.cbprplus.adv.02</BizSvc>"), "BizSvc"),
             ("<NbOfTxs>", "<BtchBookg>true</BtchBookg><NbOfTxs>", "BtchBookg"),
             ("<Document", &header("<CpyDplct>DUPL</CpyDplct>"), "AppHdr/CpyDplct"),
             ("<Document", &header("<Dup><Ref>1</Ref></Dup>"), "AppHdr/Dup"),
