@@ -27,6 +27,8 @@ An empty store used to read every request of its client before it signed. Now an
 - **A renamed caller** has other tags, so only the index can stop its repeat. Letting orders pass the read would have quietly dropped that guard. So the ledger keeps a well-known tag for each caller that came while no other had left, and only callers without one wait.
 - **A pending order may itself be a repeat,** with another body. It must not give the true body 422, so that call waits for its outcome.
 
+After 20,000 orders, the first order on an empty store took 0.10, 0.11 and 0.14 s, against 2.6, 2.8 and 2.8 s with 486dc0ef. That was one validator on four cores of a busy machine, and a test build against a release build. A caller without its tag still waits: 3.2 to 3.8 s after 10,000 old orders and their imports.
+
 The first import must read the log, but every release of the gateway fenced before it signed, and a fence has one sequence in 131,072. So it reads one receipt for each such step until it finds a fence.
 
 ## What it costs

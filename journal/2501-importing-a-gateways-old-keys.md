@@ -17,6 +17,10 @@ The gateway gives each old key its tag once, by a request that does nothing and 
 
 The ledger does not hold an order against a short tag. So further well-known tags say that a client has any, and its orders then look those up first, in the index if that is whole.
 
+## How it was checked
+
+The binaries of both releases each wrote a folder and a database with 10,000 orders. Each store was imported through four or five kills in under 5 s, and every key then had its first answer from an empty store. In one run a gateway of 486dc0ef took orders on the same database as the import began. It answered 200 to 1,438 and 503 to 320, and each of them was paid once. The tests keep smaller stores from the same script.
+
 ## Options that lost
 
 - **Importing at every first start.** The import needs a fence, which voids what other programs have signed as that client, and a localnet's gateway shares its client with the command. So a gateway with an empty store, in a network with no predecessor, waits for its first keyed call.

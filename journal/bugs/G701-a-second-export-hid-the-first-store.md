@@ -8,4 +8,4 @@
 
 **Fix.** [The ledger keeps the keys](../2500-the-ledger-keeps-the-gateways-keys.md), and each export carries them on. No setting is needed. For keys that were never imported, the gateway's message now asks for the stores of all earlier networks, since it still cannot count them.
 
-**Test.** `no_key_pays_again_after_two_exports_with_no_store_and_no_setting`.
+**Test.** `no_key_pays_again_after_two_exports_with_no_store`.

@@ -162,3 +162,15 @@ fn the_stores_of_486dc0ef_are_imported_as_former_stores_after_an_export() {
 fn the_stores_of_02233261_are_imported_as_former_stores_after_an_export() {
     export_and_then_import("02233261");
 }
+
+#[test]
+#[epochal_known_bug::known_bug("G705", fails_with = "the key paid again")]
+fn an_old_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind() {
+    let (cluster, postgres, [_, calls]) = unpack("486dc0ef");
+    postgres.sql("DELETE FROM epochal_gateway WHERE key LIKE 'kbank%own'");
+    let (new, former) = (refounded_from(cluster, 1), postgres.setting().replace("store = ", ""));
+    let (gateway, before) =
+        (gateway_of(&new, 1, &format!("store = 'store'\nformer_stores = [{former}]")), paid(&new, 1));
+    repeat(&gateway, calls.iter().find(|call| call.key == "own").unwrap());
+    assert_eq!(paid(&new, 1), before, "the key paid again");
+}

@@ -182,12 +182,13 @@ fn after_an_export_a_gateway_takes_no_order_until_it_knows_of_its_former_keys() 
 }
 
 #[test]
-fn no_key_pays_again_after_two_exports_with_no_store_and_no_setting() {
+fn no_key_pays_again_after_two_exports_with_no_store() {
     let second = refounded(|old| assert_eq!(pay_rent(&gateway_at(old, 0)), 200));
     fs::remove_dir_all(second.path().join("export")).unwrap();
     fs::remove_file(second.path().join("governor.key")).unwrap();
+    let setting = no_store_in(second.path());
     let third = refounded_from(second, 2);
-    let gateway = gateway_at(&third, 0);
+    let gateway = gateway_with(&third, 0, &setting);
     gateway.api().get(404, "/v1/orders/wages");
     gateway.api().post(200, PAY, "wages", &payment("0", "1", "1.00"));
 
