@@ -210,6 +210,11 @@ class Network:
         self.run(
             f"transfer --from {accounts_of(LEAVER)[0]} --to {account} --amount 10000.00 {funder} {patient}"
         )
+        node_key, cosigner = (
+            self.run(f"keygen {file} --show")[0]["public_key"]
+            for file in (f"node-{JOINER}/node.key", f"cosigner-{JOINER}/cosigner.key")
+        )
+        self.run(f"validator name-cosigner {node_key} {cosigner} {operator}")
         self.run(f"validator stake 1000000 --from {account} {operator}")
         self.run(f"validator leave --as {LEAVER} --key operator-{LEAVER}.key {patient}")
 

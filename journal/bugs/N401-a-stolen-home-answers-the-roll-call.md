@@ -1,12 +1,13 @@
-# N401. A stolen home can answer the roll call with a key of its own (open)
+# N401. A stolen home could answer the roll call with a key of its own
 
 **Found by** the engineer who fixed K207, in listing what else a home signs alone.
 
 **Cause.** An answer is signed by the node key, and only a member's first answer counts. No verifier can tell a split voting key from a whole one.
 So a thief whose answer comes first has the seat from the next close, and needs no cosigner. The backup may be of any age, as long as the node key is the same.
 
-**Test.** `a_stolen_home_cannot_seat_a_key_that_needs_no_cosigner`, which is expected to fail.
+**Fix.** From protocol version 3, the cosigner signs each new voting key, and the ledger skips an answer without the signature of that node key's cosigner. [Journal 2220](../2220-answers-need-the-cosigner.md) has the design.
+A node key is still exposed until it is bound: [N501](N501-a-first-answer-is-taken-on-trust.md).
 
-**Why it is open.** A bank that has lost its cosigner has exactly what the thief has, and its operator key. [A fix that asks for that key](../2220-answers-need-the-cosigner.md) was built, and a tester broke it: a bank that had lost its site could no longer vote until it had the whole history.
-That is an ordinary fault, and this bug takes a theft, so the fix was left out.
-[A second attempt](../2431-a-second-attempt-at-n401.md) mended that. It was left out because a test of the simulator that rests on one seed fails with it.
+**Tests.** `a_stolen_home_cannot_seat_a_key_that_needs_no_cosigner`, and the ledger's `cosigners`. On real processes, `a_seated_node_with_no_cosigner_observes_and_with_a_new_one_votes_once_its_operator_names_it` first does what the thief would.
+
+**Cost.** Replacing a cosigner takes one request with the operator key. Each answer is 96 bytes longer.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"outsider/proof"
 )
 
 // cosignerAddress has the node's own port, at a second loopback address that stands for the second machine.
@@ -86,4 +88,11 @@ func (n *Node) Erase() {
 	Kill(WithCosigners(n)...)
 	n.Wipe("data", "keys", "statements")
 	Must(os.RemoveAll(n.Cosigner.Home))
+}
+
+// Naming is the request by which the node's operator names its cosigner.
+func (n *Node) Naming() proof.Body {
+	node, _ := n.network.keygen(n.Path("node.key"), "--show")
+	cosigner, _ := n.network.keygen(n.Cosigner.Path("cosigner.key"), "--show")
+	return proof.Body{Op: proof.OpNameCosigner, Key: node, Cosigner: cosigner}
 }

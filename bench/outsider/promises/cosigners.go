@@ -196,6 +196,7 @@ func (s *script) cosignerFaults() {
 				defer s.impair(n)()
 				s.say("%v loses its disk, and is replaced", n.Cosigner)
 				n.ReplaceCosigner()
+				s.nameCosigner(n.Number, n)
 				cluster.Start(n)
 				s.settle()
 			})
@@ -357,4 +358,11 @@ func (s *script) bareRestores() {
 	}
 	cluster.Start(down)
 	s.steps(s.keepsStakes)
+}
+
+// nameCosigner has a member name the cosigner of one of its nodes, if the protocol version knows those.
+func (s *script) nameCosigner(member int, n *cluster.Node) {
+	if s.committee().NextVersion >= 4 {
+		s.do(s.n.Operators[member], n.Naming())
+	}
 }

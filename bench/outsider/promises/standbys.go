@@ -54,7 +54,7 @@ func (s *script) standbys() {
 
 // moveSeat cuts the promotion short once, and may restart the standby, before it lets the command finish.
 func (s *script) moveSeat(first, second *cluster.Node, lose func(*cluster.Node) (comeBack func())) error {
-	if err := second.StandBy(first, recovery); err != nil {
+	if err := second.StandBy(first, recovery, func() { s.nameCosigner(first.Number, second) }); err != nil {
 		return err
 	}
 	defer s.impair(first)()

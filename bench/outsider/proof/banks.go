@@ -24,6 +24,8 @@ const (
 	OpUnqueue // Number is the position
 	OpSettleNet
 	OpFence
+	OpCosignedAnswer // this and the next are of version 4
+	OpNameCosigner   // Key is the node's
 )
 
 // Caps are those of an allowance.

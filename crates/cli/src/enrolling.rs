@@ -64,6 +64,7 @@ impl Args {
             tokio::time::sleep(POLL_PERIOD).await;
         }
         self.publish(session, &operator_key, output).await?;
+        self.name_cosigner(session, &operator_key, output).await?;
         let ask = Draft::new(operator, operator_key, Operation::SetStake { stake: self.stake, account });
         ask.settle(session).await
     }
@@ -83,18 +84,56 @@ impl Args {
             output.remark("Clients will not find your node until you run `epochal validator set-endpoints`.");
         }
         for operation in operations {
-            let receipt = Draft::new(Sender::Operator(self.member), key.clone(), operation)
-                .settle(session)
-                .await?
-                .finish();
-            let (request, outcome) = receipt.entry.request().expect("a receipt is a request's");
-            ensure!(
-                outcome.is_done(),
-                "the ledger refused this, with {outcome:?}: {}",
-                output::summary(request)
-            );
-            output.remark(format_args!("Done: {}", output::summary(request)));
+            self.operate(session, key, operation, output).await?;
         }
+        Ok(())
+    }
+
+    /// Names the node's cosigner, if the ledger needs that. Another bank's node could give any key, so it takes only the word of
+    /// the profile's own.
+    async fn name_cosigner(&self, session: &Session, key: &SigningKey, output: Output) -> Result<()> {
+        let profile =
+            self.network.profile_path().map(|path| Profile::read(&path)).transpose()?.unwrap_or_default();
+        if publishing::of_own_node(&profile)?.is_empty() {
+            ensure!(
+                session.node_status().await?.unnamed_cosigner.is_none(),
+                "the ledger does not know your cosigner; run the `epochal validator name-cosigner` that your node's status gives, and then enrol again"
+            );
+            return Ok(());
+        }
+        let endpoint = profile.endpoints()?.remove(0);
+        let trust =
+            epochal_protocol::LightClient::new(session.client.network().light_client().latest().clone())?;
+        let status = Session::from_trust(trust, vec![endpoint], profile.options()?, session.timeout)
+            .node_status()
+            .await?;
+        match status.unnamed_cosigner {
+            Some(cosigner) => {
+                self.operate(
+                    session,
+                    key,
+                    Operation::NameCosigner { node_key: status.node_key, cosigner },
+                    output,
+                )
+                .await
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Sends a request of the operator's, which must not be refused.
+    async fn operate(
+        &self,
+        session: &Session,
+        key: &SigningKey,
+        operation: Operation,
+        output: Output,
+    ) -> Result<()> {
+        let receipt =
+            Draft::new(Sender::Operator(self.member), key.clone(), operation).settle(session).await?.finish();
+        let (request, outcome) = receipt.entry.request().expect("a receipt is a request's");
+        ensure!(outcome.is_done(), "the ledger refused this, with {outcome:?}: {}", output::summary(request));
+        output.remark(format_args!("Done: {}", output::summary(request)));
         Ok(())
     }
 

@@ -198,6 +198,15 @@ pub enum ValidatorCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Name the cosigner that must endorse a node's answers to roll calls. The node's own status gives both keys
+    NameCosigner {
+        /// The node key of your validator, or of its standby
+        node_key: PublicKey,
+        /// The `cosigner_key` in that node's cosigner.pairing
+        cosigner_key: PublicKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// Let a node with this key connect to validators, to verify and serve but not to vote
     AddObserver {
         /// The whole line that `epochal keygen --for observer:MEMBER` printed
@@ -224,6 +233,9 @@ impl ValidatorCommand {
             Self::SetEndpoints { listed, signing } => (listed.operation()?, signing),
             Self::RotateNodeKey { public_key: OfferedKey { key, proof }, signing } => {
                 (Operation::RotateNodeKey { key, proof }, signing)
+            }
+            Self::NameCosigner { node_key, cosigner_key: cosigner, signing } => {
+                (Operation::NameCosigner { node_key, cosigner }, signing)
             }
             Self::AddObserver { public_key: OfferedKey { key, proof }, signing } => {
                 (Operation::AddObserver { key, proof }, signing)

@@ -162,13 +162,16 @@ fn operation(operation: &Operation) -> String {
         RotateOperatorKey { key, .. } => format!("changes its operator key to {key}"),
         RotateNodeKey { key, .. } => format!("changes its node key to {key}"),
         AddObserver { key, .. } => format!("adds the observer {key}"),
+        NameCosigner { node_key, cosigner } => {
+            format!("names the cosigner {cosigner} for the node key {node_key}")
+        }
         RemoveObserver { key } => format!("removes the observer {key}"),
         SetRecoveryKey { key, .. } => format!("asks to make {key} its recovery key"),
         RecoverOperatorKey { key, .. } => format!("asks to make {key} the operator key"),
         CancelKeyChange => "withdraws its change of key".into(),
         Approve(motion) => format!("approves {motion}"),
         RequestRekey { .. } => "asks for a close that renews the voting keys".into(),
-        Answer { .. } => "answers the roll call".into(),
+        Answer { .. } | CosignedAnswer { .. } => "answers the roll call".into(),
         Close { .. } => "says close".into(),
         VouchArchives { .. } => "vouches for the public archives".into(),
         HoldHistory { through, .. } if through.0 == 0 => "withdraws its claim to hold the history".into(),

@@ -5,9 +5,9 @@
 //! sequence.
 
 use epochal_protocol::state_tree::Record;
-use epochal_protocol::{Fenced, MemberId, Operation, Request, Sender, Sequence, Time};
+use epochal_protocol::{ENDORSED_FROM_VERSION, Fenced, MemberId, Operation, Request, Sender, Sequence, Time};
 
-use crate::epoch::{evidence, history, roll_call};
+use crate::epoch::{cosigners, evidence, history, roll_call};
 use crate::layout::Records;
 use crate::operations::clients::{self, Client};
 use crate::operations::quota;
@@ -24,7 +24,8 @@ pub enum Skip {
     Used,
     /// The ledger has no such client, member or governor.
     UnknownSender,
-    /// The request is not signed with the sender's current key, or the sender has been revoked.
+    /// The request is not signed with the sender's current key, or the sender has been revoked. An answer to the roll call
+    /// must be endorsed by the cosigner of that key too.
     WrongKey,
     /// The sequence is too far above the sender's lowest unused one for the replay window to track.
     BeyondWindow,
@@ -123,8 +124,16 @@ fn judge_node(
     if request.key() != member.answering_key() && !(may_be_old && request.key() == member.node_key) {
         return Ok(Err(Skip::WrongKey));
     }
+    if request.endorsement().is_some() && registry.header.version < ENDORSED_FROM_VERSION {
+        return Ok(Err(Skip::LaterVersion));
+    }
     let matters = match operation {
-        Operation::Answer { epoch, .. } => roll_call::awaits_answer(registry, id, epoch),
+        Operation::Answer { epoch, .. } if !roll_call::awaits_answer(registry, id, epoch) => false,
+        Operation::Answer { .. } => {
+            // It is skipped and not refused, since a refused answer would use up the member's only one.
+            let is_endorsed = cosigners::accepts(registry, id, request.endorsement());
+            return Ok(if is_endorsed { Ok(Pass::Node) } else { Err(Skip::WrongKey) });
+        }
         Operation::Close { epoch } => roll_call::awaits_close(registry, id, epoch),
         Operation::RequestRekey { epoch } => roll_call::allows_rekey(registry, id, epoch, now),
         Operation::VouchArchives { epoch, revision } => {

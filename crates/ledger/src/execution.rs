@@ -17,7 +17,7 @@ use epochal_protocol::{
 use crate::context::{ExecutionContext, Failure, Verdict};
 use crate::eligibility::{self, Pass, Skip};
 use crate::epoch::disaster::{self, FreshKeys};
-use crate::epoch::{evidence, history, roll_call};
+use crate::epoch::{cosigners, evidence, history, roll_call};
 use crate::member::Offer;
 use crate::operations::{
     accounts, clients, details, holds, keys, listings, motions, netting, nodes, returns, spending, stake,
@@ -348,6 +348,9 @@ impl<'a> Run<'a> {
             let log = self.log_so_far();
             return returns::prove(&mut self.context, client, *index, entry, proof, &log);
         }
+        if let (Sender::Node(member), Some(endorsement)) = (sender, request.endorsement()) {
+            cosigners::learn(self.context.edit(), member, request.key(), endorsement.cosigner);
+        }
         perform(&mut self.context, position, sender, operation, request.deadline())
     }
 
@@ -505,6 +508,9 @@ fn perform(
         (Operator(id), Withdraw { account }) => stake::withdraw(context, id, account),
         (Operator(id), SetAddress { address }) => nodes::set_address(context, id, address),
         (Operator(id), RotateNodeKey { key, .. }) => nodes::rotate_key(context, id, key),
+        (Operator(id), NameCosigner { node_key, cosigner }) => {
+            cosigners::name(context, id, node_key, cosigner)
+        }
         (Operator(id), AddObserver { key, .. }) => nodes::add_observer(context, id, key),
         (Operator(id), RemoveObserver { key }) => nodes::remove_observer(context, id, key),
         (Operator(id), RotateOperatorKey { key, .. }) => keys::rotate_operator_key(context, id, key),

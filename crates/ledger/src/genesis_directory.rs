@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use epochal_protocol::limits::MAX_CREDENTIALS;
 use epochal_protocol::{
-    AccessRole, ApiEndpoint, ClientId, EncryptionKey, ListedCredential, MemberId, Overseer, Refusal, is_bic,
+    AccessRole, ApiEndpoint, ClientId, EncryptionKey, ListedCredential, MemberId, Overseer, PublicKey,
+    Refusal, is_bic,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::context::require;
+use crate::epoch::cosigners;
 use crate::operations::listings;
 use crate::registry::Registry;
 
@@ -40,6 +42,9 @@ pub struct GenesisListing {
     /// Its credentials.
     #[serde(default)]
     pub credentials: Vec<ListedCredential>,
+    /// The key of the cosigner that must endorse its answers to roll calls. It takes protocol version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cosigner: Option<PublicKey>,
 }
 
 impl GenesisDirectory {
@@ -77,7 +82,12 @@ impl GenesisDirectory {
         if self.overseer.is_some() {
             registry.oversight_mut().overseer = self.overseer.clone();
         }
-        for GenesisListing { member, bic, encryption_key, endpoints, credentials } in self.members.clone() {
+        for GenesisListing { member, bic, encryption_key, endpoints, credentials, cosigner } in
+            self.members.clone()
+        {
+            if let Some(cosigner) = cosigner {
+                cosigners::learn(registry, member, registry[member].node_key, cosigner);
+            }
             let profile = registry.profile_mut(member);
             profile.credentials = credentials;
             profile.edit_listing(|listing| {
@@ -93,6 +103,7 @@ impl GenesisListing {
         let is_sound = ApiEndpoint::are_sound(&self.endpoints) && self.bic.as_deref().is_none_or(is_bic);
         require(is_sound, Refusal::InvalidListing)?;
         require(!self.encryption_key.is_some_and(|key| key.has_small_order()), Refusal::WeakKey)?;
+        require(!self.cosigner.is_some_and(|key| key.has_small_order()), Refusal::WeakKey)?;
         for credential in &self.credentials {
             listings::check_credential(credential)?;
             if let AccessRole::Pay { client } = credential.role {

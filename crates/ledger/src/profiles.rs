@@ -3,6 +3,7 @@
 //! A member's slot was laid out under version 1, and has no room for more. So profiles have a table of their own, which
 //! grows only as members use it. While it is empty, all of this is zeros in the state, as version 1 left it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -54,6 +55,8 @@ pub struct Profile {
     /// For each table of [notes](crate::notes), the addresses of its segments.
     pub notes: [Vec<u64>; 4],
     pub revocations: Revocations,
+    /// The [cosigner](crate::epoch::cosigners) of each of its node keys. It is empty before protocol version 4.
+    pub cosigners: BTreeMap<PublicKey, PublicKey>,
 }
 
 /// The keys of the credentials that a member has revoked, so that a node whose config lists one need not have seen that happen.
@@ -92,6 +95,7 @@ impl Default for Profile {
             credentials: Vec::new(),
             notes: Default::default(),
             revocations: Revocations::default(),
+            cosigners: BTreeMap::new(),
         }
     }
 }
@@ -206,8 +210,16 @@ mod tests {
             ],
         };
         let credentials = vec![credential; MAX_CREDENTIALS];
+        let node_keys = (0..crate::limits::MAX_OBSERVERS as u8 + 3).map(|nth| PublicKey([nth; 32]));
+        let cosigners = node_keys.map(|node_key| (node_key, PublicKey::ZERO)).collect();
         spread(
-            &Profile { listing, credentials, notes: [(); 4].map(|()| vec![0; 9]), ..Profile::default() },
+            &Profile {
+                listing,
+                credentials,
+                cosigners,
+                notes: [(); 4].map(|()| vec![0; 9]),
+                ..Profile::default()
+            },
             PROFILE_RECORDS,
         );
 

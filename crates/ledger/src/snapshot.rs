@@ -11,7 +11,7 @@ use epochal_protocol::{
     NetworkId, Position, PublicKey,
 };
 
-use crate::epoch::{history, roll_call};
+use crate::epoch::{cosigners, history, roll_call};
 use crate::operations::motions;
 use crate::registry::Registry;
 use crate::{Contact, Governance, HistoryPolicy, MemberStatus, RollCall};
@@ -101,6 +101,16 @@ impl Snapshot {
     /// The member for which the node with this key answers roll calls, if there is one.
     pub fn answered_for_by(&self, node_key: PublicKey) -> Option<MemberId> {
         self.registry.members().find(|(_, member)| member.answering_key() == node_key).map(|(id, _)| id)
+    }
+
+    /// The protocol version of the epoch that is open, and its seats.
+    pub fn seating(&self) -> (u32, Vec<epochal_protocol::Seat>) {
+        (self.registry.header.version, self.registry.seats())
+    }
+
+    /// The cosigner whose endorsement this member's answers with this node key need, if the ledger knows one.
+    pub fn cosigner_of(&self, member: MemberId, node_key: PublicKey) -> Option<PublicKey> {
+        cosigners::of(&self.registry, member, node_key)
     }
 
     /// Each node key that is to replace one of the committee's, and that one. A ledger of an earlier epoch names none, since

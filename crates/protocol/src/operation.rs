@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::log_tree::RangeProof;
 use crate::{
     AccountId, ApiEndpoint, ApprovalRule, BlsSignature, Caps, ClientId, CounterTransfer, Currency, Details,
-    EncryptionKey, Epoch, Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential, MemberId, Motion,
-    PaymentId, Position, PublicKey, QueuedPayment, Reference, Signature, Stake, Transfer, UNTIL_DEADLINE,
-    VotingKey, limits,
+    EncryptionKey, Endorsement, Epoch, Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential,
+    MemberId, Motion, PaymentId, Position, PublicKey, QueuedPayment, Reference, Signature, Stake, Transfer,
+    UNTIL_DEADLINE, VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -384,6 +384,30 @@ pub enum Operation {
     },
     /// Voids every unused sequence below its own, which must be a multiple of [`limits::FENCE_STEP`].
     Fence,
+
+    // From a node, since protocol version 4.
+    /// An [`Answer`](Self::Answer) with its cosigner's endorsement. A [`Request`](crate::Request) gives the two apart.
+    CosignedAnswer {
+        /// The epoch that is ending.
+        epoch: Epoch,
+        /// A fresh voting key.
+        key: VotingKey,
+        /// The proof of possession of that key, for this member and epoch.
+        possession: BlsSignature,
+        /// The newest protocol version that the node can run.
+        newest_version: u32,
+        /// The endorsement of that key, for this member and epoch.
+        endorsement: Box<Endorsement>,
+    },
+
+    // From an operator, since protocol version 4.
+    /// Says whose endorsement the answers of one of the member's nodes need. It replaces any cosigner that this node had.
+    NameCosigner {
+        /// The node key of the member's validator, of the node that is to replace it, or of a standby.
+        node_key: PublicKey,
+        /// The cosigner's own key.
+        cosigner: PublicKey,
+    },
 }
 
 /// The number of [`Operation::Detailed`].
@@ -401,6 +425,16 @@ impl Operation {
     /// The same with these details.
     pub fn with(self, details: Details) -> Self {
         Self::Detailed { details: Box::new(details), operation: Box::new(self) }
+    }
+
+    /// The same with this endorsement, if it is an answer.
+    pub fn endorsed(self, endorsement: Option<Endorsement>) -> Self {
+        match (self, endorsement.map(Box::new)) {
+            (Self::Answer { epoch, key, possession, newest_version }, Some(endorsement)) => {
+                Self::CosignedAnswer { epoch, key, possession, newest_version, endorsement }
+            }
+            (other, _) => other,
+        }
     }
 
     /// The same without any details.
@@ -450,6 +484,7 @@ impl Operation {
             | SettleNet { .. }
             | Fence
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. } | Motion::SetSpareStake { .. }) => 2,
+            CosignedAnswer { .. } | NameCosigner { .. } => crate::ENDORSED_FROM_VERSION as u8,
             _ => 1,
         }
     }
@@ -478,6 +513,7 @@ impl Operation {
             | CloseAccount { .. } => matches!(sender, Sender::Client(_)),
             Approve(_) => matches!(sender, Sender::Governor(_)),
             Answer { .. }
+            | CosignedAnswer { .. }
             | Close { .. }
             | HoldHistory { .. }
             | Accuse(_)

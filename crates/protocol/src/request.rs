@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
 use crate::{
-    BatchVerifier, Details, KeyOffer, NetworkId, Operation, PublicKey, RequestVerifier, SecretKey, SeededRng,
-    Sender, Sequence, Signature, SignedMessage, SigningDomain, Time, Transfer, Verified, VotingKey, compact,
-    limits,
+    BatchVerifier, BlsSignature, Details, Endorsement, KeyOffer, NetworkId, Operation, PublicKey,
+    RequestVerifier, SecretKey, SeededRng, Sender, Sequence, Signature, SignedMessage, SigningDomain, Time,
+    Transfer, Verified, VotingKey, compact, limits,
 };
 
 /// Names a request. The log holds at most one entry for each, except where the sender is a node.
@@ -163,7 +163,10 @@ impl Request {
             return Err(Malformed("a fence takes no idempotency key".into()));
         }
         let version = operation.version().max(if has_tag { TAGS_FROM_VERSION } else { 0 });
-        let costly = matches!(operation, Operation::Answer { .. } | Operation::Accuse(_));
+        let costly = matches!(
+            operation,
+            Operation::Answer { .. } | Operation::CosignedAnswer { .. } | Operation::Accuse(_)
+        );
         let transfer_count = match operation.bare() {
             Operation::Transfers { transfers, .. } => transfers.len() as u32,
             _ => 0,
@@ -219,9 +222,24 @@ impl Request {
         PublicKey(*self.bytes.first_chunk().expect("parsed"))
     }
 
-    /// Decodes the operation, without any [details](Self::details). So it is never [`Operation::Detailed`].
+    /// Decodes the operation, without any [details](Self::details) or [endorsement](Self::endorsement). So it is never
+    /// [`Operation::Detailed`] or [`Operation::CosignedAnswer`].
     pub fn operation(&self) -> Operation {
-        if self.has_details { self.signed_operation().bare().clone() } else { self.signed_operation() }
+        match self.signed_operation() {
+            Operation::Detailed { operation, .. } => *operation,
+            Operation::CosignedAnswer { epoch, key, possession, newest_version, .. } => {
+                Operation::Answer { epoch, key, possession, newest_version }
+            }
+            bare => bare,
+        }
+    }
+
+    /// Decodes the cosigner's endorsement, if it is an answer that has one.
+    pub fn endorsement(&self) -> Option<Endorsement> {
+        match self.costly.then(|| self.signed_operation())? {
+            Operation::CosignedAnswer { endorsement, .. } => Some(*endorsement),
+            _ => None,
+        }
     }
 
     /// Decodes the reason code and the sealed details, if it has any.
@@ -318,12 +336,28 @@ impl Request {
         verifier.into().all_hold(&signed_messages, network, rng)
     }
 
-    /// Checks the proof of possession in an answer, and the evidence in an accusation.
+    /// Checks the proof of possession and any endorsement in an answer, and the evidence in an accusation.
     pub fn proves_its_claim(&self, network: NetworkId) -> bool {
+        let mut proofs = Vec::new();
+        self.proves_all_but(network, &mut proofs)
+            && proofs.iter().all(|(key, proof, offer)| key.has_proved(*offer, proof))
+    }
+
+    /// Checks all of its claim but the voting keys' proofs, which take a pairing each. It adds those to `proofs`.
+    fn proves_all_but(
+        &self,
+        network: NetworkId,
+        proofs: &mut Vec<(VotingKey, BlsSignature, KeyOffer)>,
+    ) -> bool {
         !self.costly
             || match (self.id.sender, self.operation()) {
                 (Sender::Node(member), Operation::Answer { epoch, key, possession, .. }) => {
-                    key.is_possessed(&possession, network, member, epoch)
+                    let offer = KeyOffer::RollCall(network, member, epoch);
+                    proofs.push((key, possession, offer));
+                    let Some(endorsement) = self.endorsement() else { return true };
+                    let introduced = KeyOffer::Introduction(network, member, epoch, endorsement.cosigner);
+                    proofs.extend(endorsement.introduction.map(|by| (by.key, by.proof, introduced)));
+                    endorsement.holds(key, offer)
                 }
                 (_, Operation::Accuse(evidence)) => evidence.verify(network).is_ok(),
                 _ => false,
@@ -333,16 +367,8 @@ impl Request {
     /// Whether each request [proves its claim](Self::proves_its_claim). The answers are checked together.
     pub fn all_prove_their_claims(requests: &[Self], network: NetworkId, rng: &mut SeededRng) -> bool {
         let mut offers = Vec::new();
-        for request in requests.iter().filter(|request| request.costly) {
-            if let (Sender::Node(member), Operation::Answer { epoch, key, possession, .. }) =
-                (request.id.sender, request.operation())
-            {
-                offers.push((key, possession, KeyOffer::RollCall(network, member, epoch)));
-            } else if !request.proves_its_claim(network) {
-                return false;
-            }
-        }
-        VotingKey::are_possessed(&offers, rng)
+        requests.iter().all(|request| request.proves_all_but(network, &mut offers))
+            && (offers.is_empty() || VotingKey::are_possessed(&offers, rng))
     }
 
     /// Verifies each request as a block's validity requires, and returns the results in the same order.
@@ -400,9 +426,12 @@ impl BorshDeserialize for Request {
 impl Serialize for Request {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         use serde::ser::SerializeStruct;
+        let endorsement = self.endorsement();
         let mut fields = serializer.serialize_struct(
             "Request",
-            4 + usize::from(self.trailer_len > 0) + usize::from(self.has_details),
+            4 + usize::from(self.trailer_len > 0)
+                + usize::from(self.has_details)
+                + usize::from(endorsement.is_some()),
         )?;
         fields.serialize_field("sender", &self.id.sender)?;
         fields.serialize_field("sequence", &self.id.sequence)?;
@@ -410,6 +439,9 @@ impl Serialize for Request {
         fields.serialize_field("operation", &self.operation())?;
         if let Some(details) = self.details() {
             fields.serialize_field("details", &details)?;
+        }
+        if let Some(endorsement) = endorsement {
+            fields.serialize_field("endorsement", &endorsement)?;
         }
         if let Some(deadline) = self.deadline() {
             fields.serialize_field("deadline", &deadline)?;

@@ -60,6 +60,8 @@ pub enum SigningDomain {
     Cosigner,
     /// A batch of requests, by its hub's node key.
     Batch,
+    /// A new voting key, by the cosigner that holds half of it.
+    Endorsement,
 }
 
 impl SigningDomain {
@@ -78,6 +80,7 @@ impl SigningDomain {
             Self::StandIn => b"epochal/stand-in/",
             Self::Cosigner => b"epochal/cosigner/",
             Self::Batch => b"epochal/batch/",
+            Self::Endorsement => b"epochal/endorsement/",
         };
         [label, &network.0].concat()
     }

@@ -46,13 +46,21 @@ pub enum KeyOffer {
     RollCall(NetworkId, MemberId, Epoch),
     /// The seat of the node with this key in a recovery checkpoint. See [`VotingKey::is_offered_by`].
     Recovery(NetworkId, PublicKey),
+    /// A sitting key's [word](crate::Introduction) for the cosigner with this key, in a member's answer to a roll call.
+    Introduction(NetworkId, MemberId, Epoch, PublicKey),
 }
 
 impl KeyOffer {
     /// A founder's seat. Its network and its number are not known yet.
     pub const FOUNDING: Self = Self::RollCall(NetworkId::ZERO, MemberId(0), Epoch(0));
 
-    /// A recovery's message is the longer, so neither proof can stand for the other.
+    /// What a sitting key signs to introduce `cosigner` in this answer. Only a roll call has introductions.
+    pub fn introducing(self, cosigner: PublicKey) -> Option<Self> {
+        let Self::RollCall(network, member, epoch) = self else { return None };
+        Some(Self::Introduction(network, member, epoch, cosigner))
+    }
+
+    /// The three messages differ in length, so no proof can stand for another.
     fn message(self, key: &VotingKey) -> BlsMessage {
         match self {
             Self::RollCall(network, member, epoch) => {
@@ -60,6 +68,9 @@ impl KeyOffer {
             }
             Self::Recovery(network, node_key) => {
                 BlsMessage::new(network, SigningDomain::Possession, &(key, node_key))
+            }
+            Self::Introduction(network, member, epoch, cosigner) => {
+                BlsMessage::new(network, SigningDomain::Possession, &(key, member, epoch, cosigner))
             }
         }
     }
@@ -81,16 +92,16 @@ impl VotingKey {
         member: MemberId,
         epoch: Epoch,
     ) -> bool {
-        self.has_signed(&KeyOffer::RollCall(network, member, epoch).message(self), proof)
+        self.has_proved(KeyOffer::RollCall(network, member, epoch), proof)
     }
 
     /// Whether `proof` shows that the key's holder offers it for this node's seat in a recovery checkpoint.
     pub fn is_offered_by(&self, proof: &BlsSignature, network: NetworkId, node_key: PublicKey) -> bool {
-        self.has_signed(&KeyOffer::Recovery(network, node_key).message(self), proof)
+        self.has_proved(KeyOffer::Recovery(network, node_key), proof)
     }
 
-    fn has_signed(&self, message: &BlsMessage, proof: &BlsSignature) -> bool {
-        self.points(proof).is_some_and(|(proof, key)| message.is_signed(&proof, &key))
+    pub(crate) fn has_proved(&self, offer: KeyOffer, proof: &BlsSignature) -> bool {
+        self.points(proof).is_some_and(|(proof, key)| offer.message(self).is_signed(&proof, &key))
     }
 
     /// Whether each key [is possessed](Self::is_possessed), by the proof for the offer that comes with it.
@@ -208,9 +219,20 @@ impl VotingSecret {
         offer: KeyOffer,
     ) -> Option<(Self, BlsSignature)> {
         let split = self.with_half(half)?;
-        let message = offer.message(&split.public());
-        let sum = sum_shares([split.sign_bls(&message), proof.point()?].iter())?;
-        message.is_shared_by(proof, &half).then(|| (split, BlsSignature(sum.compress())))
+        let possession = split.prove(offer, Some(proof))?;
+        Some((split, possession))
+    }
+
+    /// The whole key's proof for `offer`. A split key needs the other half's [part](Self::prove_half), and gives `None`
+    /// if that is missing or false.
+    pub fn prove(&self, offer: KeyOffer, other_part: Option<&SignatureShare>) -> Option<BlsSignature> {
+        let message = offer.message(&self.public());
+        let mut proof = self.sign_bls(&message);
+        if let Some(OtherHalf::Elsewhere(half)) = &self.0.other {
+            let part = other_part.filter(|part| message.is_shared_by(part, half))?;
+            proof = sum_shares([proof, part.point()?].iter())?;
+        }
+        Some(BlsSignature(proof.compress()))
     }
 
     /// This half's part of the proof of possession of `whole`.

@@ -51,6 +51,9 @@ pub struct Status {
     pub trouble: Option<String>,
     /// How the node stands with its cosigner.
     pub cosigner: CosignerState,
+    /// The key of this node's cosigner, if the ledger would skip the node's answers until the operator names that.
+    #[serde(default)]
+    pub unnamed_cosigner: Option<PublicKey>,
     /// The seats of this epoch.
     pub committee: Vec<SeatStatus>,
     /// The stake that a certificate needs.

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use epochal_consensus::cosigning::InMemory;
 use epochal_consensus::{BlockTree, Keyring, Safety, Signed};
-use epochal_ledger::{Founder, Genesis, Ledger, Rules};
+use epochal_ledger::{Founder, Genesis, GenesisDirectory, GenesisListing, Ledger, Rules};
 use epochal_protocol::{
-    Block, BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Epoch, Hash, Header,
-    LedgerHead, MemberId, NetworkId, Operation, Payload, Position, Proposal, PublicKey, Qc, QuorumSignature,
-    Request, RequestId, SeatIndex, SecretKey, SeededRng, Sender, Sequence, SignatureAggregator, Stake, Tc,
-    Time, Timeout, VERSION, Verified, View, VoteData, VotingSecret,
+    Block, BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Endorsement, Epoch,
+    Hash, Header, KeyOffer, LedgerHead, MemberId, NetworkId, Operation, Payload, Position, Proposal,
+    PublicKey, Qc, QuorumSignature, Request, RequestId, SeatIndex, SecretKey, SeededRng, Sender, Sequence,
+    SignatureAggregator, Stake, Tc, Time, Timeout, VERSION, Verified, View, VoteData, VotingSecret,
 };
 use rand::SeedableRng;
 
@@ -261,7 +261,11 @@ impl Fixture {
         let (epoch, fresh) = (self.cx.epoch(), voting_key(seat + 128));
         let possession = fresh.prove_possession(self.cx.committee.network(), MemberId(seat.into()), epoch);
         let answer = Operation::Answer { epoch, key: fresh.public(), possession, newest_version: VERSION };
-        self.node_request(seat, &answer)
+        let offer = KeyOffer::RollCall(self.cx.committee.network(), MemberId(seat.into()), epoch);
+        self.node_request(
+            seat,
+            &answer.endorsed(Some(Endorsement::sign(&InMemory::key(), fresh.public(), offer))),
+        )
     }
 
     /// Moves the node into the next epoch, with the same seats and keys. The ledger stays as it is.
@@ -313,11 +317,16 @@ pub(crate) fn genesis(stakes: &[u64]) -> Genesis {
         stake: Stake(stake),
         ceiling: None,
     };
+    let cosigner = Some(InMemory::key().public());
+    let listing = |seat| GenesisListing { member: MemberId(seat), cosigner, ..Default::default() };
     Genesis {
         name: "Test".into(),
         time: START,
         version: epochal_protocol::VERSION,
-        directory: Default::default(),
+        directory: GenesisDirectory {
+            overseer: None,
+            members: (0..stakes.len() as u32).map(listing).collect(),
+        },
         tags: None,
         predecessor: None,
         rules: Rules::default(),

@@ -55,6 +55,8 @@ NOT_VARIANTS = (
     operations.ApprovalRule,
     operations.LogPath,
     operations.Details,
+    operations.Endorsement,
+    operations.Introduction,
     operations.Sealed,
     operations.Recipient,
     operations.Overseer,
@@ -87,7 +89,11 @@ def reads(value: Any) -> Any:
         case Request():
             names = ["sender", "sequence", "key", "operation"] + ["deadline"] * (value.deadline is not None)
             names += ["details"] * (value.details is not None)
-            return {name: reads(getattr(value, name)) for name in names}
+            parts = {name: getattr(value, name) for name in names}
+            if isinstance(it := value.operation, operations.CosignedAnswer):
+                parts["operation"] = operations.Answer(it.epoch, it.key, it.possession, it.newest_version)
+                parts["endorsement"] = it.endorsement
+            return {name: reads(part) for name, part in parts.items()}
         case _ if not dataclasses.is_dataclass(value):
             return value
     fields: Any = {

@@ -6,6 +6,7 @@ mod block_time;
 mod cases;
 mod closing;
 mod disaster;
+mod endorsing;
 mod explore;
 mod fences;
 mod gains;
@@ -43,6 +44,7 @@ fn main() -> ExitCode {
     check_seating(&mut cases);
     check_gains(&mut cases);
     check_node_keys(&mut cases);
+    check_endorsing(&mut cases);
     check_keys(&mut cases);
     check_block_time(&mut cases);
     check_unbonding(&mut cases);
@@ -153,6 +155,21 @@ fn check_node_keys(cases: &mut Cases) {
     for (flaw, failure) in [(MoveUnanswered, SPLIT), (OldKeyAnswers, STOLEN), (AnswerOutlivesRotation, SPLIT)]
     {
         cases.check(&format!("node_keys/{flaw:?}"), NodeKeys(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_endorsing(cases: &mut Cases) {
+    use endorsing::{Endorsing, Flaw::*, STOLEN, Start::*};
+    for start in [Founder, Upgraded, Newcomer] {
+        cases.check(&format!("endorsing-{start:?}").to_lowercase(), Endorsing(start, None), None);
+    }
+    for (flaw, start, failure) in [
+        (AnyCosignerWillDo, Founder, STOLEN),
+        (FirstAnswerIsTrusted, Newcomer, STOLEN),
+        (AnyKeyIntroduces, Upgraded, STOLEN),
+        (NamingDoesNotReplace, Founder, STALL),
+    ] {
+        cases.check(&format!("endorsing/{flaw:?}"), Endorsing(start, Some(flaw)), Some(failure));
     }
 }
 

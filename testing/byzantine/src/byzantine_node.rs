@@ -27,6 +27,7 @@ const NEVER_MS: u64 = 1 << 41;
 pub struct ByzantineNode {
     lies: BTreeSet<Lie>,
     pub(crate) node_key: SecretKey,
+    pub(crate) cosigner_key: Option<SecretKey>,
     pub(crate) retired_keys: RetiredKeys,
     /// Whether the replica has made a voting key that has not been stolen yet.
     wants_keys: bool,
@@ -72,6 +73,7 @@ impl ByzantineNode {
         Self {
             lies: BTreeSet::new(),
             node_key,
+            cosigner_key: None,
             retired_keys: RetiredKeys::default(),
             wants_keys: true,
             checkpoints: [(latest.epoch(), latest.clone())].into(),
@@ -121,6 +123,11 @@ impl ByzantineNode {
     /// next advance.
     pub fn wants_keys(&mut self) -> bool {
         std::mem::take(&mut self.wants_keys)
+    }
+
+    /// Keeps the cosigner's own key. Without it, the ledger may skip a false answer before anyone has looked at its proof.
+    pub fn steal_cosigner_key(&mut self, key: SecretKey) {
+        self.cosigner_key = Some(key);
     }
 
     /// Keeps a copy of both halves of the voting keys, which the replica will later erase.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use epochal_consensus::{Signed, ViewCertificate};
 use epochal_protocol::{
-    BlockId, BlsKey, BlsSignature, Certifiable, Checkpoint, Epoch, Hash, Header, Height, Operation, Payload,
-    PublicKey, Qc, QuorumSignature, Rank, Request, Time, Timeout, View, Vote, VoteData, VotingKey,
+    BlockId, BlsKey, BlsSignature, Certifiable, Checkpoint, Endorsement, Epoch, Hash, Header, Height,
+    KeyOffer, Operation, Payload, PublicKey, Qc, QuorumSignature, Rank, Request, Sender, Time, Timeout, View,
+    Vote, VoteData, VotingKey,
 };
 use epochal_replica::{Message, PeerStatus};
 
@@ -109,7 +110,12 @@ impl ByzantineNode {
             1 => bls.0[0] ^= 0x20,
             _ => {}
         }
-        let answer = Operation::Answer { epoch, key: VotingKey { bls, ..key }, possession, newest_version };
+        let Sender::Node(member) = truth.id().sender else { return None };
+        let (key, offer) =
+            (VotingKey { bls, ..key }, KeyOffer::RollCall(self.committee.network(), member, epoch));
+        let cosigner = self.cosigner_key.as_ref().filter(|_| truth.endorsement().is_some());
+        let endorsement = cosigner.map(|cosigner| Endorsement::sign(cosigner, key, offer));
+        let answer = Operation::Answer { epoch, key, possession, newest_version }.endorsed(endorsement);
         Request::sign(self.committee.network(), &self.node_key, truth.id(), &answer).ok()
     }
 

@@ -48,6 +48,10 @@ impl Governance {
         );
         let member = MemberId(created(self.carry(motion).await?)? as u32);
         self.members.lock().insert(validator, member);
+        if let Some(cosigner) = self.plan.cosigner_to_name(validator) {
+            let node_key = self.plan.key(Holder::Node(validator)).public();
+            self.operate(validator, Operation::NameCosigner { node_key, cosigner }).await?;
+        }
         Ok(member)
     }
 

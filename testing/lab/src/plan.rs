@@ -327,11 +327,18 @@ impl Plan {
         self.scenario.deployed.then_some(ListedCredential { key, role: AccessRole::Member, expires: None })
     }
 
+    /// The key of a validator's cosigner, if the network begins with a protocol version that knows those.
+    pub fn cosigner_to_name(&self, validator: u32) -> Option<PublicKey> {
+        let is_known = self.scenario.protocol_version >= epochal_protocol::ENDORSED_FROM_VERSION;
+        is_known.then(|| self.key(Holder::Cosigner(validator)).public())
+    }
+
     fn directory(&self) -> GenesisDirectory {
         let listing = |founder| GenesisListing {
             member: MemberId(founder),
             endpoints: vec![self.listed_endpoint(founder)],
             credentials: Vec::from_iter(self.listed_credential(founder)),
+            cosigner: self.cosigner_to_name(founder),
             ..GenesisListing::default()
         };
         let founders = if self.has_directory() { self.population().validators } else { 0 };

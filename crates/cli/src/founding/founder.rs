@@ -33,6 +33,8 @@ pub struct FounderFile {
     pub token_digest: Option<Hash>,
     /// The public half of that credential. A file of the first release has none.
     pub credential: Option<PublicKey>,
+    /// Its cosigner's key. A file of an earlier release has none, and the founder's first voting key then introduces it.
+    pub cosigner: Option<PublicKey>,
 }
 
 impl FounderFile {
@@ -41,7 +43,7 @@ impl FounderFile {
         let endpoints = self.endpoint.iter().map(Endpoint::listed).collect::<Result<_>>()?;
         let credential = |key| ListedCredential { key, role: AccessRole::Member, expires: None };
         let credentials = Vec::from_iter(self.credential.map(credential));
-        Ok(GenesisListing { member, endpoints, credentials, ..Default::default() })
+        Ok(GenesisListing { member, endpoints, credentials, cosigner: self.cosigner, ..Default::default() })
     }
 }
 
@@ -87,7 +89,15 @@ impl FounderArgs {
         let founder = founder(name, address, stake, operator_key.key, node_key.public(), &voting);
         let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
         let credential = contact::own_credential(&home)?;
-        let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest, credential };
+        let cosigner = home.pairing()?.map(|pairing| pairing.cosigner_key);
+        let file = FounderFile {
+            founder,
+            client_key: self.client_key,
+            endpoint,
+            token_digest,
+            credential,
+            cosigner,
+        };
         files::Json::FOUNDER.write(&self.home.join(OWN_FILE), &file)?;
         files::Json::FOUNDER.write(&self.out, &file)?;
         output.show(file, format!("Hand over {}. It holds no secrets.", self.out.display()))

@@ -104,6 +104,12 @@ fn read_founder(path: &Path, genesis: &Genesis) -> Result<FounderFile> {
         "this genesis lists other endpoints or credentials for member {member} than {} does; have it assembled again",
         path.display()
     );
+    ensure!(
+        genesis.version < epochal_protocol::ENDORSED_FROM_VERSION
+            || listed.and_then(|it| it.cosigner) == due.cosigner,
+        "this genesis does not list the cosigner of member {member} as {} does; have it assembled again",
+        path.display()
+    );
     Ok(file)
 }
 

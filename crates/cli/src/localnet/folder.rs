@@ -136,9 +136,12 @@ impl Folder {
             let secret = keygen::generate();
             write_key(self.0.join(format!("encryption-{nth}.key")), &secret)?;
             let encryption_key = Some(epochal_client::DecryptionKey::new(&secret).public());
+            let pairing = self.home(nth).pairing()?.expect("it was just paired");
             listings.push(GenesisListing {
                 member: MemberId(nth as u32),
                 encryption_key,
+                cosigner: (version >= epochal_protocol::ENDORSED_FROM_VERSION)
+                    .then_some(pairing.cosigner_key),
                 endpoints: vec![ApiEndpoint { url: format!("http://{api}"), certificates: Vec::new() }],
                 ..Default::default()
             });

@@ -97,6 +97,11 @@ impl Args {
         let member = papers.check(&session, &status).await?;
         if !is_promoted(member, key) {
             ensure!(member.observers.contains(&key), "this node is no observer of {}'s", member.name);
+            if let Some(cosigner) = status.unnamed_cosigner {
+                anyhow::bail!(
+                    "the ledger does not know the standby's cosigner; run `epochal validator name-cosigner {key} {cosigner}` with the operator key"
+                );
+            }
             ensure!(status.whole, "the standby is still fetching the history; see `epochal status`");
             self.check_endpoint(&papers, &profile).await?;
         }

@@ -289,6 +289,15 @@ impl Cluster {
         );
     }
 
+    /// The operator names the cosigner that was made for the node whose key is in `node-N.key`.
+    pub fn name_cosigner(&self, member: usize) {
+        let node_key = self.json(&format!("keygen node-{member}.key --show"))["public_key"].take();
+        let cosigner =
+            self.json(&format!("keygen cosigner-{member}/cosigner.key --show"))["public_key"].take();
+        let [node_key, cosigner] = [&node_key, &cosigner].map(|key| key.as_str().unwrap());
+        self.as_operator(member, &format!("validator name-cosigner {node_key} {cosigner}"));
+    }
+
     /// Runs a command that becomes the node.
     pub fn spawn(&mut self, node: usize, line: &str) {
         self.nodes.insert(node, command::logged(self.path(), line, &format!("node-{node}")));

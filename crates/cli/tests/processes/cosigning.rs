@@ -158,7 +158,7 @@ fn a_node_whose_cosigner_is_paused_or_down_serves_says_so_and_votes_again() {
 }
 
 #[test]
-fn a_seated_node_with_no_cosigner_observes_and_with_a_new_one_votes_after_a_close() {
+fn a_seated_node_with_no_cosigner_observes_and_with_a_new_one_votes_once_its_operator_names_it() {
     let mut cluster = Cluster::running(&[1000; NODES], "");
     cluster.kill(0);
     let pair = format!("cosigner pair --home node-0 {}", cluster.new_cosigner(0));
@@ -175,6 +175,13 @@ fn a_seated_node_with_no_cosigner_observes_and_with_a_new_one_votes_after_a_clos
     cluster.start(0);
     await_state(&cluster, 0, CosignerState::Ready);
     cluster.await_role(0, Role::Observing);
+    // So far it has done nothing that a thief of its home could not.
+    cluster.close_epoch();
+    cluster.await_role(0, Role::Observing);
+    let status = cluster.status(0);
+    let naming = format!("validator name-cosigner {} {}", status.node_key, status.unnamed_cosigner.unwrap());
+    assert!(cluster.succeeds("status").contains(&naming));
+    cluster.as_operator(0, &naming);
     cluster.close_epoch();
     cluster.await_role(0, Role::Voting);
 }

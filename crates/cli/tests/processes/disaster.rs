@@ -215,6 +215,7 @@ impl Drill {
         fs::rename(path.join("node-3/node.key"), path.join("node-3.key")).unwrap();
         fs::remove_dir_all(path.join("node-3")).unwrap();
         self.cluster.join(3, 0);
+        self.cluster.name_cosigner(3);
 
         self.cluster.succeeds("backup --home node-0 --to backup-after");
         fs::remove_dir_all(path.join("node-4/data")).unwrap();

@@ -169,6 +169,7 @@ fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_pl
     fs::copy(cluster.path().join("epochal.trust"), cluster.path().join("stale.trust")).unwrap();
     crate::membership::admit(&cluster, 4, 1000);
     cluster.join(4, 0);
+    cluster.name_cosigner(4);
     cluster.await_role(4, Role::Observing);
     (0..4).for_each(|founder| assert_eq!(cluster.as_operator(founder, "validator leave"), "done"));
     cluster.close_epoch();
@@ -233,6 +234,7 @@ fn a_node_without_a_seat_drafts_the_plan_and_gives_the_only_witness_its_state() 
     let mut cluster = Cluster::running(&[400, 600], "");
     crate::membership::admit(&cluster, 2, 100);
     cluster.join(2, 0);
+    cluster.name_cosigner(2);
     cluster.await_role(2, Role::Observing);
     cluster.kill(2);
     cluster.use_nodes([0, 1]);

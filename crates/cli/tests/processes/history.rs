@@ -459,6 +459,7 @@ fn replace_the_committee(prunes: bool) {
     for newcomer in 4..7 {
         crate::membership::admit(&cluster, newcomer, 1000);
         cluster.join(newcomer, 0);
+        cluster.name_cosigner(newcomer);
     }
     (4..7).for_each(|newcomer| cluster.await_role(newcomer, Role::Observing));
     (0..4).for_each(|founder| assert_eq!(cluster.as_operator(founder, "validator leave"), "done"));
@@ -565,6 +566,7 @@ fn a_checkpoint_that_all_have_lost_is_waived_and_no_entry_is_lost() {
     cluster.succeeds(&format!("trust renew {}", cluster.genesis));
     crate::membership::admit(&cluster, 4, 1000);
     cluster.join(4, 0);
+    cluster.name_cosigner(4);
     wait_until(&cluster, 4, "whole");
     cluster.assert_serves(4, &saved);
 }

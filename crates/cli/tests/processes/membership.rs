@@ -44,6 +44,7 @@ fn a_newcomer_is_postponed_until_it_runs_and_then_takes_its_seat_as_others_leave
     );
 
     cluster.join(4, 2);
+    cluster.name_cosigner(4);
     cluster.await_role(4, Role::Observing);
     cluster.fails(
         "validator stake 1500 --from 0 --as 0 --key operator-0.key",
@@ -76,6 +77,7 @@ fn first_epoch_receipts_outlive_every_founder_and_their_disks() {
     for newcomer in 3..6 {
         admit(&cluster, newcomer, 1000);
         cluster.join(newcomer, 0);
+        cluster.name_cosigner(newcomer);
     }
     (3..6).for_each(|newcomer| cluster.await_role(newcomer, Role::Observing));
     (0..3).for_each(|founder| assert_eq!(cluster.as_operator(founder, "validator leave"), "done"));
@@ -289,6 +291,7 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_cannot_carry_the_log_on() {
     admit(&cluster, 1, 1000);
     cluster.as_operator(0, "validator leave");
     cluster.join(1, 0);
+    cluster.name_cosigner(1);
     cluster.await_role(1, Role::Observing);
     cluster.succeeds("backup --home node-1 --to early --allow-gaps");
     cluster.succeeds("transfer --from 0 --to 1 --amount 7");

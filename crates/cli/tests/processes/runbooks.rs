@@ -123,7 +123,17 @@ impl Banks {
         self.step("account open", &[("…", "--as 1 --key treasury.key")]);
         self.run("epochal transfer --from 0 --to 10 --amount 5000minor");
         self.awaits(E, "observing, ready");
+        self.name_the_cosigner();
         self.take_a_seat();
+    }
+
+    fn name_the_cosigner(&self) {
+        self.awaits(E, "name-cosigner");
+        let status = self.run(&format!("epochal status --json --endpoint https://{}", self.api(E)));
+        let status: Value = serde_json::from_str(&status).unwrap();
+        let [node_key, cosigner] =
+            ["node_key", "unnamed_cosigner"].map(|field| status[field].as_str().unwrap());
+        self.step("validator name-cosigner", &[("NODE_KEY", node_key), ("COSIGNER_KEY", cosigner), AS_E]);
     }
 
     fn add_an_observer(&mut self) {
@@ -186,6 +196,7 @@ impl Banks {
                     .contains("no migration")
             );
         });
+        self.name_the_cosigner();
         self.votes_after_a_close();
     }
 

@@ -3,11 +3,10 @@
 //! It owns the stamps. It knows nothing of the safety rules, and is given the record whenever it needs one.
 
 use epochal_protocol::{
-    BlsKey, BlsMessage, Domain, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare, Timeout, Vote,
-    VotingKey,
+    BlsMessage, Domain, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare, Timeout, Vote, VotingKey,
 };
 
-use super::messages::{Answer, Batch, Fence, Half, Pairing, Reply, Request, Save};
+use super::messages::{Answer, Batch, Fence, Half, NewHalf, Pairing, Reply, Request, Save};
 use crate::signing_record::Stamp;
 use crate::{Signed, SigningRecord};
 
@@ -41,8 +40,8 @@ pub(crate) enum Outcome {
     Checked,
     /// The cosigner allows no more proposals in this one's view.
     TermEnded(Fence),
-    /// Its half of the key that was asked for, and that half's proof.
-    Half(BlsKey, SignatureShare),
+    /// Its half of the key that was asked for.
+    Half(Box<NewHalf>),
 }
 
 #[derive(Debug)]
@@ -193,8 +192,15 @@ impl Client {
     }
 
     /// Asks for the other half of a key.
-    pub fn make_half(&mut self, key: VotingKey, offered_for: Epoch, offer: KeyOffer) {
-        self.others.push((Asked::new(Request::MakeHalf { key, offered_for, offer }), None));
+    pub fn make_half(
+        &mut self,
+        key: VotingKey,
+        offered_for: Epoch,
+        offer: KeyOffer,
+        introducer: Option<VotingKey>,
+    ) {
+        let introducer = introducer.map(Box::new);
+        self.others.push((Asked::new(Request::MakeHalf { key, offered_for, offer, introducer }), None));
     }
 
     /// Whether the session is open, and no check is under way.
@@ -331,8 +337,8 @@ impl Client {
                 };
                 None
             }
-            ((Asked { request: Request::MakeHalf { .. }, .. }, _), Reply::Half(key, proof)) => {
-                Some(Outcome::Half(key, proof))
+            ((Asked { request: Request::MakeHalf { .. }, .. }, _), Reply::Half(half)) => {
+                Some(Outcome::Half(half))
             }
             _ => None,
         }

@@ -28,7 +28,7 @@ impl Halves {
         self.0.iter().map(|half| half.key)
     }
 
-    /// The secret half of this key, for tests of theft.
+    /// The secret half of this key.
     pub fn secret(&self, key: VotingKey) -> Option<&VotingSecret> {
         self.get(key)?.secret.as_ref()
     }

@@ -29,7 +29,8 @@ impl InMemory {
         this
     }
 
-    fn key() -> SecretKey {
+    /// Its own key.
+    pub fn key() -> SecretKey {
         SecretKey::from_seed(&[0xC0; 32])
     }
 

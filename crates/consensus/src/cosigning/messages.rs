@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    BlockRef, BlsKey, BlsMessage, Domain, Epoch, Hash, Header, KeyOffer, NetworkId, PublicKey, SecretKey,
-    Signature, SignatureShare, SignedMessage, SigningDomain, View, VotingKey, codec,
+    BlockRef, BlsKey, BlsMessage, Domain, Endorsement, Epoch, Hash, Header, KeyOffer, NetworkId, PublicKey,
+    SecretKey, Signature, SignatureShare, SignedMessage, SigningDomain, View, VotingKey, codec,
 };
 
 use crate::SigningRecord;
@@ -37,6 +37,8 @@ pub enum Request {
         offered_for: Epoch,
         /// What to prove its possession for.
         offer: KeyOffer,
+        /// A sitting key that is to introduce this cosigner to the ledger.
+        introducer: Option<Box<VotingKey>>,
     },
     /// Gives a cosigner that was never used the record of keys that were made whole, before there were cosigners.
     Enrol {
@@ -135,12 +137,25 @@ pub enum Reply {
         /// The halves that are left.
         halves: Vec<Half>,
     },
-    /// To a request for a half: its public key, and its part of the proof of possession.
-    Half(BlsKey, SignatureShare),
+    /// To a request for a half.
+    Half(Box<NewHalf>),
     /// Another copy of the node holds the cosigner, so the request was not looked at.
     Busy,
     /// The request has changed nothing.
     Refused(Refusal),
+}
+
+/// What a cosigner tells of a half that it has made.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewHalf {
+    /// Its public key.
+    pub key: BlsKey,
+    /// Its part of the proof of possession.
+    pub proof: SignatureShare,
+    /// The endorsement of the whole key.
+    pub endorsement: Endorsement,
+    /// The cosigner's part of the introduction, if one was asked for and it has a half of the introducer.
+    pub introduction: Option<SignatureShare>,
 }
 
 /// Why a cosigner refused a request.

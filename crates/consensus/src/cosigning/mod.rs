@@ -33,7 +33,9 @@ mod server;
 pub use client::Session;
 pub use halves::Halves;
 pub use in_memory::InMemory;
-pub use messages::{Answer, Batch, Fence, Half, Pairing, Refusal, Reply, Request, Save, SealedRecord};
+pub use messages::{
+    Answer, Batch, Fence, Half, NewHalf, Pairing, Refusal, Reply, Request, Save, SealedRecord,
+};
 pub use offline::{Error, enrol, make_founding_key};
 pub use server::{Cosigner, Deferred, Register, Taken};
 

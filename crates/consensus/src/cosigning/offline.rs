@@ -49,8 +49,9 @@ pub(crate) fn split_key<E>(
     (offered_for, offer): (Epoch, KeyOffer),
     exchange: impl FnMut(&Request) -> Result<Answer, E>,
 ) -> Result<(VotingSecret, BlsSignature), Error<E>> {
-    match ask(pairing, &Request::MakeHalf { key: secret.own_half(), offered_for, offer }, exchange)?.reply {
-        Reply::Half(half, proof) => secret.accept_half(half, &proof, offer).ok_or(Error::Invalid),
+    let request = Request::MakeHalf { key: secret.own_half(), offered_for, offer, introducer: None };
+    match ask(pairing, &request, exchange)?.reply {
+        Reply::Half(half) => secret.accept_half(half.key, &half.proof, offer).ok_or(Error::Invalid),
         _ => Err(Error::Invalid),
     }
 }

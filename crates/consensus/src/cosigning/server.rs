@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Entropy, Epoch, Hash, KeyOffer, SecretKey, SeededRng, Time, VotingKey, VotingSecret};
+use epochal_protocol::{
+    Endorsement, Entropy, Epoch, Hash, KeyOffer, SecretKey, SeededRng, Time, VotingKey, VotingSecret,
+};
 
 use super::halves::{Halves, HeldHalf};
-use super::messages::{Answer, Fence, Half, Refusal, Reply, Request, Save, SealedRecord};
+use super::messages::{Answer, Fence, Half, NewHalf, Refusal, Reply, Request, Save, SealedRecord};
 use crate::signing_record::Stamp;
 
 /// A connection that has been silent for this long gives way to another. Any value is safe: it only keeps two copies of a
@@ -114,7 +116,9 @@ impl Cosigner {
                 Ok(Reply::Held { record: self.register.record().cloned(), halves: self.halves() })
             }
             Request::Save(save) => self.save(save, hash),
-            Request::MakeHalf { key, offered_for, offer } => self.make_half(*key, *offered_for, *offer),
+            Request::MakeHalf { key, offered_for, offer, introducer } => {
+                self.make_half(*key, *offered_for, *offer, introducer.as_deref().copied())
+            }
             Request::Enrol { keys, record } => self.enrol(keys, record, hash),
         };
         let answer = Answer::sign(&self.key, hash, reply.unwrap_or_else(Reply::Refused));
@@ -194,7 +198,13 @@ impl Cosigner {
         Ok(Reply::Done)
     }
 
-    fn make_half(&mut self, nodes: VotingKey, offered_for: Epoch, offer: KeyOffer) -> Result<Reply, Refusal> {
+    fn make_half(
+        &mut self,
+        nodes: VotingKey,
+        offered_for: Epoch,
+        offer: KeyOffer,
+        introducer: Option<VotingKey>,
+    ) -> Result<Reply, Refusal> {
         let (key, secret) = match self.halves.0.iter().find(|half| half.key.ed25519 == nodes.ed25519) {
             Some(half) => (half.key, half.secret.clone().ok_or(Refusal::BadKey)?),
             None if self.halves.0.len() >= MAX_HALVES => return Err(Refusal::BadKey),
@@ -206,7 +216,15 @@ impl Cosigner {
                 (key, secret)
             }
         };
-        Ok(Reply::Half(secret.public().bls, secret.prove_half(key, offer)))
+        let introduce = |sitting| {
+            Some(self.halves.secret(sitting)?.prove_half(sitting, offer.introducing(self.key.public())?))
+        };
+        Ok(Reply::Half(Box::new(NewHalf {
+            key: secret.public().bls,
+            proof: secret.prove_half(key, offer),
+            endorsement: Endorsement::sign(&self.key, key, offer),
+            introduction: introducer.and_then(introduce),
+        })))
     }
 
     /// Whole keys can sign with no cosigner. If one that was in use took them, any old backup could be brought back.

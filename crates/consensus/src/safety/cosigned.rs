@@ -100,15 +100,7 @@ impl Safety {
                 let refused = self.last_signed.proposal.as_mut().filter(|rank| rank.view == fence.view);
                 refused.into_iter().for_each(forbid_more);
             }
-            Some(Outcome::Half(half, proof)) => {
-                if let Some(Answering::Splitting(member, secret)) = &self.answering
-                    && let Some((secret, possession)) = secret.accept_half(half, &proof, self.offer(*member))
-                {
-                    let clearance = self.clearance.as_mut().expect("a half is asked for in an open session");
-                    clearance.signed_in.insert(secret.public(), Epoch(0));
-                    self.answering = Some(Answering::Split(*member, secret, possession));
-                }
-            }
+            Some(Outcome::Half(half)) => self.on_half(&half),
         }
         progress
     }
@@ -119,9 +111,7 @@ impl Safety {
         // Whatever this epoch's record held that the chosen one lacks was never released.
         (self.last_signed, self.signer) = (LastSigned::default(), None);
         (self.released_proposal, self.has_signed_checkpoint) = (None, false);
-        if let Some(Answering::Splitting(member, _)) = self.answering {
-            self.answering = Some(Answering::Called(member));
-        }
+        self.answering.iter_mut().for_each(Answering::ask_again);
         self.reach_record();
     }
 
@@ -233,6 +223,11 @@ impl Safety {
     pub fn recorded_close(&self) -> Option<&QuorumSignature> {
         let close = self.client.held().last_close.as_ref()?;
         (close.epoch == self.committee.epoch()).then_some(&close.quorum)
+    }
+
+    /// The key of the cosigner with which this node is paired.
+    pub fn cosigner(&self) -> Option<PublicKey> {
+        self.client.pairing().map(|pairing| pairing.cosigner)
     }
 
     /// How far this node has got with its cosigner.

@@ -1,5 +1,6 @@
 //! The safety rules, and the only code that signs with a voting key. The crate's documentation numbers them.
 
+mod answering;
 mod clearance;
 mod cosigned;
 
@@ -7,10 +8,9 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy,
-    Epoch, Hash, Header, Height, KeyOffer, MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request,
-    RequestId, SeatIndex, SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote,
-    VoteData, VotingKey, VotingSecret,
+    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Endorsement,
+    Epoch, Hash, Header, Height, MemberId, Proposal, PublicKey, Qc, Rank, SeatIndex, StandIn, Tc, Timeout,
+    Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use self::clearance::{Clearance, Settled};
@@ -92,13 +92,20 @@ pub struct Safety {
     keyring_pledge: u64,
 }
 
-/// The steps of an answer to the roll call.
-enum Answering {
-    Called(MemberId),
+/// An answer that is being made.
+struct Answering {
+    member: MemberId,
+    /// Whether the member's sitting key must introduce the cosigner.
+    introduces: bool,
+    step: Step,
+}
+
+enum Step {
+    Called,
     /// The cosigner has been asked for the other half of this key.
-    Splitting(MemberId, VotingSecret),
-    /// The key, and its proof of possession.
-    Split(MemberId, VotingSecret, BlsSignature),
+    Splitting(VotingSecret),
+    /// The key, its proof of possession, and the cosigner's endorsement.
+    Split(VotingSecret, BlsSignature, Box<Endorsement>),
 }
 
 impl Safety {
@@ -361,53 +368,6 @@ impl Safety {
         Ok(())
     }
 
-    /// Sets out to answer this epoch's roll call. [`Self::poll_answer`] makes the answer.
-    pub fn answer(&mut self, member: MemberId) {
-        self.answering.get_or_insert(Answering::Called(member));
-    }
-
-    /// Returns the answer to the roll call, once it can be made. The first has a new key for the next epoch, for whose other
-    /// half it asks the cosigner. Later ones repeat that key, since only a member's first answer on the log counts. They
-    /// are signed anew, since the node key may have been replaced.
-    pub fn poll_answer(
-        &mut self,
-        node_key: &SecretKey,
-        rng: &mut SeededRng,
-        entropy: Entropy,
-    ) -> Option<Pledge> {
-        let is_open = self.session() == Session::Open;
-        let (network, epoch) = (self.committee.network(), self.committee.epoch());
-        let sign = |member, operation| {
-            let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
-            Request::sign(network, node_key, id, &operation).expect("a node may answer")
-        };
-        let answer =
-            match self.answering.take_if(|step| is_open && !matches!(step, Answering::Splitting(..)))? {
-                Answering::Split(member, secret, possession) => {
-                    let (key, newest_version) = (secret.public(), epochal_protocol::VERSION);
-                    let answer = sign(member, Operation::Answer { epoch, key, possession, newest_version });
-                    self.keyring.offer(secret, epoch.next(), answer.clone());
-                    self.keyring_changed = true;
-                    answer
-                }
-                Answering::Called(member) | Answering::Splitting(member, _) => {
-                    let offered = self.keyring.answer_for(epoch.next());
-                    let Some((_, answer)) = offered.filter(|(key, _)| self.is_covered(*key).is_some()) else {
-                        let secret = VotingSecret::generate_with(rng, entropy);
-                        self.client.make_half(secret.own_half(), epoch.next(), self.offer(member));
-                        self.answering = Some(Answering::Splitting(member, secret));
-                        return None;
-                    };
-                    sign(member, answer.operation())
-                }
-            };
-        Some(Pledge { signed: Signed::Answer(answer), ..self.save() })
-    }
-
-    fn offer(&self, member: MemberId) -> KeyOffer {
-        KeyOffer::RollCall(self.committee.network(), member, self.committee.epoch())
-    }
-
     fn is_open(&self, header: &Header) -> Result<(), SafetyError> {
         unless((header.epoch, header.view) == (self.committee.epoch(), self.view()), SafetyError::OtherView)?;
         unless(self.timeout().is_none(), SafetyError::TimedOut)
@@ -454,8 +414,12 @@ impl Safety {
 
     /// Whether this node holds the voting key of the member's seat, whatever its node key.
     pub fn holds_key_of(&self, member: MemberId) -> bool {
-        let seat = self.committee.seats().iter().find(|seat| seat.member == member);
-        seat.is_some_and(|seat| self.keyring.secret(&seat.voting_key).is_some())
+        self.key_of(member).is_some()
+    }
+
+    fn key_of(&self, member: MemberId) -> Option<&VotingSecret> {
+        let seat = self.committee.seats().iter().find(|seat| seat.member == member)?;
+        self.keyring.secret(&seat.voting_key)
     }
 
     /// Proves that the node with this key holds the voting key of this seat. That can contradict nothing, so it needs no record.

@@ -208,8 +208,12 @@ fn a_node_that_is_behind_does_not_replace_the_record_of_its_next_key() {
 #[test]
 fn an_erasure_by_a_node_that_is_behind_leaves_the_cosigners_record() {
     let mut stage = Stage::new();
-    let forgotten =
-        Request::MakeHalf { key: secret(7).public(), offered_for: Epoch(1), offer: KeyOffer::FOUNDING };
+    let forgotten = Request::MakeHalf {
+        key: secret(7).public(),
+        offered_for: Epoch(1),
+        offer: KeyOffer::FOUNDING,
+        introducer: None,
+    };
     stage.cosigner.exchange(&forgotten).unwrap();
     let (key, block) = restored_to_an_epoch_where_it_never_signed(&mut stage);
     stage.safety.erase_retired_keys(.., &stage.genesis.checkpoint);

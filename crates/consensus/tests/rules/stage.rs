@@ -209,7 +209,7 @@ impl Stage {
 
     /// Answers the roll call, and returns the key that is offered.
     pub fn answer(&mut self, seed: u64, entropy: Entropy) -> VotingKey {
-        self.safety.answer(MemberId(0));
+        self.safety.answer(MemberId(0), false);
         let mut poll = || {
             self.settle();
             self.safety.poll_answer(&node_key(0), &mut SeededRng::seed_from_u64(seed), entropy)

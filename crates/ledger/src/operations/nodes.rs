@@ -3,6 +3,7 @@
 use epochal_protocol::{MemberId, Outcome, PublicKey, Refusal};
 
 use crate::context::{ExecutionContext, Verdict, require};
+use crate::epoch::cosigners;
 use crate::limits::MAX_OBSERVERS;
 use crate::member::Member;
 
@@ -12,7 +13,8 @@ pub fn set_address(context: &mut ExecutionContext, id: MemberId, address: String
     move_unless_named(member)
 }
 
-/// Schedules a new node key. Rotating to the current key cancels a pending rotation.
+/// Schedules a new node key. Rotating to the current key cancels a pending rotation. A key that has no
+/// [cosigner](cosigners) takes that of the key which answered before it, so a node can change its key in place.
 ///
 /// Naming one of the member's own observers does what removing it and then naming its key would. A standby is thus never
 /// shut out between the two, when it may be its bank's only way to the ledger.
@@ -24,6 +26,9 @@ pub fn rotate_key(context: &mut ExecutionContext, id: MemberId, key: PublicKey) 
     let is_own = member.node_key == key || member.next_node_key == Some(key);
     let changes_answerer = key != member.answering_key();
     require(is_own || !context.registry.uses_node_key(key), Refusal::KeyInUse)?;
+    if let Some(cosigner) = cosigners::of(&context.registry, id, member.answering_key()) {
+        cosigners::learn(context.edit(), id, key, cosigner);
+    }
     let member = &mut context.edit()[id];
     if let Some(call) = member.call.as_mut().filter(|_| changes_answerer) {
         // The voting key that was offered is on a node to which the seat will not go.

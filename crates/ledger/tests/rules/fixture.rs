@@ -231,7 +231,9 @@ impl Net {
         self.open_roll_call();
         let epoch = self.epoch;
         for (member, _) in self.seats() {
-            self.does(node(member), offer(epoch, voting_secret(member, epoch.0).public(), version));
+            let answer =
+                self.endorsed(member, offer(epoch, voting_secret(member, epoch.0).public(), version));
+            self.does(node(member), answer);
         }
         assert_eq!(self.checkpoint().unwrap().next_version, version);
     }
@@ -358,12 +360,30 @@ impl Net {
     }
 
     pub fn answer(&mut self, member: u32) {
-        self.does(node(member), offer(self.epoch, voting_secret(member, self.epoch.0).public(), 1));
+        assert_eq!(self.answer_with(node(member), member), Ok(Outcome::Done));
+    }
+
+    /// The answer as the member's honest node sends it. From version 4 its cosigner endorses it. The sitting key introduces that
+    /// cosigner, and the operator of a member with no seat first names it.
+    pub fn endorsed(&mut self, member: u32, answer: Operation) -> Operation {
+        let (version, seats) = self.ledger.committed().seating();
+        if version < ENDORSED_FROM_VERSION {
+            return answer;
+        }
+        let (cosigner, status) = (key(format!("cosigner {member}")).public(), self.member(member));
+        let node_key = status.next_node_key.unwrap_or(status.node_key);
+        let sitting = seats.iter().find(|seat| seat.member == MemberId(member)).map(|seat| seat.voting_key);
+        if sitting.is_none() && self.ledger.committed().cosigner_of(MemberId(member), node_key).is_none() {
+            self.does(operator(member), Operation::NameCosigner { node_key, cosigner });
+        }
+        let introduction = sitting.map(|key| Introduction { key, proof: BlsSignature::ZERO });
+        answer.endorsed(Some(Endorsement { cosigner, signature: Signature::ZERO, introduction }))
     }
 
     /// Answers with the node key of this name.
     pub fn answer_with(&mut self, name: impl ToString, member: u32) -> Result<Outcome, Skip> {
-        let answer = offer(self.epoch, voting_secret(member, self.epoch.0).public(), 1);
+        let answer =
+            self.endorsed(member, offer(self.epoch, voting_secret(member, self.epoch.0).public(), 1));
         self.send_with(&key(name), node(member), answer)
     }
 

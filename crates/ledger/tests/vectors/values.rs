@@ -39,6 +39,12 @@ pub fn requests() -> Vec<Value> {
         min_stake: Some(Stake(4)),
         quota: Some(Quota::default()),
     };
+    let endorsement =
+        Endorsement::sign(&key("cosigner"), voting, KeyOffer::RollCall(NETWORK, MemberId(4), epoch));
+    let sitting = VotingSecret::from_seed(&[4; 64]);
+    let introduced = KeyOffer::Introduction(NETWORK, MemberId(4), epoch, endorsement.cosigner);
+    let introduction =
+        sitting.prove(introduced, None).map(|proof| Introduction { key: sitting.public(), proof });
     let operations = [
         (client(1), Void),
         (client(1), Transfers { all_or_nothing: true, transfers }),
@@ -64,6 +70,13 @@ pub fn requests() -> Vec<Value> {
         (governor(3), Approve(Motion::SetQuota { member: MemberId(2), quota: Quota::default() })),
         (governor(3), Approve(Motion::AllowVersion { version: 2 })),
         (node(4), Answer { epoch, key: voting, possession, newest_version: 1 }),
+        (node(4), Answer { epoch, key: voting, possession, newest_version: 4 }.endorsed(Some(endorsement))),
+        (
+            node(4),
+            Answer { epoch, key: voting, possession, newest_version: 4 }
+                .endorsed(Some(Endorsement { introduction, ..endorsement })),
+        ),
+        (operator(2), NameCosigner { node_key: public, cosigner: endorsement.cosigner }),
         (node(4), Close { epoch }),
         (node(4), VouchArchives { epoch, revision: 3 }),
         (node(4), HoldHistory { epoch, through: Position(12), revision: 2 }),

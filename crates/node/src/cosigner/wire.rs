@@ -19,7 +19,7 @@ use crate::runtime::listen;
 use crate::{Config, limits};
 
 /// The number is that of the messages in `epochal_consensus::cosigning`.
-const PROTOCOL: &[u8] = b"epochal-cosigner/2";
+const PROTOCOL: &[u8] = b"epochal-cosigner/3";
 
 pub type Stream = TlsStream<TcpStream>;
 

@@ -30,6 +30,12 @@ async fn the_version_moves_only_with_a_quorum_of_stake_and_then_an_old_node_only
         ceiling: Some(Stake(19 * least.0)),
     };
     solo.genesis.founders.insert(0, pioneer);
+    let listing = epochal_ledger::GenesisListing {
+        member: PIONEER,
+        cosigner: Some(key(7).public()),
+        ..Default::default()
+    };
+    solo.genesis.directory.members = vec![listing];
     let genesis = solo.home.found(&solo.genesis, None, voting_key()).unwrap();
     solo.start();
 
@@ -48,6 +54,8 @@ async fn the_version_moves_only_with_a_quorum_of_stake_and_then_an_old_node_only
         let possession = fresh.prove_possession(network, PIONEER, epoch);
         let answer =
             Operation::Answer { epoch, key: fresh.public(), possession, newest_version: VERSION + 1 };
+        let offer = KeyOffer::RollCall(network, PIONEER, epoch);
+        let answer = answer.endorsed(Some(Endorsement::sign(&key(7), fresh.public(), offer)));
         let message = Message::Answer(sign(Sender::Node(PIONEER), 0, &node_key, answer));
         solo.overhear(Event::Message { from: node_key.public(), message });
     };

@@ -13,11 +13,13 @@
 
 mod accusations;
 mod early;
+mod endorser;
 mod handover;
 mod lagging;
 mod own_requests;
 mod reconfiguration;
 mod roll_call;
 
+pub(crate) use endorser::Endorser;
 pub(crate) use lagging::{Laggards, Lagging, Standing};
 pub(crate) use reconfiguration::Reconfiguration;

@@ -8,6 +8,7 @@ use epochal_consensus::Safety;
 use epochal_ledger::{Directory, Snapshot};
 use epochal_protocol::{MemberId, Operation, Payload, Position, Request, RequestId, Sender, Sequence, Time};
 
+use super::Endorser;
 use crate::Message;
 use crate::context::Context;
 use crate::mempool::{Leader, overdue};
@@ -148,7 +149,10 @@ impl OwnRequests {
     pub fn ask_for_rekeying(&mut self, cx: &Context, safety: &Safety, ledger: &Snapshot, out: &mut Outbox) {
         let epoch = cx.epoch();
         if !self.has_asked_for_rekeying
-            && self.answers_for(safety).is_some_and(|member| ledger.allows_rekey(member, epoch))
+            && let Some(member) = self.answers_for(safety)
+            && ledger.allows_rekey(member, epoch)
+            // A member has one such request in an epoch, which must not go on an answer that would be skipped.
+            && Endorser::of(cx, safety, ledger, member).unnamed().is_none()
         {
             self.has_asked_for_rekeying = true;
             self.sign(cx, &Operation::RequestRekey { epoch }, out);

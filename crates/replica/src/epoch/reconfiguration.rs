@@ -6,6 +6,7 @@ use epochal_protocol::{
     Checkpoint, Entropy, Evidence, Invalid, MemberId, Operation, Position, PublicKey, Request, Sender, Time,
 };
 
+use super::Endorser;
 use super::accusations::Accusations;
 use super::early::EarlyMessages;
 use super::handover::Handover;
@@ -110,9 +111,15 @@ impl Reconfiguration {
             behind <= limits::SHORT_REPLAY
                 && !cx.tuning.copy.prefers_state_sync(behind, executor.state_bytes())
         };
-        let is_called = is_ready && roll_call.take_call(member);
-        if is_called || (is_awake && roll_call.take_summons(cx, is_near)) {
-            safety.answer(member);
+        if roll_call.open().is_some() || roll_call.is_summoned(cx, is_near) {
+            let endorser = Endorser::of(cx, safety, executor.committed(), member);
+            // A node answers only once, so it waits while the ledger would skip that.
+            if endorser.unnamed().is_none()
+                && ((is_ready && roll_call.take_call(member))
+                    || (is_awake && roll_call.take_summons(cx, is_near)))
+            {
+                safety.answer(member, endorser == Endorser::ToBeIntroduced);
+            }
         }
         if let Some(pledge) = safety.poll_answer(&cx.node_key, &mut out.rng, self.entropy) {
             out.pledge(pledge);

@@ -7,6 +7,7 @@ use epochal_protocol::{Checkpoint, TrustError};
 
 use super::Replica;
 use crate::context::Context;
+use crate::epoch::Endorser;
 use crate::execution::ExecutorHandle;
 use crate::mempool::{Leader, Route};
 use crate::ordering;
@@ -174,6 +175,23 @@ impl Replica {
         let mut members = ledger.map(|ledger| ledger.members()).unwrap_or_default();
         // A release can be taken back, so an old ledger's is not repeated.
         members.iter_mut().for_each(|member| member.safe_to_switch_off &= is_serving);
+        let node_key = cx.node_key.public();
+        let answers = ledger.and_then(|ledger| ledger.answered_for_by(node_key));
+        let owner = answers
+            .or(members.iter().find(|member| member.observers.contains(&node_key)).map(|member| member.id));
+        // An old ledger may know only of the cosigner before this one.
+        let unnamed_cosigner = match (ledger, owner) {
+            (Some(ledger), Some(owner)) if is_serving => {
+                Endorser::of(cx, &self.safety, ledger, owner).unnamed()
+            }
+            _ => None,
+        };
+        let must_name = answers.and(unnamed_cosigner).map(|cosigner| {
+            format!(
+                "the ledger does not know this node's cosigner, so the node can answer no roll call. If this is your \
+                 node, run `epochal validator name-cosigner {node_key} {cosigner}` with the operator key"
+            )
+        });
         Status {
             network: cx.committee.network(),
             epoch: cx.epoch(),
@@ -186,7 +204,7 @@ impl Replica {
             height: self.ordering.committed_height(),
             position: self.catch_up.position(),
             time: self.catch_up.executor().map(|executor| executor.head().time).unwrap_or_default(),
-            node_key: cx.node_key.public(),
+            node_key,
             member: self.epoch.member(),
             role: self.role(),
             whole: is_whole,
@@ -195,7 +213,9 @@ impl Replica {
             trouble: trust::check_version(cx)
                 .err()
                 .or(self.trust.trouble().map(String::from))
-                .or(self.on_conflict().as_ref().map(ToString::to_string)),
+                .or(self.on_conflict().as_ref().map(ToString::to_string))
+                .or(must_name),
+            unnamed_cosigner,
             cosigner: self.cosigner.state(cx.now, &self.safety),
             committee,
             quorum: cx.committee.quorum(),

@@ -788,6 +788,38 @@ class Fence:
     """Voids every unused sequence below its own, which must be a multiple of 2^17."""
 
 
+@dataclass(frozen=True)
+class Introduction:
+    """A sitting voting key's word for a cosigner that the ledger does not know yet."""
+
+    key: VotingKey
+    proof: Annotated[bytes, fixed(48)]
+
+
+@dataclass(frozen=True)
+class Endorsement:
+    """A cosigner's key, and its signature on a voting key."""
+
+    cosigner: Key
+    signature: Annotated[bytes, fixed(64)]
+    introduction: Introduction | None = None
+
+
+@dataclass(frozen=True)
+class CosignedAnswer(Answer):
+    """An answer to the roll call whose key the node's cosigner has signed."""
+
+    endorsement: Endorsement
+
+
+@dataclass(frozen=True)
+class NameCosigner:
+    """Says which cosigner must endorse the roll-call answers of the member's node with this key."""
+
+    node_key: Key
+    cosigner: Key
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Banking = Detailed | Message | ProvePayment
 _Netting = Queue | Unqueue | SettleNet
@@ -817,10 +849,11 @@ OperatorOperation = (
     | SetAllowance
     | SetTreasury
     | RequireApproval
+    | NameCosigner
 )
 RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
-NodeOperation = _Handover | VouchArchives | RequestRekey
+NodeOperation = _Handover | VouchArchives | RequestRekey | CosignedAnswer
 # The order gives the variants their numbers.
 Operation = (
     Void
@@ -843,4 +876,6 @@ Operation = (
     | ApprovePayment
     | _Netting
     | Fence
+    | CosignedAnswer
+    | NameCosigner
 )

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_consensus::cosigning::{Answer, Cosigner, Deferred, Halves, Pairing, Request, Taken};
-use epochal_protocol::{SecretKey, SeededRng, Time};
+use epochal_protocol::{Endorsement, KeyOffer, Operation, SecretKey, SeededRng, Time};
 use epochal_replica::Event;
 use epochal_storage::{CosignerFolder, FaultyDisk, StoreError};
 
@@ -17,7 +17,7 @@ const DELAY: Duration = Duration::from_micros(100);
 
 /// All that outlasts a crash of a cosigner.
 pub(crate) struct CosignerMachine {
-    key: SecretKey,
+    pub key: SecretKey,
     pub pairing: Pairing,
     pub disk: FaultyDisk,
     pub backup: Option<FaultyDisk>,
@@ -149,6 +149,16 @@ impl World {
         self.cosigner(id).halves()
     }
 
+    /// An answer to the roll call, as a bank sends it that makes its cosigner endorse any key.
+    pub fn endorse(&self, id: MachineId, answer: Operation) -> Operation {
+        let (Operation::Answer { epoch, key, .. }, Some(member)) = (&answer, self.member(id)) else {
+            return answer;
+        };
+        let offer = KeyOffer::RollCall(self.network_id, member, *epoch);
+        let endorsement = Endorsement::sign(&self.cosigner(id).key, *key, offer);
+        answer.endorsed(Some(endorsement))
+    }
+
     /// The machines that use the same cosigner as this one.
     fn users(&self, id: MachineId) -> Vec<MachineId> {
         self.machines().filter(|&other| self.machines[other].cosigner == self.machines[id].cosigner).collect()
@@ -259,6 +269,15 @@ impl World {
         self.note(id, "had its cosigner wiped");
         let disk = FaultyDisk::new(self.rng.seed());
         self.replace_cosigner_disk(id, disk);
+    }
+
+    /// Kills a node, and pairs it with a new cosigner.
+    pub fn replace_cosigner(&mut self, id: MachineId) {
+        self.crash(id, Crash::Kill);
+        let CosignerMachine { key, pairing, .. } = CosignerMachine::new(&mut self.rng);
+        self.wipe_cosigner(id);
+        let machine = self.cosigner_mut(id);
+        (machine.key, machine.pairing) = (key, pairing);
     }
 
     fn replace_cosigner_disk(&mut self, id: MachineId, disk: FaultyDisk) {

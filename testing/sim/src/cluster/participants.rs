@@ -1,7 +1,7 @@
 //! The banks, the governor and the clients of a run, with their keys and their genesis.
 
 use epochal_consensus::cosigning::make_founding_key;
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisDirectory, GenesisListing, Rules};
 use epochal_protocol::{
     AccountId, ClientId, Epoch, MemberId, NetworkId, SecretKey, SeededRng, Stake, Time, VotingSecret,
 };
@@ -141,13 +141,19 @@ impl Participants {
             accounts.push(run(population.accounts, BALANCE, first, polite));
             accounts.push(run(rude, TREASURY_BALANCE, first + polite, rude));
         }
+        let listing = |(member, (_, machine)): (u32, &(_, CosignerMachine))| GenesisListing {
+            member: MemberId(member),
+            cosigner: Some(machine.pairing.cosigner),
+            ..Default::default()
+        };
+        let members = (0..).zip(&self.founders).map(listing).collect();
         Genesis {
             name: "simulated".into(),
             time: START_TIME,
             version: epochal_protocol::VERSION,
-            directory: Default::default(),
             tags: None,
             predecessor: None,
+            directory: GenesisDirectory { overseer: None, members },
             rules,
             governors: vec![self.governor.public()],
             governor_threshold: 1,

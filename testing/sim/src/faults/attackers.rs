@@ -123,8 +123,10 @@ impl World {
         let Some(process) = &mut machine.process else { return };
         if process.attacker.is_none() && !machine.attacks.is_empty() {
             let node_key = self.participants.banks[machine.bank].node.clone();
-            process.attacker =
-                Some(ByzantineNode::new(node_key, &machine.trust.given().checkpoint, &self.plan.tuning));
+            let mut attacker =
+                ByzantineNode::new(node_key, &machine.trust.given().checkpoint, &self.plan.tuning);
+            attacker.steal_cosigner_key(self.cosigners[machine.cosigner].key.clone());
+            process.attacker = Some(attacker);
         }
         process.attacker.iter_mut().for_each(|attacker| attacker.tell(machine.attacks.clone()));
     }

@@ -240,7 +240,7 @@ impl FaultPhase {
         let accused = rng.pick(founders.filter(|&id| world.history.was_accused(world.member(id))));
         match (rng.within(0..=5), mover, accused) {
             (how @ (0 | 1), Some(id), _) if world.machines().len() < self.max_machines => {
-                let (successor, _) = world.rotate_node_key(id);
+                let (successor, _) = if how == 0 { world.move_node(id) } else { world.rotate_node_key(id) };
                 if how == 1 {
                     // Whoever starts the old machine again is a thief of the node key alone.
                     world.swap_node_key(id, successor);

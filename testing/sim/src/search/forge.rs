@@ -153,7 +153,7 @@ impl Forge {
                 let possession = key.prove_possession(world.network_id, world.member(id)?, epoch);
                 let newest_version = epochal_protocol::VERSION;
                 let operation = Operation::Answer { epoch, key: key.public(), possession, newest_version };
-                let answer = node_request(world, id, &operation)?;
+                let answer = node_request(world, id, &world.endorse(id, operation))?;
                 let answer = if spoiled { spoil(&answer) } else { answer };
                 if forwarded { forward(Payload::new([&answer])) } else { Message::Answer(answer) }
             }

@@ -104,6 +104,26 @@ impl World {
         (id, self.submit(Sender::Operator(member), &operator, &operation))
     }
 
+    /// Like [`Self::rotate_node_key`], for a machine that will keep its own cosigner, which the member names too.
+    pub fn move_node(&mut self, validator: MachineId) -> (MachineId, RequestId) {
+        let (successor, request) = self.rotate_node_key(validator);
+        self.name_cosigner(successor);
+        (successor, request)
+    }
+
+    /// The member that runs this machine names its cosigner.
+    pub fn name_cosigner(&mut self, id: MachineId) -> RequestId {
+        let member = self.owner(id).expect("only a member has an operator");
+        let bank = self.participants.banks.iter().find(|bank| bank.member == Some(member)).expect("admitted");
+        let (node_key, cosigner) =
+            (self.machines[id].node_key, self.cosigners[self.machines[id].cosigner].pairing.cosigner);
+        self.submit(
+            Sender::Operator(member),
+            &bank.operator.clone(),
+            &Operation::NameCosigner { node_key, cosigner },
+        )
+    }
+
     /// Whether a machine's member has asked for a node key to replace this machine's.
     pub fn is_replaced(&self, id: MachineId) -> bool {
         self.participants.banks[self.machines[id].bank].is_moving
@@ -169,6 +189,8 @@ impl World {
         let next = match (step, outcome) {
             (Step::Admit, Outcome::Created(member)) => {
                 bank.member = Some(MemberId(member as u32));
+                let machine = self.machines().find(|&id| self.machines[id].bank == number);
+                self.name_cosigner(machine.expect("a bank applies with its machine"));
                 Step::RegisterClient
             }
             (Step::RegisterClient, Outcome::Created(client)) => {

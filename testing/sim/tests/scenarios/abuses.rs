@@ -92,7 +92,7 @@ fn delay_of_the_close(also_sign_twice: bool) -> Verdict<Duration> {
         let (member, fresh) =
             (world.member(id).expect("a founder"), VotingSecret::from_seed(&[id as u8; 64]));
         let (key, possession) = (fresh.public(), fresh.prove_possession(network, member, epoch));
-        let answer = Operation::Answer { epoch, key, possession, newest_version: VERSION };
+        let answer = world.endorse(id, Operation::Answer { epoch, key, possession, newest_version: VERSION });
         let request = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
         let answer = Request::sign(network, &keys[id].0, request, &answer).expect("a node may answer");
         world.slip(id, VICTIM, Message::Answer(answer));

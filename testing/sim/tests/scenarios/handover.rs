@@ -383,7 +383,8 @@ fn a_leaver_that_is_too_old_for_the_next_version_still_hands_on_the_checkpoint()
     wait(&mut world, "the roll call opens", |world| {
         world.status(0).is_some_and(|it| it.roll_call.is_some())
     })?;
-    world.say_as(3, &Operation::Answer { epoch, key, possession, newest_version: VERSION + 1 });
+    let answer = world.endorse(3, Operation::Answer { epoch, key, possession, newest_version: VERSION + 1 });
+    world.say_as(3, &answer);
     (0..3).try_for_each(|id| wait_for_role(&mut world, id, Role::Outdated))?;
     assert_eq!(stakes(&world), [0, 32, 32, 1000]);
     Ok(())

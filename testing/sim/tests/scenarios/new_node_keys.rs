@@ -9,7 +9,7 @@ use crate::script::*;
 /// Each of these members starts a node with its next key, which follows as an observer until the close.
 fn prepare_new_nodes(world: &mut World, movers: &[MachineId]) -> Verdict {
     for &id in movers {
-        let (successor, request) = world.rotate_node_key(id);
+        let (successor, request) = world.move_node(id);
         wait(world, "the rotation is saved", |world| world.saved(request).is_some())?;
         world.start(successor)?;
         wait_for_role(world, successor, Role::Observing)?;
@@ -47,7 +47,7 @@ fn one_of_four_changes_its_node_key_while_another_is_down() -> Verdict {
 #[test]
 fn a_seat_moves_to_a_new_node_key_only_with_its_answer() -> Verdict {
     let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
-    let (successors, requests): (Vec<_>, Vec<_>) = (0..4).map(|id| world.rotate_node_key(id)).unzip();
+    let (successors, requests): (Vec<_>, Vec<_>) = (0..4).map(|id| world.move_node(id)).unzip();
     wait(&mut world, "the rotations are saved", |world| {
         requests.iter().all(|&id| world.saved(id).is_some())
     })?;
@@ -70,7 +70,7 @@ fn a_seat_moves_to_a_new_node_key_only_with_its_answer() -> Verdict {
 #[test]
 fn a_node_with_the_waiting_key_asks_for_a_close_by_itself() -> Verdict {
     let mut world = running(Plan { load: None, rekey_seconds: 1, ..Plan::calm(&[25; 4]) })?;
-    let (successor, request) = world.rotate_node_key(0);
+    let (successor, request) = world.move_node(0);
     wait(&mut world, "the rotation is saved", |world| world.saved(request).is_some())?;
     world.crash(0, Crash::Kill);
     world.start(successor)?;

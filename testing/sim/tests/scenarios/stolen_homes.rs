@@ -278,7 +278,6 @@ fn homes_that_are_stolen_while_their_keys_sit_cannot_undo_a_receipt() -> Verdict
 
 /// With a quorum of such keys, the thieves would certify whatever they liked in the next epoch.
 #[test]
-#[epochal_known_bug::known_bug("N401", fails_with = "the thief's key is seated")]
 fn a_stolen_home_cannot_seat_a_key_that_needs_no_cosigner() -> Verdict {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
     world.judge_outcomes_only();
@@ -297,6 +296,58 @@ fn a_stolen_home_cannot_seat_a_key_that_needs_no_cosigner() -> Verdict {
     }
     let seats = world.history.seats(epoch.next());
     assert!(seats.iter().all(|seat| seat.voting_key != key), "the thief's key is seated");
+    stayer_votes_with_the_others(&mut world)
+}
+
+/// Its first try is all that a thief can do. That must not use up the request for a close which its second needs.
+#[test]
+fn a_home_with_a_new_cosigner_gets_a_voting_key_only_once_its_operator_names_it() -> Verdict {
+    let mut world = running(Plan { load: None, rekey_seconds: 1, ..Plan::calm(&[25; 4]) })?;
+    world.replace_cosigner(3);
+    world.start(3)?;
+    wait_for_role(&mut world, 3, Role::Observing)?;
+    world.run_for(seconds(3))?;
+    assert_eq!(world.history.epoch(), Epoch(1));
+    assert!(world.status(3).expect("running").trouble.is_some_and(|it| it.contains("name-cosigner")));
+    world.call_close();
+    wait_for_epoch(&mut world, Epoch(2))?;
+    assert_eq!(world.history.seats(Epoch(2))[3].voting_key, world.history.seats(Epoch(1))[3].voting_key);
+
+    world.name_cosigner(3);
+    wait_for_role(&mut world, 3, Role::Voting)?;
+    assert_eq!(world.status(3).expect("running").trouble, None);
+    world.crash(0, Crash::Kill);
+    settle(&mut world, Some(3)).map(drop)
+}
+
+#[test]
+fn a_node_whose_ledger_is_from_before_its_new_cosigner_reports_no_trouble() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    world.replace_cosigner(3);
+    let request = world.name_cosigner(3);
+    wait(&mut world, "the naming is saved", |world| world.saved(request).is_some())?;
+    world.lose_messages(Box::new(|_, to, _| to == 3));
+    world.start(3)?;
+    world.run_for(seconds(1))?;
+    assert_eq!(world.status(3).expect("running").trouble, None);
+    Ok(())
+}
+
+#[test]
+fn a_new_cosigner_answers_the_roll_call_during_which_its_operator_names_it() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    world.replace_cosigner(3);
+    world.start(3)?;
+    wait_for_role(&mut world, 3, Role::Observing)?;
+    world.call_close();
+    wait(&mut world, "the roll call opens", |world| {
+        world.status(3).is_some_and(|it| it.roll_call.is_some())
+    })?;
+    world.run_for(ms(300))?;
+    assert_eq!(world.history.epoch(), Epoch(1));
+    world.name_cosigner(3);
+    wait_for_role(&mut world, 3, Role::Voting)?;
+    assert_eq!(world.history.epoch(), Epoch(2));
     Ok(())
 }
 

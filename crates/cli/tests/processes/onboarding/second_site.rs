@@ -223,6 +223,11 @@ impl<'a> Drill<'a> {
         // The operator's everyday requests leave the papers valid.
         banks
             .run('a', "epochal member register-client $(epochal keygen later.key) --as 0 --key operator.key");
+        this.awaits_refusal("name-cosigner");
+        let [node_key, cosigner] = ["node_key", "unnamed_cosigner"]
+            .map(|field| this.banks.run(STANDBY, &format!("epochal status --json | jq -r .{field}")));
+        let keys = [("NODE_KEY", node_key.trim()), ("COSIGNER_KEY", cosigner.trim()), ("NUMBER", "0")];
+        this.banks.run('a', &runbook.take("validator name-cosigner", &keys));
         this.awaits(STANDBY, &runbook.take("standby check", &[HOME]), READY);
         assert_eq!(runbook.untaken(), [""; 0]);
         this

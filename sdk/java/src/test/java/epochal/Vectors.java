@@ -83,6 +83,11 @@ final class Vectors {
                     request.sequence(),
                     "operation",
                     plain(request.operation())));
+            if (request.operation() instanceof Operation.CosignedAnswer it) {
+                var answer = new Operation.Answer(it.epoch(), it.key(), it.possession(), it.newestVersion());
+                fields.put("operation", plain(answer));
+                fields.put("endorsement", plain(it.endorsement()));
+            }
             request.details().ifPresent(details -> fields.put("details", plain(details)));
             request.deadline().ifPresent(deadline -> fields.put("deadline", plain(deadline)));
             return fields;

@@ -354,6 +354,24 @@ public sealed interface Operation {
     @SentBy(Role.CLIENT)
     record Fence() implements Operation {}
 
+    /** A node answers the roll call, with a key that its cosigner has signed. */
+    @Variant(48)
+    @SentBy(Role.NODE)
+    record CosignedAnswer(
+            long epoch, VotingKey key, @Fixed(48) Bytes possession, int newestVersion, Endorsement endorsement)
+            implements Operation {}
+
+    /** A cosigner's key, and its signature on a voting key. */
+    record Endorsement(@Fixed(32) Bytes cosigner, @Fixed(64) Bytes signature, Optional<Introduction> introduction) {}
+
+    /** A sitting voting key's word for a cosigner that the ledger does not know yet. */
+    record Introduction(VotingKey key, @Fixed(48) Bytes proof) {}
+
+    /** Says which cosigner must endorse the roll-call answers of the member's node with this key. */
+    @Variant(49)
+    @SentBy(Role.OPERATOR)
+    record NameCosigner(@Fixed(32) Bytes nodeKey, @Fixed(32) Bytes cosigner) implements Operation {}
+
     /** A payment, with the position at which it was queued. */
     record QueuedPayment(long position, Transfer transfer) {}
 }
