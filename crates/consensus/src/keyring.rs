@@ -9,9 +9,11 @@
 
 use std::ops::RangeBounds;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
-    BlsKey, CertifiedCheckpoint, Checkpoint, Epoch, QuorumSignature, Request, VotingKey, VotingSecret,
+    BlsKey, CertifiedCheckpoint, Checkpoint, ENDORSED_FROM_VERSION, Epoch, Mask, PublicKey, QuorumSignature,
+    Request, VotingKey, VotingSecret,
 };
 use zeroize::Zeroizing;
 
@@ -59,6 +61,37 @@ struct HeldKey {
     answer: Option<Request>,
     /// The epoch of the first checkpoint that could have named it and did not.
     retired_by: Option<Epoch>,
+}
+
+/// What is stored beside a node's seed, to make a key of it again.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum StoredForm {
+    /// The seed is all of the key, as it was before there were cosigners.
+    Whole,
+    /// The cosigner has the half with this public key.
+    Split(BlsKey),
+    /// The cosigner also has the mask of the Ed25519 part, whose public key is the second field.
+    Masked(BlsKey, PublicKey),
+}
+
+impl StoredForm {
+    /// The form of this key's [seed](VotingSecret::seed).
+    pub fn of(secret: &VotingSecret) -> Self {
+        match secret.other_half() {
+            None => Self::Whole,
+            Some(half) if secret.is_masked() => Self::Masked(half, secret.public().ed25519),
+            Some(half) => Self::Split(half),
+        }
+    }
+
+    /// The key with this seed, unless the other half is no valid key.
+    pub fn read(self, seed: &[u8; 64]) -> Option<VotingSecret> {
+        match self {
+            Self::Whole => Some(VotingSecret::from_seed(seed)),
+            Self::Split(half) => VotingSecret::from_seed(seed).with_half(half),
+            Self::Masked(half, ed25519) => VotingSecret::from_masked_seed(seed, ed25519).with_half(half),
+        }
+    }
 }
 
 impl Keyring {
@@ -209,42 +242,59 @@ impl Keyring {
         }
     }
 
+    /// Takes in the masks of the keys that have these Ed25519 parts.
+    pub(crate) fn take_masks(&mut self, masks: &[(PublicKey, Mask)]) {
+        for secret in self.secrets_mut() {
+            let mask = masks.iter().find(|(key, _)| *key == secret.public().ed25519);
+            if let Some(unmasked) = mask.and_then(|(_, mask)| secret.with_mask(mask)) {
+                *secret = unmasked;
+            }
+        }
+    }
+
+    fn secrets_mut(&mut self) -> impl Iterator<Item = &mut VotingSecret> {
+        let standby = self.standby.iter_mut().map(|standby| &mut standby.secret);
+        self.keys.iter_mut().map(|key| &mut key.secret).chain(standby)
+    }
+
     /// Encodes the keyring, secrets included, into a buffer that is wiped when dropped.
+    ///
+    /// It masks the keys only from the protocol version that the release before cannot run, so a rollback works until then.
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
+        let masks = self.checkpoint.checkpoint.next_version >= ENDORSED_FROM_VERSION;
+        let secrets =
+            Vec::from_iter(self.secrets().map(|secret| if masks { secret.masked() } else { secret.clone() }));
         let public: Vec<_> =
             self.keys.iter().map(|key| (key.offered_for, &key.answer, key.retired_by)).collect();
-        let halves = Vec::from_iter(self.secrets().map(VotingSecret::other_half));
-        let public = codec::encode(&(halves, &self.checkpoint, public));
+        let forms = Vec::from_iter(secrets.iter().map(StoredForm::of));
+        let public = codec::encode(&(forms, &self.checkpoint, public));
         let erased = self.standby.as_ref().map(|standby| codec::encode(&standby.erased)).unwrap_or_default();
         // Sized once, since a vector that grows leaves copies of the secrets behind.
         let capacity = public.len() + 64 * (self.keys.len() + 1) + erased.len();
         let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
         bytes.extend(public);
-        self.secrets().for_each(|secret| bytes.extend(secret.seed()));
+        secrets.iter().for_each(|secret| bytes.extend(secret.seed()));
         bytes.extend(erased);
         bytes
     }
 
     /// Decodes the output of [`Self::encode`].
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let halves: Vec<Option<BlsKey>> = borsh::BorshDeserialize::deserialize(&mut bytes)?;
+        let forms: Vec<StoredForm> = BorshDeserialize::deserialize(&mut bytes)?;
         let mut keyring = Self::decode_format_2(bytes)?;
         let mismatch = || Malformed("the keyring's halves do not match its keys".into());
-        if halves.len() != keyring.secrets().count() {
+        if forms.len() != keyring.secrets().count() {
             return Err(mismatch());
         }
-        let standby = keyring.standby.iter_mut().map(|standby| &mut standby.secret);
-        for (secret, half) in keyring.keys.iter_mut().map(|key| &mut key.secret).chain(standby).zip(halves) {
-            if let Some(half) = half {
-                *secret = secret.with_half(half).ok_or_else(mismatch)?;
-            }
+        for (secret, form) in keyring.secrets_mut().zip(forms) {
+            *secret = form.read(secret.seed()).ok_or_else(mismatch)?;
         }
         Ok(keyring)
     }
 
-    /// Decodes a keyring of disk format 2, whose keys are whole. It is today's, without the list of halves in front.
+    /// Decodes a keyring of disk format 2, whose keys are whole. It is today's, without the list of forms in front.
     pub fn decode_format_2(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let (checkpoint, public): (_, Vec<_>) = borsh::BorshDeserialize::deserialize(&mut bytes)?;
+        let (checkpoint, public): (_, Vec<_>) = BorshDeserialize::deserialize(&mut bytes)?;
         let mismatch = || Malformed("the keyring's secrets do not match its keys".into());
         let (seeds, rest) = bytes.split_at_checked(64 * public.len()).ok_or_else(mismatch)?;
         let standby = match rest.split_first_chunk() {

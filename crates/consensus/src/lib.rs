@@ -62,7 +62,7 @@ mod votes;
 
 pub use block_size_limit::BlockSizeLimit;
 pub use block_tree::{BlockNode, BlockTree};
-pub use keyring::{Keyring, Standby};
+pub use keyring::{Keyring, Standby, StoredForm};
 pub use pacemaker::{Pacemaker, Timeouts};
 pub use pledge::{Pledge, Recorded, Signed};
 pub use safety::{Progress, Safety, SafetyError};

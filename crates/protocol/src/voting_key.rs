@@ -2,6 +2,9 @@
 //!
 //! A validator's BLS key is the sum of two halves, of which its node makes one and its cosigner the other. Their signatures
 //! add up to an ordinary one, so no verifier can tell, and the two secrets never meet.
+//!
+//! The Ed25519 key is whole in the node's memory, since a proposal must be quick to sign and to check. On the node's disk it
+//! is hidden under a [`Mask`], which only the cosigner stores.
 
 use std::sync::Arc;
 
@@ -136,13 +139,26 @@ struct Secrets {
     seed: Zeroizing<[u8; 64]>,
     bls: min_sig::SecretKey,
     ed25519: SecretKey,
-    /// The key that the seed alone gives.
+    /// The node's key without the other half. While the seed is masked, its Ed25519 part is not that of `ed25519`.
     own: VotingKey,
     /// That key plus the other half, if there is one.
     public: VotingKey,
     other: Option<OtherHalf>,
+    /// The mask under which the seed can be stored, once the cosigner has given it.
+    mask: Option<Mask>,
 }
 
+/// A one-time pad for the Ed25519 part of a node's seed. It derives from the cosigner's half of that key, and is erased with it.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mask([u8; 32]);
+
+impl std::fmt::Debug for Mask {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Mask")
+    }
+}
+
+#[derive(Clone)]
 enum OtherHalf {
     Elsewhere(BlsKey),
     Joined(VotingSecret),
@@ -190,24 +206,81 @@ impl VotingSecret {
 
     /// Derives the BLS key from the first half of the seed, and the Ed25519 key from the second.
     pub fn from_seed(seed: &[u8; 64]) -> Self {
-        Self::derive(seed, None).expect("there is nothing to add")
+        Self::derive(seed, None, None, None).expect("there is nothing to add")
     }
 
-    fn derive(seed: &[u8; 64], other: Option<OtherHalf>) -> Option<Self> {
+    /// Reads the seed of a key that was [masked](Self::masked), and whose public Ed25519 key is `ed25519`.
+    pub fn from_masked_seed(seed: &[u8; 64], ed25519: PublicKey) -> Self {
+        Self::derive(seed, Some(ed25519), None, None).expect("there is nothing to add")
+    }
+
+    /// The public Ed25519 key is `true_key`, or else the seed's.
+    fn derive(
+        seed: &[u8; 64],
+        true_key: Option<PublicKey>,
+        other: Option<OtherHalf>,
+        mask: Option<Mask>,
+    ) -> Option<Self> {
         wiping_stack(|| {
             let bls = min_sig::SecretKey::key_gen(&seed[..32], &[]).expect("32 bytes are enough");
             let ed25519 = SecretKey::from_seed(seed.last_chunk().expect("64 bytes hold 32"));
-            let own = VotingKey { bls: BlsKey(bls.sk_to_pk().compress()), ed25519: ed25519.public() };
+            let own = VotingKey {
+                bls: BlsKey(bls.sk_to_pk().compress()),
+                ed25519: true_key.unwrap_or(ed25519.public()),
+            };
             let public = other.as_ref().map_or(Some(own), |other| own.plus(other.key()))?;
-            Some(Self(Arc::new(Secrets { seed: Zeroizing::new(*seed), bls, ed25519, own, public, other })))
+            Some(Self(Arc::new(Secrets {
+                seed: Zeroizing::new(*seed),
+                bls,
+                ed25519,
+                own,
+                public,
+                other,
+                mask,
+            })))
         })
+    }
+
+    /// The same key, with `pad` added to the Ed25519 part of its seed, and with `mask` for the mask that it knows.
+    fn padded(&self, pad: &Mask, mask: Option<Mask>) -> Self {
+        wiping_stack(|| {
+            let mut seed = self.0.seed.clone();
+            seed[32..].iter_mut().zip(&pad.0).for_each(|(byte, pad)| *byte ^= pad);
+            Self::derive(&seed, Some(self.0.own.ed25519), self.0.other.clone(), mask)
+                .expect("the halves are as they were")
+        })
+    }
+
+    /// As a cosigner's half, the mask for the node's.
+    pub fn mask(&self) -> Mask {
+        wiping_stack(|| Mask(blake3::derive_key("epochal proposal key mask", self.seed())))
+    }
+
+    /// The key as the node may store it, which can make no Ed25519 signature. It is unchanged unless it [knows its mask](Self::with_mask).
+    pub fn masked(&self) -> Self {
+        self.0.mask.as_ref().map_or_else(|| self.clone(), |mask| self.padded(mask, None))
+    }
+
+    /// Learns the key's mask, and takes that off if the key is masked. Returns `None` if it proves to be the wrong one.
+    pub fn with_mask(&self, mask: &Mask) -> Option<Self> {
+        let pad = if self.is_masked() { mask } else { &Mask([0; 32]) };
+        Some(self.padded(pad, Some(mask.clone()))).filter(|key| !key.is_masked())
+    }
+
+    /// Whether its Ed25519 signatures would be false, for want of the mask.
+    pub fn is_masked(&self) -> bool {
+        self.0.ed25519.public() != self.0.own.ed25519
+    }
+
+    fn with_other(&self, other: OtherHalf) -> Option<Self> {
+        Self::derive(self.seed(), Some(self.0.own.ed25519), Some(other), self.0.mask.clone())
     }
 
     /// Makes this secret one half of a key, whose other half is kept elsewhere. Returns `None` if that is no valid key.
     ///
     /// This is for a half that was [accepted](Self::accept_half) before it was stored.
     pub fn with_half(&self, half: BlsKey) -> Option<Self> {
-        Self::derive(self.seed(), Some(OtherHalf::Elsewhere(half)))
+        self.with_other(OtherHalf::Elsewhere(half))
     }
 
     /// Like [`Self::with_half`], and returns the proof of possession of the sum too. The other half must have
@@ -242,7 +315,8 @@ impl VotingSecret {
 
     /// The whole key, as someone has it who holds both machines. No validator does this; tests of attacks do.
     pub fn joined(&self, half: &Self) -> Self {
-        Self::derive(self.seed(), Some(OtherHalf::Joined(half.clone()))).expect("both halves are valid")
+        let joined = self.with_other(OtherHalf::Joined(half.clone())).expect("both halves are valid");
+        joined.with_mask(&half.mask()).unwrap_or(joined)
     }
 
     /// The public key of the other half, unless this key is whole.
@@ -290,7 +364,7 @@ impl VotingSecret {
         }
     }
 
-    /// Signs with the Ed25519 key, which the node has whole.
+    /// Signs with the Ed25519 key, which the node has whole unless it [is masked](Self::is_masked).
     pub(crate) fn sign(
         &self,
         network: NetworkId,

@@ -399,14 +399,20 @@ fn both_halves(cluster: &Cluster, node: usize) -> [VotingSecret; 2] {
         let own = keyring
             .secrets()
             .find(|secret| checkpoint.next.iter().any(|seat| seat.voting_key == secret.public()))?;
-        Some([own.clone(), halves(cluster, node)?.secret(own.public())?.clone()])
+        let other = halves(cluster, node)?.secret(own.public())?.clone();
+        Some([own.with_mask(&other.mask()).expect("it is this key's"), other])
     })
+}
+
+/// Each 16 bytes of a secret's seed, with its mask and without.
+fn pieces_of(secret: &VotingSecret) -> Vec<Vec<u8>> {
+    [secret.clone(), secret.masked()].iter().flat_map(|form| form.seed().chunks(16)).map(Vec::from).collect()
 }
 
 /// The files under `folder` that hold any 16 bytes of the secret, raw or in hexadecimal.
 fn traces(folder: &Path, secret: &VotingSecret) -> Vec<String> {
     let pieces: Vec<_> =
-        secret.seed().chunks(16).flat_map(|piece| [piece.to_vec(), hex::encode(piece).into()]).collect();
+        pieces_of(secret).into_iter().flat_map(|piece| [hex::encode(&piece).into(), piece]).collect();
     let search = |path: std::path::PathBuf| {
         if path.is_dir() {
             return traces(&path, secret);
@@ -474,7 +480,9 @@ fn a_running_validator_and_its_cosigner_have_nothing_of_their_erased_halves_in_m
             memory.iter().map(|part| memchr::memmem::find_iter(part, piece).count()).sum::<usize>()
         };
         let found = |half: usize| {
-            Vec::from_iter(keys.iter().map(|key| key[half].seed().chunks(16).map(copies).sum::<usize>()))
+            Vec::from_iter(
+                keys.iter().map(|key| pieces_of(&key[half]).iter().map(|piece| copies(piece)).sum::<usize>()),
+            )
         };
         assert!(found(own)[5] > 0, "the search finds the half that is in use");
         assert_eq!((&found(own)[..5], &found(1 - own)[..]), (&[0; 5][..], &[0; 6][..]), "on machine {own}");

@@ -3,7 +3,8 @@
 //! It owns the stamps. It knows nothing of the safety rules, and is given the record whenever it needs one.
 
 use epochal_protocol::{
-    BlsMessage, Domain, Epoch, Hash, KeyOffer, Proposal, PublicKey, SignatureShare, Timeout, Vote, VotingKey,
+    BlsMessage, Domain, Epoch, Hash, KeyOffer, Mask, Proposal, PublicKey, SignatureShare, Timeout, Vote,
+    VotingKey,
 };
 
 use super::messages::{Answer, Batch, Fence, Half, NewHalf, Pairing, Reply, Request, Save};
@@ -34,6 +35,8 @@ pub(crate) struct Draft {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Released(Vec<Signed>),
+    /// The cosigner has been read, and gave the masks of the keys with these Ed25519 parts.
+    Masks(Vec<(PublicKey, Mask)>),
     /// The cosigner has taken this record under a new life.
     Opened(Box<SigningRecord>),
     /// The cosigner still held this node's record when it was [checked](Client::check).
@@ -325,7 +328,7 @@ impl Client {
             ((_, Some(proposal)), _) => Some(Outcome::TermEnded(Fence::of(&proposal.header))),
             (
                 (Asked { request: Request::Read | Request::Check(_), .. }, _),
-                Reply::Held { record, halves },
+                Reply::Held { record, halves, masks },
             ) => {
                 let theirs = record.map(|sealed| self.pairing.as_ref()?.unseal(&sealed));
                 if matches!(self.phase, Phase::Open) {
@@ -335,7 +338,7 @@ impl Client {
                     Some(None) => Phase::Foreign,
                     theirs => Phase::Read(theirs.flatten().map(Box::new)),
                 };
-                None
+                matches!(self.phase, Phase::Read(_)).then_some(Outcome::Masks(masks))
             }
             ((Asked { request: Request::MakeHalf { .. }, .. }, _), Reply::Half(half)) => {
                 Some(Outcome::Half(half))

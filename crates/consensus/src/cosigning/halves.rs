@@ -2,7 +2,7 @@
 
 use borsh::BorshDeserialize;
 use epochal_protocol::codec::{self, Malformed};
-use epochal_protocol::{Epoch, VotingKey, VotingSecret};
+use epochal_protocol::{Epoch, Mask, PublicKey, VotingKey, VotingSecret};
 use zeroize::Zeroizing;
 
 /// A cosigner's halves of its node's voting keys.
@@ -31,6 +31,11 @@ impl Halves {
     /// The secret half of this key.
     pub fn secret(&self, key: VotingKey) -> Option<&VotingSecret> {
         self.get(key)?.secret.as_ref()
+    }
+
+    /// The mask of each split key, by its public Ed25519 key.
+    pub(super) fn masks(&self) -> Vec<(PublicKey, Mask)> {
+        self.0.iter().filter_map(|half| Some((half.key.ed25519, half.secret.as_ref()?.mask()))).collect()
     }
 
     /// What a thief who also has the node's half makes of it: the whole key, or the same if the other half is not here.

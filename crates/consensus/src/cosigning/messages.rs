@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    BlockRef, BlsKey, BlsMessage, Domain, Endorsement, Epoch, Hash, Header, KeyOffer, NetworkId, PublicKey,
-    SecretKey, Signature, SignatureShare, SignedMessage, SigningDomain, View, VotingKey, codec,
+    BlockRef, BlsKey, BlsMessage, BlsSignature, Domain, Endorsement, Epoch, Hash, Header, KeyOffer, Mask,
+    NetworkId, PublicKey, SecretKey, Signature, SignatureShare, SignedMessage, SigningDomain, View,
+    VotingKey, VotingSecret, codec,
 };
 
 use crate::SigningRecord;
@@ -129,6 +130,8 @@ pub enum Reply {
         record: Option<SealedRecord>,
         /// The halves.
         halves: Vec<Half>,
+        /// The mask of each split key, by its public Ed25519 key. A check is sent none.
+        masks: Vec<(PublicKey, Mask)>,
     },
     /// To a save.
     Saved {
@@ -152,6 +155,8 @@ pub struct NewHalf {
     pub key: BlsKey,
     /// Its part of the proof of possession.
     pub proof: SignatureShare,
+    /// The mask under which the node stores its own half.
+    pub mask: Mask,
     /// The endorsement of the whole key.
     pub endorsement: Endorsement,
     /// The cosigner's part of the introduction, if one was asked for and it has a half of the introducer.
@@ -186,6 +191,17 @@ impl Request {
 
     pub(crate) fn is_read(&self) -> bool {
         matches!(self, Self::Read | Self::Check(_))
+    }
+}
+
+impl NewHalf {
+    /// Adds this half to the node's, unless it is false. Returns the key, and its proof of possession for `offer`.
+    pub(crate) fn add_to(
+        &self,
+        nodes: &VotingSecret,
+        offer: KeyOffer,
+    ) -> Option<(VotingSecret, BlsSignature)> {
+        nodes.with_mask(&self.mask)?.accept_half(self.key, &self.proof, offer)
     }
 }
 

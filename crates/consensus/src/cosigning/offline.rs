@@ -51,14 +51,14 @@ pub(crate) fn split_key<E>(
 ) -> Result<(VotingSecret, BlsSignature), Error<E>> {
     let request = Request::MakeHalf { key: secret.own_half(), offered_for, offer, introducer: None };
     match ask(pairing, &request, exchange)?.reply {
-        Reply::Half(half) => secret.accept_half(half.key, &half.proof, offer).ok_or(Error::Invalid),
+        Reply::Half(half) => half.add_to(secret, offer).ok_or(Error::Invalid),
         _ => Err(Error::Invalid),
     }
 }
 
 /// Makes the node's half of a founder's first voting key, and the proof of possession that genesis needs.
 ///
-/// To store the half, keep its [seed](VotingSecret::seed) and its [other half](VotingSecret::other_half).
+/// To store the half, [mask](VotingSecret::masked) it, and keep its seed and its [form](crate::StoredForm).
 pub fn make_founding_key<E>(
     pairing: &Pairing,
     rng: &mut SeededRng,

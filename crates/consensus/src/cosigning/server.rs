@@ -113,7 +113,8 @@ impl Cosigner {
             Request::Ping => Ok(Reply::Done),
             Request::Fence(fence) => self.fence(*fence),
             Request::Read | Request::Check(_) => {
-                Ok(Reply::Held { record: self.register.record().cloned(), halves: self.halves() })
+                let masks = if *request == Request::Read { self.halves.masks() } else { Vec::new() };
+                Ok(Reply::Held { record: self.register.record().cloned(), halves: self.halves(), masks })
             }
             Request::Save(save) => self.save(save, hash),
             Request::MakeHalf { key, offered_for, offer, introducer } => {
@@ -222,6 +223,7 @@ impl Cosigner {
         Ok(Reply::Half(Box::new(NewHalf {
             key: secret.public().bls,
             proof: secret.prove_half(key, offer),
+            mask: secret.mask(),
             endorsement: Endorsement::sign(&self.key, key, offer),
             introduction: introducer.and_then(introduce),
         })))

@@ -78,7 +78,7 @@ impl Safety {
             return;
         };
         let offer = self.offer(member);
-        let Some((secret, possession)) = secret.accept_half(half.key, &half.proof, offer) else { return };
+        let Some((secret, possession)) = half.add_to(secret, offer) else { return };
         if !half.endorsement.holds(secret.public(), offer) {
             return;
         }

@@ -91,6 +91,11 @@ impl Safety {
                 }
                 progress.released = released;
             }
+            Some(Outcome::Masks(masks)) => {
+                self.keyring.take_masks(&masks);
+                // A key may be on the disk in another form than the protocol version now calls for.
+                self.keyring_changed |= !masks.is_empty();
+            }
             Some(Outcome::Opened(chosen)) => {
                 self.open(*chosen);
                 progress.has_opened = true;
@@ -167,7 +172,9 @@ impl Safety {
         // A signature here would replace the record of a key that the node will need when it gets there.
         let spoils =
             |record: &SigningRecord| record.signer.is_some_and(|key| self.keyring.secret(&key).is_some());
-        self.is_covered(key) != Some(true) || ahead.as_ref().is_some_and(spoils)
+        self.is_covered(key) != Some(true)
+            || self.keyring.secret(&key).is_some_and(VotingSecret::is_masked)
+            || ahead.as_ref().is_some_and(spoils)
     }
 
     /// The cosigner's halves whose other halves are gone, because a pinned checkpoint has retired them or the keyring had no

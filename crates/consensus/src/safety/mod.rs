@@ -423,8 +423,10 @@ impl Safety {
     }
 
     /// Proves that the node with this key holds the voting key of this seat. That can contradict nothing, so it needs no record.
+    /// It does need the key's mask, which comes with the first session.
     pub fn prove_stand_in(&self, node_key: PublicKey) -> Option<StandIn> {
-        self.key().ok().map(|(seat, key)| StandIn::sign(&self.committee, seat, key, node_key))
+        let (seat, key) = self.key().ok().filter(|(_, key)| !key.is_masked())?;
+        Some(StandIn::sign(&self.committee, seat, key, node_key))
     }
 
     /// The checkpoint that began this epoch.

@@ -1,9 +1,9 @@
 use std::sync::Arc;
 
-use epochal_consensus::{Safety, SafetyError};
+use epochal_consensus::{Keyring, Safety, SafetyError, Signed};
 use epochal_protocol::*;
 
-use crate::stage::{Stage, checkpoint, node_key, secret};
+use crate::stage::{Stage, checkpoint, node_key, resume, secret};
 
 fn answer(stage: &mut Stage, seed: u64) -> VotingKey {
     stage.answer(seed, |_| ())
@@ -140,4 +140,65 @@ fn retired_keys_do_not_pile_up_without_limit_and_the_oldest_stays() {
     assert!(sizes[299] == sizes[280] && sizes[299] < 256 << 10, "{} bytes", sizes[299]);
     assert_eq!(stage.disk.0.retired_keys().next(), Some(secret(0).public()));
     assert_eq!(stage.disk.0.public_keys().count(), stage.disk.0.retired_keys().count() + 1);
+}
+
+/// A validator whose split key sits, in an epoch of this protocol version.
+fn split_under(version: u32) -> Stage {
+    let mut stage = Stage::new();
+    let fresh = answer(&mut stage, 1);
+    stage.close_into_version(1, fresh, version);
+    stage
+}
+
+fn stored(stage: &Stage) -> VotingSecret {
+    Keyring::decode(&stage.disk.0.encode()).unwrap().secrets().next().unwrap().clone()
+}
+
+#[test]
+fn a_key_is_stored_as_the_release_before_stored_it_until_version_4() {
+    let mut stage = split_under(3);
+    stage.restart();
+    let key = stored(&stage);
+    assert!(!key.is_masked() && stage.disk.0.encode().starts_with(&codec::encode(&vec![key.other_half()])));
+
+    stage.close_into_version(2, key.public(), 4);
+    let proposal_seed = &key.seed()[32..];
+    assert!(stage.disk.0.encode().windows(32).all(|bytes| bytes != proposal_seed));
+    assert_eq!(stored(&stage).public(), key.public());
+}
+
+#[test]
+fn a_masked_key_signs_only_once_its_cosigner_has_answered() {
+    let mut stage = split_under(4);
+    stage.safety = resume(stage.disk.0.checkpoint(), &stage.disk);
+    assert!(stage.safety.seat().is_some() && stage.safety.prove_stand_in(node_key(9).public()).is_none());
+    stage.settle();
+    assert!(stage.safety.prove_stand_in(node_key(9).public()).is_some());
+    assert!(stage.time_out().verify(&stage.committee).is_ok());
+    assert!(stored(&stage).is_masked());
+    assert!(stored(&stage).with_mask(&secret(1).mask()).is_none(), "a false mask is noticed");
+}
+
+#[test]
+fn the_sitting_key_introduces_the_cosigner_with_both_of_its_halves() {
+    let mut stage = split_under(4);
+    let sitting = stored(&stage);
+    stage.safety.answer(MemberId(0), true);
+    let mut poll = || {
+        stage.settle();
+        stage.safety.poll_answer(&node_key(0), &mut rand::SeedableRng::seed_from_u64(2), |_| ())
+    };
+    let pledge = poll().or_else(poll).unwrap();
+    let Signed::Answer(answer) = stage.persist(pledge) else { panic!("not an answer") };
+    let endorsement = answer.endorsement().unwrap();
+    assert_eq!(endorsement.introduction.map(|by| by.key), Some(sitting.public()));
+    assert!(answer.proves_its_claim(NetworkId::ZERO));
+
+    let offer = KeyOffer::Introduction(NetworkId::ZERO, MemberId(0), Epoch(2), endorsement.cosigner);
+    let introduction = VotingSecret::from_seed(sitting.seed())
+        .prove(offer, None)
+        .map(|proof| Introduction { key: sitting.public(), proof });
+    let forged = answer.operation().endorsed(Some(Endorsement { introduction, ..endorsement }));
+    let forged = Request::sign(NetworkId::ZERO, &node_key(0), answer.id(), &forged).unwrap();
+    assert!(!forged.proves_its_claim(NetworkId::ZERO), "the node's half is enough");
 }

@@ -225,7 +225,12 @@ impl Stage {
 
     /// Enters the epoch after `epoch`, in which the validator has `key`, and erases the keys that this retires.
     pub fn close(&mut self, epoch: u64, key: VotingKey) {
-        let certified = checkpoint(epoch, key);
+        self.close_into_version(epoch, key, 1);
+    }
+
+    pub fn close_into_version(&mut self, epoch: u64, key: VotingKey, version: u32) {
+        let mut certified = checkpoint(epoch, key);
+        certified.checkpoint.next_version = version;
         self.committee = Arc::new(certified.checkpoint.next_committee().unwrap());
         self.block_tree = BlockTree::new(certified.checkpoint.root(), certified.checkpoint.ledger_head);
         self.safety.begin_epoch(certified.clone(), self.committee.clone());

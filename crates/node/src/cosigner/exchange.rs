@@ -4,8 +4,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use epochal_consensus::cosigning::{self, Answer, Pairing, Request, Taken};
-use epochal_consensus::{Keyring, SigningRecord};
-use epochal_protocol::{BlsKey, BlsSignature, Checkpoint, Time, VotingSecret};
+use epochal_consensus::{Keyring, SigningRecord, StoredForm};
+use epochal_protocol::{BlsKey, BlsSignature, Checkpoint, Time, VotingSecret, codec};
 use epochal_storage::{FsDisk, Store};
 use tokio::runtime::{Builder, Runtime};
 use zeroize::Zeroizing;
@@ -148,21 +148,19 @@ impl Home {
     }
 }
 
-/// Keeps the node's half of a founding key until the home is founded: its seed, and then the other half's public key.
+/// Keeps the node's half of a founding key until the home is founded: its masked seed, and then its form.
 pub fn write_founding_key(path: &Path, key: &VotingSecret) -> Result<()> {
-    let other = key.other_half();
-    write_secret(
-        path,
-        &Zeroizing::new([&key.seed()[..], other.as_ref().map_or(&[], |half| &half.0)].concat()),
-    )
+    let key = key.masked();
+    write_secret(path, &Zeroizing::new([&key.seed()[..], &codec::encode(&StoredForm::of(&key))].concat()))
 }
 
-/// Reads it. A file with only a seed holds a whole key.
+/// Reads it. Earlier releases wrote nothing after the seed of a whole key, and only the other half after that of a split one.
 pub fn read_founding_key(path: &Path) -> Result<VotingSecret> {
     let bytes = read_secret(path)?;
-    let key = bytes.split_first_chunk().and_then(|(seed, other)| match other {
-        [] => Some(VotingSecret::from_seed(seed)),
-        _ => VotingSecret::from_seed(seed).with_half(BlsKey(other.try_into().ok()?)),
+    let key = bytes.split_first_chunk().and_then(|(seed, form)| match (form, form.try_into()) {
+        ([], _) => StoredForm::Whole.read(seed),
+        (_, Ok(half)) => StoredForm::Split(BlsKey(half)).read(seed),
+        _ => codec::decode::<StoredForm>(form).ok()?.read(seed),
     });
     key.ok_or_else(|| Error::bad_file(path, "it is damaged"))
 }

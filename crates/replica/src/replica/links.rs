@@ -82,7 +82,7 @@ impl Replica {
         self.safety.set_node_key(name);
     }
 
-    fn claim_seat(&mut self, peers: Vec<PublicKey>) {
+    pub(super) fn claim_seat(&mut self, peers: Vec<PublicKey>) {
         if self.cx.stands_in()
             && let Some(proof) = self.safety.prove_stand_in(self.cx.node_key.public())
         {

@@ -44,6 +44,8 @@ impl Replica {
             if self.cosigner.note_opened() {
                 self.startup.ask_again(self.cx.now, &mut self.out.rng);
             }
+            // A stand-in's key may have been masked until now.
+            self.claim_seat(self.peers.connected());
             self.out.reached(Milestone::CosignerOpened);
         }
         if is_checked {

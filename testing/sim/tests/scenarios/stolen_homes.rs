@@ -46,6 +46,7 @@ impl Certifiable for Signable {
 }
 
 impl Thieves {
+    /// These thieves have read the nodes' memory too, and so can make Ed25519 signatures.
     fn rob(world: &World, has_cosigners: bool) -> Self {
         let genesis = world.history.latest_checkpoint().checkpoint.clone();
         let (mut own, mut secrets) = (genesis.clone(), Vec::new());
@@ -56,7 +57,9 @@ impl Thieves {
             if !has_cosigners {
                 seat.voting_key = half.own_half();
             }
-            secrets.push(if has_cosigners { world.halves(id).join(&half) } else { half });
+            let mask = world.halves(id).secret(half.public()).expect("it is split").mask();
+            let in_memory = half.with_mask(&mask).expect("it is this key's");
+            secrets.push(if has_cosigners { world.halves(id).join(&half) } else { in_memory });
         }
         let [committee, own] = [&genesis, &own].map(|it| it.next_committee().expect("it sits"));
         Self { genesis, committee, secrets, own }
@@ -351,21 +354,48 @@ fn a_new_cosigner_answers_the_roll_call_during_which_its_operator_names_it() -> 
     Ok(())
 }
 
-#[test]
-#[epochal_known_bug::known_bug("N402", fails_with = "the bank is accused")]
-fn a_stolen_home_cannot_have_its_bank_slashed() -> Verdict {
+/// Whether the bank is accused once a thief has signed two blocks with what he makes of its stored half.
+fn is_framed(steal: fn(&World, VotingSecret) -> VotingSecret) -> Verdict<bool> {
     let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
     let thieves = Thieves::rob(&world, false);
+    let keyring = Store::read_keyring(&world.disks(3)[1].copy(0)).expect("its disk works");
+    let half = steal(&world, keyring.expect("it has keys").secrets().next().expect("it sits").clone());
     // The simulator stops at an accusation of a member that it takes for honest.
     world.twin(3);
     let forged = thieves.rival_blocks(&world)?;
     let header = &forged.iter().find_map(Message::proposal).expect("the false world has blocks").header;
-    let (network, half) = (thieves.committee.network(), &thieves.secrets[3]);
+    let network = thieves.committee.network();
     let rivals =
-        [false, true].map(|confirm| Proposal::sign(network, Header { confirm, ..header.clone() }, half));
+        [false, true].map(|confirm| Proposal::sign(network, Header { confirm, ..header.clone() }, &half));
     let evidence = Evidence { key: half.public(), equivocation: Equivocation::TwoBlocks(Box::new(rivals)) };
     world.slip(3, 0, Message::Evidence(Box::new(evidence)));
     world.run_for(seconds(2))?;
-    assert!(!world.history.was_accused(world.member(3)), "the bank is accused");
+    Ok(world.history.was_accused(world.member(3)))
+}
+
+#[test]
+fn a_stolen_home_cannot_have_its_bank_slashed() -> Verdict {
+    assert!(
+        is_framed(|world, half| world.halves(3).join(&half))?,
+        "the attack needs only the cosigner's disk"
+    );
+    assert!(!is_framed(|_, half| half)?, "the bank is accused");
+    Ok(())
+}
+
+#[test]
+fn no_key_that_a_home_has_stored_since_a_roll_call_or_a_restart_can_sign_a_proposal() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    world.call_close();
+    wait_for_epoch(&mut world, Epoch(2))?;
+    world.crash(3, Crash::PowerLoss);
+    world.start(3)?;
+    wait_for_role(&mut world, 3, Role::Voting)?;
+    stayer_votes_with_the_others(&mut world)?;
+    for id in 0..4 {
+        let keyring =
+            Store::read_keyring(&world.disks(id)[1].copy(0)).expect("its disk works").expect("it has keys");
+        assert!(keyring.secrets().count() > 0 && keyring.secrets().all(VotingSecret::is_masked));
+    }
     Ok(())
 }
