@@ -1,6 +1,6 @@
 # 2220. An answer to the roll call needs the cosigner
 
-**This was built, and is not in the product,** because of [what a tester found](#why-it-was-left-out). Commit 6cdac20d has the code, the model and the tests.
+**This was built, and is not in the product,** because of [what a tester found](#why-it-was-left-out). Commit 6cdac20d has the code, the model and the tests. [Journal 2520](2520-no-first-answer-on-trust.md) has the design that is.
 
 A thief of a home, or of a backup of any age, could answer a roll call with a whole key and take the seat ([N401](bugs/N401-a-stolen-home-answers-the-roll-call.md)).
 A bank that has lost its cosigner has just what that thief has, and its operator key. So every fix must make that bank use the operator key.

@@ -1,6 +1,6 @@
 # 2431. A second attempt at N401
 
-**This was built, and is not in the product.** It held against a tester, but it fails one test of the simulator, and we would not loosen that test to pass it.
+**This was built and left out. [Journal 2520](2520-no-first-answer-on-trust.md) took it up again.** It held against a tester, but it fails one test of the simulator, and we would not loosen that test to pass it.
 
 **Problem.** [The first attempt](2220-answers-need-the-cosigner.md) gave a bank with a new cosigner a new node key. That brought the wait for the history (N511) and a restart (N512).
 

@@ -734,8 +734,8 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2120 | [Turns to stop](2120-turns-to-stop.md) | |
 | 2280 | [The leads about the ledger and access, and what came of each](2280-the-leads-about-the-ledger.md) | |
 | 2430 | [The last leads about the rules and their tests](2430-leads-about-the-rules.md) | |
-| 2431 | [A second attempt at N401](2431-a-second-attempt-at-n401.md) | Left out |
-| 2220 | [An answer to the roll call needs the cosigner](2220-answers-need-the-cosigner.md) | Left out |
+| 2431 | [A second attempt at N401](2431-a-second-attempt-at-n401.md) | Superseded by 2520 |
+| 2220 | [An answer to the roll call needs the cosigner](2220-answers-need-the-cosigner.md) | Superseded by 2520 |
 | 2260 | [A read index, from the high QCs of a quorum](2260-a-read-index.md) | |
 | 2410 | [A network's id names the network that it was exported from](2410-an-id-that-names-its-predecessor.md) | |
 | 2261 | [The gateway's leads, and what came of each](2261-the-gateways-leads.md) | |
@@ -749,6 +749,8 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2401 | [The leads about the clients, and what came of each](2401-the-leads-about-the-clients.md) | |
 | 2440 | [A gateway passes waived history only on its operator's word](2440-a-gateway-after-a-waiver.md) | Replaced by [2570](2570-a-proved-waiver.md) |
 | 2441 | [Five leads on the gateway and the command](2441-leads-on-the-gateway.md) | |
+| 2520 | [No first answer on trust](2520-no-first-answer-on-trust.md) | |
+| 2521 | [A masked proposal key](2521-a-masked-proposal-key.md) | |
 | 2450 | [The last checks of the fixes](2450-the-last-checks.md) | Measured |
 | 2540 | [A time limit is a moment, and dates follow the business day](2540-a-time-limit-is-a-moment.md) | |
 | 2541 | [The room for holds is shared among payees](2541-sharing-holds-among-payees.md) | |

@@ -1,13 +1,15 @@
-# N402. A stolen home can have its bank slashed (open)
+# N402. A stolen home could have its bank slashed
 
 **Found by** the engineer who fixed K207, in listing what else a home signs alone.
 
-**Cause.** A proposal is signed by the Ed25519 key, which is whole in the home, and two proposals at one height are evidence. While the key sits, the ledger slashes and evicts.
+**Cause.** A proposal is signed by the Ed25519 key, which was whole in the home, and two proposals at one height are evidence. While the key sits, the ledger slashes and evicts.
 Evicting honest members also raises the share of the Byzantine ones.
 
-**Test.** `a_stolen_home_cannot_have_its_bank_slashed`, which is expected to fail.
+**Fix.** From protocol version 4 the home holds that key under a mask, which only the cosigner has. See [journal 2521](../2521-a-masked-proposal-key.md).
 
-**The attempt, which was not merged.** Under protocol version 3, the split BLS key signed each proposal, and the ledger skipped two blocks with Ed25519 signatures. The cosigner already answers for each proposal, so it added its share.
+**Tests.** `a_stolen_home_cannot_have_its_bank_slashed`, which also shows that the attack works with the cosigner's disk, and `a_key_is_stored_as_the_release_before_stored_it_until_version_4`.
+
+**An earlier attempt, which was not merged.** Under protocol version 3, the split BLS key signed each proposal, and the ledger skipped two blocks with Ed25519 signatures. The cosigner already answers for each proposal, so it added its share.
 The signature fitted the old 64 bytes, so no block, message between peers or evidence changed its form. The marked test passed, as did 16 tests of cosigners, upgrades and a disaster on real processes.
 
 But each block took two more BLS signatures, and one more pairing check at every node before its vote. `a_leader_that_dies_costs_two_hops` then failed, with 333.6 ms against its limit of 330.

@@ -1,10 +1,9 @@
-# N501. A node key's first answer is taken on trust (open)
+# N501. A node key's first answer was taken on trust
 
-**Found by** the engineer who fixed N401. It is the part that the fix leaves, and the model shows it if the thief may have a key before that has answered.
+**Found by** the engineer who made the second attempt at N401. It was never in a release.
 
-**Cause.** Only a genesis of protocol version 3 names cosigners. Any other node key is bound to the cosigner of its first answer: a joiner's, a new one, a standby's, one that is named again for a new cosigner, a founder's whose file 02233261 wrote, and every one after the move from version 2.
-A thief who has that node key by then, and answers first, takes the seat. The bank's node then shows `TROUBLE`, and a new node key wins the seat back.
+**Cause.** Only a genesis named cosigners. Any other node key was bound to the cosigner of its first answer, so a thief who answered first took the seat.
 
-**Test.** `a_stolen_home_cannot_give_the_first_answer_after_the_move_to_version_3`, which is expected to fail.
+**Fix.** The operator names the cosigner, or the member's sitting key introduces it. See [journal 2520](../2520-no-first-answer-on-trust.md).
 
-**Why it is open.** [Journal 2220](../2220-answers-need-the-cosigner.md) has what was built. To close the rest, the admission and the change of node key would have to name the cosigner, and an upgraded bank's first answer would need its sitting key's signature. None of those was built.
+**Tests.** `a_stolen_home_cannot_give_the_first_answer_after_the_move_to_version_4`, `a_member_with_no_seat_answers_only_once_its_operator_has_named_its_cosigner`, and `endorsing/FirstAnswerIsTrusted` in the model.
