@@ -34,7 +34,9 @@ use crate::limits::fraction;
 use crate::mempool::Requests;
 use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
-use crate::peers::{Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Sweep, Turn};
+use crate::peers::{
+    Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Suspicion, Sweep, Turn,
+};
 use crate::queries::{Balances, EpochGate, GateKeeper, Inquiry, ReadIndex, Reads};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
@@ -552,12 +554,17 @@ impl Replica {
             }
             self.ping(quiet);
         }
+        if self.pacemaker.poll_census(&self.cx, &mut self.out) {
+            self.ping(self.peers.connected_seats(&self.cx));
+        }
         // If no quorum can execute blocks, the next leader can do no better, and to skip each at once would race through the views.
         let suspicion = if self.catch_up.is_live() || self.peers.can_commit_without_us(&self.cx) {
             self.ordering.suspicion_of_leader(&self.cx, &self.safety, &self.pacemaker, &self.peers)
         } else {
             None
         };
+        let lacks_quorum = self.pacemaker.lacks_quorum(&self.cx, &self.peers, &mut self.out);
+        let suspicion = suspicion.or(lacks_quorum.then_some(Suspicion::Likely));
         let Some(expiry) = self.pacemaker.poll(&self.cx, suspicion, &mut self.out) else { return };
         if expiry == Expiry::NoProgress && waiting {
             self.ordering.on_abandoned();

@@ -146,6 +146,16 @@ impl Pacemaker {
         self.view_timer.poll_probe(cx, &self.timing, waiting, out)
     }
 
+    /// Whether every seat should be pinged, to find out if this leader's view still has a quorum.
+    pub fn poll_census(&mut self, cx: &Context, out: &mut Outbox) -> bool {
+        self.view_timer.poll_census(cx, &self.timing, out)
+    }
+
+    /// Whether those pings have shown that it has none.
+    pub fn lacks_quorum(&self, cx: &Context, peers: &Peers, out: &mut Outbox) -> bool {
+        self.view_timer.lacks_quorum(cx, peers, out)
+    }
+
     /// Whether a pause in the blocks would be a sign of trouble, and not the gap between two terms.
     pub fn expects_blocks(&self, cx: &Context) -> bool {
         self.view_timer.expects_blocks(cx)

@@ -11,7 +11,7 @@ use super::patience::Patience;
 use super::timing::{Demand, Timing};
 use crate::context::{Context, REPEAT_PER_COPY};
 use crate::outbox::Outbox;
-use crate::peers::{MAX_ROUND_TRIP, ONE_SITE, Suspicion};
+use crate::peers::{MAX_ROUND_TRIP, ONE_SITE, Peers, Suspicion};
 
 /// The longest QC latency that timeouts and terms allow for.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
@@ -56,6 +56,10 @@ pub(crate) struct ViewTimer {
     payload_seen: Time,
     /// Whether the leader has proposed its `last` block.
     has_seen_last: bool,
+    /// When the view began, or last had a new QC.
+    progressed: Time,
+    /// When we, as its leader, pinged every seat because the view has stopped since then.
+    census: Option<Time>,
 }
 
 /// Why a timeout must be sent.
@@ -98,6 +102,8 @@ impl ViewTimer {
             commits: 0,
             payload_seen: Time(0),
             has_seen_last: false,
+            progressed: now,
+            census: None,
         }
     }
 
@@ -173,10 +179,13 @@ impl ViewTimer {
 
     /// How long the leader of `view`, which is at this `distance`, may leave a ping unanswered. One whose blocks have stopped
     /// has used up some of its silence by the time that it is pinged.
+    ///
+    /// In a vast committee a leader is busiest before its first block, so its distance is then allowed on top. Otherwise the
+    /// farthest site would be the first to give up, and a timeout cannot be taken back.
     pub fn ping_timeout(&self, cx: &Context, timing: &Timing, view: View, distance: Duration) -> Duration {
         let silence = self.silence(cx, timing);
         if view != self.view() || !self.pacemaker.has_proposal() {
-            return silence;
+            return if cx.is_vast() { silence + distance.min(silence) } else { silence };
         }
         let quiet = silence / QUIET_PART;
         (distance + quiet).clamp(silence - quiet, silence)
@@ -194,6 +203,36 @@ impl ViewTimer {
             out.wake_at(cx.now + quiet);
         }
         is_due
+    }
+
+    /// Whether we should ping every seat now, because we lead, some seat has timed out, and no QC has come for a while.
+    ///
+    /// A seat that has timed out votes no more. If others are away too, the rest may be no quorum, although too few have timed
+    /// out for anyone to join them. Only the leader hears every timeout, and everyone follows when it gives up.
+    pub fn poll_census(&mut self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
+        let is_due = cx.leads(self.view())
+            && self.census.is_none()
+            && self.resend_at.is_none()
+            && self.timed_out().next().is_some()
+            && out.poll(self.progressed + self.silence(cx, timing));
+        if is_due {
+            self.census = Some(cx.now);
+        }
+        is_due
+    }
+
+    /// Whether a census has shown that the seats which have yet to time out, and are there, are no quorum. Byzantine seats
+    /// alone cannot make that so.
+    pub fn lacks_quorum(&self, cx: &Context, peers: &Peers, out: &mut Outbox) -> bool {
+        let Some(census) = self.census else { return false };
+        // That is when a pong becomes overdue.
+        out.poll(census + cx.least_silence());
+        let is_lost = |&seat: &SeatIndex| {
+            let key = &cx.committee[seat].node_key;
+            self.pacemaker.has_timed_out(seat)
+                || (*key != cx.me && (!peers.is_present(cx, key) || peers.owes_a_pong(cx, key)))
+        };
+        cx.committee.weigh(cx.committee.indices().filter(is_lost)) >= cx.committee.blocking()
     }
 
     /// How often to repeat a vote that no QC has followed, if the view may last too long to let a lost one fail it.
@@ -236,6 +275,7 @@ impl ViewTimer {
         self.patience.end_view(&cx.committee, leading_member(cx, self.view()), used, lasted);
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
         (self.resend_at, self.quiet_since, self.commits, self.has_seen_last) = (None, cx.now, 0, false);
+        (self.progressed, self.census) = (cx.now, None);
         self.pacemaker.enter(view, cx.now);
     }
 
@@ -254,6 +294,7 @@ impl ViewTimer {
 
     /// The high QC has risen, in this view or a later one.
     pub fn on_progress(&mut self, now: Time) {
+        (self.progressed, self.census) = (now, None);
         self.pacemaker.progress(now);
     }
 

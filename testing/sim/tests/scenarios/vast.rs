@@ -328,7 +328,7 @@ fn slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call() -> Verdict {
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 #[epochal_known_bug::known_bug("K226", fails_with = "transfers waited too long")]
 fn slow_machines_stay_prompt_when_a_region_freezes_in_a_less_lucky_run() -> Verdict {
-    (14..30).try_for_each(|seed| stay_prompt_when_a_region_freezes(&format!(" --seed {seed}")))
+    (0..128).try_for_each(|seed| stay_prompt_when_a_region_freezes(&format!(" --seed {seed}")))
 }
 
 fn stay_prompt_when_a_region_freezes(flags: &str) -> Verdict {

@@ -6,7 +6,7 @@ use super::at;
 use crate::ordering::timing::Timing;
 use crate::ordering::view_timer::{Expiry, ViewTimer};
 use crate::peers::Suspicion;
-use crate::testing::{Fixture, millis, voting_key};
+use crate::testing::{Fixture, millis, node, voting_key};
 
 /// A validator with the default timers, at the start of view 1.
 struct Scene {
@@ -209,4 +209,51 @@ fn a_view_that_we_slept_through_counts_for_no_more_than_a_turn() {
     scene.fixture.advance(Duration::from_secs(3600));
     scene.next_view();
     assert_eq!(scene.timer.clock_allowance(), Duration::ZERO);
+}
+
+/// Whether a leader of four seats has found that its view has no quorum, a moment before a pong is overdue and then at that time.
+/// One seat has timed out, and these answer its pings.
+fn census(answering: &[u16]) -> [bool; 2] {
+    let mut scene = Scene::new();
+    scene.fixture.connect_all();
+    while !scene.fixture.cx.leads(scene.timer.view()) {
+        scene.next_view();
+    }
+    let is_due = |Scene { fixture, timer, timing }: &mut Scene| {
+        timer.poll_census(&fixture.cx, timing, &mut fixture.out)
+    };
+    let silence = scene.fixture.cx.least_silence();
+    scene.fixture.advance(silence);
+    assert!(!is_due(&mut scene), "nobody has timed out");
+    scene.receive_timeout(SeatIndex(1));
+    scene.timer.on_progress(scene.fixture.cx.now);
+    assert!(!is_due(&mut scene), "QCs still come");
+    scene.fixture.advance(silence);
+    assert_eq!([is_due(&mut scene), is_due(&mut scene)], [true, false]);
+
+    let (fixture, timer) = (&mut scene.fixture, &scene.timer);
+    fixture.peers.ping([1, 2, 3].map(node).into(), fixture.peer_status(), fixture.cx.now, &mut fixture.out);
+    answering.iter().for_each(|&seat| fixture.peers.on_message(&node(seat), fixture.cx.now));
+    [silence - millis(1), millis(1)].map(|later| {
+        fixture.advance(later);
+        timer.lacks_quorum(&fixture.cx, &fixture.peers, &mut fixture.out)
+    })
+}
+
+#[test]
+fn a_leader_gives_up_once_the_seats_that_have_timed_out_or_are_silent_leave_no_quorum() {
+    assert_eq!(census(&[1, 2]), [false, true]);
+}
+
+#[test]
+fn a_seat_that_times_out_and_falls_silent_cannot_end_a_view_alone() {
+    assert_eq!(census(&[2, 3]), [false, false]);
+}
+
+#[test]
+fn a_vast_committee_allows_for_a_leaders_distance_before_its_first_block() {
+    let Scene { mut fixture, timer, timing } = Scene::new();
+    fixture.cx.tuning.vast_seats = 2;
+    let allowed = |distance_ms| timer.ping_timeout(&fixture.cx, &timing, timer.view(), millis(distance_ms));
+    assert_eq!([allowed(50), allowed(60_000)], [allowed(0) + millis(50), 2 * allowed(0)]);
 }
