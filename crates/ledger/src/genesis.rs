@@ -7,9 +7,9 @@ use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, RECORDS_PER_LEAF, Record};
 use epochal_protocol::{
-    Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain,
-    ENDORSED_FROM_VERSION, Epoch, Hash, Item, LedgerHead, List, ListId, MemberId, NetworkId, Position,
-    PublicKey, Slot, Stake, TAGS_FROM_VERSION, Time, VERSION, VotingKey, is_address, is_name,
+    Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
+    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, TAGS_FROM_VERSION,
+    Time, VERSION, VotingKey, is_address, is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -326,11 +326,6 @@ impl Genesis {
         demand!(self.version > 1 || self.directory.is_empty(), "a directory takes `\"version\": 2`");
         let takes_tags = self.version >= TAGS_FROM_VERSION.into();
         demand!(takes_tags || self.tags.is_none(), "tags take `\"version\": {TAGS_FROM_VERSION}`");
-        let names_cosigners = self.directory.members.iter().any(|listing| listing.cosigner.is_some());
-        demand!(
-            self.version >= ENDORSED_FROM_VERSION || !names_cosigners,
-            "a listing's cosigner takes `\"version\": {ENDORSED_FROM_VERSION}`"
-        );
         let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
         self.directory.validate(founders.len(), member_of).map_err(BadGenesis)?;
         for (nth, run) in self.accounts.iter().enumerate() {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use epochal_protocol::limits::MAX_CREDENTIALS;
 use epochal_protocol::{
-    AccessRole, ApiEndpoint, ClientId, EncryptionKey, ListedCredential, MemberId, Overseer, PublicKey,
-    Refusal, is_bic,
+    AccessRole, ApiEndpoint, ClientId, ENDORSED_FROM_VERSION, EncryptionKey, ListedCredential, MemberId,
+    Overseer, PublicKey, Refusal, is_bic,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ pub struct GenesisListing {
     /// Its credentials.
     #[serde(default)]
     pub credentials: Vec<ListedCredential>,
-    /// The key of the cosigner that must endorse its answers to roll calls. It takes protocol version 4.
+    /// The key of the cosigner that must endorse its answers to roll calls. It has no effect before protocol version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cosigner: Option<PublicKey>,
 }
@@ -85,7 +85,9 @@ impl GenesisDirectory {
         for GenesisListing { member, bic, encryption_key, endpoints, credentials, cosigner } in
             self.members.clone()
         {
-            if let Some(cosigner) = cosigner {
+            if let Some(cosigner) = cosigner
+                && registry.header.version >= ENDORSED_FROM_VERSION
+            {
                 cosigners::learn(registry, member, registry[member].node_key, cosigner);
             }
             let profile = registry.profile_mut(member);

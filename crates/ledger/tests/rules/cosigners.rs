@@ -119,8 +119,8 @@ fn names_for_keys_that_the_member_does_not_use_do_not_pile_up() {
 
 #[test]
 fn version_3_knows_no_cosigner() {
-    assert!(naming_a_cosigner(3).validate().unwrap_err().0.contains("cosigner"));
-    let mut net = Net::founded(&Genesis { version: 3, ..genesis(&[10; 4]) });
+    let mut net = Net::founded(&naming_a_cosigner(3));
+    assert_eq!(net.ledger.committed().cosigner_of(MemberId(0), key(node(0)).public()), None);
     net.open_roll_call();
     let naming = Operation::NameCosigner { node_key: key(node(0)).public(), cosigner: key("first").public() };
     assert_eq!(net.try_send(operator(0), naming), Err(Skip::LaterVersion));

@@ -252,8 +252,8 @@ fn a_seat_that_times_out_and_falls_silent_cannot_end_a_view_alone() {
 
 #[test]
 fn a_vast_committee_allows_for_a_leaders_distance_before_its_first_block() {
-    let Scene { mut fixture, timer, timing } = Scene::new();
-    fixture.cx.tuning.vast_seats = 2;
+    let (mut fixture, Scene { timer, timing, .. }) = (Fixture::with_stakes(&[1; 33]), Scene::new());
+    fixture.cx.tuning.vast_seats = 32;
     let allowed = |distance_ms| timer.ping_timeout(&fixture.cx, &timing, timer.view(), millis(distance_ms));
     assert_eq!([allowed(50), allowed(60_000)], [allowed(0) + millis(50), 2 * allowed(0)]);
 }
