@@ -5,7 +5,7 @@
 
 use epochal_client::policy::{Fault, Validator};
 use epochal_client::vouching::limits::CALL_TIMEOUT;
-use epochal_client::vouching::{Answer, Round, Schedule, Step, VouchedCommittee, Witnesses, overdue_at};
+use epochal_client::vouching::{Answer, Round, Step, VouchedCommittee, Witnesses, overdue_at};
 use epochal_protocol::Time;
 use epochal_replica::{Call, Reply, Response};
 
@@ -14,19 +14,6 @@ use super::population::RUDE_CLIENTS;
 use super::state::{OpenCall, Purpose, TrafficEvent};
 use crate::world::SimEvent;
 use crate::{MachineId, World, seconds};
-
-/// The state of the clients' polls.
-#[derive(Default)]
-pub(super) struct Poller {
-    /// It is chosen among the founders, at the first poll.
-    profile: Vec<Endpoint>,
-    committee: VouchedCommittee<Endpoint>,
-    schedule: Schedule,
-    /// The poll in progress, and when it began.
-    round: Option<(Time, Round<Endpoint>)>,
-    /// No poll begins before this.
-    paused_until: Time,
-}
 
 impl World {
     /// Whether the polite clients may believe an answer now.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochal_client::policy::Tag;
+use epochal_client::vouching::{Round, Schedule, VouchedCommittee};
 use epochal_protocol::{
     AccountId, CommitProof, Committee, Epoch, NetworkId, Operation, Position, Request, RequestId, SecretKey,
     SeededRng, Sender, Sequence, Time, Transfer,
@@ -11,7 +12,6 @@ use epochal_protocol::{
 use epochal_replica::{CallId, Reply};
 
 use super::polite::{Endpoint, PoliteClient, Submission};
-use super::polls::Poller;
 use super::population::Accounts;
 use crate::MachineId;
 
@@ -85,6 +85,19 @@ pub(crate) struct Traffic {
     pub(super) latest: Option<Request>,
     pub(super) poller: Poller,
     pub(super) stats: TrafficStats,
+}
+
+/// The state of the clients' polls.
+#[derive(Default)]
+pub(super) struct Poller {
+    /// It is chosen among the founders, at the first poll.
+    pub profile: Vec<Endpoint>,
+    pub committee: VouchedCommittee<Endpoint>,
+    pub schedule: Schedule,
+    /// The poll in progress, and when it began.
+    pub round: Option<(Time, Round<Endpoint>)>,
+    /// No poll begins before this.
+    pub paused_until: Time,
 }
 
 pub(super) struct Signer {
