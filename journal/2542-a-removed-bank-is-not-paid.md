@@ -9,6 +9,7 @@
 | **A test of its own, wherever an account is credited** | Chosen, and the only one built |
 
 An evicted bank is shut out in the same way, so the rule covers it. While no member stands removed, a transfer only tests that a list is empty. Afterwards it also reads its payee's client, as it does while any member is frozen.
+In `transfer_cost` with 2,000 clients in memory, five alternating runs took 3.02 to 3.41 µs with no removed member, and 3.14 to 3.50 µs with one. The medians were 3.24 and 3.34. That was a development build on a busy machine, so the difference is within the noise. Clients whose pages are not cached were not measured.
 
 **The directory** could have had a field in each listing, but listings are hashed, so old logs would no longer reach their roots. The list of removed members goes at the end of the page and of the hash instead, and takes no bytes while it is empty.
 
