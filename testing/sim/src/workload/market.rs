@@ -17,8 +17,8 @@ use crate::{Rng, Verdict, World, ms};
 const GOVERNOR: Sender = Sender::Governor(GovernorId(0));
 const CURRENCIES: [&str; 2] = ["USD", "JPY"];
 const FUNDS: u64 = 1_000;
-/// The quota of each trader's member, which is low enough to be reached.
-const OPEN_HOLDS: u64 = 6;
+/// The quota of each trader's member, which is low enough to be reached. The shares of two payees can fill only the second.
+const OPEN_HOLDS: [u64; CURRENCIES.len()] = [6, 3];
 /// How many requests the traders begin for each one of the scripted clients.
 const TRADES_AT_ONCE: usize = 2;
 
@@ -48,7 +48,7 @@ impl World {
         let mut rng = Rng::new(self.plan.seed, "market");
         let (key, governor) = (SecretKey::generate(&mut rng.fork()), self.participants.governor.clone());
         let (mut traders, first_account) = (Vec::new(), self.history.money.books.accounts());
-        for index in 0..CURRENCIES.len() {
+        for (index, holds) in OPEN_HOLDS.into_iter().enumerate() {
             let admit = Motion::admit(
                 format!("traders {index}"),
                 &key,
@@ -59,7 +59,7 @@ impl World {
             let member = MemberId(self.arrange(GOVERNOR, &governor, Operation::Approve(admit))? as u32);
             let register = Operation::RegisterClient { key: key.public() };
             let client = ClientId(self.arrange(Sender::Operator(member), &key, register)? as u32);
-            let quota = Motion::SetQuota { member, quota: Quota { holds: OPEN_HOLDS, ..Quota::default() } };
+            let quota = Motion::SetQuota { member, quota: Quota { holds, ..Quota::default() } };
             self.submit(GOVERNOR, &governor, &Operation::Approve(quota));
             let register =
                 Motion::SetCurrency { currency: currency(index), decimals: 0, issuer: Some(client) };
