@@ -35,4 +35,6 @@ The first import must read the log, but every release of the gateway fenced befo
 
 A repeat under a used key may now get an entry that does nothing, before its 409 or 422. P160 said that such a call sent nothing, and now says that it sent nothing that can be carried out. Asking first would have kept the old words, at two round trips for every order after an export, and the question is an entry too.
 
+A request gets no entry once the bank's quota of tags is used up. Its order stays pending, and `/health` fails until that order has gone through. That was checked by hand, on a build whose free quota was 5. No test covers it, since the real one is over four million. The first version passed `/health` for a second after the refusal, because a sweep with nothing overdue cleared the fault.
+
 The lock and the fences are unchanged. They still make a 404 final.

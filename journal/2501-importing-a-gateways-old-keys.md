@@ -19,7 +19,7 @@ The ledger does not hold an order against a short tag. So further well-known tag
 
 ## How it was checked
 
-The binaries of both releases each wrote a folder and a database with 10,000 orders. Each store was imported through four or five kills in under 5 s, and every key then had its first answer from an empty store. In one run a gateway of 486dc0ef took orders on the same database as the import began. It answered 200 to 1,438 and 503 to 320, and each of them was paid once. The tests keep smaller stores from the same script.
+The binaries of both releases each wrote a folder and a database with 10,000 orders. Each store was imported through four or five kills in under 5 s, and every key then had its first answer from an empty store. In one run a gateway of 486dc0ef took orders on the same database as the import began. It answered 200 to 1,438 and 503 to 320, and each of them was paid once. ISO 20022 payments, acceptances and rejections of both binaries also kept their statuses, from the imported store and from an empty one. The tests keep smaller stores from the same script.
 
 ## Options that lost
 

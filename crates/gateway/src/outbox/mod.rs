@@ -88,8 +88,8 @@ pub struct Outbox {
     group_limit: AtomicUsize,
     /// Why no order can be signed. The sweep keeps trying, so this ends even if no caller comes.
     hindrance: Mutex<Option<String>>,
-    /// Why the validators take none of the last sweep's requests, such as a quota of tags that is used up.
-    declined: Mutex<Option<String>>,
+    /// The sequence of a pending request that the validators turn down, and why, such as a quota of tags that is used up.
+    declined: Mutex<Option<(u64, String)>>,
     /// Whether the ledger last showed another key for the client, or none.
     has_wrong_key: AtomicBool,
 }
@@ -151,7 +151,7 @@ impl Outbox {
         let wrong_key = || {
             self.has_wrong_key.load(Relaxed).then(|| "the client's key has been replaced or revoked".into())
         };
-        let own = self.hindrance.lock().clone().or_else(|| self.declined.lock().clone());
+        let own = self.hindrance.lock().clone().or_else(|| self.declined.lock().clone().map(|(_, why)| why));
         own.or_else(wrong_key).or_else(|| self.gate.hindrance())
     }
 

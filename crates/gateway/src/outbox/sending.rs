@@ -98,7 +98,7 @@ impl Outbox {
                 self.recovery.fence_off(signed.sequence());
             }
         } else if leaves_no_room(&error) {
-            *self.declined.lock() = Some(error.to_string());
+            *self.declined.lock() = Some((signed.sequence(), error.to_string()));
         }
         error.into()
     }

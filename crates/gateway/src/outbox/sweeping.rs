@@ -93,8 +93,11 @@ impl Outbox {
         let sending = join_all(rows.into_iter().zip(stored).map(|(row, stored)| self.send_row(row, stored)));
         // If the floor cannot be read, the order that finds no room says so.
         let (sent, _) = tokio::join!(sending, self.recovery.follow_floor(&counter));
-        if sent.iter().all(Result::is_ok) {
-            *self.declined.lock() = None;
+        let declined = self.declined.lock().as_ref().map(|(sequence, _)| *sequence);
+        if let Some(sequence) = declined
+            && self.store.get(Table::Pending.at(sequence)).await?.is_none()
+        {
+            self.declined.lock().take_if(|(last, _)| *last == sequence);
         }
         if self.recovery.owes_a_fence(&counter) || self.hindrance.lock().is_some() {
             // Looking up any key takes all the steps that an order would.
