@@ -11,3 +11,5 @@
 **Test.** `test_an_earlier_releases_folder_doubts_only_what_followed_its_last_signing`, in `sdk/faults`. It used to require that the past was not read.
 
 **Cost.** After the upgrade, the first new key waits until the folder has read its client's past, unless someone writes `since`.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

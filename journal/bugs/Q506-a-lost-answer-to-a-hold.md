@@ -13,3 +13,5 @@
 **Cost.** A new folder also doubts such a request if an earlier release made the very same with no key.
 
 **Returns.** The doubt was undone for them at first, since a keyed return that raced one with no key then exited 4. It came back with the fix of [S512](S512-a-later-acceptance-was-called-refused.md), whose tests cover a new folder too.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

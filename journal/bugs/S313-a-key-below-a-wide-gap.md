@@ -11,3 +11,5 @@ Found by a tester of the clients.
 Under version 2, the search now asks for any receipt in the rest of the gap, and reads on from the highest ([2240](../2240-keys-across-an-export-and-a-gap.md)). Nodes of 02233261 take no range, so that holds once the client's endpoints are upgraded.
 
 **Test.** In `sdk/faults`, `test_a_key_is_found_below_a_wide_gap`, which `test_protocol_2.py` runs under version 2, and `test_a_key_that_settles_between_two_wide_gaps_after_a_search_is_found`.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

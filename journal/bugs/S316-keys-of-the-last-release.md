@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Test.** In `sdk/faults`, the tests that name S316, and `test_a_lost_key_that_an_earlier_release_paid_with_its_own_reference_is_not_paid_again`.
 
 **Cost.** A new folder also doubts a payment that was once made with no key and the same reference. Its error says which sequence to write into `since`, once. A standing order with such a past reads its folder at each call.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

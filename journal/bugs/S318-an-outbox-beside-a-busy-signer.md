@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Test.** In `sdk/faults`, `test_python_reads_a_backlog_in_batches` and `test_an_earlier_releases_folder_reads_only_what_followed_its_last_signing`.
 
 **Cost.** A signer can still outrun an outbox, at a higher rate. A node that is behind refuses those voids, and charges the caller for them.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

@@ -13,3 +13,5 @@
 **Cost.** One more sequence for such a key. The void of any keyed request searches the log, and exits 4 if it cannot.
 
 The tester's script passes with `--moved`. Without that it stops in its setup, with or without this fix, since the command of 02233261 cannot verify a sender's window under version 3.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

@@ -13,3 +13,5 @@
 **Cost.** One read for each unused sequence below the highest used one, once for each folder.
 
 The fix of [V404](V404-a-gap-holds-up-keyed-payments.md) has since replaced that sweep.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

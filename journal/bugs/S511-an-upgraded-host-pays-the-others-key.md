@@ -11,3 +11,5 @@
 **Test.** `test_an_upgraded_folder_doubts_a_key_that_another_folder_of_its_release_had_paid`, in `sdk/faults`, which is no longer marked. The tester's script now pays each once, under both versions.
 
 **Cost.** An upgraded folder calls a key unknown if the very same payment was made with that key's reference and is not in the folder, as a new folder does. With a reference of its own, the payment is still [S447](S447-a-host-that-is-not-yet-upgraded.md).
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

@@ -11,3 +11,5 @@
 **Tests.** In `sdk/faults`, `test_a_refused_return_does_not_hold_up_its_retry_with_a_key`, `test_a_refused_acceptance_does_not_hold_up_its_retry_with_a_key` and `test_a_folder_does_not_doubt_its_own_return_with_a_deadline_and_no_key`.
 
 **Cost.** If the ledger refused an answer that 02233261 had signed under a key, another folder can make it, once, under that key. A command with no key creates no outbox. So where there was none yet, an answer that was made with `--deadline` still puts an equal keyed one in doubt, as S512's cost says.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

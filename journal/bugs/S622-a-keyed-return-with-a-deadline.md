@@ -8,4 +8,4 @@
 
 **Fix.** No outbox doubts a request for being like another, since the ledger has every key after an import ([2510](../2510-import-old-keys-once.md)). An earlier fix passed over some such requests, but not after a change of the signing key.
 
-**Test.** `test_a_return_does_not_hold_up_an_equal_one_under_another_key`, in `sdk/faults`.
+**Test.** `test_an_old_keyed_return_with_a_deadline_holds_up_no_key_after_a_rotation`, in `sdk/faults`.

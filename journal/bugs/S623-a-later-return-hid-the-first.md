@@ -11,3 +11,5 @@
 **Test.** `test_a_folders_own_return_does_not_hide_an_earlier_one`, in `sdk/faults`.
 
 **Cost.** A keyed answer reads one receipt, and the folder, for each like answer that shows no key. Equal instalments that 02233261 returned are doubted, one at a time, if their files were deleted.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

@@ -15,3 +15,5 @@ It came with the fix of [S449](S449-a-wide-gap-after-the-move.md), and 02233261 
 **Test.** `test_a_wide_gap_does_not_hold_up_a_new_key_after_the_move`, in `sdk/faults`.
 
 **Cost.** While the search is open, each new key takes one more call for a gap that reaches the floor, and up to 20 for any other wide gap. The node reads 64 KiB of its state for each.
+
+**Since then.** The search of the log is gone, with the tests that were only about it ([2510](../2510-import-old-keys-once.md)). `sdk/faults/test_import.py` tests what took its place.

@@ -13,10 +13,11 @@ from typing import Any
 import epochal
 import pytest
 from epochal import reference_of
+from epochal.request import sign_tagged
 from machine import wait_until
 
 from clients import Client, Command
-from network import EPOCHAL, Net, running
+from network import EPOCHAL, PAYEE, PAYER, Net, running
 from test_ledger_keys import is_called_off
 from test_outbox import OWN_REFERENCE, TRANSFER, file_of, flip_a_bit, position_of
 from test_payroll import PAY, WAGE, write
@@ -223,3 +224,27 @@ def test_a_network_from_an_export_takes_no_key_until_the_import(
         assert import_keys(new, str(old.outbox))["unknown"] == 1
         assert is_refused_for(payer, "rent", "sequence 1 of an earlier network")
         assert (payer.pay("wages").verdict, new.paid()) == ("done", 100)
+
+
+def test_an_old_keyed_return_with_a_deadline_holds_up_no_key_after_a_rotation(
+    net: Net, payer: Client
+) -> None:
+    """S622. Under version 2, 486dc0ef signed with half of the tag, which looks like a random nonce."""
+    paid = net.run(f"transfer --from {PAYEE} --to {PAYER} --amount 300minor --reference {OWN_REFERENCE}")
+    net.run(f"return {paid['position']} --prove-only")
+    transfer = epochal.Transfer(PAYER, PAYEE, 100, bytes.fromhex(OWN_REFERENCE))
+    order = epochal.Return(transfer, epochal.PaymentId(paid["position"]))
+    profile, sender = epochal.Profile.read(net.home / "epochal.toml"), epochal.Sender.client(0)
+    with epochal.Client(profile) as client:
+        key, network, half = profile.open_key(), client.light_client.network, reference_of("first")[:8]
+        first = sign_tagged(key, network, sender, net.next_sequence(), order, 2**52, half)
+        assert client.submit(first).entry.outcome == epochal.Done()
+        epochal.Outbox(net.home / "outbox", network, key, sender)
+    file_of(Command(net.home / "epochal.toml"), "first").write_bytes(bytes(first))
+    net.run(f"member rotate-client 0 {net.run('keygen new.key')['proved_key']} --as 0 --key operator-0.key")
+    shutil.copy(net.home / "new.key", payer.profile.with_name("client.key"))
+    net.move_to_version(3)
+    assert import_keys(net, "--key new.key")["settled"] == 1
+    for name in "refund", "first":
+        position_of(payer, name, reference=OWN_REFERENCE, returns=str(paid["position"]), returned="100")
+    assert net.paid() == -100

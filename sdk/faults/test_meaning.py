@@ -7,6 +7,7 @@ import httpx
 import pytest
 from epochal.codec import decode
 
+from clients import Command
 from network import Net
 
 
@@ -40,3 +41,13 @@ def test_a_range_of_sequences_gives_the_receipt_of_its_lowest_used_one(net: Net)
 
     first, second = (decode(epochal.Receipt, base64.b64decode(it)).entry.position for it in voids)
     assert [lowest(1, 299), lowest(1, 500_000), lowest(301, 520_000)] == [None, first, second]
+
+
+@pytest.mark.protocol(2)
+def test_a_payment_that_version_3_cannot_settle_is_not_tried_after_the_move(net: Net) -> None:
+    """S604."""
+    net.run(f"queue add --from 0 --to 0 --amount {2**63}minor --expires-in 1h")
+    net.move_to_version(3)
+    before = net.next_sequence()
+    assert Command(net.home / "epochal.toml").run("queue resolve").verdict == "done"
+    assert net.next_sequence() == before

@@ -27,7 +27,7 @@ def test_a_reference_does_not_pass_for_a_key(net: Net, payer: Client) -> None:
 
 
 def test_a_return_does_not_hold_up_an_equal_one_under_another_key(net: Net, payer: Client) -> None:
-    """S621 and S622. The others are late, have no key, and have one under a signing key that is replaced."""
+    """S621. The others are late, have no key, and have one under a signing key that is replaced."""
     paid = net.run(f"transfer --from {PAYEE} --to {PAYER} --amount 300minor --reference {OWN_REFERENCE}")
     line = f"return {paid['position']} --amount 100minor"
     assert Command(net.profile("second")).run(f"{line} --deadline 2000-01-01T00:00:00Z").reason == "late"
