@@ -248,3 +248,12 @@ def test_an_old_keyed_return_with_a_deadline_holds_up_no_key_after_a_rotation(
     for name in "refund", "first":
         position_of(payer, name, reference=OWN_REFERENCE, returns=str(paid["position"]), returned="100")
     assert net.paid() == -100
+
+
+@pytest.mark.known_bug("S702")
+def test_an_old_key_whose_outbox_was_left_out_pays_once(net: Net, command: Command) -> None:
+    pay_untagged(Command(net.profile("lost")), "rent")
+    net.move_to_version(3)
+    import_keys(net, "--no-old-keys")
+    command.pay("rent")
+    assert net.paid() == 100
