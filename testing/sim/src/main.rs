@@ -120,7 +120,8 @@ fn load(scenario: &Load) -> ExitCode {
     let began = Instant::now();
     let progress = |world: &World| {
         let (simulated, saved) = (world.elapsed(), world.traffic_stats().saved);
-        eprintln!("{simulated:.1?} simulated in {:.1?}, {saved} transfers saved", began.elapsed());
+        let (took, behind) = (began.elapsed(), scenario.behind(world));
+        eprintln!("{simulated:.1?} simulated in {took:.1?}, {saved} transfers saved, {behind} nodes behind");
     };
     let report = World::new(scenario.plan()).and_then(|mut world| scenario.run_in(&mut world, progress));
     conclude(report.map(|report| {

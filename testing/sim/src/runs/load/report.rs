@@ -21,6 +21,8 @@ pub struct Report {
     pub whole: Span,
     /// Each of its seconds.
     pub timeline: Vec<Span>,
+    /// How many nodes were [behind](super::Load::behind) at the end of each.
+    pub behind: Vec<usize>,
     /// The highest p99 of any ten seconds that start on a whole second.
     pub worst_window_p99_ms: f64,
     /// The longest time in which no client got a receipt.
@@ -136,13 +138,14 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "second    offered    settled   p50 ms   p99 ms   max ms")?;
+        writeln!(f, "second    offered    settled   p50 ms   p99 ms   max ms   behind")?;
         for (second, Span { offered_per_s, settled_per_s, p50_ms, p99_ms, max_ms }) in
             self.timeline.iter().enumerate()
         {
             writeln!(
                 f,
-                "{second:6} {offered_per_s:10} {settled_per_s:10} {p50_ms:8.0} {p99_ms:8.0} {max_ms:8.0}"
+                "{second:6} {offered_per_s:10} {settled_per_s:10} {p50_ms:8.0} {p99_ms:8.0} {max_ms:8.0} {:8}",
+                self.behind[second]
             )?;
         }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochal_replica::Role;
+use epochal_replica::{Role, Status};
 
 use super::events::ScriptedEvent;
 use super::options::Load;
@@ -24,6 +24,15 @@ impl Load {
         }
         let plan = self.plan();
         ScriptedEvent::flaw(&script, plan.stakes.len() + plan.observers)
+    }
+
+    /// How many nodes are running, and are not level: they are catching up, or lack over a second of the load.
+    pub fn behind(&self, world: &World) -> usize {
+        let least = world.history.position().0.saturating_sub(self.offer.rate.into());
+        let is_level = |status: &Status| {
+            matches!(status.role, Role::Voting | Role::Rebuilding | Role::Observing) && status.position.0 >= least
+        };
+        world.machines().filter_map(|id| world.status(id)).filter(|status| !is_level(status)).count()
     }
 
     /// Runs the scenario, with every safety check on.
@@ -48,6 +57,7 @@ impl Load {
         let (timeouts_before, sent_before) = (world.coverage.count("TimedOut"), world.messages_sent());
         let long_haul_before = world.network.long_haul.bytes;
         let (mut samples, mut script) = (Samples::default(), self.script().into_iter().peekable());
+        let mut behind = Vec::new();
         samples.take(world);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, self.rude_rate));
         for second in 0..self.offer.seconds {
@@ -60,6 +70,7 @@ impl Load {
             }
             world.run_for(start + end - world.elapsed())?;
             samples.take(world);
+            behind.push(self.behind(world));
             progress(world);
         }
         let blocks = world.safety_checker.blocks() - blocks_before;
@@ -85,6 +96,7 @@ impl Load {
         Ok(Report {
             whole: latencies.span(0..length),
             timeline: (0..length).map(|second| latencies.span(second..second + 1)).collect(),
+            behind,
             worst_window_p99_ms: latencies.worst_window_p99_ms(length),
             longest_gap_ms: latencies.longest_gap_ms(world.elapsed()),
             stats: world.traffic_stats().clone(),
