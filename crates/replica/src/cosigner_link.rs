@@ -98,10 +98,14 @@ impl CosignerLink {
         self.is_up && !self.is_displaced && is_heard && safety.waiting_signatures() < MAX_WAITING
     }
 
+    /// Since when the cosigner has owed an answer that takes its disk, if it owes one.
+    pub fn awaited_since(&self, safety: &Safety) -> Option<Time> {
+        self.awaited_since.filter(|_| safety.awaits_cosigner())
+    }
+
     /// How things stand, for operators.
     pub fn state(&self, now: Time, safety: &Safety) -> CosignerState {
-        let is_hung =
-            safety.awaits_cosigner() && self.awaited_since.is_some_and(|since| now - since >= DISK_PATIENCE);
+        let is_hung = self.awaited_since(safety).is_some_and(|since| now - since >= DISK_PATIENCE);
         match safety.session() {
             Session::Unpaired => CosignerState::Unpaired,
             _ if self.is_displaced => CosignerState::Busy,

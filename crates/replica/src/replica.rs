@@ -293,6 +293,7 @@ impl Replica {
         }
         self.catch_up.observe_lag(&self.cx, &self.safety);
         self.pacemaker.on_mode(&self.cx, self.catch_up.is_live());
+        self.time_recorders();
         self.close_epoch();
         self.execute();
         self.start_up();

@@ -46,6 +46,11 @@ impl Pacemaker {
         self.timing.on_recorded(recorder, now - began);
     }
 
+    /// A recorder has owed this node a sync `since` then, or none owes one.
+    pub fn on_recording(&mut self, since: Option<Time>) {
+        self.timing.on_recording(since);
+    }
+
     /// A block's check has ended, having `waited` for a worker.
     pub fn on_block_checked(&mut self, began: Time, waited: Duration, now: Time) {
         self.timing.on_step(began, now);

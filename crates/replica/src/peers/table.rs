@@ -569,6 +569,12 @@ impl Peers {
         self.within_a_quorum(cx, own, |known| known.sync)
     }
 
+    /// The same for the quickest quorum that does without this node, if the seats which are present make one.
+    pub fn others_sync(&self, cx: &Context) -> Option<Duration> {
+        let sync = |seat: &Seat| self.present(cx, &seat.node_key).map(|known| Some(known.sync));
+        ByStake::of(&cx.committee, sync).within(cx.committee.quorum())
+    }
+
     /// The time that a blocking set of the seats which are present each take for that, so that liars alone cannot raise it.
     pub fn honest_sync(&self, cx: &Context, own: Duration) -> Duration {
         let syncs = ByStake::of(&cx.committee, |seat| match seat.node_key == cx.me {

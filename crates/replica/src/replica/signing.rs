@@ -35,6 +35,12 @@ impl Replica {
         self.on_progress(progress);
     }
 
+    /// Tells the pacemaker of a sync that is under way, since one that hangs reports nothing.
+    pub(super) fn time_recorders(&mut self) {
+        let pending = [self.out.pledged_since(), self.cosigner.awaited_since(&self.safety)];
+        self.pacemaker.on_recording(pending.into_iter().flatten().min());
+    }
+
     fn on_progress(&mut self, Progress { released, has_opened, is_checked }: Progress) {
         if has_opened {
             // The record may be the cosigner's, and know of more than this node's own did.

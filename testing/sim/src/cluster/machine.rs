@@ -56,6 +56,8 @@ pub(crate) struct Machine {
     pub slowness: u32,
     /// What each sync takes beyond its hardware's time.
     pub sync_delay: Duration,
+    /// The same for its cosigner's.
+    pub cosigner_sync_delay: Duration,
     /// How many times longer all its threads take, as when its host is short of processors.
     pub starvation: u32,
     /// What is added to the time that it takes to check one byte of requests.
@@ -135,6 +137,7 @@ impl World {
             skew: 0,
             slowness: 1,
             sync_delay: Duration::ZERO,
+            cosigner_sync_delay: Duration::ZERO,
             starvation: 1,
             checking_delay: Duration::ZERO,
             read_delay: Duration::ZERO,

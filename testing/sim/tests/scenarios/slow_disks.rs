@@ -1,4 +1,5 @@
-//! The quorum needs validators whose syncs turn slow. That costs latency, and not throughput.
+//! Validators' syncs turn slow. If the quorum needs them, that costs latency, and not throughput. If not, they cost no more
+//! than dead ones.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -34,6 +35,38 @@ fn syncs_of_a_fifth_of_a_second_leave_the_full_rate() -> Verdict {
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn syncs_of_a_second_leave_the_full_rate() -> Verdict {
     the_rate_is_kept(1000)
+}
+
+/// The worst second's p99, from a second after this fault on. It strikes 30% of the stake, at sites that are 80 ms apart.
+fn worst_p99_after(fault: &str) -> Verdict<f64> {
+    let network =
+        "--validators 7 --stakes 30,10,12,12,12,12,12 --round-trip-ms 80 --clients 50 --accounts 10000";
+    let load = format!("{network} --rate 300 --warm-up 1 --seconds 10 --event 1000,{fault}");
+    let report = Load::from_flags(&load).run()?;
+    assert_eq!(report.unresolved(), 0, "{report}");
+    Ok(report.timeline[2..].iter().map(|second| second.p99_ms).fold(0.0, f64::max))
+}
+
+/// A validator that went on leading would raise the p99 by a half with the quickest of these syncs, and threefold with the others.
+fn costs_no_more_than_a_dead_validator(action: &str) -> Verdict {
+    let dead = worst_p99_after("kill,0")?;
+    for sync_ms in [150, 700, 10_000] {
+        let slow = worst_p99_after(&format!("{action},0,{sync_ms}"))?;
+        assert!(slow < 1.1 * dead, "syncs of {sync_ms} ms give a p99 of {slow} ms, and a death {dead} ms");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn between_sites_a_slow_disk_costs_no_more_than_a_dead_validator() -> Verdict {
+    costs_no_more_than_a_dead_validator("slow-syncs")
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn between_sites_a_slow_cosigner_costs_no_more_than_a_dead_validator() -> Verdict {
+    costs_no_more_than_a_dead_validator("slow-syncs-cosigner")
 }
 
 /// Two honest validators cannot reach each other, so the quickest quorum of each includes the liar. It never ends its term.

@@ -47,6 +47,8 @@ pub(crate) struct Timing {
     slowest_delay: Duration,
     own_sync: SyncTime,
     quorum_sync: Duration,
+    /// The same for the quickest quorum that does without this node, if one is present.
+    others_sync: Option<Duration>,
     honest_sync: Duration,
     clock_lead: Duration,
 }
@@ -61,6 +63,7 @@ impl Timing {
     /// It ends with a new high QC, which the safety rules have yet to see. That says how long it took only if the QC was sent
     /// as soon as it was made, which it is if it commits entries or if its block is to be confirmed.
     pub fn on_qc(&mut self, cx: &Context, qc: &Qc, source: Source, safety: &Safety) {
+        self.own_sync.note_quorum_synced(Time(cx.now.0.saturating_sub(cx.round_trip.as_micros() as u64)));
         let was_timed = !qc.vote_data.is_confirmation()
             && self.pacer.on_qc(qc.vote_data.block, commits_entries(cx, safety, qc), cx.now);
         // Our vote reaches ourselves in time however slow our links are.
@@ -99,6 +102,11 @@ impl Timing {
         self.own_sync.note(recorder, took);
     }
 
+    /// Our disk or our cosigner has owed us a sync `since` then, or neither owes one.
+    pub fn on_recording(&mut self, since: Option<Time>) {
+        self.own_sync.note_pending(since);
+    }
+
     /// A vote also waits for a replay or a state sync, which is under way unless the ledger `is_live`.
     pub fn on_mode(&mut self, cx: &Context, is_live: bool) {
         self.own_delay.note_behind((!is_live).then(|| cx.epoch()), cx.now);
@@ -117,6 +125,7 @@ impl Timing {
                 .map(|delay| if delay > LONGEST_ROUND { delay } else { Duration::ZERO });
         self.honest_sync = peers.honest_sync(cx, self.own_sync());
         self.quorum_sync = peers.quorum_sync(cx, self.own_sync());
+        self.others_sync = peers.others_sync(cx);
         let lead = peers.lead_over_quorum(cx).max(peers.lead_over_all(cx).min(clock_allowance));
         let drift = Duration::from_millis(cx.tuning.clock_drift_ms);
         self.clock_lead = if lead > drift { lead - drift / 2 } else { Duration::ZERO };
@@ -222,8 +231,12 @@ impl Timing {
     }
 
     /// Whether this node is too slow to lead.
+    ///
+    /// Slow syncs count however many views are vacant, since a turn with them would fail too. Liars cannot keep everyone else
+    /// from leading that way: the quicker quorum holds a third of the stake that is honest, and that third leads.
     pub fn should_sit_out(&self) -> bool {
         let is_starved = self.pacer.starved() >= STARVED;
         self.health.should_sit_out(is_starved)
+            || self.others_sync.is_some_and(|quorum| self.own_sync.is_far_slower_than(quorum))
     }
 }

@@ -2,8 +2,16 @@
 //!
 //! One sync covers any number of blocks. So a slow disk is like distance: it calls for more blocks in flight, where a want of
 //! processors calls for fewer. A round's length cannot tell the two apart, so each validator tells its leaders this figure.
+//!
+//! Every proposal waits for its leader's syncs. So a node whose syncs are far slower than a quorum's should not lead.
 
 use std::time::Duration;
+
+use epochal_protocol::Time;
+
+/// A node is far slower than a quorum if its syncs take twice as long, and this much more. A turn with such syncs then holds
+/// clients up for about as long as one that is skipped.
+const FAR_SLOWER: Duration = Duration::from_millis(50);
 
 /// A place where the signing record is kept.
 #[derive(Clone, Copy, Debug)]
@@ -12,20 +20,43 @@ pub(crate) enum Recorder {
     Cosigner,
 }
 
-/// The latest few times of each [`Recorder`], newest first.
+/// The syncs that have ended, and the one that is under way.
 #[derive(Debug, Default)]
-pub(super) struct SyncTime([[Duration; 2]; 2]);
+pub(super) struct SyncTime {
+    /// The latest few times of each [`Recorder`], newest first.
+    latest: [[Duration; 2]; 2],
+    /// When the oldest sync began that has yet to end.
+    pending_since: Option<Time>,
+    /// The latest time at which a quorum is known to have finished syncs of its own.
+    quorum_synced_at: Time,
+}
 
 impl SyncTime {
     pub fn note(&mut self, recorder: Recorder, took: Duration) {
-        let latest = &mut self.0[recorder as usize];
+        let latest = &mut self.latest[recorder as usize];
         latest.rotate_right(1);
         latest[0] = took;
     }
 
     /// The slower recorder's best time of late, so one hiccup counts for nothing.
     pub fn get(&self) -> Duration {
-        self.0.iter().filter_map(|latest| latest.iter().copied().min()).max().unwrap_or_default()
+        self.latest.iter().filter_map(|latest| latest.iter().copied().min()).max().unwrap_or_default()
+    }
+
+    pub fn note_pending(&mut self, since: Option<Time>) {
+        self.pending_since = since;
+    }
+
+    /// A quorum has put votes on record `at` this time or later.
+    pub fn note_quorum_synced(&mut self, at: Time) {
+        self.quorum_synced_at = at;
+    }
+
+    /// Whether our syncs take far longer than those of a `quorum`. One that hangs counts before it ends, but only for as long
+    /// as the quorum has gone on without us, since a hiccup that all share is no reason to change the leader.
+    pub fn is_far_slower_than(&self, quorum: Duration) -> bool {
+        let hung_for = self.pending_since.map(|since| self.quorum_synced_at - since).unwrap_or_default();
+        self.get().max(hung_for) > 2 * quorum + FAR_SLOWER
     }
 }
 
@@ -43,5 +74,24 @@ mod tests {
                 time.get().as_millis()
             });
         assert_eq!(figures, [0, 0, 200, 200, 2]);
+    }
+
+    #[test]
+    fn a_slow_cosigner_is_far_slower_only_than_a_quorum_that_is_quick() {
+        let mut time = SyncTime::default();
+        (0..2).for_each(|_| time.note(Cosigner, Duration::from_millis(700)));
+        assert_eq!([1, 400].map(|ms| time.is_far_slower_than(Duration::from_millis(ms))), [true, false]);
+    }
+
+    #[test]
+    fn a_sync_that_hangs_counts_only_while_a_quorum_goes_on() {
+        let (mut time, began) = (SyncTime::default(), Time(1_000_000));
+        time.note_pending(Some(began));
+        time.note_quorum_synced(began);
+        assert!(!time.is_far_slower_than(Duration::ZERO));
+        time.note_quorum_synced(began + 2 * FAR_SLOWER);
+        assert!(time.is_far_slower_than(Duration::ZERO));
+        time.note_pending(None);
+        assert!(!time.is_far_slower_than(Duration::ZERO));
     }
 }

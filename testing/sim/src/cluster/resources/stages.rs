@@ -33,9 +33,9 @@ impl World {
         &self.hardware().costs
     }
 
-    /// How long one sync takes on a machine's host.
+    /// How long one sync of a machine's cosigner takes.
     pub(crate) fn sync_time(&mut self, id: MachineId) -> std::time::Duration {
-        self.host(id).spec.sync
+        self.host(id).spec.sync + self.machines[id].cosigner_sync_delay
     }
 
     pub(super) fn host(&mut self, id: MachineId) -> &mut Host {

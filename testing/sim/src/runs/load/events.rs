@@ -39,6 +39,7 @@ enum Action {
         keys: bool,
     },
     SlowSyncs(Duration),
+    SlowCosignerSyncs(Duration),
     Starve(u32),
     Isolate,
     Heal,
@@ -87,6 +88,7 @@ impl FromStr for ScriptedEvent {
             "backup-cosigner" => Action::Cosigner(World::back_up_cosigner),
             "restore-cosigner" => Action::Cosigner(World::restore_cosigner),
             "slow-syncs" => Action::SlowSyncs(ms(number(value)?)),
+            "slow-syncs-cosigner" => Action::SlowCosignerSyncs(ms(number(value)?)),
             "starve" => Action::Starve(number(value)?.clamp(1, 10_000) as u32),
             "isolate" => Action::Isolate,
             "heal" => Action::Heal,
@@ -154,6 +156,7 @@ impl ScriptedEvent {
             }
             Action::Cosigner(act) => act(world, id),
             Action::SlowSyncs(delay) => world.machines[id].sync_delay = delay,
+            Action::SlowCosignerSyncs(delay) => world.machines[id].cosigner_sync_delay = delay,
             Action::Starve(times) => world.starve(id, times),
             Action::Backup => world.back_up(id),
             Action::Restore { keys } => world.restore(id, keys),

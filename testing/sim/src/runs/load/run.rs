@@ -30,7 +30,8 @@ impl Load {
     pub fn behind(&self, world: &World) -> usize {
         let least = world.history.position().0.saturating_sub(self.offer.rate.into());
         let is_level = |status: &Status| {
-            matches!(status.role, Role::Voting | Role::Rebuilding | Role::Observing) && status.position.0 >= least
+            matches!(status.role, Role::Voting | Role::Rebuilding | Role::Observing)
+                && status.position.0 >= least
         };
         world.machines().filter_map(|id| world.status(id)).filter(|status| !is_level(status)).count()
     }
