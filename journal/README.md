@@ -91,7 +91,7 @@ a transfer's. The files and types that they name may have moved.
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
-| 1010 | [Serve a newcomer faster, and never slow the log for it](1010-serve-a-newcomer-faster.md) | |
+| 1010 | [Serve a newcomer faster, and never slow the log for it](1010-serve-a-newcomer-faster.md) | Revised by [2561](2561-serving-to-finish.md) |
 | 095 | [Carrying the log on after a quorum is lost](095-disaster-recovery.md) | Accepted loss is gone, since [1020](1020-no-log-goes-on-without-witnesses.md) |
 | 096 | [A checkpoint that only its digest can vouch for](096-the-recovery-link.md) | |
 | 1020 | [A log goes on only with a blocking set of witnesses](1020-no-log-goes-on-without-witnesses.md) | |
@@ -161,6 +161,9 @@ a transfer's. The files and types that they name may have moved.
 | 1030 | [After a failed sync, a start writes again what it cannot show to be durable](1030-a-sync-that-failed.md) | |
 | 1031 | [Rot mends itself, from parity beside each file](1031-rot-mends-itself.md) | |
 | 1032 | [A number for each stored format](1032-a-number-for-each-format.md) | |
+| 2560 | [A validator with slow syncs sits out](2560-sitting-out-for-slow-syncs.md) | |
+| 2561 | [Serve laggards to finish, on an advance](2561-serving-to-finish.md) | |
+| 2562 | [A search for counts of heads, silent minorities and shared rates](2562-heads-minorities-and-shared-rates.md) | |
 
 ## Clients, overload and fair shares
 

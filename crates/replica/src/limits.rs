@@ -1,6 +1,5 @@
 //! The bounds on a replica's queues and messages. State sync has its own, in `sync/state/limits.rs`.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use epochal_protocol::Entry;
@@ -66,23 +65,20 @@ pub(crate) const CALLS_PER_STEP: usize = 256;
 pub(crate) const WAITING_READS: usize = 16 << 10;
 /// Balances that the executor proves before a block gets a turn. Twice as many may be with it.
 pub(crate) const BALANCE_BATCH: usize = 2048;
-/// Reads of history that one node key may have waiting: the ranges of a replay in a small committee, one backfill and one
-/// page of checkpoints.
-pub(crate) const READS_PER_PEER: usize = *REPLAY_RANGES.start() + 2;
+/// Reads of history that one node key may have waiting: eight ranges of a replay, one backfill and one page of checkpoints.
+pub(crate) const READS_PER_PEER: usize = 10;
 /// One page of the log, for a client or a peer.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
 /// Checkpoints in one answer.
 pub(crate) const CHECKPOINT_PAGE: usize = 8;
 /// The bytes of a replay's entries that are given to the executor at a time, that may be with it, and that are fetched
-/// ahead of those. The last must hold the largest block.
+/// ahead of those at least. The last must hold the largest block.
 pub(crate) const REPLAY_STEP_BYTES: usize = 512 << 10;
 pub(crate) const REPLAY_IN_FLIGHT_BYTES: usize = 4 * REPLAY_STEP_BYTES;
 pub(crate) const REPLAY_AHEAD_BYTES: usize = 16 << 20;
-/// The ranges of the log that a replay fetches at once: one for each seat, within these bounds. A crowded server gives a member
-/// only its share, so in a large committee it takes many servers to outrun the log.
-pub(crate) const REPLAY_RANGES: RangeInclusive<usize> = 8..=48;
-/// The most entries in all those ranges together. The more ranges, the smaller each, so that it comes in time from a crowded server.
-pub(crate) const REPLAY_WINDOW: u64 = 32 << 10;
+/// The most entries that are asked for at once, which are about a page of transfers. A server reads whole records for both ends
+/// of a page, so smaller ones cost it several times what it sends.
+pub(crate) const RANGE_ENTRIES: u64 = 4096;
 
 /// What entries count for against these bounds: about the memory that they take.
 pub(crate) fn bytes_of(entries: &[Entry]) -> usize {

@@ -217,6 +217,13 @@ pub enum Message {
         /// The block's record as the sender's disk had it, rot and all.
         block: Vec<u8>,
     },
+    /// Answers [`Self::FetchEntries`]: the sender is too busy, and has dropped the request.
+    EntriesNotNow {
+        /// The first position that was asked for.
+        from: Position,
+        /// The length that was asked for.
+        under: Position,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -310,6 +317,7 @@ impl Message {
             Self::Forward { .. } | Self::ForHub { .. } => TrafficClass::Requests,
             Self::FetchEntries { .. }
             | Self::Entries { .. }
+            | Self::EntriesNotNow { .. }
             | Self::FetchRemains { .. }
             | Self::Remains { .. }
             | Self::StateSync(_) => TrafficClass::CatchUp,

@@ -93,7 +93,7 @@ impl Default for Tuning {
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 80 << 20,
-            serve_history_mib_per_second: 128,
+            serve_history_mib_per_second: 512,
             clock_drift_ms: 2000,
             copy: StateSyncTuning::default(),
         }

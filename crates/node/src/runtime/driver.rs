@@ -199,7 +199,9 @@ impl Driver {
 fn log(milestone: Milestone) {
     use tracing::{debug, info, trace, warn};
     match milestone {
-        Milestone::Recovered => info!("a quorum has answered, and the node has caught up with it"),
+        Milestone::Recovered => {
+            info!("a quorum has said how far the log has got; the node serves once it is level")
+        }
         Milestone::TimedOut { view, leader, declined: false } => {
             info!(view = view.0, leader = leader.0, "timed out")
         }

@@ -182,6 +182,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("checkpoints", Message::Checkpoints(vec![Arc::new(CertifiedCheckpoint { checkpoint, quorum })])),
         ("fetch-entries", Message::FetchEntries { from, through, under }),
         ("entries", Message::Entries { from, under, proved }),
+        ("entries-not-now", Message::EntriesNotNow { from, under }),
         ("want-chunk", ask(Want::Chunk(ChunkIndex::FIRST.sibling(1), Held::new(vec![hash(61)])))),
         ("want-effects", ask(Want::Effects(Some(mark)))),
         ("want-older-effects", ask(Want::OlderEffects(mark))),

@@ -215,7 +215,7 @@ impl Fetch {
             return Some(leader);
         }
         if self.attempts.is_multiple_of(3) {
-            return peers.pick_fallback_server(cx, Service::Blocks, &mut out.rng);
+            return peers.pick_block_server(cx, &mut out.rng);
         }
         let voters = connected_voters(cx, safety, peers);
         let voter = match self.attempts {

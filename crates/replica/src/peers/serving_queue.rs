@@ -2,9 +2,14 @@
 //!
 //! A server answers at a limited rate, which is divided among members by bytes. Only a few reads are on the disk's lane at
 //! once, so that the queue forms here, where it is fair, and clients' reads never wait behind more than those.
+//!
+//! A fetch of history or of the state is served soon or [refused](ServingQueue::expire), so that its sender need not guess
+//! whether to ask another server, and no server sends what has been fetched elsewhere meanwhile.
+
+use std::time::Duration;
 
 use epochal_flow::{FairQueue, RateLimiter};
-use epochal_protocol::Time;
+use epochal_protocol::{PublicKey, Time};
 
 use super::weights::{Flow, FlowKey, MEAN_WEIGHT};
 
@@ -14,6 +19,16 @@ const QUANTUM_BYTES: u32 = 64 << 10;
 pub(crate) const MAX_READS: usize = 2;
 /// What a fetch that may need the disk is charged as it begins, since even a small or empty answer takes time.
 pub(crate) const READ_OVERHEAD_BYTES: usize = 16 << 10;
+/// A [`Fetch`] that has waited this long is refused. The server looks for such fetches eight times as often.
+pub(crate) const LONGEST_QUEUEING: Duration = Duration::from_millis(600);
+
+/// A peer's request for history or for the state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Fetch<R> {
+    pub peer: PublicKey,
+    pub asked: Time,
+    pub request: R,
+}
 
 /// The requests `T` that wait, the reads under way, and the rate. The `KINDS` of request take turns, so that none can starve another.
 #[derive(Debug)]
@@ -23,6 +38,7 @@ pub(crate) struct ServingQueue<T, const KINDS: usize = 1> {
     pub limiter: RateLimiter,
     reads: [usize; KINDS],
     next_kind: usize,
+    next_expiry: Time,
 }
 
 /// Whose turn it was, and for which kind of request.
@@ -40,6 +56,7 @@ impl<T, const KINDS: usize> ServingQueue<T, KINDS> {
             limiter: RateLimiter::new(mib_per_second),
             reads: [0; KINDS],
             next_kind: 0,
+            next_expiry: Time(0),
         }
     }
 
@@ -77,5 +94,32 @@ impl<T, const KINDS: usize> ServingQueue<T, KINDS> {
 
     pub fn end_read(&mut self, kind: usize) {
         self.reads[kind] -= 1;
+    }
+}
+
+/// Each method returns the fetches that the server must refuse.
+impl<R, const KINDS: usize> ServingQueue<Fetch<R>, KINDS> {
+    /// Queues a fetch, unless its peer has the `most` of that kind waiting. Another fetch may have to make room for it.
+    pub fn admit(&mut self, Turn { kind, flow }: Turn, fetch: Fetch<R>, most: usize) -> Option<Fetch<R>> {
+        let waiting = &mut self.waiting[kind];
+        if waiting.waiting(flow.key).filter(|earlier| earlier.peer == fetch.peer).count() >= most {
+            return Some(fetch);
+        }
+        waiting.push(flow, fetch, 1).pop()
+    }
+
+    /// Takes out the fetches that have waited for the [longest](LONGEST_QUEUEING) time.
+    pub fn expire(&mut self, now: Time) -> Vec<Fetch<R>> {
+        if now < self.next_expiry {
+            return Vec::new();
+        }
+        self.next_expiry = now + LONGEST_QUEUEING / 8;
+        let is_stale = |fetch: &Fetch<R>| now - fetch.asked >= LONGEST_QUEUEING;
+        self.waiting.iter_mut().flat_map(|queue| queue.expire(is_stale)).collect()
+    }
+
+    /// When [`Self::expire`] should next be called.
+    pub fn next_expiry(&self) -> Time {
+        if self.waiting.iter().all(FairQueue::is_empty) { Time::NEVER } else { self.next_expiry }
     }
 }

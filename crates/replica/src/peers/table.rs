@@ -674,24 +674,31 @@ impl Peers {
         pick(&self.servers(cx, rng), rng)
     }
 
-    /// The [quickest](Self::quickest) of the same peers.
-    pub fn pick_quick_server(
-        &self,
-        cx: &Context,
-        service: Service,
-        rng: &mut SeededRng,
-    ) -> Option<PublicKey> {
-        self.quickest(service, &self.servers(cx, rng), rng)
+    /// Whom to ask for a page of the log: the [quickest](Self::quickest) of the same peers that is [level](Self::prefer_level).
+    /// Once the page `is_overdue` it is one [drawn by stake](Self::draw_by_stake), and now and then one that is not level, since
+    /// all that say that they are may be liars.
+    pub fn pick_page_server(&self, cx: &Context, is_overdue: bool, rng: &mut SeededRng) -> Option<PublicKey> {
+        let servers = self.servers(cx, rng);
+        if !is_overdue {
+            return self.quickest(Service::Entries, &self.prefer_level(servers), rng);
+        }
+        let servers = if rng.random_ratio(1, 4) { servers } else { self.prefer_level(servers) };
+        self.draw_by_stake(cx, Service::Entries, &servers, rng)
     }
 
-    /// One of the same peers, [drawn by stake](Self::draw_by_stake).
-    pub fn pick_fallback_server(
-        &self,
-        cx: &Context,
-        service: Service,
-        rng: &mut SeededRng,
-    ) -> Option<PublicKey> {
-        self.draw_by_stake(cx, service, &self.servers(cx, rng), rng)
+    /// Whom to ask for a block that is overdue: one of the same peers, [drawn by stake](Self::draw_by_stake).
+    pub fn pick_block_server(&self, cx: &Context, rng: &mut SeededRng) -> Option<PublicKey> {
+        self.draw_by_stake(cx, Service::Blocks, &self.servers(cx, rng), rng)
+    }
+
+    /// Those of these peers that last said that they can vote, if any did. The others are mostly behind, and would seem the
+    /// quickest, since a refusal takes less time than a page.
+    fn prefer_level(&self, mut peers: Vec<PublicKey>) -> Vec<PublicKey> {
+        let is_level = |peer: &PublicKey| !self.known[peer].cannot_vote;
+        if peers.iter().any(is_level) {
+            peers.retain(is_level);
+        }
+        peers
     }
 
     /// Whom to ask once another peer has kept us waiting: one of these, drawn by stake, that has not. Byzantine peers can all

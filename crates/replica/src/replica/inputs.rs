@@ -223,21 +223,22 @@ impl Replica {
                 self.serving.on_fetch_blocks(&self.cx, self.safety.high_qc(), flow(), from, newest, count)
             }
             Message::FetchCheckpoints { from: first, limit } => {
-                self.serving.on_fetch_checkpoints(&self.cx, &self.peers, from, first, limit)
+                self.serving.on_fetch_checkpoints(&self.cx, &self.peers, from, first, limit, &mut self.out)
             }
             Message::FetchEntries { from: first, through, under } => {
-                let request = HistoryRequest::Entries { from: first, through, under };
-                let length = self.catch_up.position();
-                self.serving.on_fetch_entries(&self.peers, from, request, length, &mut self.out)
+                self.on_fetch_history(from, HistoryRequest::Entries { from: first, through, under })
             }
             Message::FetchRemains { around, time } => {
-                self.serving.on_fetch_remains(&self.peers, from, around, time)
+                self.on_fetch_history(from, HistoryRequest::Remains { around, time })
             }
             Message::Remains { time, block } => {
                 self.catch_up.backfill().mending.on_remains(from, time, block)
             }
             Message::Entries { from: first, under, proved } => {
                 self.catch_up.on_entries(now, from, (first, under), proved, &mut self.peers, &mut self.out)
+            }
+            Message::EntriesNotNow { from: first, under } => {
+                self.catch_up.on_entries_not_now(now, from, (first, under), &mut self.peers)
             }
             Message::StateSync(StateSyncMessage::Ask { id, at_least, want }) => {
                 let refusal = self.serving.state_server().asked(
@@ -266,6 +267,11 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    fn on_fetch_history(&mut self, from: PublicKey, request: HistoryRequest) {
+        let length = self.catch_up.position();
+        self.serving.on_fetch_history(self.cx.now, &self.peers, (from, request), length, &mut self.out)
     }
 
     // ---- Workers, disks and the executor ----

@@ -127,6 +127,7 @@ impl Replica {
         }
         if self.prober.take_measurement(&self.cx) {
             self.pacemaker.measure(&self.cx, &self.peers);
+            self.serving.count_servers(&self.cx, &self.peers);
             let shortest = self.peers.quorum_round_trip(&self.cx);
             self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
             self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);

@@ -17,7 +17,9 @@ use epochal_storage::ArchiveReport;
 
 use super::backfill::{Backfill, Vouchable};
 use super::mode::{Mode, ReplayEnd};
+use super::range_fetch::RangeFetch;
 use super::replay::Replay;
+use super::replay_progress::ReplayProgress;
 use super::state::{Mender, Repairs, Salvager, StateSyncClient, StateSyncJobResult};
 use crate::blocks::HeldBlocks;
 use crate::context::Context;
@@ -40,6 +42,9 @@ pub(crate) struct CatchUp {
     backfill: Backfill,
     /// What peers [lacked](Replay::lacked) when the last replay ended.
     lacked: Option<(Position, Time)>,
+    /// The [width](Replay::width) of that replay.
+    width: usize,
+    replay_progress: ReplayProgress,
     repairs: Repairs,
     /// There is one while the node lacks a state, unless it gave up a sound one because that was too old.
     salvager: Option<Salvager>,
@@ -75,6 +80,8 @@ impl CatchUp {
             mode,
             lag: Lag::default(),
             lacked: None,
+            width: 0,
+            replay_progress: ReplayProgress::default(),
             backfill: Backfill::new(gaps, checkpoints, cx.checkpoint.clone()),
             repairs: Repairs::default(),
             last_state_sync: None,
@@ -140,7 +147,9 @@ impl CatchUp {
 
     /// Ends any replay, and looks again at whether the ledger is in this epoch.
     pub fn settle(&mut self, cx: &Context) {
-        self.lacked = self.mode.replay_mut().map_or(self.lacked, |replay| replay.lacked());
+        if let Some(replay) = self.mode.replay_mut() {
+            (self.lacked, self.width) = (replay.lacked(), replay.width());
+        }
         self.mode.settle(cx);
     }
 
@@ -167,6 +176,7 @@ impl CatchUp {
         let mut replay = Replay::new(cx, safety, self.mode.position())?;
         replay.follows_sync = self.has_just_synced;
         replay.lacked_before = self.lacked;
+        replay.resume_width(self.width);
         Some(replay)
     }
 
@@ -185,7 +195,13 @@ impl CatchUp {
         peers: &mut Peers,
         out: &mut Outbox,
     ) -> Result<Option<ReplayEnd>, Fatal> {
-        self.mode.advance_replay(cx, committed_position(cx, safety), peers, out)
+        let head = committed_position(cx, safety);
+        if matches!(self.mode, Mode::Replaying(..))
+            && let Some(report) = self.replay_progress.observe(cx.now, self.mode.position(), head)
+        {
+            tracing::info!("replaying the log: {report}");
+        }
+        self.mode.advance_replay(cx, head, peers, out)
     }
 
     /// A peer has sent the entries from `first` on, proved `under` a length of the log, for the replay or the backfill.
@@ -199,11 +215,30 @@ impl CatchUp {
         out: &mut Outbox,
     ) {
         peers.on_page_answered(&from);
-        let replayed = self.mode.replay_mut().and_then(|replay| replay.range_at(first));
-        let awaited = self.salvager.as_mut().and_then(Salvager::awaited_entries).filter(|it| it.wants(first));
-        if let Some(range) = replayed.or(awaited).or(self.backfill.range_at(first)) {
+        if let Some(range) = self.range_at(first) {
             range.on_page(now, from, under, proved, peers, out);
         }
+    }
+
+    /// A peer is too busy to send them.
+    pub fn on_entries_not_now(
+        &mut self,
+        now: Time,
+        from: PublicKey,
+        (first, under): (Position, Position),
+        peers: &mut Peers,
+    ) {
+        peers.on_page_answered(&from);
+        if let Some(range) = self.range_at(first) {
+            range.on_not_now(now, from, under, peers);
+        }
+    }
+
+    /// The fetch whose next page begins here.
+    fn range_at(&mut self, first: Position) -> Option<&mut RangeFetch> {
+        let replayed = self.mode.replay_mut().and_then(|replay| replay.range_at(first));
+        let awaited = self.salvager.as_mut().and_then(Salvager::awaited_entries).filter(|it| it.wants(first));
+        replayed.or(awaited).or(self.backfill.range_at(first))
     }
 
     pub fn on_entries_verified(

@@ -11,6 +11,7 @@
 mod backfill;
 mod bridge_fetch;
 mod catch_up;
+mod front;
 mod gap_fill;
 mod headroom;
 mod history_server;
@@ -18,6 +19,7 @@ mod mending;
 mod mode;
 mod range_fetch;
 mod replay;
+mod replay_progress;
 mod serving;
 mod serving_budget;
 mod serving_rate;

@@ -91,7 +91,7 @@ impl Mode {
             return Ok(Some(ReplayEnd::Abandoned));
         }
         let Some(replay) = replay else { return Ok(None) };
-        if replay.prefers_state_sync(cx, executor.position(), executor.state_bytes()) {
+        if replay.prefers_state_sync(cx, executor.position()..head, executor.state_bytes()) {
             return Ok(Some(ReplayEnd::Abandoned));
         }
         replay.shift();

@@ -5,6 +5,8 @@
 //! the wait for the next peer, so that busy servers are not given ever more of the same request. The peer table remembers
 //! how each peer has served, so a Byzantine one that is silent or slow costs one wait, and not one for each page.
 //! The first peer is chosen for speed and the later ones by stake, so that one page seldom costs more than two waits.
+//!
+//! A busy server says "not now" in place of falling silent. That is no reason to back off, since no copy of the page will follow.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,11 +18,14 @@ use rand::seq::IteratorRandom;
 use crate::context::Context;
 use crate::job::Work;
 use crate::outbox::Outbox;
+use crate::peers::serving_queue::LONGEST_QUEUEING;
 use crate::peers::{Peers, Service};
 use crate::{Message, limits};
 
 /// After a peer says that it lacks the entries, which it may have a moment later.
 const ASK_AGAIN: Duration = Duration::from_millis(10);
+/// A request that a busy peer has refused is not repeated until this long after it was made.
+const ASK_AGAIN_IF_BUSY: Duration = limits::fraction(LONGEST_QUEUEING, 1, 2);
 /// A link that is in use is far quicker than a new one. But a peer that dawdles must not keep the job.
 const PAGES_PER_PEER: u32 = 16;
 /// A page that stops short with less than this is used, but its peer has not served, and the wait for a proper page goes
@@ -56,6 +61,8 @@ pub(crate) struct RangeFetch {
     /// How long a peer is given before any back-off.
     patience: Duration,
     backoff: f64,
+    /// A peer has said that it is busy. Others may be too, so each is given the time for which it may keep a request.
+    is_crowded: bool,
     /// How long the last page took.
     took: Duration,
     /// The peers that have reached the ledger head and yet lack the next page, and when the first said so.
@@ -77,10 +84,21 @@ impl RangeFetch {
             verifying: VecDeque::new(),
             patience: Duration::ZERO,
             backoff: 1.0,
+            is_crowded: false,
             took: Duration::ZERO,
             lacking: BTreeSet::new(),
             lacking_since: None,
         }
+    }
+
+    /// By what factor the wait for a page is longer than usual. It is over one once a page has come late.
+    pub fn backoff(&self) -> f64 {
+        self.backoff
+    }
+
+    /// The same fetch, which begins with the [back-off](Self::backoff) that another has ended with.
+    pub fn backed_off(self, backoff: f64) -> Self {
+        Self { backoff, ..self }
     }
 
     pub fn is_done(&self) -> bool {
@@ -166,11 +184,11 @@ impl RangeFetch {
         let is_overdue = cx.now - *self.first_asked.get_or_insert(cx.now) >= timeout;
         let peer = match self.peer.filter(|peer| stays && peers.is_connected(peer)) {
             Some(peer) => Some(peer),
-            None if is_overdue => peers.pick_fallback_server(cx, Service::Entries, &mut out.rng),
-            None => peers.pick_quick_server(cx, Service::Entries, &mut out.rng),
+            None => peers.pick_page_server(cx, is_overdue, &mut out.rng),
         };
+        let queueing = if self.is_crowded { LONGEST_QUEUEING } else { Duration::ZERO };
         match peer {
-            Some(peer) => self.ask(cx.now, peer, timeout + self.transfer_time(cx)),
+            Some(peer) => self.ask(cx.now, peer, timeout + queueing + self.transfer_time(cx)),
             None => self.next = cx.now + 10 * ASK_AGAIN,
         }
         out.wake_at(self.next);
@@ -194,6 +212,19 @@ impl RangeFetch {
     ) {
         if let Some(page) = self.answered(now, peer, under, page, peers) {
             out.work(Work::Entries(self.from, page, self.under));
+        }
+    }
+
+    /// Takes a peer's word that it is too busy for the next page.
+    pub fn on_not_now(&mut self, now: Time, peer: PublicKey, under: Position, peers: &mut Peers) {
+        if under == self.under.position
+            && let Some(asked) = self.asked.remove(&peer)
+        {
+            peers.on_not_served(Service::Entries, &peer, now - asked);
+            self.is_crowded = true;
+            if self.peer == Some(peer) {
+                (self.peer, self.waiting, self.next) = (None, false, asked + ASK_AGAIN_IF_BUSY);
+            }
         }
     }
 
@@ -276,7 +307,8 @@ impl RangeFetch {
         // The next page is likely to take as long, and on a narrow link each further copy of it would delay the one after. So the
         // back-off lasts until a page comes in time, as TCP's does. A peer that dawdles must not keep the job on those terms.
         if took > self.patience {
-            (rest.backoff, rest.peer) = (self.backoff, None);
+            let needed = took.div_duration_f64(self.patience).min(MAX_BACKOFF);
+            (rest.backoff, rest.peer) = (self.backoff.max(needed), None);
         }
         *self = rest;
         proved
@@ -364,6 +396,39 @@ mod tests {
             (fetch.next - cx.now).as_millis()
         });
         assert_eq!(waits, [480, 1040, 1040]);
+    }
+
+    #[test]
+    fn a_busy_peer_is_replaced_without_a_back_off_and_the_next_is_given_the_time_of_its_queue() {
+        let (mut fixture, mut fetch) = (Fixture::new(), fetch());
+        fixture.connect_all();
+        let busy =
+            fetch.poll(&fixture.cx, &mut fixture.peers, PATIENCE, &mut fixture.out).expect("it is due");
+        fetch.on_not_now(fixture.cx.now, busy, GOAL, &mut fixture.peers);
+        assert_eq!(fetch.poll(&fixture.cx, &mut fixture.peers, PATIENCE, &mut fixture.out), None);
+        fixture.advance(ASK_AGAIN_IF_BUSY);
+        fetch.poll(&fixture.cx, &mut fixture.peers, PATIENCE, &mut fixture.out).expect("it is due");
+        assert_eq!((fetch.next - fixture.cx.now, fetch.lacked()), (PATIENCE + LONGEST_QUEUEING, None));
+    }
+
+    /// Seventeen of twenty seats are catching up too.
+    #[test]
+    fn a_page_is_first_asked_of_a_peer_that_can_vote_and_of_others_only_now_and_then_once_it_is_overdue() {
+        let mut fixture = Fixture::with_stakes(&[1; 20]);
+        fixture.connect_all();
+        for seat in 1..20 {
+            let status = crate::PeerStatus { can_vote: seat < 3, ..fixture.peer_status() };
+            fixture.peers.on_status(&node(seat), status, fixture.cx.now);
+        }
+        let since = fixture.cx.now;
+        fixture.advance(PATIENCE);
+        let Fixture { cx, peers, out, .. } = &mut fixture;
+        let [at_first, overdue] = [None, Some(since)].map(|first_asked| {
+            let asked =
+                (0..400).filter_map(|_| RangeFetch { first_asked, ..fetch() }.poll(cx, peers, PATIENCE, out));
+            asked.filter(|peer| ![node(1), node(2)].contains(peer)).count()
+        });
+        assert!(at_first == 0 && (1..130).contains(&overdue), "{at_first} and {overdue}");
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! no client signature or old QC needs checking.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,13 @@ use crate::{Message, limits};
 
 /// How long peers may go on saying that they lack the entries before the state is synced instead.
 const ENTRIES_LOST: Duration = Duration::from_secs(10);
+/// The ranges that are fetched at once, at first and at most. The most would carry 500,000 entries a second if each took 400 ms.
+const FEWEST_RANGES: usize = 4;
+const MOST_RANGES: usize = 48;
+/// A small committee is asked for no more than so many for each seat, which its servers' queues hold.
+const RANGES_PER_SEAT: usize = 4;
+/// The bytes that may be fetched ahead of the executor, for each of those ranges.
+const RANGE_BYTES: usize = 2 * limits::PAGE_BYTES;
 
 /// Fetches the entries up to one commit proof, and hands them out in order, a block at a time.
 #[derive(Debug)]
@@ -32,8 +40,11 @@ pub(crate) struct Replay {
     /// The bytes of `entries`, and those of what the ranges hold.
     ordered_bytes: usize,
     unordered_bytes: usize,
-    /// How many ranges are fetched at once.
+    /// How many ranges are fetched at once, and the most that this committee is asked for.
     width: usize,
+    most_width: usize,
+    /// The back-off with which the last range ended. On a narrow link the next will take as long.
+    backoff: f64,
     /// The entries in the next range. Large entries make for short ranges, so that several still fit in memory.
     range_length: u64,
     /// How many entries have been verified, and their bytes.
@@ -63,7 +74,6 @@ impl Replay {
     /// A replay from `position` to the head that a proof of this epoch certifies, unless the ledger is already past that.
     pub fn to(cx: &Context, commit_proof: CommitProof, position: Position) -> Option<Self> {
         let goal = *commit_proof.ledger_head().expect("a commit certificate commits");
-        let width = cx.seats().clamp(*limits::REPLAY_RANGES.start(), *limits::REPLAY_RANGES.end());
         (goal.position >= position).then(|| Self {
             commit_proof,
             goal,
@@ -71,14 +81,26 @@ impl Replay {
             ranges: VecDeque::new(),
             ordered_bytes: 0,
             unordered_bytes: 0,
-            width,
-            range_length: limits::REPLAY_WINDOW / width as u64,
+            width: FEWEST_RANGES,
+            most_width: (RANGES_PER_SEAT * cx.seats()).clamp(FEWEST_RANGES, MOST_RANGES),
+            backoff: 1.0,
+            range_length: limits::RANGE_ENTRIES,
             fetched: (0, 0),
             unassigned: position.next(),
             idle_peers: Vec::new(),
             follows_sync: false,
             lacked_before: None,
         })
+    }
+
+    /// How many ranges are fetched at once.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    /// Begins with the width that the last replay had reached, or the short replays that end a catch-up would all be narrow.
+    pub fn resume_width(&mut self, width: usize) {
+        self.width = width.clamp(FEWEST_RANGES, self.most_width);
     }
 
     pub fn goal(&self) -> LedgerHead {
@@ -94,11 +116,12 @@ impl Replay {
         self.fetched.1.checked_div(self.fetched.0).unwrap_or(0)
     }
 
-    /// Whether the entries would take longer than the pages that differ, or are not to be had. Byzantine peers alone
-    /// cannot make it seem so: the goal is certified, sizes are those of proved entries, and a blocking set holds someone honest who has reached the goal
+    /// Whether the entries in the `gap` from the ledger to the log's head would take longer than the pages that differ, or are
+    /// not to be had. The goal is no measure of that, since the log can outrun a replay. Byzantine peers alone
+    /// cannot make it seem so: the head is certified, sizes are those of proved entries, and a blocking set holds someone honest who has reached the goal
     /// and still lacks them.
-    pub fn prefers_state_sync(&self, cx: &Context, position: Position, state_bytes: u64) -> bool {
-        let (behind, (entries, bytes)) = (self.goal.position.0 - position.0, self.fetched);
+    pub fn prefers_state_sync(&self, cx: &Context, gap: Range<Position>, state_bytes: u64) -> bool {
+        let (behind, (entries, bytes)) = (gap.end.0.saturating_sub(gap.start.0), self.fetched);
         // A few large entries say little about the rest.
         let mean_bytes = if bytes < limits::REPLAY_AHEAD_BYTES as u64 { 0 } else { bytes / entries };
         let is_far = cx.tuning.copy.prefers_state_sync(behind, state_bytes);
@@ -124,14 +147,27 @@ impl Replay {
             if !range.is_done() {
                 break;
             }
-            self.idle_peers.extend(range.peer());
+            let server = range.peer();
+            self.backoff = range.backoff();
+            self.idle_peers.extend(server);
             self.ranges.pop_front();
+            self.adjust_width(server.is_some());
         }
         while self.unassigned <= self.goal.position && self.ranges.len() < self.width {
             let through = Position(self.unassigned.0 + self.range_length - 1).min(self.goal.position);
             let range = RangeFetch::new(self.unassigned, through, self.goal, self.idle_peers.pop());
-            self.ranges.push_back((range, Vec::new()));
+            self.ranges.push_back((range.backed_off(self.backoff), Vec::new()));
             self.unassigned = through.next();
+        }
+    }
+
+    /// As in TCP's slow start, the width doubles in each round in which pages come in time, unless it is the executor that
+    /// they wait for. A late page halves it, since on a narrow link more ranges would only delay the first.
+    fn adjust_width(&mut self, was_in_time: bool) {
+        if !was_in_time {
+            self.width = FEWEST_RANGES.max(self.width / 2);
+        } else if self.ordered_bytes < limits::REPLAY_AHEAD_BYTES {
+            self.width = self.most_width.min(self.width + 1);
         }
     }
 
@@ -157,10 +193,11 @@ impl Replay {
     /// Asks peers for the pages that are due, while there is room for them. What later ranges hold does not count against
     /// the first, since none of it can be executed until that one is done.
     pub fn poll(&mut self, cx: &Context, peers: &mut Peers, timeout: Duration, out: &mut Outbox) {
-        let open_ranges = if self.ordered_bytes + self.unordered_bytes < limits::REPLAY_AHEAD_BYTES {
+        let room = limits::REPLAY_AHEAD_BYTES.max(self.width * RANGE_BYTES);
+        let open_ranges = if self.ordered_bytes + self.unordered_bytes < room {
             self.width
         } else {
-            usize::from(self.ordered_bytes < limits::REPLAY_AHEAD_BYTES)
+            usize::from(self.ordered_bytes < room)
         };
         let hedge = self.hedge(cx);
         for (range, _) in self.ranges.iter_mut().take(open_ranges) {
@@ -209,8 +246,8 @@ impl Replay {
             self.ranges.iter_mut().find(|(range, _)| range.awaits(from)).expect("it is awaited");
         let Some(ProvedEntries { entries, .. }) = range.on_verified(cx, page, peers) else { return };
         let bytes = limits::bytes_of(&entries);
-        let fitting = limits::REPLAY_AHEAD_BYTES / self.width * entries.len() / bytes;
-        self.range_length = (fitting as u64).clamp(1, limits::REPLAY_WINDOW / self.width as u64);
+        let fitting = RANGE_BYTES * entries.len() / bytes;
+        self.range_length = (fitting as u64).clamp(1, limits::RANGE_ENTRIES);
         self.unordered_bytes += bytes;
         self.fetched = (self.fetched.0 + entries.len() as u64, self.fetched.1 + bytes as u64);
         fetched.extend(entries);
@@ -280,7 +317,7 @@ mod tests {
             |at| Entry { position: Position(at), epoch: Epoch(1), time: Time(at), content: content.clone() };
         let mut position = Position(0);
         while position < replay.goal.position {
-            if replay.prefers_state_sync(&fixture.cx, position, 32 << 20) {
+            if replay.prefers_state_sync(&fixture.cx, position..replay.goal.position, 32 << 20) {
                 return true;
             }
             fixture.advance(millis(1));
@@ -303,6 +340,22 @@ mod tests {
     #[test]
     fn a_replay_of_large_batches_gives_way_to_a_state_sync_and_one_of_as_many_transfers_does_not() {
         assert_eq!([epochal_protocol::limits::MAX_TRANSFERS, 1].map(gives_way), [true, false]);
+    }
+
+    #[test]
+    fn a_short_replay_gives_way_once_the_log_has_far_outrun_it() {
+        let fixture = Fixture::new();
+        let mut replay = Replay::new(&fixture.cx, &fixture.safety, Position(0)).unwrap();
+        replay.goal.position = Position(400_000);
+        let gives_way = |head| replay.prefers_state_sync(&fixture.cx, Position(0)..Position(head), 32 << 20);
+        assert_eq!([400_000, 600_000].map(gives_way), [false, true]);
+    }
+
+    /// Honest peers serve a page in 80 ms, so eight ranges at once would take two and a half seconds.
+    #[test]
+    fn a_replay_widens_until_it_outruns_half_a_million_transfers_a_second() {
+        let time = time_to_replay(1_000_000, 16, 0, Default::default());
+        assert!(time < millis(1000), "{time:?}");
     }
 
     /// How long a replay of so many transfers takes. Honest peers serve a full page in 80 ms. The Byzantine seats, which

@@ -8,13 +8,14 @@ use std::time::Duration;
 use epochal_consensus::Safety;
 use epochal_protocol::{BlockRef, CertifiedCheckpoint, Epoch, Position, ProvedEntries, PublicKey, Qc, Time};
 
-use super::history_server::{HistoryRequest, HistoryServer};
+use super::history_server::{Cost, HistoryRequest, HistoryServer};
 use super::serving_budget::{ServingBudget, parts};
 use super::state::StateSyncServer;
 use crate::blocks::{BlockRequest, BlockServer, HeldBlocks};
 use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::outbox::Outbox;
+use crate::peers::serving_queue::Fetch;
 use crate::peers::{Flow, Payer, Peers};
 use crate::{Committed, Message, StateSyncAnswer, StateSyncMessage, limits};
 
@@ -38,23 +39,31 @@ impl Serving {
 
     /// Gives each seat its share.
     pub fn set_seats(&mut self, cx: &Context, peers: &Peers) {
-        self.state_server.share_with(cx.seats());
+        self.count_servers(cx, peers);
         let seats = cx.committee.seats().iter();
         self.block_server.set_seats(seats.map(|seat| (seat.node_key, peers.flow(&seat.node_key))));
     }
 
-    /// The log has grown, and history is served in proportion.
+    /// The state is served at a rate for all seats together, of which those that are away or behind give nothing.
+    pub fn count_servers(&mut self, cx: &Context, peers: &Peers) {
+        let others = cx.committee.seats().iter().filter(|seat| peers.is_present(cx, &seat.node_key));
+        self.state_server.share_with(1 + others.count());
+    }
+
+    /// The log has grown, and history is served in proportion. A replay says nothing of how fast the log grows.
     pub fn on_committed(&mut self, cx: &Context, committed: &Committed) {
-        let bytes =
-            committed.executions.iter().map(|(_, execution)| limits::bytes_of(&execution.entries)).sum();
-        self.history_server.on_committed(cx.now, bytes);
+        let blocks = committed.executions.iter().map(|(_, execution)| &execution.entries);
+        let bytes = blocks.clone().map(|entries| limits::bytes_of(entries)).sum();
+        if committed.commit_proof.is_some() {
+            self.history_server.on_committed(cx.now, blocks.map(|entries| entries.len()).sum(), bytes);
+        }
         self.budget.on_committed(cx.now, parts(cx), bytes);
     }
 
     // ---- The budget for fetches ----
 
-    /// Whether the message is a fetch that its `payer` cannot afford while jobs have `waited` for a processor. Its sender will
-    /// turn to another server.
+    /// Whether the message is a fetch that its `payer` cannot afford while jobs have `waited` for a processor. Its sender is
+    /// told so, if it wants entries or the state, and will turn to another server.
     pub fn refuses(
         &mut self,
         cx: &Context,
@@ -75,11 +84,16 @@ impl Serving {
         let can_wait =
             matches!(payer, Payer::Observers(_)) || (seat_can_wait && cx.committee.seat_of(&peer).is_some());
         let is_refused = can_wait && !self.budget.admits(cx.now, parts(cx), waited, payer);
-        if is_refused && let Message::StateSync(StateSyncMessage::Ask { id, .. }) = *message {
-            out.send(
+        match *message {
+            _ if !is_refused => {}
+            Message::FetchEntries { from, under, .. } => {
+                out.send(peer, Message::EntriesNotNow { from, under })
+            }
+            Message::StateSync(StateSyncMessage::Ask { id, .. }) => out.send(
                 peer,
                 Message::StateSync(StateSyncMessage::Answer { id, answer: StateSyncAnswer::NotNow }),
-            );
+            ),
+            _ => {}
         }
         is_refused
     }
@@ -116,37 +130,32 @@ impl Serving {
         peer: PublicKey,
         from: Epoch,
         limit: u8,
+        out: &mut Outbox,
     ) {
         let latest = cx.checkpoint.checkpoint.epoch();
         if from == latest {
             self.block_server.ask(peers.flow(&peer), peer, BlockRequest::LatestCheckpoint);
         } else if from < latest {
             let limit = limits::CHECKPOINT_PAGE.min(limit.into());
-            self.history_server.ask(
-                peers.sync_flow(&peer),
-                peer,
-                HistoryRequest::Checkpoints { from, limit },
-            );
+            let request = HistoryRequest::Checkpoints { from, limit };
+            self.history_server.ask(peers.sync_flow(&peer), Fetch { peer, asked: cx.now, request }, out);
         }
     }
 
-    /// What lies beyond the `length` of our log is refused at once.
-    pub fn on_fetch_entries(
+    /// Takes a request for entries or remains. What lies beyond the `length` of our log is refused at once.
+    pub fn on_fetch_history(
         &mut self,
+        now: Time,
         peers: &Peers,
-        peer: PublicKey,
-        request: HistoryRequest,
+        (peer, request): (PublicKey, HistoryRequest),
         length: Position,
         out: &mut Outbox,
     ) {
+        self.history_server.set_length(length);
         match request.refusal(length) {
             Some(refusal) => out.send(peer, refusal),
-            None => self.history_server.ask(peers.sync_flow(&peer), peer, request),
+            None => self.history_server.ask(peers.sync_flow(&peer), Fetch { peer, asked: now, request }, out),
         }
-    }
-
-    pub fn on_fetch_remains(&mut self, peers: &Peers, peer: PublicKey, around: Position, time: Time) {
-        self.history_server.ask(peers.sync_flow(&peer), peer, HistoryRequest::Remains { around, time });
     }
 
     /// Answers what can be answered from memory, and has the disk read the rest.
@@ -169,10 +178,10 @@ impl Serving {
         bytes_read: u64,
         out: &mut Outbox,
     ) -> usize {
-        let bytes = borsh::object_length(&proved).unwrap_or(0).max(bytes_read as usize);
-        self.history_server.finished(now, peer, bytes);
+        let cost = Cost { sent: borsh::object_length(&proved).unwrap_or(0), read: bytes_read as usize };
+        self.history_server.finished(now, peer, cost);
         out.send(peer, Message::Entries { from, under, proved });
-        bytes
+        cost.sent.max(cost.read)
     }
 
     pub fn on_remains_read(
@@ -183,7 +192,7 @@ impl Serving {
         bytes_read: u64,
         out: &mut Outbox,
     ) {
-        self.history_server.finished(now, peer, bytes_read as usize);
+        self.history_server.finished(now, peer, Cost::of(bytes_read as usize));
         found.into_iter().for_each(|remains| out.send(peer, remains));
     }
 
@@ -194,7 +203,7 @@ impl Serving {
         page: Vec<Arc<CertifiedCheckpoint>>,
         out: &mut Outbox,
     ) {
-        self.history_server.finished(now, peer, borsh::object_length(&page).unwrap_or(0));
+        self.history_server.finished(now, peer, Cost::of(borsh::object_length(&page).unwrap_or(0)));
         if !page.is_empty() {
             out.send(peer, Message::Checkpoints(page));
         }
@@ -243,8 +252,8 @@ mod tests {
         let mut fixture = Fixture::new();
         fixture.enter_next_epoch();
         let [earlier, latest, future] = [0, 1, 2].map(|from| {
-            serve(&mut fixture, |serving, cx, peers, _| {
-                serving.on_fetch_checkpoints(cx, peers, node(1), Epoch(from), 1)
+            serve(&mut fixture, |serving, cx, peers, out| {
+                serving.on_fetch_checkpoints(cx, peers, node(1), Epoch(from), 1, out)
             })
         });
         assert!(matches!(earlier[..], [Action::Store(Task::ReadCheckpoints { .. })]), "{earlier:?}");
@@ -253,10 +262,22 @@ mod tests {
     }
 
     #[test]
+    fn twenty_seats_of_150_serve_the_state_at_their_full_rates_while_the_rest_are_away() {
+        let weights = [20, 150].map(|up| {
+            let mut fixture = Fixture::with_stakes(&[1; 150]);
+            (1..up).for_each(|seat| fixture.peers.on_connected(node(seat)));
+            let mut serving = Serving::new(&fixture.cx);
+            serving.count_servers(&fixture.cx, &fixture.peers);
+            serving.state_server.weight()
+        });
+        assert_eq!(weights, [1, 5]);
+    }
+
+    #[test]
     fn entries_beyond_the_log_are_refused_without_a_read() {
         let request = HistoryRequest::Entries { from: Position(1), through: Position(9), under: Position(9) };
-        let actions = serve(&mut Fixture::new(), |serving, _, peers, out| {
-            serving.on_fetch_entries(peers, node(1), request, Position(5), out)
+        let actions = serve(&mut Fixture::new(), |serving, cx, peers, out| {
+            serving.on_fetch_history(cx.now, peers, (node(1), request), Position(5), out)
         });
         let [Action::Send { message: Message::Entries { under, proved: None, .. }, .. }] = actions[..] else {
             panic!("{actions:?}")

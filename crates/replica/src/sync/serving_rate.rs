@@ -14,30 +14,40 @@ const MULTIPLE: f64 = 5.0;
 pub(super) const FLOOR_MIB_PER_SECOND: u32 = 32;
 /// The average's time constant. It spans several turns, since Byzantine leaders add to the log in bursts.
 const MEMORY: Duration = Duration::from_secs(4);
+/// What an entry is taken to need at least, which is about the size of one transfer.
+const LEAST_ENTRY_BYTES: u64 = 256;
 
 /// The log's recent growth.
 #[derive(Debug, Default)]
 pub(super) struct ServingRate {
-    /// The bytes committed until `at`, each discounted by its age then.
+    /// The bytes and the entries committed until `at`, each discounted by its age then.
     bytes: f64,
+    entries: f64,
     at: Time,
 }
 
 impl ServingRate {
-    /// The log has grown by so many bytes.
-    pub fn on_committed(&mut self, now: Time, bytes: usize) {
-        (self.bytes, self.at) = (self.recent_bytes(now) + bytes as f64, now);
+    /// The log has grown by so many entries and bytes.
+    pub fn on_committed(&mut self, now: Time, entries: usize, bytes: usize) {
+        self.bytes = self.discounted(now, self.bytes) + bytes as f64;
+        self.entries = self.discounted(now, self.entries) + entries as f64;
+        self.at = now;
+    }
+
+    /// The mean size of the latest entries.
+    pub fn entry_bytes(&self) -> u64 {
+        LEAST_ENTRY_BYTES.max((self.bytes / self.entries.max(1.0)) as u64)
     }
 
     /// The rate for all peers together. The operator's `cap` outranks the floor.
     pub fn mib_per_second(&self, now: Time, cap: u32) -> u32 {
-        let wanted = MULTIPLE * self.recent_bytes(now) / MEMORY.as_secs_f64() / f64::from(1 << 20);
+        let wanted = MULTIPLE * self.discounted(now, self.bytes) / MEMORY.as_secs_f64() / f64::from(1 << 20);
         (wanted as u32).max(FLOOR_MIB_PER_SECOND).min(cap)
     }
 
     /// The discount is `1 / (1 + x)`, which over short steps compounds to `exp(-x)`, and is the same on every platform.
-    fn recent_bytes(&self, now: Time) -> f64 {
-        self.bytes / (1.0 + (now - self.at).div_duration_f64(MEMORY))
+    fn discounted(&self, now: Time, sum: f64) -> f64 {
+        sum / (1.0 + (now - self.at).div_duration_f64(MEMORY))
     }
 }
 
@@ -51,11 +61,20 @@ mod tests {
         let served = [1, 20, 100, 0].map(|log_mib_per_second| {
             for _ in 0..3200 {
                 now = now + Duration::from_millis(10);
-                rate.on_committed(now, (log_mib_per_second << 20) / 100);
+                rate.on_committed(now, 1, (log_mib_per_second << 20) / 100);
             }
             rate.mib_per_second(now, 128)
         });
         assert_eq!(served, [32, 100, 128, 32]);
         assert_eq!(rate.mib_per_second(now, 8), 8);
+    }
+
+    /// A transfer takes 186 bytes on the wire.
+    #[test]
+    fn by_default_it_follows_a_log_of_half_a_million_transfers_a_second() {
+        let mut rate = ServingRate::default();
+        (1..=3200).for_each(|step| rate.on_committed(Time(10_000 * step), 5000, 5000 * 186));
+        let cap = crate::Tuning::default().serve_history_mib_per_second;
+        assert!(rate.mib_per_second(rate.at, cap) >= (5 * 500_000 * 186) >> 20);
     }
 }

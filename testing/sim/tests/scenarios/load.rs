@@ -440,7 +440,7 @@ fn a_replay_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {
     replays_over_a_narrow_link(4, grows, 2 * 28)
 }
 
-/// It has missed 19 MB of single transfers, which it asks for in eight ranges at once.
+/// It has missed 19 MB of single transfers, which it asks for in several ranges at once.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_replay_of_many_ranges_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {
@@ -453,7 +453,7 @@ fn a_replay_of_many_ranges_over_a_narrow_link_is_not_sent_each_page_many_times()
     replays_over_a_narrow_link(4, grows, 2 * 19)
 }
 
-/// With 22 seats it asks fourteen peers at once, and no page comes whole for seconds.
+/// With 22 seats it has fourteen peers to ask, and no page comes whole for seconds.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_replay_from_many_peers_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {

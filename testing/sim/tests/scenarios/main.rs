@@ -36,6 +36,7 @@ mod load;
 mod long_outage;
 mod lost_history;
 mod main_job;
+mod many_laggards;
 mod many_seats;
 mod new_node_keys;
 mod no_seeds;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::fraction;
+use crate::peers::serving_queue::LONGEST_QUEUEING;
 
 /// A client takes up no more chunks while this many wait for its disk.
 pub const MAX_UNWRITTEN_CHUNKS: usize = 32;
@@ -18,13 +18,11 @@ pub const MAX_CLOSING_ROUNDS: u32 = 4;
 pub const REQUESTS_PER_PEER: usize = 2;
 /// On a link that has been idle, TCP takes about this many round trips to deliver a chunk.
 pub const FAR_CHUNK_ROUND_TRIPS: u32 = 8;
-/// A request that has waited this long at a server is refused. It is less than the least [`TIMEOUT`].
-pub const LONGEST_QUEUEING: Duration = fraction(TIMEOUT.0, 3, 5);
 /// The most effects in one answer, whatever the setting, unless one block has more.
 pub const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// The most effects that fit in a message, beside a commit proof and a frontier.
 pub const MAX_RUN_BYTES: usize = crate::limits::MAX_MESSAGE_BYTES - (16 << 10);
-/// A committee of up to this many serves chunks at each member's full rate, and a larger one no faster in all.
+/// Up to so many seats serve chunks at each one's full rate, and more of them no faster in all.
 pub const FULL_RATE_SEATS: usize = 32;
 /// So few entries are always caught up on, as entries or as effects, however small the state.
 const FEW_ENTRIES: u64 = 500_000;
@@ -50,6 +48,8 @@ pub const LAST_POLL: Duration = Duration::from_millis(10);
 pub const STRANDED: Duration = Duration::from_secs(30);
 /// The least and the most time that an answer is waited for.
 pub const TIMEOUT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
+const _: () =
+    assert!(LONGEST_QUEUEING.as_millis() < TIMEOUT.0.as_millis(), "a refusal comes before a timeout");
 /// In a long sync the most is this fraction of its time so far, which is then all that a slow peer can add with one answer.
 pub const WAITS_IN_A_SYNC: u32 = 32;
 /// How long a peer is left alone after it refused, timed out, or sent something false.

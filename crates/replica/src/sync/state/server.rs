@@ -6,13 +6,11 @@ use epochal_ledger::{Chunk, DraftChunk, Tip};
 use epochal_protocol::{CommitProof, Position, PublicKey, Time};
 use epochal_storage::{EffectsRun, SalvageOffer};
 
-use super::limits::{
-    FULL_RATE_SEATS, LONGEST_QUEUEING, MAX_ANSWER_BYTES, MAX_RUN_BYTES, REQUESTS_PER_PEER, StateSyncTuning,
-};
+use super::limits::{FULL_RATE_SEATS, MAX_ANSWER_BYTES, MAX_RUN_BYTES, REQUESTS_PER_PEER, StateSyncTuning};
 use super::message::{StateSyncAnswer, StateSyncMessage, Want};
 use super::work::StateSyncAction;
 use crate::peers::Flow;
-use crate::peers::serving_queue::{READ_OVERHEAD_BYTES, ServingQueue, Turn};
+use crate::peers::serving_queue::{Fetch, READ_OVERHEAD_BYTES, ServingQueue, Turn};
 use crate::{ChunkRequest, Delivery, StateSyncTask};
 
 /// Requests of each kind that wait. One for a chunk holds up to 8 KiB of hashes.
@@ -21,29 +19,20 @@ const MAX_WAITING: usize = 2048;
 /// The requests that wait, and the reads under way.
 pub struct StateSyncServer {
     max_answer_bytes: usize,
-    queue: ServingQueue<Request, 2>,
+    queue: ServingQueue<Fetch<Request>, 2>,
     /// How many times its size a chunk counts against the rate.
     weight: usize,
     /// A chunk is charged for when its draft shows its size, so only one is drafted at a time.
     is_drafting: bool,
-    next_expiry: Time,
 }
 
 const CHUNKS: usize = 0;
 const EFFECTS: usize = 1;
 
 struct Request {
-    peer: PublicKey,
     id: u64,
     at_least: Position,
     want: Want,
-    asked: Time,
-}
-
-impl Request {
-    fn refuse(self) -> StateSyncAction {
-        answer(self.peer, self.id, StateSyncAnswer::NotNow)
-    }
 }
 
 impl StateSyncServer {
@@ -53,13 +42,17 @@ impl StateSyncServer {
             queue: ServingQueue::new(tuning.serve_mib_per_second, MAX_WAITING),
             weight: 1,
             is_drafting: false,
-            next_expiry: Time(0),
         }
     }
 
-    /// In a large committee each serves less, so that a crowd of newcomers cannot take more in all.
-    pub fn share_with(&mut self, seats: usize) {
-        self.weight = seats.div_ceil(FULL_RATE_SEATS);
+    /// Where there are many `servers` each serves less, so that a crowd of newcomers cannot take more in all.
+    pub fn share_with(&mut self, servers: usize) {
+        self.weight = servers.div_ceil(FULL_RATE_SEATS);
+    }
+
+    #[cfg(test)]
+    pub fn weight(&self) -> usize {
+        self.weight
     }
 
     /// Queues a request. Returns a refusal of it, or of another that had to make room.
@@ -72,28 +65,20 @@ impl StateSyncServer {
         at_least: Position,
         want: Want,
     ) -> Option<StateSyncAction> {
-        let waiting = &mut self.queue.waiting[if matches!(want, Want::Chunk(..)) { CHUNKS } else { EFFECTS }];
-        let request = Request { peer, id, at_least, want, asked: now };
-        if waiting.waiting(flow.key).filter(|earlier| earlier.peer == peer).count() >= REQUESTS_PER_PEER {
-            return Some(request.refuse());
-        }
-        waiting.push(flow, request, 1).pop().map(Request::refuse)
+        let kind = if matches!(want, Want::Chunk(..)) { CHUNKS } else { EFFECTS };
+        let fetch = Fetch { peer, asked: now, request: Request { id, at_least, want } };
+        self.queue.admit(Turn { kind, flow }, fetch, REQUESTS_PER_PEER).map(refuse)
     }
 
-    /// Refuses the requests that have waited too long. Their senders are about to try elsewhere, and would throw the
-    /// answers away. While requests wait the server is woken often, so this needs no timer.
+    /// Refuses the requests that have waited too long. While requests wait the server is woken often, so this needs no timer.
     pub fn expire(&mut self, now: Time) -> Vec<StateSyncAction> {
-        if now < self.next_expiry {
-            return Vec::new();
-        }
-        self.next_expiry = now + LONGEST_QUEUEING / 8;
-        let is_stale = |request: &Request| now - request.asked >= LONGEST_QUEUEING;
-        self.queue.waiting.iter_mut().flat_map(|queue| queue.expire(is_stale)).map(Request::refuse).collect()
+        self.queue.expire(now).into_iter().map(refuse).collect()
     }
 
     /// Takes the next request, if it is time to. Only a state whose committed head has a commit proof can be served, but for salvage.
     pub fn advance(&mut self, now: Time, proven: Option<(&Tip, &CommitProof)>) -> Option<StateSyncAction> {
-        let (turn, Request { peer, id, at_least, want, .. }) = self.queue.pop(now, self.is_free())?;
+        let (turn, Fetch { peer, request: Request { id, at_least, want }, .. }) =
+            self.queue.pop(now, self.is_free())?;
         let Turn { kind, flow } = turn;
         self.queue.charge(now, turn, READ_OVERHEAD_BYTES);
         if let Want::Salvage(want) = want {
@@ -220,6 +205,10 @@ impl StateSyncServer {
 
 fn fits_in_a_message(content: &impl borsh::BorshSerialize) -> bool {
     borsh::object_length(content).is_ok_and(|bytes| bytes <= MAX_RUN_BYTES)
+}
+
+fn refuse(fetch: Fetch<Request>) -> StateSyncAction {
+    answer(fetch.peer, fetch.request.id, StateSyncAnswer::NotNow)
 }
 
 fn answer(peer: PublicKey, id: u64, answer: StateSyncAnswer) -> StateSyncAction {

@@ -60,6 +60,9 @@ pub struct Load {
     /// One more row of that file, such as 5000,close-epoch or 8000,kill,leader; may be repeated
     #[arg(long, value_name = "AT_MS,ACTION,VALIDATORS,VALUE")]
     event: Vec<ScriptedEvent>,
+    /// Ends the load early, once no node has been behind for so long after the last event
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) until_level: Option<u32>,
     /// Closes an epoch this often
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     epoch_length: u64,

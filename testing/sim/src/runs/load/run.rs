@@ -58,7 +58,7 @@ impl Load {
         let (timeouts_before, sent_before) = (world.coverage.count("TimedOut"), world.messages_sent());
         let long_haul_before = world.network.long_haul.bytes;
         let (mut samples, mut script) = (Samples::default(), self.script().into_iter().peekable());
-        let mut behind = Vec::new();
+        let (mut behind, mut level_for) = (Vec::new(), 0);
         samples.take(world);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, self.rude_rate));
         for second in 0..self.offer.seconds {
@@ -73,9 +73,14 @@ impl Load {
             samples.take(world);
             behind.push(self.behind(world));
             progress(world);
+            level_for = if script.peek().is_none() && behind.last() == Some(&0) { level_for + 1 } else { 0 };
+            if self.until_level == Some(level_for) {
+                break;
+            }
         }
+        let length = behind.len() as u64;
         let blocks = world.safety_checker.blocks() - blocks_before;
-        let validator_seconds = world.plan.stakes.len() as f64 * f64::from(self.offer.seconds);
+        let validator_seconds = world.plan.stakes.len() as f64 * length as f64;
         let rate = |(kind, count): (String, u64)| {
             let count = count - sent_before.get(&kind).unwrap_or(&0);
             (count > 0).then_some((kind, count as f64 / validator_seconds))
@@ -92,8 +97,7 @@ impl Load {
             world.run_for(POLL)?;
         }
 
-        let (latencies, length) =
-            (Latencies::new(&world.traffic_stats().transfers, start), self.offer.seconds.into());
+        let latencies = Latencies::new(&world.traffic_stats().transfers, start);
         Ok(Report {
             whole: latencies.span(0..length),
             timeline: (0..length).map(|second| latencies.span(second..second + 1)).collect(),
