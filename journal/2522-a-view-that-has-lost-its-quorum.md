@@ -23,6 +23,7 @@ Before N401's fix, whose genesis gives each seed other luck, 23 of these seeds k
 
 **The cost.** A leader of a vast committee that dies just as its term begins is given up on up to one round trip later.
 
-**What is left.** Two seeds miss the limit by under 2%. In both, one frozen leader comes just before the close is committed and another just after it, and no view fails but theirs.
+**The near misses.** Two seeds missed the limit by under 2%, and one was the seed of the unmarked test. In both, a frozen leader came just after the block that closed the epoch. That showed [N702](bugs/N702-a-timeout-came-before-a-confirmation.md).
+With its fix both keep the limit, but two others of seeds 0 to 15 miss it, with 2.6 and 2.7 s, and were not traced. So 14 of those 16 keep it, as before, and none waits over 4.0 s. The unmarked test still passes by its seed's luck.
 
 **Not built.** A suspicion could be a complaint that binds nobody, and become a timeout only once a blocking set shares it. That would end all false timeouts, but adds a message, and a hop to every dead leader.

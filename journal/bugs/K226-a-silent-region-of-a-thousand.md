@@ -24,5 +24,5 @@ That is still over the limit. It was not kept, since the scenarios of liars and 
 
 **The seed has moved.** Seed 1 stopped showing it as other code changed. Three of seeds 2 to 17 still do, so the marked test now has seed 14, where the worst window has a p99 of 7.2 s.
 
-**That stall is mended,** as [N701](N701-a-view-with-no-quorum-waited-for-its-timer.md). None of 32 seeds now waits over 4.2 s. The bug stays open for two reasons: the thousand have not been run since, and about one seed in sixteen still misses the limit of 2.5 s by a little.
+**That stall is mended,** as [N701](N701-a-view-with-no-quorum-waited-for-its-timer.md). None of 32 seeds now waits over 4.2 s. The bug stays open for two reasons: the thousand have not been run since, and about one seed in ten still misses the limit of 2.5 s by a little.
 The marked test tries seeds in turn until one misses.

@@ -570,6 +570,8 @@ impl Replica {
         if expiry == Expiry::NoProgress && waiting {
             self.ordering.on_abandoned();
         }
+        // A timeout rules out confirming an earlier view's block, so the `last` block before an absent leader would wait for the next.
+        self.confirm();
         self.time_out();
         if expiry == Expiry::Resend {
             // Whichever of two nodes is in the earlier view will be sent the way into the later.
