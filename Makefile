@@ -12,7 +12,7 @@ export WORKERS := $(shell echo $$(($(CORES) < 16 ? 4 : $(CORES) / 4)))
 
 PURE_CRATES := protocol ledger consensus flow replica checker tidy
 # The tests that have no real clock, as a filter of nextest.
-CLOCKLESS := $(PURE_CRATES:%=package(epochal-%) |) package(epochal-sim)
+CLOCKLESS := $(foreach crate,$(PURE_CRATES),package(epochal-$(crate)) |) package(epochal-sim)
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 # Clippy and rustdoc build in a folder of their own, so that they never hold the lock that the tests' build waits for.

@@ -13,9 +13,11 @@
 //! | `message`, `transaction` | splitting a message into transactions that stand alone, and the bytes that are sealed |
 //! | `timing` | the time limit of a payment, and the time before which it must not settle |
 //! | `status`, `statement` | the messages that are written from the ledger alone |
+//! | `answer` | a status that carries what the payee's bank said |
 
 #![warn(missing_docs)]
 
+mod answer;
 mod components;
 mod element;
 mod flaw;
@@ -34,11 +36,12 @@ mod values;
 mod verdicts;
 mod xml;
 
+pub use answer::answer_report;
 pub use flaw::Flaw;
 pub use kind::Kind;
 pub use message::{Message, Refused, Unreadable};
 pub use statement::{Booking, Report, held_change};
-pub use status::{Ids, Posting, Reason, State, Status, answer_report, refusal, status_report};
+pub use status::{Ids, Posting, Reason, State, Status, refusal, status_report};
 pub use transaction::Transaction;
 pub use values::{Bic, Stamp, Uetr, Unit};
 pub use verdicts::UNSUPPORTED;

@@ -3,16 +3,12 @@
 use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
-use crate::transaction::Transaction;
 use crate::values::{Stamp, Uetr, date_time};
 use crate::xml;
 
 /// A reason's text is split into lines of this many characters, and cut after so many lines.
 const LINE: usize = 105;
 const MAX_LINES: usize = 8;
-
-/// The elements of a status that its payer's bank gets beside the reasons.
-const CARRIED: [&str; 2] = ["ChrgsInf", "AcctSvcrRef"];
 
 /// What names a transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -177,7 +173,7 @@ impl Status {
         }
     }
 
-    fn element(&self) -> Element {
+    pub(crate) fn element(&self) -> Element {
         self.ids
             .append_to(Element::new("TxInfAndSts"))
             .with_text("TxSts", self.state.code())
@@ -192,34 +188,7 @@ impl Status {
     }
 }
 
-impl Transaction {
-    /// The code of a status.
-    pub fn status_code(&self) -> &str {
-        self.text("TxSts").unwrap_or_default()
-    }
-
-    /// What a status says that its bank did with the money.
-    pub fn posting(&self) -> Option<Posting> {
-        let all = [Posting::Credited, Posting::Changed, Posting::Unposted, Posting::Blocked];
-        all.into_iter().find(|&posting| State::Reported(posting).code() == self.status_code())
-    }
-
-    /// Whether a status says more than the ledger shows by itself, so that the other bank needs its words.
-    pub fn says_more(&self) -> bool {
-        self.posting().is_some() || CARRIED.iter().chain(&["StsRsnInf"]).any(|name| self.text(name).is_some())
-    }
-}
-
-/// A pacs.002 with one status, and with all else that is carried of the answer which brought it about.
-pub fn answer_report(stamp: &Stamp, status: &Status, answer: Option<&Transaction>) -> String {
-    let mut element = status.element();
-    for (answer, name) in answer.into_iter().flat_map(|answer| CARRIED.map(|name| (answer, name))) {
-        Kind::Status.layout().shape.fill(&mut element, answer.body.all(name).cloned());
-    }
-    report(stamp, [element])
-}
-
-fn report(stamp: &Stamp, content: impl IntoIterator<Item = Element>) -> String {
+pub(crate) fn report(stamp: &Stamp, content: impl IntoIterator<Item = Element>) -> String {
     let root = Element::new(Kind::Status.layout().root).with(stamp.group_header()).with_all(content);
     xml::file("Document", Kind::Status.name(), &[root])
 }

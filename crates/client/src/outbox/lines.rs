@@ -1,6 +1,6 @@
 //! Lines of text that each end in a checksum, so that damage costs only the lines that it touches.
 
-use super::reference_of;
+use super::reference::reference_of;
 
 /// A whole line with this text.
 pub fn checked(text: &str) -> String {

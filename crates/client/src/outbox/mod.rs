@@ -13,6 +13,7 @@ mod import;
 mod likeness;
 mod lines;
 mod readiness;
+mod reference;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -20,13 +21,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::codec::Malformed;
-use epochal_protocol::{KeyTag, NetworkId, Operation, Reference, Request, RequestId, Sender, Sequence, Time};
+use epochal_protocol::{KeyTag, NetworkId, Operation, Request, RequestId, Sender, Sequence, Time};
 use parking_lot::Mutex;
 
 pub use self::import::{Imported, OldFolders, UsedTwice};
 use self::likeness::Likeness;
+pub use self::reference::reference_of;
 use crate::durable::{folder_of, read_if_any, replace_privately};
 use crate::record_lock::{lock_exclusively, lock_timeout, still_locked};
 use crate::signer::sign_tagged;
@@ -97,11 +98,6 @@ pub enum Pick {
     /// The lowest unused one, whatever waits for it. Of all requests that are signed so, at most one can settle without
     /// its signer having been able to see the others in the log.
     Floor,
-}
-
-/// A reference that follows from an idempotency key, so that a rerun builds the same operation.
-pub fn reference_of(idempotency_key: &str) -> Reference {
-    Reference(*Sha512::digest(idempotency_key).first_chunk().expect("a digest has 64 bytes"))
 }
 
 fn tag_of(idempotency_key: &str) -> KeyTag {

@@ -21,7 +21,9 @@ use crate::events::Event;
 use crate::gateway::Gateway;
 use crate::iso::history::{Histories, History, Payment, Side};
 use crate::iso::rejections::rejected_before;
-use crate::iso::sender::ORIGINAL_MESSAGE;
+
+/// Where a transaction names the message of the payment that it is about.
+pub const ORIGINAL_MESSAGE: &str = "OrgnlGrpInf/OrgnlMsgId";
 
 /// About 30 MB, and half a minute of payments at full speed.
 const MAX_REMEMBERED: usize = 100_000;

@@ -8,11 +8,11 @@ use epochal_protocol::{AccountId, MovementKind, PaymentId};
 
 use crate::error::Error;
 use crate::events::Event;
-use crate::iso::desk::{Stop, stamp};
+use crate::iso::desk::{ORIGINAL_MESSAGE, Stop, stamp};
 use crate::iso::history::{Payment, Side};
 use crate::iso::naming::side_of;
 use crate::iso::rejections::{payment_key, rejected_before, return_key};
-use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, pending, status_of};
+use crate::iso::sender::{Fate, Sender, pending, status_of};
 use crate::ledger::ever_had;
 use crate::order;
 

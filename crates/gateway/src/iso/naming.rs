@@ -8,9 +8,9 @@ use epochal_protocol::{MemberId, PaymentId};
 
 use crate::error::Error;
 use crate::events::Cursor;
-use crate::iso::desk::Stop;
+use crate::iso::desk::{ORIGINAL_MESSAGE, Stop};
 use crate::iso::history::Side;
-use crate::iso::sender::{ORIGINAL_MESSAGE, Sender};
+use crate::iso::sender::Sender;
 use crate::ledger::ever_had;
 
 /// The part that a transaction's sender has in the payment, unless it names a delivery.

@@ -7,13 +7,10 @@ use epochal_protocol::{AccountId, PaymentId, Refusal};
 use tokio::time::Instant;
 
 use crate::error::Error;
-use crate::iso::desk::{Desk, Stop};
+use crate::iso::desk::{Desk, ORIGINAL_MESSAGE, Stop};
 use crate::iso::history::{Payment, Side};
 use crate::iso::rejections::{callers_own, number_of, rejected_before};
 use crate::order::{self, Ending, Logged, Order};
-
-/// Where a transaction names the message of the payment that it is about.
-pub const ORIGINAL_MESSAGE: &str = "OrgnlGrpInf/OrgnlMsgId";
 
 /// What a call says of all its transactions.
 #[derive(Clone, Copy)]

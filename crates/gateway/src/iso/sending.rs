@@ -12,10 +12,10 @@ use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use crate::error::Error;
-use crate::iso::desk::{Stop, When};
+use crate::iso::desk::{ORIGINAL_MESSAGE, Stop, When};
 use crate::iso::history::Payment;
 use crate::iso::rejections::{payment_key, return_key};
-use crate::iso::sender::{Fate, ORIGINAL_MESSAGE, Sender, declined, pending, status_of};
+use crate::iso::sender::{Fate, Sender, declined, pending, status_of};
 use crate::ledger::TIMEOUT;
 use crate::order::{self, Action, Money, Order, Payee};
 
