@@ -19,7 +19,14 @@ No root changes. `old_roots/version_3.rs` replays a keyed log of 486dc0ef, and p
 | The directory asks the executor about a tag, and keeps only the answer with the sender's count | Every new tag raises that count, so "unused" is true for as long as the count stays. No answer ever needs to be withdrawn |
 | An export writes `tags.bin`, in order, and the genesis has its count and digest | A walk that carries each node's slots down to where they belong gives them in order, with one path in memory. Planting gives out each page once it is full |
 
-RESULTS
+One client sent 8,000 keyed payments a second into a cold tree, while another sent a few without keys. These are three runs of each, on a 32-core EPYC.
+
+| | 486dc0ef | 099dc83d |
+|---|---|---|
+| The quiet client's p99, in ms | 1,845, 1,982, 1,371 | 33, 29, 32 |
+| The busy client's payments each second | 5,002, 4,279, 4,224 | 7,997 |
+
+The refusal at the quota and the export have tests, but were not timed with millions of keys.
 
 ## What we did not take
 

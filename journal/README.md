@@ -144,6 +144,7 @@ a transfer's. The files and types that they name may have moved.
 | 1401 | [A service sees only its own](1401-a-service-sees-only-its-own.md) | H140 is fixed by [1520](1520-a-salt-in-the-state.md) |
 | 1520 | [A salt in the state](1520-a-salt-in-the-state.md) | |
 | 1402 | [A second site](1402-a-second-site.md) | |
+| 2581 | [Idempotency keys that stall nobody](2581-keys-that-stall-nobody.md) | Measured |
 
 ## The log, the archive and catching up
 
@@ -280,6 +281,8 @@ a transfer's. The files and types that they name may have moved.
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 | 1550 | [Where a rule is written down](1550-where-a-rule-is-written.md) | |
 | 1610 | [What a first reader tripped over](1610-what-a-first-reader-tripped-over.md) | |
+| 2580 | [A lab that runs what a bank runs](2580-a-lab-that-runs-what-a-bank-runs.md) | Measured |
+| 2582 | [The checks run side by side](2582-checks-side-by-side.md) | |
 
 ## Bugs and their fixes
 
