@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use epochal_client::Options;
+use epochal_client::{Options, Profile};
 use epochal_node::{Credential, Home};
 use epochal_protocol::{AccessKey, ApiCertificate, ApiEndpoint, Audience, Hash, PublicKey, Stake};
 use rustls_pki_types::CertificateDer;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 use crate::home::{OWN_TOKEN, check_url};
-use crate::profile::{FILE_NAME, Profile};
+use crate::profile::FILE_NAME;
 
 const CA_FILE: &str = "banks.pem";
 /// The most endpoints of which two are enough to vouch for an answer.

@@ -149,7 +149,9 @@ impl Args {
     /// Makes the new client the profile's, unless that has one.
     fn remember(&self, client: ClientId) -> Result<()> {
         let Some(path) = self.network.profile_path() else { return Ok(()) };
-        let Profile { client: None, key: None, .. } = Profile::read(&path)? else { return Ok(()) };
+        let epochal_client::Profile { client: None, key: None, .. } = *Profile::read(&path)? else {
+            return Ok(());
+        };
         let key = match self.client_key.parse()? {
             Location::File(file) => std::path::absolute(file)?.display().to_string(),
             Location::Module(_) => self.client_key.clone(),

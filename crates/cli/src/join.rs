@@ -237,7 +237,7 @@ impl Sponsors {
             &self.endpoints,
             self.digest,
             token_file,
-            crate::profile::Profile::default(),
+            epochal_client::Profile::default(),
         )
     }
 }

@@ -4,12 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::Network;
+use epochal_client::{Client, Network};
 use epochal_node::Lookout;
 use epochal_protocol::{Checkpoint, LightClient};
 
 use crate::profile::{FILE_NAME, Profile};
-use crate::session::client_of_just;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -21,9 +20,9 @@ pub fn of_home(home: &Path) -> Lookout {
 
 async fn latest(profile: PathBuf, known: Checkpoint) -> Option<Checkpoint> {
     let profile = Profile::read(&profile).ok()?;
-    let client = client_of_just(
-        profile.endpoints().ok()?,
+    let client = Client::of_just(
         Network::new(LightClient::new(known).ok()?),
+        profile.endpoints().ok()?,
         profile.options().ok()?,
     );
     // One endpoint's checkpoints are enough, however many others fail.

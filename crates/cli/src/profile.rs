@@ -1,22 +1,25 @@
 //! Which network a command talks to: `epochal.toml`, and the options that override it.
 
+use std::io;
+use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use epochal_client::{Error, Options, trust_file};
+use anyhow::{Context, Result, anyhow, ensure};
+use epochal_client::{Options, ProfileError, trust_file};
 use epochal_durable::folder_of;
 use epochal_keys::Location;
-use epochal_protocol::{ClientId, Hash};
-use serde::{Deserialize, Serialize};
+use epochal_protocol::{Hash, LightClient};
 
 use crate::output::quoted;
-use crate::{files, owner};
+use crate::owner;
 
 pub const FILE_NAME: &str = "epochal.toml";
 /// Where a profile is looked for, in order, before the node's home.
 const FOLDERS: [&str; 2] = [".", "localnet"];
 pub const USUAL_HOME: &str = "/var/lib/epochal";
+pub const NO_TRUST: &str = "nothing is trusted yet; get the digest of a recent checkpoint from a source that you \
+                            trust, and give it as --digest or to `epochal trust renew`";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
@@ -45,34 +48,22 @@ pub struct NetworkArgs {
     pub timeout: Duration,
 }
 
-/// Relative paths start from the profile's folder.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Profile {
-    pub endpoints: Vec<String>,
-    /// Whether to use the committee's endpoints too, as the ledger lists them. It is true unless it is given.
-    pub follow_committee: Option<bool>,
-    /// Where trust starts. A trust file must list it, or hold its checkpoint.
-    pub digest: Option<Hash>,
-    /// Whether that digest was given for this command, and so is fetched if the trust file does not hold it.
-    #[serde(skip)]
-    pub is_digest_given: bool,
-    pub trust_file: Option<PathBuf>,
-    /// The trust file that `--digest` has taken the place of. The position that is kept beside it still counts.
-    #[serde(skip)]
-    pub unused_trust_file: Option<PathBuf>,
-    pub token_file: Option<PathBuf>,
-    pub ca_file: Option<PathBuf>,
-    /// Who pays, unless a command says otherwise.
-    pub client: Option<ClientId>,
-    /// A file, or a `pkcs11:` URI.
-    pub key: Option<String>,
-    /// Whether a whole number in a flag is in minor units. Otherwise it must state its unit. Files always must.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub minor_units: bool,
-    /// The file that it was read from.
-    #[serde(skip)]
-    pub path: Option<PathBuf>,
+/// The SDK's profile, whose files are read with [care for their owner](owner).
+#[derive(Default)]
+pub struct Profile(epochal_client::Profile);
+
+impl Deref for Profile {
+    type Target = epochal_client::Profile;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Profile {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
 }
 
 impl NetworkArgs {
@@ -118,7 +109,7 @@ impl NetworkArgs {
     }
 
     pub fn profile(&self) -> Result<Profile> {
-        let mut profile = match self.profile_path() {
+        let Profile(mut profile) = match self.profile_path() {
             Some(path) => owner::check_is_not_anothers(&path).and_then(|()| Profile::read(&path))?,
             None => Profile::default(),
         };
@@ -138,7 +129,7 @@ impl NetworkArgs {
         }
         profile.token_file = self.token_file.clone().or(profile.token_file);
         profile.ca_file = self.ca_file.clone().or(profile.ca_file);
-        Ok(profile)
+        Ok(Profile(profile))
     }
 }
 
@@ -171,26 +162,22 @@ pub fn outbox_beside(profile: &Path) -> Result<PathBuf> {
 
 impl Profile {
     pub fn read(path: &Path) -> Result<Self> {
-        let mut profile: Self = toml::from_str(&files::read_text(path)?)
-            .with_context(|| format!("cannot understand {}", path.display()))?;
-        let folder = path.parent().unwrap_or(path);
+        let mut profile = epochal_client::Profile::read_with(path, read).map_err(explained)?;
         for file in [&mut profile.trust_file, &mut profile.token_file, &mut profile.ca_file] {
-            *file = file.take().map(|file| folder.join(file)).filter(|file| !owner::is_roots(file));
+            file.take_if(|file| owner::is_roots(file));
         }
-        match profile.key()? {
-            Some(Location::File(file)) if owner::is_roots(&folder.join(&file)) => profile.key = None,
-            Some(Location::File(file)) => profile.key = Some(folder.join(file).display().to_string()),
+        match Location::of(&profile)? {
+            Some(Location::File(file)) if owner::is_roots(&file) => profile.key = None,
             // Its library would run in this process, and could take root's rights back.
             Some(Location::Module(_)) if owner::is_assumed() => profile.key = None,
             _ => {}
         }
-        profile.path = Some(path.into());
-        profile.trust_file.get_or_insert_with(|| path.with_extension("trust"));
-        Ok(profile)
+        profile.trust_file.get_or_insert_with(|| epochal_client::Profile::usual_trust_file(path));
+        Ok(Self(profile))
     }
 
     pub fn key(&self) -> Result<Option<Location>> {
-        Ok(self.key.as_deref().map(str::parse).transpose()?)
+        Ok(Location::of(self)?)
     }
 
     pub fn endpoints(&self) -> Result<Vec<String>> {
@@ -203,17 +190,26 @@ impl Profile {
 
     /// It fails unless every endpoint can be used with them.
     pub fn options(&self) -> Result<Options> {
-        let token = self.token_file.as_deref().map(files::read_text).transpose()?;
-        let options = Options {
-            token: token.map(|token| token.trim().to_owned()),
-            ca_pem: self.ca_file.as_deref().map(files::read).transpose()?,
-        };
-        if let (Err(why), Some(file)) = (options.check_certificates(), &self.ca_file) {
-            bail!("cannot use {}: {why}", file.display());
-        }
-        for url in &self.endpoints {
-            options.check_endpoint(url).map_err(Error::Usage)?;
-        }
-        Ok(options)
+        self.0.options_with(read).map_err(explained)
+    }
+
+    /// What the trust file holds, if there is one. It fails unless the file can take this digest.
+    pub fn saved_trust(&self, digest: Option<Hash>) -> Result<Option<LightClient>> {
+        self.0.saved_trust(digest).map_err(explained)
+    }
+}
+
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    owner::on_file(path, || std::fs::read(path))
+}
+
+/// Takes the SDK's error apart, since the exit status and the `reason` in JSON go by the type of its cause.
+pub fn explained(error: ProfileError) -> anyhow::Error {
+    match error {
+        ProfileError::File { what, cause } => anyhow!(cause).context(what),
+        ProfileError::Position(cause) => cause.into(),
+        ProfileError::Invalid(why) => anyhow!(why),
+        ProfileError::NoTrust => anyhow!(NO_TRUST),
+        ProfileError::Call(cause) => cause.into(),
     }
 }

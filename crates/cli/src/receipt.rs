@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 
 use crate::exit::NoStatus;
 use crate::output::{self, Output};
-use crate::profile::NetworkArgs;
-use crate::session::{NO_TRUST, Session, saved_light_client};
+use crate::profile::{NO_TRUST, NetworkArgs};
+use crate::session::{Session, saved_light_client};
 use crate::{files, signed_file, waivers};
 
 #[derive(clap::Subcommand)]

@@ -106,8 +106,7 @@ impl Command {
                     old.as_ref().is_none_or(|old| old.latest().network == light_client.latest().network);
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
                 let (endpoints, options) = (profile.endpoints()?, profile.options()?);
-                let client =
-                    crate::session::client_of_just(endpoints, Network::new(light_client.clone()), options);
+                let client = Client::of_just(Network::new(light_client.clone()), endpoints, options);
                 let (file, new) = (SeenFile::beside(&path, client.network().id()), light_client.clone());
                 let find = move |position| epoch_at(&client, position, network.timeout, output);
                 let renew =

@@ -1,11 +1,11 @@
 //! Pays one invoice exactly once, however often it is run or killed. With a localnet running:
 //!
 //! ```sh
-//! cargo run -p epochal-client --example pay -- ENDPOINT DIGEST localnet/client.key invoice-17
+//! cargo run -p epochal-client --example pay -- localnet/epochal.toml invoice-17
 //! ```
 //!
-//! The endpoint and the digest are in `localnet/epochal.toml`. The last argument names the file in which the
-//! signed request is kept; a service would use a row of its database.
+//! The last argument names the file in which the signed request is kept; a service would use a row of its database.
+//! This program reads a plain key, as a localnet has. The crate `epochal-keys` also opens encrypted and hardware keys.
 
 use std::error::Error;
 use std::fs::{self, File};
@@ -13,25 +13,25 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochal_client::{Client, Network, Options, Signer};
-use epochal_protocol::{AccountId, ClientId, Reference, Request, SecretKey, Sender, Transfer};
+use epochal_client::{Client, Profile, Signer};
+use epochal_protocol::{AccountId, Reference, Request, SecretKey, Sender, Transfer};
 
-const ME: Sender = Sender::Client(ClientId(0));
 const DEADLINE: Duration = Duration::from_secs(30);
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let [endpoint, digest, key_file, invoice] = &arguments[..] else {
-        return Err("usage: pay ENDPOINT DIGEST KEY_FILE INVOICE".into());
+    let [profile, invoice] = &arguments[..] else {
+        return Err("usage: pay PROFILE INVOICE".into());
     };
-    let endpoints = vec![endpoint.clone()];
-    let network = Network::discover(digest.parse()?, &endpoints).await?;
-    let client = Client::new(network.clone(), endpoints, Options::default());
+    let profile = Profile::read(profile)?;
+    let client = Client::open(&profile, DEADLINE).await?;
 
     if !fs::exists(invoice)? {
+        let me = Sender::Client(profile.client.ok_or("the profile names no client")?);
+        let key_file = profile.key.ok_or("the profile names no key")?;
         let key = SecretKey::from_seed(&hex::FromHex::from_hex(fs::read_to_string(key_file)?.trim())?);
-        let signer = Signer::new(network.id(), key, ME, client.sequences(ME, DEADLINE).await?.next);
+        let signer = Signer::new(client.network().id(), key, me, client.sequences(me, DEADLINE).await?.next);
         let reference = Reference(blake3::hash(invoice.as_bytes()).as_bytes()[..16].try_into()?);
         let request =
             signer.transfer(Transfer { from: AccountId(0), to: AccountId(1), amount: 100, reference })?;

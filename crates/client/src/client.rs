@@ -101,6 +101,13 @@ impl Client {
         client
     }
 
+    /// A client that uses just these endpoints, and does not follow the committee.
+    pub fn of_just(network: Network, endpoints: Vec<String>, options: Options) -> Self {
+        let client = Self::new(network, Vec::new(), options);
+        client.set_endpoints(endpoints);
+        client
+    }
+
     /// Uses just these endpoints, and no longer follows the committee. Those that the ledger lists still vouch with their members'
     /// stake. Calls in progress use them from their next attempt.
     pub fn set_endpoints(&self, endpoints: Vec<String>) {

@@ -3,17 +3,17 @@
 //!
 //! ```no_run
 //! # use std::time::Duration;
-//! # use epochal_client::{Client, Network, Options, Signer};
+//! # use epochal_client::{Client, Profile, Signer};
 //! # use epochal_protocol::*;
-//! # async fn pay(digest: Hash, key: SecretKey, transfer: Transfer) -> Result<(), Box<dyn std::error::Error>> {
-//! let endpoints = vec!["http://127.0.0.1:7200".to_string(), "http://127.0.0.1:7201".to_string()];
-//! let network = Network::discover(digest, &endpoints).await?;
-//! let client = Client::new(network.clone(), endpoints, Options::default());
-//! let signer = Signer::new(network.id(), key, Sender::Client(ClientId(0)), Sequence(0));
+//! # async fn pay(key: SecretKey, transfer: Transfer) -> Result<(), Box<dyn std::error::Error>> {
+//! let (profile, timeout) = (Profile::read("localnet/epochal.toml")?, Duration::from_secs(30));
+//! let client = Client::open(&profile, timeout).await?;
+//! let me = Sender::Client(profile.client.ok_or("the profile names no client")?);
+//! let signer = Signer::new(client.network().id(), key, me, client.sequences(me, timeout).await?.next);
 //!
 //! let request = signer.transfer(transfer)?;
 //! // Store `request.bytes()` here. After a crash, `Request::parse` them and submit again.
-//! let saved = client.submit(&request, Duration::from_secs(30)).await?;
+//! let saved = client.submit(&request, timeout).await?;
 //! println!("{:?} at position {}", saved.outcome(), saved.entry.position);
 //! # Ok(()) }
 //! ```
@@ -21,6 +21,7 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `client`, `signer`, `follower` | the calls that a program makes |
+//! | `opening` | profiles, and clients that keep their trust and position on disk |
 //! | `books`, `feed`, `outbox` | currencies and proved statements, a client's feed, and idempotency keys |
 //! | `directory`, `sealing` | the members' listings, and payments' sealed details |
 //! | `bundler` | one signature for concurrent transfers |
@@ -63,6 +64,8 @@ mod limits;
 #[cfg(feature = "transport")]
 mod notes;
 #[cfg(feature = "transport")]
+mod opening;
+#[cfg(feature = "transport")]
 mod outbox;
 #[cfg(feature = "transport")]
 mod paging;
@@ -100,6 +103,7 @@ pub use {
     follower::Follower,
     imported::{import_operation, imported_sequence},
     notes::{AccountLimits, Allowance},
+    opening::{Profile, ProfileError, Session},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
     record_lock::set_lock_timeout,
     sealing::{DecryptionKey, SealError, seal},

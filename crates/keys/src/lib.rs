@@ -26,7 +26,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use epochal_client::SigningKey;
+use epochal_client::{Profile, SigningKey};
 use epochal_protocol::PublicKey;
 
 pub use self::error::Error;
@@ -57,6 +57,11 @@ impl FromStr for Location {
 }
 
 impl Location {
+    /// Where a profile says that its client's key is, if it names one.
+    pub fn of(profile: &Profile) -> Result<Option<Self>, Error> {
+        profile.key.as_deref().map(str::parse).transpose()
+    }
+
     /// Opens the key. If that takes a passphrase or a PIN, `ask` is given a prompt and must return it.
     pub fn open(&self, ask: impl FnOnce(&str) -> std::io::Result<Secret>) -> Result<SigningKey, Error> {
         match self {

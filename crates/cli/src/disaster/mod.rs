@@ -22,7 +22,7 @@ use self::papers::{PLAN_MAGIC, REPORT_MAGIC, read, read_plan, read_reports, writ
 use self::survivor::SurvivorArgs;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
-use crate::session::{block_on, load_trust};
+use crate::session::block_on;
 use crate::{files, keygen};
 
 const PLAN_DIGEST_HELP: &str =
@@ -214,7 +214,7 @@ fn adopt(plan: Plan, approvals: &[Approval], args: &SurvivorArgs, output: Output
 async fn latest_known(network: &NetworkArgs) -> Result<Option<Checkpoint>> {
     let profile = network.profile()?;
     // The profile may already name the plan's digest, which the trust file does not list yet.
-    let saved = load_trust(&profile, None)?;
+    let saved = profile.saved_trust(None)?;
     let (endpoints, options) = (profile.endpoints.clone(), profile.options()?);
     let trust = match (saved, profile.digest) {
         (Some(saved), _) => saved,

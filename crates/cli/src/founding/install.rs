@@ -151,6 +151,6 @@ fn connect(
         contact::fill_profile(&mut endpoints, listed.collect());
     }
     let client = genesis.clients.iter().position(|client| Some(client.member.0 as usize) == member);
-    let own = profile::Profile { client: client.map(|id| ClientId(id as u32)), ..Default::default() };
+    let own = epochal_client::Profile { client: client.map(|id| ClientId(id as u32)), ..Default::default() };
     contact::write_profile(home, &endpoints, digest, OWN_TOKEN.as_ref(), own)
 }

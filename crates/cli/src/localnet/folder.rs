@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use epochal_client::Profile;
 use epochal_ledger::{
     AccountRun, Genesis, GenesisClient, GenesisCurrency, GenesisDirectory, GenesisListing, Rules,
 };
 use epochal_node::{Config, CosignerHome, Home, Statements, write_key};
 use epochal_protocol::{ApiEndpoint, ClientId, MemberId, NetworkId, PublicKey, Quota, Stake};
 
-use crate::profile::{self, Profile};
+use crate::profile;
 use crate::{files, founding, keygen};
 
 pub const ACCOUNTS: u64 = 10;

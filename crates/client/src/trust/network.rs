@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use epochal_api::Problem;
@@ -43,6 +43,7 @@ struct Shared {
     /// Held while checkpoints are verified, so that `state` is locked only to take the result.
     updating: Mutex<()>,
     moved: Notify,
+    listener: OnceLock<Listener>,
     endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
     progress: Arc<Progress>,
     ancestors: Mutex<BTreeMap<Epoch, Ancestor>>,
@@ -62,6 +63,7 @@ pub(crate) struct Ancestor {
     pub precedes_recovery: bool,
 }
 
+type Listener = Box<dyn Fn(&LightClient) + Send + Sync>;
 type Verdict = Arc<SetOnce<Result<LedgerHead, TrustError>>>;
 
 impl Network {
@@ -75,6 +77,7 @@ impl Network {
             }),
             updating: Mutex::default(),
             moved: Notify::new(),
+            listener: OnceLock::new(),
             endpoints: Mutex::default(),
             progress: Arc::default(),
             ancestors: Mutex::default(),
@@ -158,6 +161,18 @@ impl Network {
     /// What requests are signed for.
     pub fn id(&self) -> NetworkId {
         self.0.state.read().light_client.latest().network
+    }
+
+    /// Has the trust shown to `listener` after each page of checkpoints, on a thread that may block. There can be only one.
+    pub(crate) fn on_checkpoints(&self, listener: impl Fn(&LightClient) + Send + Sync + 'static) {
+        assert!(self.0.listener.set(Box::new(listener)).is_ok(), "a network has one listener");
+    }
+
+    /// It blocks for as long as the listener does.
+    pub(crate) fn tell_listener(&self) {
+        if let Some(listener) = self.0.listener.get() {
+            listener(&self.current());
+        }
     }
 
     pub(crate) fn current(&self) -> Arc<LightClient> {
@@ -311,7 +326,7 @@ impl Network {
     async fn update(&self, page: Vec<CertifiedCheckpoint>) -> Result<(), TrustError> {
         let network = self.clone();
         let update = move || {
-            let _alone = network.0.updating.lock();
+            let alone = network.0.updating.lock();
             let (mut light_client, mut moved) = (network.light_client(), false);
             let heard = page.into_iter().try_for_each(|certified| {
                 moved |= light_client.update(certified, now())?;
@@ -330,6 +345,8 @@ impl Network {
                     .for_each(|polls| polls.schedule.make_due());
                 network.0.moved.notify_waiters();
             }
+            drop(alone);
+            network.tell_listener();
             heard
         };
         // It is cancelled only when the runtime shuts down, and then nothing was heard.

@@ -281,8 +281,13 @@ impl SeenWriter {
         let _turn = self.turn.lock().await;
         if seen > *self.saved.lock() {
             let (file, wanted) = (self.file.clone(), *self.wanted.lock());
-            let trust = network.current();
-            spawn_blocking(move || file.raise(wanted, &trust)).await??;
+            let (trust, network) = (network.current(), network.clone());
+            let raise = move || {
+                // A client that saves its trust has then done so before it gives an answer that rests on it.
+                network.tell_listener();
+                file.raise(wanted, &trust)
+            };
+            spawn_blocking(raise).await??;
             *self.saved.lock() = wanted;
         }
         Ok(())
