@@ -1,6 +1,6 @@
 //! Makes lost entries again from their blocks, when no node has their commit and none has the state before them.
 //!
-//! A block that passed its checksum stays with the [remains](crate::log::remains) until its gap is filled. Its entries follow from it and
+//! A block that passed its checksum stays with the [remains] until its gap is filled. Its entries follow from it and
 //! from the state before it, and that state follows from genesis and the log. So this [replays](replay) the log up to the gap, on
 //! scratch files, and executes the blocks. That is slow on a long log, and needs no guess.
 //!
