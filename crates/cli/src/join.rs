@@ -160,7 +160,9 @@ impl Sponsors {
         trust::fetch(digest, None, self.urls(), self.options()?, timeout).await
     }
 
-    /// The stake and the endpoints of each seated member, which enough of the sponsors have vouched for.
+    /// The stake and the endpoints of each other seated member, which enough of the sponsors have vouched for.
+    ///
+    /// A sponsor may list another address than the one that it gave. With both in the profile, it would vouch as two banks.
     async fn listings(
         &self,
         trust: &LightClient,
@@ -169,7 +171,9 @@ impl Sponsors {
         let client = Client::new(Network::new(trust.clone()), self.urls(), self.options()?);
         let members = client.directory(timeout).await?.members;
         let listed = |seat: &Seat| Some((seat.stake, members.get(seat.member.0 as usize)?.endpoints.clone()));
-        Ok(client.network().light_client().latest().next.iter().filter_map(listed).collect())
+        let trust = client.network().light_client();
+        let others = trust.latest().next.iter().filter(|seat| !client.has_endpoint_of(seat.member));
+        Ok(others.filter_map(listed).collect())
     }
 
     fn urls(&self) -> Vec<String> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::GetDirectoryRequest;
-use epochal_protocol::{DirectoryPage, MemberDirectory, MemberId, Position, codec};
+use epochal_protocol::{Audience, DirectoryPage, MemberDirectory, MemberId, Position, codec};
 
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
@@ -25,6 +25,15 @@ impl Client {
             }
         };
         Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// Whether one of the endpoints that it was given has said, in a poll, that it is this member's node.
+    ///
+    /// Nothing proves that. So it is a reason to leave the member's other endpoints out of a profile, and never one to believe more.
+    pub fn has_endpoint_of(&self, member: MemberId) -> bool {
+        let (polls, member) = (self.verifier().polls(), Audience::of_member(self.network().id(), member));
+        let mut given = polls.endpoints.iter().filter_map(|each| Audience::of(&each.url));
+        given.any(|each| polls.owners.confirms(&each, &member))
     }
 
     async fn directory_page(
