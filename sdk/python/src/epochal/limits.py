@@ -10,8 +10,8 @@ PROBE_GAP = 0.05
 """While nothing later has been answered, a client resends at most one submission in this time."""
 MAX_SPREAD = 4
 """Validators that a client submits to at once, when one is not enough."""
-MAX_ATTEMPTS = 3
-"""Validators that one call waits for at once."""
+MAX_ATTEMPTS = 6
+"""Validators that one call waits for at once. It must exceed a profile's four, as three may be frozen."""
 ATTEMPT_TIMEOUT = 15.0
 REFUSALS = 3
 """Validators that must decline a call before that is reported."""

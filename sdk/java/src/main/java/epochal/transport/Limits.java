@@ -23,8 +23,8 @@ final class Limits {
     static final int MAX_SPREAD = 4;
     /** The credit in use at one validator beyond which submissions are spread, however much it grants. */
     static final int SPREAD_FROM = 4096;
-    /** How many validators one read waits for at once. */
-    static final int MAX_HEDGES = 3;
+    /** How many validators one read waits for at once. It must exceed a profile's four, as three may be frozen. */
+    static final int MAX_HEDGES = 6;
     /** The fewest validators that must decline a call before that is reported. */
     static final int DECLINES = 3;
     /** The longest response that is read: twice a page. An item of two bytes takes sixty once it is decoded. */
