@@ -213,6 +213,7 @@ a transfer's. The files and types that they name may have moved.
 | 1511 | [A UETR is unique only within its payer's bank](1511-a-uetr-is-its-banks.md) | It revises 1391 and 1431 |
 | 2550 | [One of a client's endpoints and a quorum may vouch for it](2550-a-quorum-vouches.md) | It revises 360, 1285 and 2100 |
 | 2551 | [No read waits for a minority](2551-no-read-waits-for-a-minority.md) | |
+| 2605 | [Vouching, tested on real processes](2605-vouching-on-real-processes.md) | |
 
 ## Signatures, memory and operations
 

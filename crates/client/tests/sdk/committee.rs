@@ -98,6 +98,20 @@ async fn one_member_with_half_of_the_stake_does_not_vouch_alone() {
 }
 
 #[tokio::test]
+async fn one_member_with_two_thirds_of_the_stake_does_not_vouch_alone() {
+    let mut scene = Scene::of(4, History::seating(vec![0, LARGE_BANK]));
+    let client = scene.client_of(&[0, 1]);
+    for [small, large] in [[0, 1], [2, 3]] {
+        let mut places = [large; LARGE_BANK as usize + 1];
+        places[0] = small;
+        scene.list(&mut scene.chain.lock().history, places);
+        assert!(is_vouched_for(&client).await);
+    }
+    scene.leave_only_forgers(&[3], |_, _| {});
+    assert!(!is_vouched_for(&client).await);
+}
+
+#[tokio::test]
 async fn two_thirds_of_the_committee_vouch_for_endpoints_that_were_seen_to_move() {
     let mut scene = founded();
     let client = scene.client_that_saw_all_move().await;
