@@ -17,6 +17,8 @@
 //! | `json`, `iso`, `page`, `webhooks`, `server` | the interfaces, and the listeners |
 
 #![warn(missing_docs)]
+// The proof that a task is `Send` runs through every future that it awaits, down to the socket.
+#![recursion_limit = "256"]
 
 mod calendar;
 mod caller;

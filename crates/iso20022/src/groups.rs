@@ -89,12 +89,11 @@ impl Group {
             "OrgnlGrpInf",
             "its group names another message",
         )?;
+        let several = "a delivery has one transaction, so name each of these";
         let is_one = group.text_at("OrgnlNbOfTxs").is_none_or(|count| count.parse() == Ok(1u64));
-        require(
-            !is_whole || is_one,
-            "OrgnlNbOfTxs",
-            "a delivery has one transaction, so name each of these",
-        )?;
+        require(!is_whole || is_one, "OrgnlNbOfTxs", several)?;
+        let counts = group.all("NbOfTxsPerSts").filter_map(|it| it.text_at("DtldNbOfTxs")?.parse().ok());
+        require(!is_whole || counts.fold(0, u64::saturating_add) <= 1, "NbOfTxsPerSts", several)?;
 
         let Some(status) = body.text_at("TxSts") else { return Ok(()) };
         // GroupStatusRejectedRule, GroupStatusReceivedRule, GroupStatusAcceptedRule, GroupStatusPendingRule

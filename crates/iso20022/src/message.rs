@@ -92,7 +92,7 @@ impl Message {
     }
 }
 
-fn split(Parsed { name, document, business_header, doubt }: Parsed) -> Result<Message, Flaw> {
+fn split(Parsed { name, document, business_headers, doubt }: Parsed) -> Result<Message, Flaw> {
     let Some(kind) = Kind::ALL.into_iter().find(|kind| name.starts_with(kind.family())) else {
         let known = Kind::ALL.map(Kind::family).join(", ");
         return Err(Flaw::new("Document", format_args!("{name} is none of {known}")));
@@ -110,12 +110,13 @@ fn split(Parsed { name, document, business_header, doubt }: Parsed) -> Result<Me
     let members = groups::assign(kind, &groups, bodies)?;
     check_totals(kind, &head, &members)?;
 
-    let business_header = business_header.as_ref();
-    let objection = business_header
-        .map_or(Ok(()), |header| verdicts::check(kind, Part::BusinessHeader, header))
+    let business_header = business_headers.last();
+    let objection = business_headers
+        .iter()
+        .try_for_each(|header| verdicts::check(kind, Part::BusinessHeader, header))
         .map_err(|flaw| flaw.within("AppHdr"))
         .and(refused)
-        .and_then(|()| rules::check_message(kind, &head, business_header, members.len()))
+        .and_then(|()| rules::check_message(kind, &head, &business_headers, members.len()))
         .err();
     let shared = take_shared(&mut head);
     let common = shared.iter().chain([&head]).map(xml::size).sum::<usize>();
@@ -151,10 +152,12 @@ impl Frame<'_> {
         let place = |flaw: Flaw| flaw.within(&format!("{}[{}]", layout.transaction, index + 1));
         let agrees = rules::check_shared(&self.shared, &body);
         let organisations = self.fill(&mut body, group);
-        let objection = self
-            .objection
-            .clone()
-            .or_else(|| verdicts::check(kind, Part::Transaction, &body).err().map(place));
+        let objection = self.objection.clone().or_else(|| {
+            verdicts::check(kind, Part::Transaction, &body)
+                .and(rules::check_not_advice(&body))
+                .err()
+                .map(place)
+        });
 
         let has_uetr = body.get(layout.uetr).is_some();
         let is_known_by_id = kind.is_payment() && !has_uetr && body.text_at(layout.id).is_some_and(is_given);

@@ -3,7 +3,7 @@
 use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
-use crate::status::Ids;
+use crate::status::{Ids, customers_banks};
 use crate::transaction::{Transaction, is_given};
 use crate::values::Unit;
 
@@ -40,6 +40,15 @@ impl Transaction {
         self.flaw("NOOR", path, "it is not that of the payment with this UETR")
     }
 
+    /// The path of each customer's bank that it names, and whether that is the payment's, if the payment names one.
+    pub(crate) fn named_banks(&self, original: &Ids) -> impl Iterator<Item = (&'static str, Option<bool>)> {
+        let named = self.body.get("OrgnlTxRef").map(customers_banks).unwrap_or_default();
+        let pairs = named.into_iter().zip(&original.customers_banks);
+        pairs.zip(["OrgnlTxRef/DbtrAgt", "OrgnlTxRef/CdtrAgt"]).filter_map(|((named, known), path)| {
+            named.map(|named| (path, known.as_ref().map(|known| named.may_mean(known))))
+        })
+    }
+
     /// Checks the rest of its reference, beyond what [`Self::check_original`] does. Only its sender's gateway asks for this,
     /// since earlier releases did not, and what they delivered must stay so.
     pub fn check_reference(&self, original: &Ids, unit: Unit, amount: u64) -> Result<(), Flaw> {
@@ -52,6 +61,9 @@ impl Transaction {
             if instruction.is_some_and(|(named, known)| named != known) {
                 return Err(self.misnames("OrgnlInstrId"));
             }
+        }
+        if let Some((path, _)) = self.named_banks(original).find(|(_, is_same)| *is_same == Some(false)) {
+            return Err(self.misnames(path));
         }
         match &self.envelope.control_sum {
             Some(sum) if unit.read(sum) != Ok(amount) => Err(self.misnames("OrgnlCtrlSum")),

@@ -42,17 +42,20 @@ fn require_support(holds: bool, path: &str, problem: &str) -> Result<(), Flaw> {
 pub fn check_message(
     kind: Kind,
     head: &Element,
-    business_header: Option<&Element>,
+    business_headers: &[Element],
     count: usize,
 ) -> Result<(), Flaw> {
-    let named = business_header.and_then(|header| header.text_at("MsgDefIdr"));
+    let named = business_headers.last().and_then(|header| header.text_at("MsgDefIdr"));
     require(
         named.is_none_or(|name| Kind::named(name) == Some(kind)),
         "AppHdr/MsgDefIdr",
         format_args!("the document is a {}", kind.family()),
     )?;
-    let service = business_header.and_then(|header| header.text_at("BizSvc")).unwrap_or_default();
-    require_support(!service.split('.').any(|part| part == "adv"), "AppHdr/BizSvc", ADVICE)?;
+    for service in business_headers.iter().flat_map(|header| header.all("BizSvc")) {
+        let has = |word| service.text.split('.').any(|part| part.trim_ascii().eq_ignore_ascii_case(word));
+        require_support(!has("adv"), "AppHdr/BizSvc", ADVICE)?;
+        require_support(!has("test"), "AppHdr/BizSvc", "it marks a test, which orders nothing")?;
+    }
     let is_batch = matches!(head.text_at("GrpHdr/BtchBookg").map(str::trim_ascii), Some("true" | "1"));
     require_support(!is_batch || count == 1, "GrpHdr/BtchBookg", "each transaction is booked by itself")
 }
@@ -70,10 +73,14 @@ pub fn check_shared(shared: &[Element], body: &Element) -> Result<(), Flaw> {
     })
 }
 
+/// Fails if a transaction is marked as an advice. It need not be well formed.
+pub fn check_not_advice(body: &Element) -> Result<(), Flaw> {
+    let instrument = "PmtTpInf/LclInstrm/Prtry";
+    require_support(body.text_at(instrument) != Some("ADV"), instrument, ADVICE)
+}
+
 /// The rules about a transaction that has been given what its header says. The path of a flaw leaves out its name.
 pub fn check_transaction(kind: Kind, head: &Element, body: &Element) -> Result<(), Flaw> {
-    let instrument = "PmtTpInf/LclInstrm/Prtry";
-    require_support(body.text_at(instrument) != Some("ADV"), instrument, ADVICE)?;
     for parent in [Some(body), body.get("RtrChain"), body.get("UndrlygCstmrCdtTrf")].into_iter().flatten() {
         for (name, needed) in NEEDS {
             require(

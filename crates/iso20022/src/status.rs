@@ -3,7 +3,7 @@
 use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
-use crate::values::{Stamp, Uetr, date_time};
+use crate::values::{Bic, Stamp, Uetr, date_time};
 use crate::xml;
 
 /// A reason's text is split into lines of this many characters, and cut after so many lines.
@@ -23,12 +23,19 @@ pub struct Ids {
     pub transaction: Option<String>,
     /// The UETR of the payment that it is, or concerns.
     pub uetr: Option<Uetr>,
+    /// The BICs of a payment's `DbtrAgt` and `CdtrAgt`. Its ids may be unique only at the first.
+    pub customers_banks: [Option<Bic>; 2],
 }
 
 /// The text, if a report may repeat it as an id.
 pub fn id(text: Option<&str>) -> Option<String> {
     text.filter(|text| (1..=35).contains(&text.chars().count()) && !text.contains(xml::is_forbidden))
         .map(String::from)
+}
+
+/// The BICs of the `DbtrAgt` and the `CdtrAgt` in a payment, or in an `OrgnlTxRef`.
+pub(crate) fn customers_banks(parent: &Element) -> [Option<Bic>; 2] {
+    ["DbtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BICFI"].map(|path| parent.text_at(path).map(Bic::new))
 }
 
 impl Ids {
@@ -41,6 +48,7 @@ impl Ids {
             end_to_end: at("PmtId/EndToEndId"),
             transaction: at(kind.layout().id),
             uetr: transaction.text_at(kind.layout().uetr).and_then(Uetr::parse),
+            customers_banks: customers_banks(transaction),
         }
     }
 

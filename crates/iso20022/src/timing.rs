@@ -29,6 +29,12 @@ impl Transaction {
         if let Some(seconds) = seconds.or(is_instant.then_some(INSTANT_SECONDS)) {
             limits.push(ledger_time(self.own_time()?) + Duration::from_secs(seconds.into()));
         }
+        Ok(limits.into_iter().chain(self.requested_limit()?).min())
+    }
+
+    /// The earliest limit in its `SttlmTmReq`. Nothing that its sender gave beside the message can put that off.
+    pub fn requested_limit(&self) -> Result<Option<Time>, Flaw> {
+        let mut limits = Vec::new();
         for path in UNTIL {
             limits.extend(self.time_of_day(path)?);
         }

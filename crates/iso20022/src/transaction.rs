@@ -263,13 +263,14 @@ impl Transaction {
         Ok(())
     }
 
-    /// Whether the payment has each id that this gives of it. [`Self::check_original`] lets pass one that the payment lacks.
+    /// Whether the payment has each id and each bank that this gives of it. [`Self::check_original`] lets pass one that the payment lacks.
     pub fn names_only(&self, original: &Ids) -> bool {
         let has = |(path, known)| self.given_id(path).is_none_or(|id| Some(id) == known);
         // Each leg of a payment has an instruction of its own, and only an enquiry may mean either leg.
         let instruction =
             (self.kind == Kind::Enquiry).then_some(("OrgnlInstrId", original.instruction.as_deref()));
         original_ids(original).into_iter().chain(instruction).all(has)
+            && self.named_banks(original).all(|(_, is_same)| is_same == Some(true))
     }
 
     /// Whether it is one that was sent, once more. It may have come in a new message, and spell numbers and BICs otherwise.

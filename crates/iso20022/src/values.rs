@@ -61,6 +61,11 @@ impl Bic {
         Self::new(self.0.get(..8).unwrap_or(&self.0))
     }
 
+    /// Whether the two are the same, or one is the other's head office.
+    pub(crate) fn may_mean(&self, other: &Self) -> bool {
+        self == other || *self == other.head_office() || self.head_office() == *other
+    }
+
     /// Its 11 characters.
     pub fn as_str(&self) -> &str {
         &self.0

@@ -22,7 +22,8 @@ pub struct Parsed {
     /// Such as `pacs.008.001.08`.
     pub name: String,
     pub document: Element,
-    pub business_header: Option<Element>,
+    /// More than one is a doubt.
+    pub business_headers: Vec<Element>,
     /// Why its sender may have meant something else than was read.
     pub doubt: Option<Flaw>,
 }
@@ -36,7 +37,7 @@ struct Builder {
     namespace: String,
     document_depth: Option<usize>,
     document: Option<Element>,
-    business_header: Option<Element>,
+    business_headers: Vec<Element>,
     doubt: Option<Flaw>,
 }
 
@@ -56,7 +57,7 @@ pub fn parse(bytes: &[u8]) -> Result<Parsed, Flaw> {
     Ok(Parsed {
         document: builder.document.ok_or_else(absent)?,
         name: builder.namespace.split_off(NAMESPACE.len()),
-        business_header: builder.business_header,
+        business_headers: builder.business_headers,
         doubt: builder.doubt,
     })
 }
@@ -106,7 +107,7 @@ impl Builder {
             return Err("it is nested too deeply".into());
         }
         if self.document_depth.is_none() {
-            if name == "AppHdr" && self.business_header.is_some() {
+            if name == "AppHdr" && !self.business_headers.is_empty() {
                 self.doubt =
                     Some(Flaw::new("AppHdr", "there are two, so it is in doubt whom the message is for"));
             }
@@ -162,7 +163,7 @@ impl Builder {
         if self.document_depth == Some(self.open.len()) {
             (self.document, self.document_depth) = (Some(element), None);
         } else if self.document_depth.is_none() && element.name == "AppHdr" {
-            self.business_header = Some(element);
+            self.business_headers.push(element);
         } else if let Some(parent) = self.open.last_mut() {
             parent.children.push(element);
         }

@@ -10,7 +10,9 @@ use epochal_client::SealError;
 use epochal_iso20022::{
     Bic, Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction, UNSUPPORTED, Uetr, Unit,
 };
-use epochal_protocol::{AccountId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Reference};
+use epochal_protocol::{
+    AccountId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Reference, Time,
+};
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::JoinError;
@@ -103,7 +105,8 @@ pub fn stamp(event: &Event) -> Stamp {
     Stamp { id: event.id().to_string(), time: event.time }
 }
 
-/// The ids of payments whose messages were found true and free of objections, by the positions of their holds. It only saves opening them again.
+/// The ids of payments whose messages were found true, free of objections and kept by their holds, by the positions of those.
+/// It only saves opening them again.
 #[derive(Clone, Default)]
 pub struct Checked(Arc<Mutex<HashMap<Position, Ids>>>);
 
@@ -300,23 +303,25 @@ impl Desk {
             return Err(message.flaw_in_amount("AM09", "it is not the hold's amount").into());
         }
         self.address(message, [transfer.from, transfer.to], When::At(payment.placed.position)).await?;
-        if message.objection().is_none() {
+        if message.objection().is_none() && unkept_limit(message, payment).is_none() {
             self.checked.remember(payment.placed.position, message.ids());
         }
         Ok(())
     }
 
-    /// Fails if a payment's own message says that it moves no money here. A gateway of an earlier release may have placed its hold.
-    pub fn check_may_settle(&self, payment: &Payment) -> Result<(), Stop> {
-        if !self.checked.0.lock().contains_key(&payment.placed.position)
-            && let Some(Ok(sent)) = self.left_in(&payment.placed)?
-            && let Some(objection) = sent.objection()
-            && objection.code == UNSUPPORTED
-        {
+    /// The deadline that a payment's acceptance needs, if any. Fails if its own message says that it moves no money here.
+    ///
+    /// A gateway of an earlier release may have placed its hold, whatever the message said.
+    pub fn check_may_settle(&self, payment: &Payment) -> Result<Option<Time>, Stop> {
+        if self.checked.0.lock().contains_key(&payment.placed.position) {
+            return Ok(None);
+        }
+        let Some(Ok(sent)) = self.left_in(&payment.placed)? else { return Ok(None) };
+        if let Some(objection) = sent.objection().filter(|it| it.code == UNSUPPORTED) {
             let problem = format_args!("the payment cannot be accepted, so reject it: {objection}");
             return Err(Flaw::new("", problem).coded(UNSUPPORTED).into());
         }
-        Ok(())
+        Ok(unkept_limit(&sent, payment))
     }
 
     /// The ids by which the caller knows a payment, and the flaw in its message if that is false. Returns `None` if it has no
@@ -542,6 +547,11 @@ impl Desk {
             status => status,
         }
     }
+}
+
+/// The time limit in a payment's message, if its hold lasts longer than that.
+fn unkept_limit(message: &Transaction, payment: &Payment) -> Option<Time> {
+    message.requested_limit().ok()?.filter(|&limit| limit < payment.hold.expires)
 }
 
 /// What the ledger alone says of a payment.

@@ -61,7 +61,7 @@ impl Sender {
                 if !matches!(desk.ids(&payment).await?, Some((_, None))) {
                     return Err(message.flaw("NOOR", "OrgnlUETR", "its hold carries no true payment").into());
                 }
-                desk.check_may_settle(&payment)?;
+                let deadline = desk.check_may_settle(&payment)?;
                 // Sealing costs both banks much, so an acceptance goes bare unless its words add something.
                 let order = if message.says_more() {
                     carrying(Action::Accept { hold }, message.clone(), &stamp(&payment.placed))?
@@ -70,7 +70,7 @@ impl Sender {
                 };
                 // An acceptance that failed stays so, and one with another id is a new attempt.
                 let attempt = message.text("StsId").map(|id| format!("/id/{id}")).unwrap_or_default();
-                (format!("{SHARED}{ACCEPTANCES}{hold}{attempt}"), order, State::Settled)
+                (format!("{SHARED}{ACCEPTANCES}{hold}{attempt}"), Order { deadline, ..order }, State::Settled)
             }
             "RJCT" if is_own => {
                 let order = carrying(Action::Reject { hold }, message.clone(), &stamp(&payment.placed))?;

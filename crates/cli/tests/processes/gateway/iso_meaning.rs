@@ -49,6 +49,7 @@ fn an_advice_or_a_copy_moves_no_money_and_leaves_its_name_to_the_true_one() {
         is_refused(api, &copied(&message.replace("Ccy=\"EUR\"", "")), "AG03", "CpyDplct");
     };
     refuse_its_likes(&a, &paid);
+    is_refused(&a, &format!("<E><AppHdr><BizSvc>TEST</BizSvc></AppHdr>{paid}</E>"), "AG03", "BizSvc");
     assert_eq!((send(&a, &pacs028(&uetr(1))), banks.balance(2)), ("PDNG NOOR".into(), 1_000_000));
     assert_eq!(send(&a, &pacs009(&uetr(1), "5.00", A, B)), "ACSP");
     is_refused(&a, &paid.replace("CLRG", "COVE"), "AG03", "SttlmMtd");
@@ -74,6 +75,36 @@ fn an_advice_that_an_earlier_release_placed_keeps_its_status_and_cannot_be_accep
     is_refused(&b, &status(1, "ACCP", ""), "AG03", "SttlmMtd");
     assert_eq!(send(&a, &advice), "ACSP");
     assert_eq!((send(&b, &status(1, "RJCT", "AG03")), banks.balance(2)), ("RJCT AG03".into(), 1_000_000));
+}
+
+#[test]
+fn a_flawed_advice_or_copy_leaves_its_name_to_the_true_one_too() {
+    let (_banks, _gateways, [a, _]) = two_banks();
+    let paid = one(1, "5.00");
+    is_refused(
+        &a,
+        &paid.replace("<Cd>INST</Cd>", "<Prtry>ADV</Prtry>").replace("SLEV", "?"),
+        "AG03",
+        "Prtry",
+    );
+    is_refused(&a, &copied(&format!("<AppHdr/>{paid}")), "AG03", "CpyDplct");
+    assert_eq!(send(&a, &paid), "ACSP");
+}
+
+#[test]
+fn a_hold_that_an_earlier_release_placed_is_not_accepted_after_its_messages_limit() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    let limited = |number, date| {
+        let times = format!("{date}</IntrBkSttlmDt><SttlmTmReq><RjctTm>12:00:00Z</RjctTm></SttlmTmReq>");
+        let message = one(number, "5.00").replace("2027-01-08</IntrBkSttlmDt>", &times);
+        let terms = json!({ "reference": uetr(number), "details": message, "seconds": 600 });
+        a.post(200, "/v1/holds?wait=60", date, &with(payment("2", "10", "5.00"), terms));
+    };
+    limited(1, "2020-01-01");
+    limited(2, "2999-01-01");
+    assert_eq!(column(&inbox(&b), "type"), ["pacs.008"; 2]);
+    assert_eq!([1, 2].map(|number| send(&b, &status(number, "ACCP", ""))), ["ACSP AB03", "ACSC"]);
+    assert_eq!((send(&b, &status(1, "RJCT", "AB05")), banks.balance(2)), ("RJCT AB05".into(), 999_500));
 }
 
 #[test]

@@ -98,11 +98,41 @@ fn two_banks_may_use_one_id_and_an_answer_reaches_only_the_one_that_it_names() {
 }
 
 #[test]
+fn a_message_about_another_banks_payment_with_the_same_id_reaches_none() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    let (id, served, other) = (uetr(1), "SUBXFRPP123", "SUBYFRPP");
+    let paid_for = |bank| by_id(1, &pacs008("M-1", &[transfer(&id, "5.00", bank, B)]));
+    assert_eq!([served, other].map(|bank| send(&a, &paid_for(bank))), ["ACSP", "RJCT AM05"]);
+    let naming = |role, bank, message: &str| {
+        let original = format!("<OrgnlTxRef>{}</OrgnlTxRef></TxInf", agent(role, bank));
+        by_id(1, message).replace("</TxInf", &original)
+    };
+    let (accept, back) = (to(A, &pacs002(&[&id], None)), |name| to(A, &pacs004(name, &id, "1.00")));
+    for role in ["DbtrAgt", "CdtrAgt"] {
+        assert_eq!(send(&b, &naming(role, other, &accept)), "RJCT NOOR");
+    }
+    assert_eq!(send(&b, &naming("CdtrAgt", B, &accept)), "ACSC");
+    let asked =
+        [other, "SUBXFRPP456", served, "SUBXFRPP"].map(|it| send(&a, &naming("DbtrAgt", it, &pacs028(&id))));
+    assert_eq!(asked, ["PDNG NOOR", "PDNG NOOR", "ACSC", "ACSC"]);
+    for (bank, answers) in [(other, ["RJCT NOOR"; 2]), (served, ["ACTC", "ACSC"])] {
+        let messages = [(&a, camt056(&id, A, B)), (&b, back(bank))];
+        assert_eq!(messages.map(|(api, message)| send(api, &naming("DbtrAgt", bank, &message))), answers);
+    }
+    assert_eq!(banks.balance(10), 1_000_400);
+}
+
+#[test]
 fn a_status_for_a_whole_group_answers_that_delivery() {
     let (banks, _gateways, [a, b]) = two_banks();
     assert_eq!([1, 2].map(|number| send(&a, &one(number, "5.00"))), ["ACSP"; 2]);
     let (offers, unknown) = (inbox(&b), serde_json::json!({ "id": format!("P{}-0", u64::MAX) }));
+    let count = |code| {
+        format!("<NbOfTxsPerSts><DtldNbOfTxs>1</DtldNbOfTxs><DtldSts>{code}</DtldSts></NbOfTxsPerSts>")
+    };
+    let of_two = format!("<GrpSts>ACCP</GrpSts>{}{}", count("ACCP"), count("RJCT"));
     for (delivery, rest, refusal) in [
+        (&offers[0], &*of_two, "RJCT FF01"),
         (&offers[0], "<OrgnlNbOfTxs>2</OrgnlNbOfTxs><GrpSts>ACCP</GrpSts>", "RJCT FF01"),
         (&offers[0], "<OrgnlCtrlSum>5.01</OrgnlCtrlSum><GrpSts>ACCP</GrpSts>", "RJCT NOOR"),
         (&offers[0], "<GrpSts>PART</GrpSts>", "RJCT FF01"),
