@@ -11,6 +11,7 @@ A tester who did not write [the table of verdicts](2530-a-verdict-for-every-elem
 | [I733](bugs/I733-a-flawed-advice-used-up-its-uetr.md) | A flawed advice or copy used up its UETR |
 | [I734](bugs/I734-an-old-hold-outlasted-its-limit.md) | A hold that 486dc0ef had placed settled after its `RjctTm` |
 | [I735](bugs/I735-a-group-that-counted-a-rejection.md) | A group's status accepted, though it counted a rejection |
+| [I736](bugs/I736-a-command-gave-up-before-its-timeout.md) | `trust show` did not wait through a halt, which failed one run of `bench/day` |
 
 ## What held
 

@@ -260,7 +260,7 @@ impl Command {
             Self::Close { call: None, mut signing } => {
                 signing.unstated = Some(Unstated::Call);
                 let epoch = async |session: &Session| {
-                    session.client.refresh(session.timeout).await?;
+                    session.refresh().await?;
                     Ok(session.client.network().light_client().committee().epoch())
                 };
                 (Motion::EarlyClose { call: signing.network.session(epoch).await?.0 }, signing)

@@ -39,6 +39,11 @@ impl Session {
         Ok(Self { client: kept.client().clone(), timeout, profile, trust_file, kept })
     }
 
+    /// Brings trust up to date. While no endpoint answers, it asks again until its time is up.
+    pub async fn refresh(&self) -> Result<bool, Error> {
+        self.kept.refresh(self.timeout).await
+    }
+
     /// A session that starts from a checkpoint, and keeps nothing.
     pub fn from_trust(
         light_client: LightClient,

@@ -48,7 +48,7 @@ impl Command {
         let light_client = match self {
             Self::Show { network } => {
                 let refresh = async |session: &Session| {
-                    session.client.refresh(session.timeout).await?;
+                    session.refresh().await?;
                     Ok(session.client.network().light_client())
                 };
                 network.session(refresh).await?

@@ -1,13 +1,14 @@
 //! The promises, through crashes and epochs.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use epochal_client::{Code, Error};
 use epochal_protocol::{AccountId, Epoch, Position};
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
-use crate::command::{DEADLINE, eventually, until};
+use crate::command::{DEADLINE, eventually, succeeds, until};
 use crate::traffic::{Traffic, transfer};
 
 const EVEN: [u64; 4] = [1000; 4];
@@ -114,6 +115,24 @@ fn a_command_that_times_out_leaves_its_request_to_be_sent_again() {
     cluster.start(1);
     cluster.succeeds(&format!("submit {}", kept[0]));
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_007);
+}
+
+#[test]
+fn commands_that_need_the_latest_checkpoint_wait_through_an_outage() {
+    let mut cluster = Cluster::running(&[1000], "");
+    cluster.succeeds("trust show");
+    cluster.kill(0);
+    let folder = cluster.path().to_owned();
+    std::thread::scope(|scope| {
+        for line in ["trust show --timeout 1min", "governor close --as 0 --key governor-0.key --timeout 1min"]
+        {
+            let folder = &folder;
+            scope.spawn(move || succeeds(folder, line));
+        }
+        // One poll gives up after three seconds.
+        std::thread::sleep(Duration::from_secs(4));
+        cluster.start(0);
+    });
 }
 
 #[test]

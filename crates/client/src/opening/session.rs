@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::error::{ProfileError, cannot};
 use super::profile::Profile;
 use super::start;
+use crate::opening::start::through_outage;
 use crate::{Client, Error, Options, SeenFile};
 
 impl Client {
@@ -68,6 +69,11 @@ impl Session {
     /// The client whose trust and position it saves.
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// [`Client::refresh`], which is repeated while no endpoint answers, until the time is up.
+    pub async fn refresh(&self, timeout: Duration) -> Result<bool, crate::Error> {
+        through_outage(timeout, || self.client().refresh(timeout)).await
     }
 
     /// Saves the position, and the trust if it has moved on or met a conflict. Call it before showing what was read, since

@@ -40,7 +40,7 @@ pub async fn client(profile: &Profile, options: Options, timeout: Duration) -> R
 }
 
 /// Repeats a search for a checkpoint until enough endpoints answer it, or the time is up.
-async fn through_outage<T, F>(timeout: Duration, search: impl Fn() -> F) -> Result<T, Error>
+pub async fn through_outage<T, F>(timeout: Duration, search: impl Fn() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {
