@@ -130,7 +130,7 @@ impl Args {
         ensure!(accounts_csv.is_none(), flaw);
         output.remark(format_args!(
             "This node will keep no statements or feeds until its home has the network's genesis as {}, and any opening \
-             balances as {}.",
+             balances as {}, with an export's tags.bin beside them.",
             Statements::GENESIS,
             Statements::ACCOUNTS_CSV
         ));

@@ -96,18 +96,27 @@ impl Counter {
         Ok(store.get(Self::key()).await?.is_some_and(|bytes| bytes.len() <= MAX_FORMAT_2_BYTES))
     }
 
+    /// That of a former store, which keeps the format that it had. Format 1 has no record of what it had yet to read.
+    pub async fn read_former(store: &Store) -> Result<Self, Error> {
+        Self::of_any_format(store.get(Self::key()).await?, false)
+    }
+
     /// Replaces the counter of an earlier format. A gateway of that format which still runs cannot read the result, and so signs no more.
     pub async fn migrate(store: &Store) -> Result<(), Error> {
         let transaction = store.begin(Lock::Signing).await?;
-        let counter = match transaction.get_many(vec![Self::key()]).await?.pop().flatten() {
+        let stored = transaction.get_many(vec![Self::key()]).await?.pop().flatten();
+        let had_strays = !store.scan(under(Table::OldStrays.key(&[]), None), 1).await?.is_empty();
+        transaction.commit([Self::of_any_format(stored, had_strays)?.write()].into()).await
+    }
+
+    fn of_any_format(stored: Option<Value>, had_old_strays: bool) -> Result<Self, Error> {
+        match stored {
             Some(bytes) if bytes.len() == FORMAT_1_BYTES => {
-                let had_strays = !store.scan(under(Table::OldStrays.key(&[]), None), 1).await?.is_empty();
-                Self::of_format_1(codec::decode(&bytes)?, had_strays)
+                Ok(Self::of_format_1(codec::decode(&bytes)?, had_old_strays))
             }
-            Some(bytes) if bytes.len() <= MAX_FORMAT_2_BYTES => Self::of_format_2(&bytes)?,
-            stored => Self::decode(stored)?,
-        };
-        transaction.commit([counter.write()].into()).await
+            Some(bytes) if bytes.len() <= MAX_FORMAT_2_BYTES => Self::of_format_2(&bytes),
+            stored => Self::decode(stored),
+        }
     }
 
     /// That format kept one stray of each trace, so a store that had any reads them all again.

@@ -129,7 +129,7 @@ impl History<'_> {
         let is_orphan = |stray: &&Signed| {
             let owns = |owner: &String| self.tags.of(owner, query.key).purpose_of(&stray.request).is_some();
             tag.purpose_for_any_owner(&stray.request)
-                .is_some_and(|it| [purpose, Purpose::CallOff].contains(&it))
+                .is_some_and(|it| stray.is_pointer() || [purpose, Purpose::CallOff].contains(&it))
                 && !self.owners.present.iter().any(owns)
         };
         // The reference may follow from the owner.
@@ -142,8 +142,12 @@ impl History<'_> {
             it.terms.map(|terms| terms.fingerprint) == fingerprint
                 || gist(&it.request.operation()) == gist(&order.operation)
         };
-        let logged = strays.with(Trace::Tag(tag.prefix())).filter(is_orphan);
-        let mut suspects = Vec::from_iter(logged.chain(left).filter(is_alike));
+        // A request of release 02233261 does not show its key. Its import does, and shows nothing else of the order.
+        let with_key = || strays.with(Trace::Tag(tag.prefix()));
+        let hides_its_order =
+            |it: &&Signed| it.imported().is_some_and(|old| with_key().all(|other| other.sequence() != old));
+        let logged = with_key().filter(is_orphan).filter(|it| is_alike(it) || hides_its_order(it));
+        let mut suspects = Vec::from_iter(logged.chain(left.iter().filter(is_alike)));
         suspects.dedup_by_key(|it| it.sequence());
         suspects
     }

@@ -114,11 +114,19 @@ impl Signed {
 
     /// Whether it only leads to the key's [first request](crate::first), and so has no outcome that a caller may be given.
     pub fn is_pointer(&self) -> bool {
-        self.is_repeated() || self.terms.is_none() && imported_sequence(&self.request.operation()).is_some()
+        self.is_repeated() || self.imported().is_some()
+    }
+
+    /// The sequence of the old request that it names, if it is an import.
+    pub fn imported(&self) -> Option<u64> {
+        imported_sequence(&self.request.operation()).filter(|_| self.terms.is_none()).map(|old| old.0)
     }
 
     /// Its entry and outcome, in words.
     pub fn describe(&self) -> String {
+        if let Some(old) = self.imported() {
+            return format!("an earlier release's order with sequence {old}");
+        }
         let Some(logged) = self.state.logged() else {
             return format!("the pending order with sequence {}", self.sequence());
         };

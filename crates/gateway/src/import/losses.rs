@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use epochal_protocol::{NetworkId, NetworkPrefix};
 
-use crate::counter::Run;
+use crate::counter::{Counter, Run};
 use crate::error::Error;
 use crate::signed::Signed;
 use crate::tag::{Tags, digest};
@@ -32,6 +32,17 @@ impl Losses {
         for Run { first, end, .. } in runs {
             self.add(format!("no endpoint has the client's requests {first} to {}", end - 1));
             self.missing_below = self.missing_below.max(*end);
+        }
+    }
+
+    /// Takes note of what a former store had yet to read from its own network's log, which may have had any key.
+    pub fn add_unread(&mut self, counter: &Counter, network: NetworkId) {
+        let store = format!("the store of network {}", network.prefix());
+        if counter.next == 0 {
+            self.lines.insert(format!("{store} was never used, and so never read that network's log"));
+        }
+        for Run { first, end, .. } in &counter.unread {
+            self.add(format!("{store} had not read the client's requests {first} to {}", end - 1));
         }
     }
 

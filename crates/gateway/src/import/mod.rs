@@ -26,7 +26,7 @@ use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
 use self::losses::Losses;
-use self::source::Source;
+use self::source::{Sink, Source};
 use crate::config::{Config, Place};
 use crate::counter::Counter;
 use crate::error::Error;
@@ -191,27 +191,40 @@ impl Importer {
         self.outbox.run_errand(Draft::plain(Operation::Void, Some(trailer))).await.map(drop)
     }
 
-    /// Takes the first four steps, and returns the marks that they call for.
-    async fn import_keys(&self, is_first: bool, has_old_orders: bool) -> Result<Past, Error> {
-        let (mut losses, mut past) = (Losses::default(), Past::default());
-        let sink = source::Sink { outbox: &self.outbox, store: &self.own.store };
-        if is_first || has_old_orders {
-            let counter = loop {
+    /// Takes the first two steps. A store that goes back under them hides old keys, and then fences, so any fence has them taken again.
+    async fn import_own(&self, sink: &Sink<'_>) -> Result<(Losses, Past), Error> {
+        loop {
+            self.outbox.get_ready().await?;
+            let before = loop {
                 match Counter::read(&self.own.store).await? {
                     counter if counter.run_to_read().is_none() => break counter,
                     _ => sleep(READING_POLL).await,
                 }
             };
-            losses.add_missing(&counter.unread);
-            let pending = self.own.import_orders(&sink, &self.client).await?;
-            self.own.import_strays(&sink, &mut losses, &mut past).await?;
-            self.own.import_unsettled(&sink, pending, &losses).await?;
+            let (mut losses, mut past) = (Losses::default(), Past::default());
+            losses.add_missing(&before.unread);
+            let pending = self.own.import_orders(sink, &self.client).await?;
+            self.own.import_strays(sink, &mut losses, &mut past).await?;
+            self.outbox.get_ready().await?;
+            let after = Counter::read(&self.own.store).await?;
+            if (after.past_fence, after.unread) == (before.past_fence, before.unread) {
+                self.own.import_unsettled(sink, pending, &losses).await?;
+                return Ok((losses, past));
+            }
         }
+    }
+
+    /// Takes the first four steps, and returns the marks that they call for.
+    async fn import_keys(&self, is_first: bool, has_old_orders: bool) -> Result<Past, Error> {
+        let sink = Sink { outbox: &self.outbox, store: &self.own.store };
+        let (mut losses, mut past) =
+            if is_first || has_old_orders { self.import_own(&sink).await? } else { Default::default() };
         let mut sources = vec![&self.own];
         for (_, former) in &self.former_stores {
             past.0.insert(Mark::FormerStores);
             // A store that has finished its own import has nothing to add to an export that carried the mark.
             if is_first || Record::read(&former.store).await?.is_none() {
+                losses.add_unread(&Counter::read_former(&former.store).await?, former.tags.network);
                 former.import_orders(&sink, &self.client).await?;
                 former.import_strays(&sink, &mut losses, &mut past).await?;
                 sources.push(former);

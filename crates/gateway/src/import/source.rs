@@ -1,6 +1,7 @@
 //! Reads the old keys out of one store, and sends the request that gives each its tag.
 
 use epochal_client::Client;
+use epochal_iso20022::Uetr;
 use epochal_protocol::{KeyTag, Operation, codec};
 use futures_util::future::try_join_all;
 
@@ -9,7 +10,7 @@ use crate::error::Error;
 use crate::first::Origin;
 use crate::iso::rejections;
 use crate::ledger::receipt_unless_missing;
-use crate::order::State;
+use crate::order::{Kind, State};
 use crate::outbox::Outbox;
 use crate::past::{Mark, Past};
 use crate::signed::{Draft, Signed, request_of};
@@ -17,7 +18,7 @@ use crate::store::keys::{Key, Lock, Table, Value, under};
 use crate::store::records::Records;
 use crate::store::transactions::Store;
 use crate::tag::{ACCEPTANCES, Purpose, SHARED, Tag, Tags, Trailer, parts_of, place_of, tag_of_reference};
-use crate::trace::{Trace, own_reference};
+use crate::trace::{Trace, own_reference, transfer_of};
 
 /// The most rows that are read, and requests that are on their way, at once.
 const PAGE: usize = 1024;
@@ -205,7 +206,9 @@ impl Source {
                         losses.add_keyless(&stray, self.is_former.then_some(self.tags.network));
                         let reference = own_reference(&stray.request.operation());
                         past.0.extend(reference.map(|_| Mark::References));
-                        imports.extend(reference.map(|it| self.pointer(tag_of_reference(it), &stray)));
+                        let tags =
+                            reference.map(tag_of_reference).into_iter().chain(self.tag_of_uetr(&stray));
+                        imports.extend(tags.map(|tag| self.pointer(tag, &stray)));
                     } else if stray.request.tag().is_none() {
                         imports.extend(self.for_nonce(&stray, past));
                     }
@@ -217,6 +220,16 @@ impl Source {
             losses.add_given_up(self.tags.network);
         }
         Ok(())
+    }
+
+    /// The key of an ISO 20022 payment follows from its UETR, which the hold that it placed shows.
+    fn tag_of_uetr(&self, stray: &Signed) -> Option<KeyTag> {
+        let (Some((Kind::Hold, transfer)), State::Done(_)) =
+            (transfer_of(&stray.request.operation()), stray.state)
+        else {
+            return None;
+        };
+        Some(self.tags.of("", &rejections::payment_key(Uetr::of(transfer.reference)?)).whole)
     }
 
     /// The imports for a request of release 486dc0ef.

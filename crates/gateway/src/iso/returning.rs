@@ -17,6 +17,8 @@ impl Sender {
         let earlier = self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await;
         let is_under_way = matches!(&earlier, Ok(Some(order)) if order.state == order::State::Pending);
         match earlier {
+            // An earlier release may have paid just this return.
+            Err(doubt @ Error::InDoubt(_)) if message.objection().is_some() => return Err(doubt.into()),
             Err(error @ Error::Unavailable(_)) => return Err(error.into()),
             Ok(Some(earlier)) if Box::pin(self.repeats_lost_return(&message, &earlier)).await? => {
                 return Ok(status_of(ids, earlier.state, State::Settled));

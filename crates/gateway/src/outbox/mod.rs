@@ -226,6 +226,13 @@ impl Outbox {
         Ok(question.is_repeated().then_some(question))
     }
 
+    /// Takes all the steps that an order would before it is signed, such as a fence if the store may have gone back.
+    pub async fn get_ready(&self) -> Result<(), Error> {
+        self.enqueue(Placing { key: Table::Errands.key(&[]), is_trial: true, ..Placing::default() })
+            .await
+            .map(drop)
+    }
+
     /// A draft that cannot be signed must not fail the rest of its group.
     fn check_form(&self, draft: &Draft) -> Result<(), Error> {
         let body = self.signer.body(0, &draft.operation, draft.trailer);

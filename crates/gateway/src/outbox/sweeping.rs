@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::{MAX_BATCH, Outbox, Placing, Settled};
+use super::{MAX_BATCH, Outbox, Settled};
 use crate::counter::Counter;
 use crate::error::Error;
 use crate::order::State;
@@ -100,9 +100,7 @@ impl Outbox {
             self.declined.lock().take_if(|(last, _)| *last == sequence);
         }
         if self.recovery.owes_a_fence(&counter) || self.hindrance.lock().is_some() {
-            // Looking up any key takes all the steps that an order would.
-            self.enqueue(Placing { key: Table::Errands.key(&[]), is_trial: true, ..Placing::default() })
-                .await?;
+            self.get_ready().await?;
         }
         sent.into_iter().try_fold(0, |count, sent| sent.map(|()| count + 1))
     }

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
+use epochal_protocol::codec;
 use epochal_replica::Role;
 use serde::Deserialize;
 use serde_json::Value;
@@ -161,6 +162,73 @@ fn the_stores_of_486dc0ef_are_imported_as_former_stores_after_an_export() {
 #[test]
 fn the_stores_of_02233261_are_imported_as_former_stores_after_an_export() {
     export_and_then_import("02233261");
+}
+
+#[test]
+fn a_former_store_that_had_not_read_its_log_stops_the_import() {
+    let (cluster, postgres, _) = unpack("486dc0ef");
+    let former = postgres.setting().replace("store = ", "");
+    let new = refounded_from(cluster, 1);
+    // The first is the counter of a store that was killed as it read the log, and the second that of one which never began.
+    for (next, unread_from, words) in [(9_u64, Some(5_u64), "requests 5 to 8"), (0, None, "never read")] {
+        let counter = hex::encode(codec::encode(&(next, next, unread_from, false, false, 0_u64)));
+        postgres.sql(&format!(r"UPDATE epochal_gateway SET value = '\x{counter}' WHERE key = 's'"));
+        let gateway = gateway_of(&new, 1, &format!("store = 'store'\nformer_stores = [{former}]"));
+        until("it says what the store lacks", || {
+            gateway.api().get(503, "/v1/orders/unread").to_string().contains(words)
+        });
+    }
+}
+
+#[test]
+fn the_imported_key_of_a_renamed_caller_is_in_doubt_once_the_store_is_lost() {
+    let (mut cluster, _postgres, [calls, _]) = unpack("02233261");
+    cluster.resolve("allow-version 3");
+    cluster.close_epoch();
+    let mut upgraded = gateway_of(&cluster, 0, "store = 'store'");
+    upgraded.give_up_keys();
+    calls.iter().for_each(|call| _ = repeat(&upgraded, call));
+    drop(upgraded);
+
+    let callers = "callers = [{ name = 'renamed', token_file = 'bank.token', clients = [0] }]";
+    let renamed = Gateway::new(
+        cluster.path(),
+        "site.toml --trust-file site.trust",
+        &format!("store = 'empty'\n{callers}"),
+    );
+    let before = paid(&cluster, 0);
+    let own = calls.iter().find(|call| call.key == "own").unwrap();
+    let as_new = |status| renamed.api().post(status, &format!("{PAY}&new=true"), &own.key, &own.body);
+    // The caller's word counts only once it has been told.
+    (0..2).for_each(|_| _ = as_new(409));
+    let (status, answer) = repeat(&renamed, own);
+    assert_eq!((status, paid(&cluster, 0)), (409, before), "{answer}");
+    assert!(answer.to_string().contains("an earlier release's order with sequence"), "{answer}");
+    as_new(200);
+}
+
+#[test]
+fn an_import_begins_again_if_its_store_goes_back_under_it() {
+    let (cluster, postgres, [_, calls]) = unpack("486dc0ef");
+    // Once the first keys are imported, the store forgets what it has read from the log, as a standby that lags would.
+    let counter = hex::encode(codec::encode(&(3_u64, [0_u8; 22], true, 0_u64)));
+    postgres.sql(&format!(
+        r"CREATE SEQUENCE imported;
+          CREATE FUNCTION go_back() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              IF nextval('imported') = 1 THEN
+                  DELETE FROM epochal_gateway WHERE key LIKE 'b%';
+                  UPDATE epochal_gateway SET value = '\x{counter}' WHERE key = 's';
+              END IF;
+              RETURN NULL;
+          END $$;
+          CREATE TRIGGER go_back AFTER INSERT ON epochal_gateway
+              FOR EACH ROW WHEN (NEW.key LIKE 'm%') EXECUTE FUNCTION go_back()"
+    ));
+    let gateway = gateway_of(&cluster, 1, &postgres.setting());
+    until("the import has ended", || gateway.log().contains("keeps all"));
+    drop(gateway);
+    let new = refounded_from(cluster, 1);
+    assert_only_new_keys_pay(&new, &gateway_of(&new, 1, "store = 'new'"), 1, &calls);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::fs;
 use std::path::Path;
 
-use epochal_iso20022::samples::{pacs002, pacs008, pacs009, transfer, uetr};
+use epochal_iso20022::samples::{pacs002, pacs004, pacs008, pacs009, transfer, uetr};
 use epochal_node::{Config, Statements};
 use epochal_replica::Role;
 use rustix::process::Signal;
@@ -52,6 +52,7 @@ fn list_two_banks(cluster: &Cluster, resolve: impl Fn(&str)) -> [Gateway; 2] {
 fn a_repeated_payment_of_an_earlier_network_is_pending_and_says_where_to_look() {
     let (body, accept) = (payment("6", "1", "0.01"), |nth| pacs002(&[uetr(nth)], None));
     let like_a_holds = ["iso20022/accept/0", "iso20022/withhold/0"];
+    let back = pacs004("R-1", &uetr(1), "0.01");
     let new = refounded(|old| {
         let (home, statements) =
             (old.home(0), Statements { genesis: "../genesis.json".into(), accounts_csv: None });
@@ -66,6 +67,7 @@ fn a_repeated_payment_of_an_earlier_network_is_pending_and_says_where_to_look() 
         let [a, b] = gateways.each_ref().map(Gateway::api);
         assert_eq!([send(&a, &one(1, "5.00")), send(&b, &accept(1))], ["ACSP", "ACSC"]);
         assert_eq!([send(&a, &one(2, "5.00")), send(&a, &one(3, "5.001"))], ["ACSP", "RJCT AM12"]);
+        assert_eq!(send(&b, &back), "ACSC");
         like_a_holds.iter().for_each(|key| _ = b.post(200, PAY, key, &body));
     });
     let resolve = |motion: &str| _ = new.succeeds(&format!("governor {motion} --as 0 --key governor.key"));
@@ -81,17 +83,19 @@ fn a_repeated_payment_of_an_earlier_network_is_pending_and_says_where_to_look() 
         );
     }
     assert_eq!(send(&b, &accept(1)), "PDNG NOOR");
+    // An earlier release paid returns with any method, so the second may have settled just as it is.
+    assert_eq!([send(&b, &back), send(&b, &back.replace("CLRG", "INDA"))], ["PDNG NARR"; 2]);
     like_a_holds.iter().for_each(|key| _ = b.post(409, PAY, key, &body));
     // This hold has the number of the first one in the old network.
     assert_eq!([send(&a, &one(4, "5.00")), send(&b, &accept(4))], ["ACSP", "ACSC"]);
-    assert_eq!(new.json("balance 6")["balance"], 998);
+    assert_eq!(new.json("balance 6")["balance"], 997);
 }
 
 #[test]
 fn no_delivery_has_the_id_of_an_earlier_networks() {
     let old = Banks::start();
     let (new, postgres) = (old.successor(), Postgres::new());
-    old.gateway(0).kill();
+    old.gateway(0).api().post(200, PAY, "old", &payment("2", "3", "1.00"));
     let (listener, settings) = receiver(&new, &postgres);
     let mut gateway =
         new.gateway_with(0, &format!("former_stores = [{:?}]\n{settings}", old.path().join("store-0")));

@@ -206,6 +206,22 @@ fn a_rejection_in_a_former_store_of_format_1_stands_after_an_export() {
 }
 
 #[test]
+fn a_uetr_that_only_the_old_log_had_does_not_pay_again_after_an_export() {
+    let banks = Banks::start();
+    let (old, reference) = (Outsider::new(&banks), epochal_input::parse_reference(&uetr(1)).unwrap());
+    old.send(FENCE_STEP, &Operation::Fence);
+    let held =
+        old.send(FIRST, &Operation::Hold { transfer: transfer(10, reference), seconds: 600, counter: None });
+    assert_gives_up(&mut banks.gateway(0), &[held]);
+
+    let former = format!("store = 'store'\nformer_stores = [{:?}]", banks.path().join("store-0"));
+    let new = banks.successor();
+    let mut gateway = new.gateway_with(0, &former);
+    gateway.give_up_keys();
+    assert_eq!([1, 2].map(|it| send(&gateway.api(), &one(it, "1.00"))), ["PDNG NARR", "ACSP"]);
+}
+
+#[test]
 fn an_old_pending_acceptance_that_is_in_doubt_settles_at_a_gateway_with_two_callers() {
     let banks = Banks::start();
     let old = Outsider::new(&banks);
