@@ -61,6 +61,10 @@ class Client(abc.ABC):
         """Sends a file that `--sign-to` wrote."""
         return self._call("submit", timeout, {"file": file})
 
+    def repeat(self, key: str, file: Path, line: str) -> Answer:
+        """Gives that key the order of any sender, which this command's line wrote to that file."""
+        return self._call("repeat", TIMEOUT, {"key": key, "file": file, "line": line})
+
     @abc.abstractmethod
     def _call(self, verb: str, timeout: int, fields: dict[str, object]) -> Answer: ...
 
@@ -95,6 +99,8 @@ class Command(Client):
     def _call(self, verb: str, timeout: int, fields: dict[str, object]) -> Answer:
         if verb == "submit":
             return self.run(f"submit {fields['file']}", timeout)
+        if verb == "repeat":
+            return self.run(f"{fields['line']} --key client.key --idempotency-key {fields['key']}", timeout)
         fields |= {"idempotency-key": fields.pop("key"), "amount": f"{fields['amount']}minor"}
         if "returns" in fields:
             line = "return {returns} --amount {amount} --idempotency-key {idempotency-key}"

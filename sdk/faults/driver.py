@@ -28,16 +28,26 @@ def pay(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) 
     return client.submit_once(outbox, call["key"], operation, deadline=int(call["timeout"]))
 
 
+def request_in(file: str) -> epochal.Request:
+    return epochal.Request(base64.b64decode(json.loads(Path(file).read_text())["request"]))
+
+
 def submit(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) -> epochal.Receipt:
-    signed = base64.b64decode(json.loads(Path(call["file"]).read_text())["request"])
-    return client.submit(epochal.Request(signed), int(call["timeout"]))
+    return client.submit(request_in(call["file"]), int(call["timeout"]))
+
+
+def repeat(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) -> epochal.Receipt:
+    request, folder = request_in(call["file"]), Path(call["profile"]).with_name("outbox")
+    outbox = epochal.Outbox(folder, client.light_client.network, profile.open_key(), request.sender)
+    return client.submit_once(outbox, call["key"], request.operation, deadline=int(call["timeout"]))
 
 
 def main(call: dict[str, str]) -> None:
     try:
         profile = epochal.Profile.read(call["profile"])
         with epochal.Client(profile) as client:
-            entry = {"pay": pay, "submit": submit}[call["verb"]](client, profile, call).entry
+            verb = {"pay": pay, "submit": submit, "repeat": repeat}[call["verb"]]
+            entry = verb(client, profile, call).entry
         print("done" if entry.outcome == epochal.Done() else "refused", entry.position)
     except epochal.EpochalError as error:
         print(type(error).__name__, error)

@@ -24,6 +24,8 @@ from test_payroll import PAY, WAGE, write
 
 pytestmark = pytest.mark.protocol(2)
 
+BANK = "--as 0 --key operator-0.key"
+
 
 def store_untagged(host: Command, key: str, options: str = "", reference: str = "") -> None:
     """Leaves the request in the outbox and in a file, unsent, just as 02233261 signs one under a key."""
@@ -257,3 +259,94 @@ def test_an_old_key_whose_outbox_was_left_out_pays_once(net: Net, command: Comma
     import_keys(net, "--no-old-keys")
     command.pay("rent")
     assert net.paid() == 100
+
+
+def test_the_old_keys_of_an_operator_a_governor_and_a_recovery_key_are_imported(
+    net: Net, payer: Client
+) -> None:
+    """S721. The ledger refuses the last order, which is final too."""
+    net.run(f"member set-recovery-key {net.run('keygen recovery.key')['proved_key']} {BANK}")
+    orders = [
+        ("operator:0", "operator-0.key", "validator set-address a.example:7100 --as 0"),
+        ("governor:0", "governor.key", "governor set-ceiling 0 5000000 --as 0"),
+        ("recovery:0", "recovery.key", "member cancel-key-change --recovery --as 0"),
+    ]
+    old, network, positions = Command(net.home / "epochal.toml"), net.run("trust show")["network"], []
+    for sender, key, line in orders:
+        net.run(f"{line} --key {key} --sign-to {key}.json")
+        signed = base64.b64decode(json.loads((net.home / f"{key}.json").read_text())["request"])
+        (old.outbox / f"{network[:16]}-{sender.replace(':', '-')}/{b'old'.hex()}.request").write_bytes(signed)
+        positions.append(old.run(f"submit {key}.json").position)
+    net.move_to_version(3)
+    for (sender, key, line), position in zip(orders, positions, strict=True):
+        shutil.copy(net.home / key, payer.profile.with_name("client.key"))
+        order = net.home / f"{key}.json", line
+        assert f"epochal outbox import --sender {sender}" in payer.repeat("old", *order).said
+        assert old.run(f"outbox import --sender {sender} --key {key}").verdict == "done"
+        assert payer.repeat("old", *order).position == position is not None
+
+
+def enrol(net: Net, folder: Path) -> str:
+    """Stops it once it waits for its stake, and returns what it has said of its client and its account."""
+    keys = f"--key {net.home}/operator-0.key --client-key {net.home}/client.key"
+    words = [EPOCHAL, *f"validator enrol 99999999 --as 0 {keys}".split()]
+    with subprocess.Popen(words, cwd=folder, stderr=subprocess.PIPE, text=True) as run:
+        said = next(iter(run.stderr or ()))
+        run.kill()
+    return said
+
+
+@pytest.mark.parametrize("first_version", [2, 3])
+def test_a_bank_enrols_before_any_import(net: Net, command: Command, first_version: int) -> None:
+    """S722. Every rerun gets the same client and account, and so does another folder after the import."""
+    if first_version == 3:
+        net.move_to_version(3)
+    first = enrol(net, folder := command.profile.parent)
+    assert ("Member 0 has client 1. Waiting" in first, enrol(net, folder)) == (True, first)
+    if first_version == 2:
+        net.move_to_version(3)
+    assert enrol(net, folder) == first
+    for sender in f"operator:0 --key {net.home}/operator-0.key", "client:1 --key client.key":
+        assert command.run(f"outbox import --sender {sender}").verdict == "done"
+    assert enrol(net, net.profile("second").parent) == first
+
+
+def test_a_stored_request_with_a_tag_waits_for_the_import_too(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S723. After the move, 486dc0ef signed it without knowing that another folder had paid the key."""
+    first = pay_untagged(old := Command(net.profile("old")), "rent", OWN_REFERENCE)
+    net.move_to_version(3)
+    profile, sender = epochal.Profile.read(net.home / "epochal.toml"), epochal.Sender.client(0)
+    with epochal.Client(profile) as client:
+        key, network = profile.open_key(), client.light_client.network
+    order = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, bytes.fromhex(OWN_REFERENCE))])
+    stored = sign_tagged(key, network, sender, 50, order, None, reference_of("rent"))
+    store_untagged(command, "rent")
+    file_of(command, "rent").write_bytes(bytes(stored))
+    answer = payer.pay("rent", reference=OWN_REFERENCE)
+    assert (answer.verdict, "epochal outbox import" in answer.said, net.paid()) == ("unknown", True, 100)
+    import_keys(net, str(old.outbox))
+    assert (position_of(payer, "rent", reference=OWN_REFERENCE), net.paid()) == (first, 100)
+
+
+def test_an_imports_refusal_does_not_pass_for_the_payments(net: Net, command: Command) -> None:
+    """S724. After an export, a key's error sends its user to this receipt."""
+    pay_untagged(command, "rent")
+    net.move_to_version(3)
+    assert command.run("outbox import").verdict == "done"
+    shown = subprocess.check_output([EPOCHAL, "receipt", "get", "client:0", "2"], cwd=net.home, text=True)
+    assert "only imports the idempotency key of sequence 1," in shown
+
+
+def test_a_void_by_sequence_calls_off_a_key_that_waited_through_the_import(
+    net: Net, command: Command
+) -> None:
+    """S726. A payroll's part has no other name that its user knows."""
+    for key in "wages", "rent":
+        store_untagged(command, key)
+    net.move_to_version(3)
+    assert command.run("outbox import").verdict == "done"
+    position_of(Command(net.profile("second")), "rent")
+    assert [command.run(f"void client:0 {nth}").verdict for nth in (1, 1, 2)] == ["done", "done", "refused"]
+    assert (is_called_off(command, "wages"), net.paid()) == (True, 100)

@@ -128,6 +128,8 @@ def test_no_old_key_pays_again_after_an_export(
         assert is_refused_for(payer, "a-paid", "epochal outbox import")
         import_through_kills(new, outboxes(net))
     assert all(is_refused_for(payer, key, "of an earlier network") for key in old_positions(net))
+    # S724.
+    assert is_refused_for(payer, "a-paid", "if it is an import's")
     if isinstance(payer, Command):
         assert {verdict for verdict, _ in run_payrolls(payer, net.home.parent)} == {"unknown"}
     assert (payer.pay("new").verdict, new.paid()) == ("done", PAID + 100)

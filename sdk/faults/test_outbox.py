@@ -197,12 +197,12 @@ def test_a_paused_program_that_holds_a_lock_hangs_no_call(
 
 
 def test_a_held_lock_is_no_failure_of_the_disk(payer: Client) -> None:
-    """S701. A program may take an SDK's error about a file to mean that nothing was paid."""
+    """S701 and S725. A program may take an error about a file to mean that nothing was paid."""
     position_of(payer, "wages")
     with file_of(payer, "wages").with_name("lock").open("a") as file:
         fcntl.lockf(file, fcntl.LOCK_EX)
         answer = payer.pay("rent", timeout=1)
-    assert (answer.verdict, answer.reason == "Disk") == ("unknown", False)
+    assert (answer.verdict, answer.reason in ("timed_out", "OutcomeUnknown")) == ("unknown", True)
 
 
 def test_a_host_that_cannot_sign_or_store_does_not_call_a_paid_key_failed(net: Net, command: Command) -> None:

@@ -11,10 +11,8 @@ from machine import free_ports, wait_until
 
 from clients import Client, Command
 from network import EPOCHAL, PAYEE, PAYER, Net, serving
-from test_import import import_keys, store_untagged
+from test_import import BANK, import_keys, pay_untagged, store_untagged
 from test_outbox import TRANSFER, position_of
-
-BANK = "--as 0 --key operator-0.key"
 
 
 @pytest.fixture
@@ -41,20 +39,31 @@ def require_tokens(net: Net) -> Path:
     return home / "api.pem"
 
 
-def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Net, payer: Client) -> None:
-    """S311. Nor is it stopped by wide gaps, although it may not read the records that show them."""
-    with serving(net.home):
-        net.run(f"return {net.run(TRANSFER)['position']}")
-        for sequence in 1000, 500_000:
-            net.run(f"void client:0 {sequence} --key client.key")
-        net.run("credential pay --out pay.token")
-        net.run(f"member add-credential pay.token --client 0 --expires 9days {BANK}")
+def list_paying_credential(net: Net) -> None:
+    net.run("credential pay --out pay.token")
+    net.run(f"member add-credential pay.token --client 0 --expires 9days {BANK}")
+
+
+@contextlib.contextmanager
+def serving_by_token(net: Net, payer: Client) -> Iterator[None]:
+    """Runs the node with TLS, and gives the payer's profile the credential that only pays."""
     files = f'token_file = "{net.home}/pay.token"\nca_file = "{require_tokens(net)}"\n'
     payer.profile.write_text(payer.profile.read_text().replace("http:", "https:") + files)
     with serving(net.home):
         wait_until(
             lambda: Command(payer.profile).run("receipt get client:0 0").verdict == "done", "the token"
         )
+        yield
+
+
+def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Net, payer: Client) -> None:
+    """S311. Nor is it stopped by wide gaps, although it may not read the records that show them."""
+    with serving(net.home):
+        net.run(f"return {net.run(TRANSFER)['position']}")
+        for sequence in 1000, 500_000:
+            net.run(f"void client:0 {sequence} --key client.key")
+        list_paying_credential(net)
+    with serving_by_token(net, payer):
         position_of(payer, "rent")
 
 
@@ -114,3 +123,17 @@ def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, p
         assert (found["settled"], found["unknown"]) == (1, 1)
         assert (position_of(payer, "rent"), payer.pay("wages", timeout=5).verdict) == (rent, "unknown")
         assert (payer.pay("tax", timeout=5).verdict, net.paid()) == ("done", before + 100)
+
+
+@pytest.mark.protocol(2)
+def test_a_credential_that_only_pays_can_import(net: Net, payer: Client, command: Command) -> None:
+    old = Command(net.profile("old"))
+    with serving(net.home):
+        rent = pay_untagged(old, "rent")
+        store_untagged(old, "wages")
+        net.move_to_version(3)
+        list_paying_credential(net)
+    with serving_by_token(net, payer):
+        found = import_keys(net, f"{old.outbox} --profile {command.profile}")
+        assert (found["settled"], found["unsettled"], position_of(payer, "rent")) == (1, 1, rent)
+        position_of(payer, "wages")

@@ -47,10 +47,10 @@ impl Args {
         let currency = governance.context("the node that answered has no ledger yet")?.rules.stake_currency;
 
         let register = Operation::RegisterClient { key: client_key.public() };
-        let draft = Draft::new(operator, operator_key.clone(), register).once(name.clone());
+        let draft = Draft::new(operator, operator_key.clone(), register).once_if_possible(name.clone());
         let client = ClientId(create(session, draft).await?.try_into()?);
-        let draft =
-            Draft::new(Sender::Client(client), client_key, Operation::OpenAccount { currency }).once(name);
+        let draft = Draft::new(Sender::Client(client), client_key, Operation::OpenAccount { currency })
+            .once_if_possible(name);
         let account = AccountId(create(session, draft).await?);
         self.remember(client)?;
 

@@ -158,6 +158,8 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
                 OutboxError::NeedsUpgrade(_) => NEEDS_UPGRADE.into(),
                 OutboxError::Malformed(_) => "malformed".into(),
                 OutboxError::Sign(error) => reason_of_signing(error).into(),
+                // A lock that another program holds is no fault of the disk.
+                OutboxError::Disk(error) if error.kind() == io::ErrorKind::TimedOut => "timed_out".into(),
                 OutboxError::Disk(_) => "file".into(),
             })
         } else {

@@ -116,6 +116,14 @@ pub fn entry_line(entry: &Entry) -> String {
 }
 
 pub fn summary(request: &Request) -> String {
+    let id = request.id();
+    // The ledger refuses an import's request, and nobody may take that for a refusal of the key's payment.
+    if let Some(old) = epochal_client::imported_from(request) {
+        return format!(
+            "{} #{} only imports the idempotency key of sequence {old}, whose own receipt says whether it paid",
+            id.sender, id.sequence
+        );
+    }
     let details = request.details().as_deref().map(details).unwrap_or_default();
     // One in the year 9000 or later stands for none.
     const FAR: Time = Time(221_845_392_000_000_000);
@@ -124,12 +132,7 @@ pub fn summary(request: &Request) -> String {
         .filter(|deadline| *deadline < FAR)
         .map(|deadline| format!(", before {}", date(deadline)))
         .unwrap_or_default();
-    format!(
-        "{} #{} {}{details}{deadline}",
-        request.id().sender,
-        request.id().sequence,
-        operation(&request.operation())
-    )
+    format!("{} #{} {}{details}{deadline}", id.sender, id.sequence, operation(&request.operation()))
 }
 
 /// A reason and sealed details, as the end of a sentence.

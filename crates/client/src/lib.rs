@@ -101,7 +101,7 @@ pub use {
     error::{Error, Rejection, Stage},
     feed::{Feed, FeedItem, FeedPage},
     follower::Follower,
-    imported::{import_operation, imported_sequence},
+    imported::{import_operation, imported_from, imported_sequence},
     notes::{AccountLimits, Allowance},
     opening::{Profile, ProfileError, Session},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},

@@ -234,6 +234,8 @@ pub struct Draft {
     operation: Operation,
     deadline: Option<Time>,
     idempotency_key: Option<String>,
+    /// Whether it may be sent while the ledger cannot guard its key.
+    is_harmless_twice: bool,
     returnable: Option<Rc<Returnable>>,
     unstated: Option<Unstated>,
 }
@@ -246,6 +248,7 @@ impl Draft {
             operation,
             deadline: None,
             idempotency_key: None,
+            is_harmless_twice: false,
             returnable: None,
             unstated: None,
         }
@@ -254,6 +257,11 @@ impl Draft {
     /// The same, to be executed once however often it is settled under this name.
     pub fn once(self, idempotency_key: String) -> Self {
         Self { idempotency_key: Some(idempotency_key), ..self }
+    }
+
+    /// As [`Self::once`], for what moves no money. It waits for no upgrade or import, before which only this outbox knows the name.
+    pub fn once_if_possible(self, idempotency_key: String) -> Self {
+        Self { is_harmless_twice: true, ..self.once(idempotency_key) }
     }
 
     /// Signs again only when a receipt shows that the sequence went to something else, and not to a void.
@@ -293,6 +301,9 @@ impl Draft {
                     if unstated.explains(&first.operation(), operation) =>
                 {
                     request(first.operation()).await?
+                }
+                (Err(OutboxError::NeedsUpgrade(_)), _) if self.is_harmless_twice => {
+                    outbox.request_without_tag(&session.client, key, operation, lost, session.timeout).await?
                 }
                 (result, _) => result?,
             });

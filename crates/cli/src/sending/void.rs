@@ -1,8 +1,8 @@
 //! Calling a request off, and its idempotency key with it.
 
 use anyhow::{Context, Result, bail, ensure};
-use epochal_client::Error;
-use epochal_protocol::{Operation, Outcome, Request, Sender, Sequence};
+use epochal_client::{Error, reference_of};
+use epochal_protocol::{KeyTag, Operation, Outcome, Request, Sender, Sequence};
 
 use super::{SenderArgs, Settled, keep_and_submit};
 use crate::exit::{NotVoided, Unsettled};
@@ -55,6 +55,12 @@ impl VoidArgs {
             });
             // A kill can leave two keys under one sequence, and a plain void is meant for both.
             let settled = match &keyed[..] {
+                [(key, stored)] if is_taken_by_import(session, key, stored).await? => {
+                    let first = outbox.call_off(&session.client, key, session.timeout).await;
+                    let first = first.context(Unsettled::Incomplete)?;
+                    ensure!(first.request().operation() == Operation::Void, used_by(first.request()));
+                    return keep_and_submit(session, first.request(), None).await;
+                }
                 [(_, stored)] => {
                     take_sequence(session, &outbox.void_of(stored)?.unwrap_or(plain), Some(stored)).await?
                 }
@@ -74,6 +80,18 @@ impl VoidArgs {
         };
         self.signing.network.settle(output, void).await
     }
+}
+
+/// An import takes a waiting request's sequence with a void that leaves its key free, so only the key is left to call off.
+async fn is_taken_by_import(session: &Session, key: &str, stored: &Request) -> Result<bool> {
+    if stored.tag().is_some() {
+        return Ok(false);
+    }
+    let taker = session.client.receipt(stored.id(), session.timeout).await?;
+    Ok(taker.is_some_and(|taker| {
+        taker.request().operation() == Operation::Void
+            && taker.request().tag() == Some(KeyTag(reference_of(key).0))
+    }))
 }
 
 fn used_by(first: &Request) -> anyhow::Error {

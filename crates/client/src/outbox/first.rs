@@ -8,11 +8,11 @@ use std::{fs, io};
 
 use epochal_protocol::{Operation, Outcome, Request, RequestId, Sequence, Time};
 
-use super::import::UNREAD;
 use super::{MAX_RACES, Outbox, OutboxError, is_absent, key_of, lost_every_race, tag_of, unknown};
 use crate::durable::{read_if_any, replace_privately};
+use crate::imported::{UNREAD, sequence_imported_by};
 use crate::signer::sign_tagged;
-use crate::{Client, Error, VerifiedReceipt, imported_sequence};
+use crate::{Client, Error, VerifiedReceipt};
 
 impl Client {
     /// The receipt that a [repeated](Outcome::Repeated) request's points to, or an [import's](crate::import_operation). Any other
@@ -26,14 +26,14 @@ impl Client {
             Outcome::Repeated { first } if first.0 >= Outcome::INHERITED => {
                 return Err(unknown(format!(
                     "sequence {} of an earlier network used the idempotency key before the export; read its receipt in \
-                     that log",
+                     that log and, if it is an import's, which is always refused, that of the sequence which it names",
                     first.0 - Outcome::INHERITED
                 )));
             }
             Outcome::Repeated { first } => self.receipt_named_by(&saved, first, timeout).await?,
             _ => saved,
         };
-        match claim.request().tag().and_then(|_| imported_sequence(&claim.request().operation())) {
+        match sequence_imported_by(claim.request()) {
             None => Ok(claim),
             Some(Sequence(old @ UNREAD..)) => Err(unknown(format!(
                 "the idempotency key was signed as sequence {} of an earlier network, or of a part of the log that its \
@@ -190,7 +190,7 @@ impl Outbox {
             saved.request() == stored && !matches!(saved.outcome(), Outcome::Repeated { .. })
         };
         // Release 486dc0ef takes an import's request for the key's first, and stores it.
-        Ok(imported_sequence(&stored.operation()).is_none()
+        Ok(sequence_imported_by(stored).is_none()
             && client.receipt(stored.id(), timeout).await?.is_some_and(is_executed))
     }
 

@@ -1,7 +1,7 @@
 //! Telling the ledger, once, of the keys whose requests have no tag. Those were signed before protocol version 3.
 //!
 //! Each such request first gets a final fate. If it still waits, a void that only asks takes its sequence, so that its bytes can
-//! never settle unguarded. A key whose request has an entry is then tied to that by [one that does nothing](import_operation).
+//! never settle unguarded. A key whose request has an entry is then tied to that by [one that does nothing](import_by).
 //! Keys that were called off come last, since another folder may have paid one. Only then is the import declared complete.
 //!
 //! No request in the old folders changes, and every step may be repeated. So after a kill, the import is simply run again.
@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochal_protocol::{Hash, Operation, Outcome, Request, Sender, Sequence};
+use epochal_protocol::{Hash, Operation, Outcome, Request, Sender, Sequence, Time};
 use futures_util::future::{join_all, try_join_all};
 
 use super::first::{is_order_of, long_ago};
@@ -21,10 +21,9 @@ use super::{
     reserved_in, reserved_text,
 };
 use crate::durable::{read_if_any, replace_privately};
-use crate::{Client, Code, Error, VerifiedReceipt, import_operation};
+use crate::imported::{UNREAD, import_by};
+use crate::{Client, Code, Error, VerifiedReceipt};
 
-/// Is added to an old sequence whose receipt the import has not seen, so that nobody takes that receipt for the key's.
-pub(super) const UNREAD: u64 = 1 << 61;
 /// How many keys are in flight together.
 const AT_ONCE: usize = 256;
 /// The file that lists what an unfinished import has done. It only saves work, so it is never synced.
@@ -159,7 +158,7 @@ impl Outbox {
         }
         run.import(batch).await?;
         for batch in std::mem::take(&mut run.called_off).chunks(AT_ONCE) {
-            run.enter(batch.iter().map(|old| (old, Operation::Void)).collect()).await?;
+            run.enter(batch.iter().map(|old| (old, (Operation::Void, None))).collect()).await?;
         }
         self.declare_all_imported(client, timeout).await?;
         // Another import may have removed it.
@@ -241,7 +240,10 @@ impl Run<'_> {
             list.push(old);
         }
         let naming = |offset: u64| {
-            move |old: &Old| import_operation(Sequence(old.request.id().sequence.0.saturating_add(offset)))
+            move |old: &Old| {
+                let id = old.request.id();
+                import_by(id.sender, Sequence(id.sequence.0.saturating_add(offset)))
+            }
         };
         let receipts = self.enter(settled.iter().map(|old| (old, naming(0)(old))).collect()).await?;
         self.enter(unknown.iter().map(|old| (old, naming(UNREAD)(old))).collect()).await?;
@@ -294,17 +296,17 @@ impl Run<'_> {
         })
     }
 
-    /// Sends each operation with its key's tag, and returns the receipts in any order.
+    /// Sends each operation with its deadline and its key's tag, and returns the receipts in any order.
     async fn enter<'a>(
         &mut self,
-        mut waiting: Vec<(&'a Old, Operation)>,
+        mut waiting: Vec<(&'a Old, (Operation, Option<Time>))>,
     ) -> Result<Vec<(&'a Old, VerifiedReceipt)>, OutboxError> {
         let (Self { outbox, client, timeout, .. }, mut entered) = (&*self, Vec::new());
         let (outbox, client, timeout) = (*outbox, *client, *timeout);
         for _ in 0..=MAX_RACES {
             let mut requests = Vec::new();
-            for (old, operation) in &waiting {
-                requests.push(outbox.sign(Some(&old.key), self.take_sequence(), operation, None)?);
+            for (old, (operation, until)) in &waiting {
+                requests.push(outbox.sign(Some(&old.key), self.take_sequence(), operation, *until)?);
             }
             let answers = join_all(requests.iter().map(|request| client.submit(request, timeout))).await;
             for (each, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {

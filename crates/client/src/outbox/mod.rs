@@ -240,14 +240,14 @@ impl Outbox {
             }
             stored => stored?,
         };
-        match stored {
-            // The ledger cannot guard a request with no tag, so that is sent only to fetch its receipt.
-            Some(old) if old.tag().is_none() && client.receipt(old.id(), timeout).await?.is_none() => {
-                self.get_ready(client, timeout).await?;
-                Ok(Some(self.twin(idempotency_key, &old)?))
-            }
-            stored => Ok(stored),
+        let Some(stored) = stored else { return Ok(None) };
+        // The ledger guards a request only if that has a tag, and once it has all keys. Any other may only fetch its receipt.
+        let is_guarded = stored.tag().is_some() && self.check_is_ready().is_ok();
+        if is_guarded || client.receipt(stored.id(), timeout).await?.is_some() {
+            return Ok(Some(stored));
         }
+        self.get_ready(client, timeout).await?;
+        Ok(Some(if stored.tag().is_some() { stored } else { self.twin(idempotency_key, &stored)? }))
     }
 
     /// The same with the key's tag, under the present signing key. Only one of the two can settle.
@@ -281,6 +281,25 @@ impl Outbox {
                     self.sign_and_reserve(Some(idempotency_key), operation, until, used, pick, keep)
                 }
             }
+        })
+    }
+
+    /// As [`Self::request`], after [`OutboxError::NeedsUpgrade`]. A new request gets no tag, so only this folder remembers its key.
+    ///
+    /// **Another folder would have it executed again,** so it is only for an operation that does no harm if it is.
+    pub async fn request_without_tag(
+        &self,
+        client: &Client,
+        idempotency_key: &str,
+        operation: &Operation,
+        lost: Option<&Request>,
+        timeout: Duration,
+    ) -> Result<Request, OutboxError> {
+        let (path, used) = (self.path_of(idempotency_key)?, client.sequences(self.sender, timeout).await?);
+        let keep = |request: &Request| replace_privately(&path, request.bytes());
+        self.locked(timeout, || match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
+            Some(request) => Ok(request),
+            None => self.sign_and_reserve(None, operation, None, used, Pick::FirstFree, keep),
         })
     }
 

@@ -52,8 +52,8 @@ impl Outbox {
             self.declare_all_imported(client, timeout).await
         } else {
             Err(OutboxError::NeedsUpgrade(format!(
-                "the ledger may lack keys that {} used before protocol version 3 or before an export; run `epochal outbox \
-                 import` once, with every outbox that it has used",
+                "the ledger may lack keys that {0} used before protocol version 3 or before an export; run `epochal outbox \
+                 import --sender {0}` once, with every outbox that it has used",
                 self.sender
             )))
         }

@@ -18,7 +18,7 @@ from .endpoint import Endpoint
 from .entry import INHERITED, Repeated
 from .errors import CalledOff, Declined, Invalid, KeyReused, OutcomeUnknown, SequenceTaken
 from .limits import MAX_RACES
-from .operations import Operation, Reject, Void
+from .operations import Approve, CancelKeyChange, EarlyClose, Operation, Reject, Void
 from .outbox import Outbox, in_doubt, reference_of
 from .proofs import Receipt
 from .request import Request, Role
@@ -33,6 +33,8 @@ _ALL_IMPORTED = "\0imported"
 """The key whose use says that the ledger has all others."""
 _IMPORTS = range(2**62, 2**63)
 """An import rejects the hold with an old sequence's place in this range."""
+_LATE_IMPORTS = range(2**48, 2**49)
+"""Only a client may do that. Any other's deadline has twice that place here, and one more if it is unread."""
 _UNREAD = 2**61
 """Is added to an old sequence whose receipt the import has not seen."""
 _ANCESTOR_STRIDE = 128
@@ -142,7 +144,7 @@ class KeyedCall:
         if has_older_network or not await self._began_with_tags():
             raise in_doubt(
                 f"the ledger may lack keys that {sender} used before protocol version 3 or before an export; "
-                "run `epochal outbox import` once, with every outbox that it has used"
+                f"run `epochal outbox import --sender {sender}` once, with every outbox that it has used"
             )
         # So no other folder need follow the checkpoints back.
         await self._send_void(_ALL_IMPORTED, None)
@@ -195,7 +197,8 @@ class KeyedCall:
         if isinstance(outcome := receipt.entry.outcome, Repeated):
             if (earlier := outcome.first - INHERITED) >= 0:
                 raise in_doubt(
-                    f"sequence {earlier} of an earlier network used it before the export; read that receipt"
+                    f"sequence {earlier} of an earlier network used it before the export; read that receipt "
+                    "and, if it is an import's, which is always refused, that of the sequence which it names"
                 )
             receipt = await self._receipt_of_first(outcome.first)
         if (old := _imported_sequence(_request_of(receipt))) is None:
@@ -240,6 +243,10 @@ def _imported_sequence(request: Request) -> int | None:
     operation = request.operation
     if request.tag and isinstance(operation, Reject) and operation.hold in _IMPORTS:
         return operation.hold - _IMPORTS.start
+    is_late_import = (request.deadline or 0) in _LATE_IMPORTS
+    if request.tag and is_late_import and operation in (CancelKeyChange(), Approve(EarlyClose(2**64 - 1))):
+        old, is_unread = divmod((request.deadline or 0) - _LATE_IMPORTS.start, 2)
+        return old + is_unread * _UNREAD
     return None
 
 

@@ -3,6 +3,7 @@ package epochal;
 import static epochal.MalformedException.require;
 
 import epochal.codec.Bytes;
+import epochal.ledger.Motion;
 import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
 import epochal.ledger.Request;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.UUID;
@@ -44,6 +46,11 @@ public final class Outbox {
     private static final UUID ALL_IMPORTED = referenceOf("\0imported");
     /** An import rejects the hold whose number is this plus an old sequence. */
     private static final long IMPORTED = 1L << 62;
+    /** Only a client may do that. Any other sender's import is one of these, which is late. */
+    private static final List<Operation> LATE_IMPORTS =
+            List.of(new Operation.CancelKeyChange(), new Operation.Approve(new Motion.EarlyClose(-1)));
+    /** Its deadline is this many microseconds, plus twice the old sequence, and one more if that is unread. */
+    private static final long LATE = 1L << 48;
     /** Is added to an old sequence whose receipt the import has not seen. */
     private static final long UNREAD = 1L << 61;
 
@@ -180,7 +187,8 @@ public final class Outbox {
         }
         if (hasOlderNetwork || !beganWithTags()) {
             throw inDoubt("the ledger may lack keys that " + sender + " used before protocol version 3 or before an"
-                    + " export; run `epochal outbox import` once, with every outbox that it has used");
+                    + " export; run `epochal outbox import --sender " + sender + "` once, with every outbox that it has"
+                    + " used");
         }
         // So no other folder need follow the checkpoints back.
         sendVoid(ALL_IMPORTED, Optional.empty());
@@ -219,7 +227,8 @@ public final class Outbox {
         if (receipt.outcome() instanceof Outcome.Repeated repeated) {
             if (repeated.first() >= Outcome.Repeated.INHERITED) {
                 throw inDoubt("sequence " + (repeated.first() - Outcome.Repeated.INHERITED)
-                        + " of an earlier network used it before the export; read that receipt");
+                        + " of an earlier network used it before the export; read that receipt and, if it is an"
+                        + " import's, which is always refused, that of the sequence which it names");
             }
             claim = receiptOfFirst(repeated.first());
         }
@@ -232,11 +241,18 @@ public final class Outbox {
     }
 
     private static Optional<Long> importedSequence(Request request) {
-        return request.tag().isPresent()
-                        && request.operation() instanceof Operation.Reject reject
-                        && reject.hold() >= IMPORTED
-                ? Optional.of(reject.hold() - IMPORTED)
-                : Optional.empty();
+        if (request.tag().isEmpty()) {
+            return Optional.empty();
+        }
+        if (request.operation() instanceof Operation.Reject reject && reject.hold() >= IMPORTED) {
+            return Optional.of(reject.hold() - IMPORTED);
+        }
+        Instant lowest = Instant.EPOCH.plus(LATE, ChronoUnit.MICROS);
+        return request.deadline()
+                .filter(it -> LATE_IMPORTS.contains(request.operation()))
+                .filter(it -> !it.isBefore(lowest) && it.isBefore(lowest.plus(LATE, ChronoUnit.MICROS)))
+                .map(it -> ChronoUnit.MICROS.between(lowest, it))
+                .map(named -> named / 2 + named % 2 * UNREAD);
     }
 
     private Receipt receiptOfFirst(long sequence) {
@@ -271,15 +287,16 @@ public final class Outbox {
     private Request request(Call call, Optional<Instant> deadline, Optional<Request> lost) throws IOException {
         Optional<Request> stored = stored(call);
         boolean isLive = stored.isPresent() && !stored.equals(lost);
-        // The ledger cannot guard a request with no tag, so that is sent only to fetch its receipt.
+        // The ledger guards a request only if that has a tag, and once it has all keys. Any other only fetches a
+        // receipt.
         if (isLive
-                && (stored.get().tag().isPresent()
+                && ((stored.get().tag().isPresent() && folder.isReady())
                         || client.receipt(sender, stored.get().sequence()).isPresent())) {
             return stored.get();
         }
         getReady();
         if (isLive) {
-            return twin(call, stored.get());
+            return stored.get().tag().isPresent() ? stored.get() : twin(call, stored.get());
         }
         if (stored.isEmpty()) {
             checkOtherNetworks(call);

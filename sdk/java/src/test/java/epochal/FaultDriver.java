@@ -31,7 +31,12 @@ final class FaultDriver {
             Profile profile = Profile.read(Path.of(call.get("profile")));
             Duration timeout = Duration.ofSeconds(Long.parseLong(call.get("timeout")));
             try (Client client = profile.builder().timeout(timeout).connect()) {
-                Receipt receipt = call.get("verb").equals("pay") ? pay(client, profile, call) : submit(client, call);
+                Receipt receipt =
+                        switch (call.get("verb")) {
+                            case "pay" -> pay(client, profile, call);
+                            case "repeat" -> repeat(client, profile, call);
+                            default -> client.submit(requestIn(call));
+                        };
                 System.out.println((receipt.isDone() ? "done " : "refused ") + receipt.position());
             }
         } catch (EpochalException e) {
@@ -67,9 +72,16 @@ final class FaultDriver {
         return client.outbox(folder, profile.openKey(null), profile.sender()).submit(call.get("key"), operation);
     }
 
-    private static Receipt submit(Client client, Map<String, String> call) throws IOException {
+    private static Receipt repeat(Client client, Profile profile, Map<String, String> call) throws IOException {
+        Request request = requestIn(call);
+        Path folder = Path.of(call.get("profile")).resolveSibling("outbox");
+        return client.outbox(folder, profile.openKey(null), request.sender())
+                .submit(call.get("key"), request.operation());
+    }
+
+    private static Request requestIn(Map<String, String> call) throws IOException {
         String signed =
                 Files.readString(Path.of(call.get("file"))).replaceFirst("(?s).*\"request\": *\"([^\"]*)\".*", "$1");
-        return client.submit(new Request(Base64.getDecoder().decode(signed)));
+        return new Request(Base64.getDecoder().decode(signed));
     }
 }
