@@ -774,6 +774,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2590 | [One client core: the first step, and the plan for the binding](2590-one-client-core.md) | |
 | 2610 | [Trying to move money with a message that says not to](2610-messages-that-say-not-to.md) | |
 | 2510 | [Import old keys once, and search the log no more](2510-import-old-keys-once.md) | |
+| 2615 | [Testing the outboxes' import](2615-testing-the-outboxes-import.md) | |
 
 ## Where the replaced designs are
 

@@ -8,4 +8,6 @@
 
 **Why it is open.** A salt in the same folder would not help. The hash needs a secret from elsewhere, and the only one that every sender has is its signing key. With that, each key from before a rotation could no longer be compared, and would be *unknown* for good. It would also change a format that three SDKs share. We judged that too large a trade to make in passing, and have not built it. Meanwhile, keep an outbox as you keep the texts, or put something random in each.
 
+**A way that keeps keys comparable.** Key the hash with a random secret that lies beside the signing key, outside the outbox, and that no rotation changes. If the new digest is a MAC of the old one, a folder can convert its lines without the texts. A lost secret makes those keys *unknown*, as a lost digest does today. It protects only a copy that lacks the secret, and hosts that share a folder must share that too. It has not been built.
+
 **Test.** `no_file_of_an_outbox_confirms_a_guess_of_sealed_details` is expected to fail.

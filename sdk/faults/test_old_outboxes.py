@@ -92,6 +92,16 @@ def test_each_old_key_has_its_outcome_in_another_folder(net: Net, payer: Client,
     assert net.paid() == PAID + 400
 
 
+def test_the_command_sends_no_old_keyed_file_before_the_import(
+    net: Net, command: Command, tmp_path: Path
+) -> None:
+    """S441."""
+    for host in "ab":
+        answer = command.submit(tmp_path / host / "waiting.json")
+        assert (answer.verdict, "epochal outbox import" in answer.said) == ("unknown", True)
+    assert net.paid() == PAID
+
+
 def test_no_old_payroll_pays_again_from_any_folder(net: Net, command: Command, tmp_path: Path) -> None:
     import_through_kills(net, outboxes(net))
     assert run_payrolls(command, tmp_path) == [("done", None), ("unknown", "already_begun")] * 2
@@ -128,8 +138,8 @@ def test_no_old_key_pays_again_after_an_export(
         assert is_refused_for(payer, "a-paid", "epochal outbox import")
         import_through_kills(new, outboxes(net))
     assert all(is_refused_for(payer, key, "of an earlier network") for key in old_positions(net))
-    # S724.
-    assert is_refused_for(payer, "a-paid", "if it is an import's")
+    # S724. Only an import before the export stands between the key and its payment in the old log.
+    assert is_refused_for(payer, "a-paid", "if it is an import's" if is_imported_first else "signed as")
     if isinstance(payer, Command):
         assert {verdict for verdict, _ in run_payrolls(payer, net.home.parent)} == {"unknown"}
     assert (payer.pay("new").verdict, new.paid()) == ("done", PAID + 100)
