@@ -230,7 +230,7 @@ impl ViewTimer {
         let is_lost = |&seat: &SeatIndex| {
             let key = &cx.committee[seat].node_key;
             self.pacemaker.has_timed_out(seat)
-                || (*key != cx.me && (!peers.is_present(cx, key) || peers.owes_a_pong(cx, key)))
+                || (*key != cx.me && (!peers.is_present(cx, key) || peers.has_fallen_silent(cx, key)))
         };
         cx.committee.weigh(cx.committee.indices().filter(is_lost)) >= cx.committee.blocking()
     }

@@ -613,6 +613,14 @@ impl Peers {
         since.is_some_and(|since| cx.now - since >= cx.least_silence())
     }
 
+    /// Whether it [owes a pong](Self::owes_a_pong) that two of its own round trips do not explain.
+    pub fn has_fallen_silent(&self, cx: &Context, peer: &PublicKey) -> bool {
+        let is_late = |known: &PeerState| {
+            known.silent_since.is_some_and(|since| cx.now - since >= 2 * known.latest_round_trips[0])
+        };
+        self.owes_a_pong(cx, peer) && self.known.get(peer).is_some_and(is_late)
+    }
+
     /// Whether it is answering, and last said that it could vote.
     pub fn is_present(&self, cx: &Context, peer: &PublicKey) -> bool {
         self.present(cx, peer).is_some()

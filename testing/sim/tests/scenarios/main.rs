@@ -25,6 +25,7 @@ mod fast_clocks;
 mod flow_control;
 mod halts;
 mod handover;
+mod hasty_timeouts;
 mod hidden_qc;
 mod kept_behind;
 mod kept_evidence;

@@ -399,3 +399,20 @@ fn no_key_that_a_home_has_stored_since_a_roll_call_or_a_restart_can_sign_a_propo
     }
     Ok(())
 }
+
+/// m3's site is lost, and a thief reports from a copy of its home. m3's operator signs nothing.
+#[test]
+#[epochal_known_bug::known_bug("N722", fails_with = "the thief's key is seated")]
+fn a_stolen_home_cannot_take_its_banks_seat_in_a_disaster() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    settle(&mut world, None)?;
+    world.crash(2, Crash::Kill);
+    world.replace_cosigner(3);
+    let reports = crate::disaster::stand_down(&mut world, &[0, 1, 3]);
+    let plan = world.draft_plan(0, &reports).expect("half of the stake bears witness");
+    let approvals = world.approvals(&plan, 0..3);
+    let is_adopted = world.adopt_plan(0, &plan, &approvals)?.is_ok();
+    let is_seated = plan.checkpoint.next.iter().any(|seat| seat.voting_key == reports[2].report.offer);
+    assert!(!(is_adopted && is_seated), "the thief's key is seated");
+    Ok(())
+}

@@ -3,6 +3,7 @@ use std::time::Duration;
 use epochal_protocol::{Header, Rank, SeatIndex, Timeout};
 
 use super::at;
+use crate::Message;
 use crate::ordering::timing::Timing;
 use crate::ordering::view_timer::{Expiry, ViewTimer};
 use crate::peers::Suspicion;
@@ -212,10 +213,16 @@ fn a_view_that_we_slept_through_counts_for_no_more_than_a_turn() {
 }
 
 /// Whether a leader of four seats has found that its view has no quorum, a moment before a pong is overdue and then at that time.
-/// One seat has timed out, and these answer its pings.
-fn census(answering: &[u16]) -> [bool; 2] {
+/// One seat has timed out, and these answer its pings. Seat 3's last pong took `round_trip`.
+fn census(answering: &[u16], round_trip: Duration) -> [bool; 2] {
     let mut scene = Scene::new();
-    scene.fixture.connect_all();
+    let fixture = &mut scene.fixture;
+    fixture.connect_all();
+    fixture.peers.ping(vec![node(3)], fixture.peer_status(), fixture.cx.now, &mut fixture.out);
+    let [(_, Message::Ping(nonce, status))] = fixture.sent()[..] else { panic!("no ping") };
+    fixture.advance(round_trip);
+    fixture.peers.on_message(&node(3), fixture.cx.now);
+    fixture.peers.on_pong(&node(3), nonce, status, fixture.cx.now);
     while !scene.fixture.cx.leads(scene.timer.view()) {
         scene.next_view();
     }
@@ -242,12 +249,17 @@ fn census(answering: &[u16]) -> [bool; 2] {
 
 #[test]
 fn a_leader_gives_up_once_the_seats_that_have_timed_out_or_are_silent_leave_no_quorum() {
-    assert_eq!(census(&[1, 2]), [false, true]);
+    assert_eq!(census(&[1, 2], millis(1)), [false, true]);
+}
+
+#[test]
+fn a_distant_seat_is_not_taken_for_lost_before_its_pong_can_have_come() {
+    assert_eq!(census(&[1, 2], millis(400)), [false, false]);
 }
 
 #[test]
 fn a_seat_that_times_out_and_falls_silent_cannot_end_a_view_alone() {
-    assert_eq!(census(&[2, 3]), [false, false]);
+    assert_eq!(census(&[2, 3], millis(1)), [false, false]);
 }
 
 #[test]
