@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use super::error::{ProfileError, cannot};
 use super::profile::Profile;
 use super::start;
-use crate::opening::start::through_outage;
 use crate::{Client, Error, Options, SeenFile};
 
 impl Client {
@@ -72,8 +71,8 @@ impl Session {
     }
 
     /// [`Client::refresh`], which is repeated while no endpoint answers, until the time is up.
-    pub async fn refresh(&self, timeout: Duration) -> Result<bool, crate::Error> {
-        through_outage(timeout, || self.client().refresh(timeout)).await
+    pub async fn refresh(&self, timeout: Duration) -> Result<bool, Error> {
+        start::through_outage(timeout, || self.client.refresh(timeout)).await
     }
 
     /// Saves the position, and the trust if it has moved on or met a conflict. Call it before showing what was read, since
