@@ -284,6 +284,7 @@ a transfer's. The files and types that they name may have moved.
 | 1610 | [What a first reader tripped over](1610-what-a-first-reader-tripped-over.md) | |
 | 2580 | [A lab that runs what a bank runs](2580-a-lab-that-runs-what-a-bank-runs.md) | Measured |
 | 2582 | [The checks run side by side](2582-checks-side-by-side.md) | |
+| 2640 | [A second reading of the lab and its checker](2640-a-second-reading-of-the-lab.md) | |
 
 ## Bugs and their fixes
 

@@ -254,7 +254,8 @@ impl Gathered {
         })?;
         let records: Records = borsh::from_reader(&mut BufReader::new(file)).context(RECORDS)?;
         let log = File::open(folder.join(LOG)).and_then(Log::in_file).context(LOG)?;
-        let offers = Spool::new(File::open(folder.join(OFFERS)).context(OFFERS)?, records.offers.clone());
+        let offers = File::open(folder.join(OFFERS)).context(OFFERS)?;
+        let offers = Spool::saved(offers, records.offers.clone()).context(OFFERS)?;
         Ok(Self { records, log, offers })
     }
 }

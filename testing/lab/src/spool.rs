@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_checker::{Offer, Offers};
 use itertools::Itertools;
@@ -47,9 +48,22 @@ impl Run {
     }
 }
 
+impl Contents {
+    fn end(&self) -> u64 {
+        self.runs.last().map_or(0, |last| last.end)
+    }
+}
+
 impl Spool {
     pub fn new(file: File, contents: Contents) -> Self {
         Self { file, contents }
+    }
+
+    /// Takes a file that was saved, and fails unless it is as long as its contents say.
+    pub fn saved(file: File, contents: Contents) -> Result<Self> {
+        let (found, recorded) = (file.metadata()?.len(), contents.end());
+        ensure!(found == recorded, "it has {found} bytes, but the run wrote {recorded}");
+        Ok(Self::new(file, contents))
     }
 
     pub fn contents(&self) -> &Contents {
@@ -62,7 +76,7 @@ impl Spool {
     }
 
     pub fn append(&mut self, run: Run) -> io::Result<()> {
-        let start = self.contents.runs.last().map_or(0, |last| last.end);
+        let start = self.contents.end();
         self.file.write_all_at(&run.bytes, start)?;
         self.contents.runs.push(start..start + run.bytes.len() as u64);
         self.contents.count += run.count;
@@ -126,5 +140,15 @@ mod tests {
         spool.append(Run::of(Vec::new())).unwrap();
         assert_eq!(spool.count(), 60_000);
         assert!(spool.each().map(|offer| offer.due_us).eq(0..60_000));
+    }
+
+    #[test]
+    fn a_saved_file_of_another_length_is_refused() {
+        let opens = |bytes| {
+            let file = tempfile::tempfile().unwrap();
+            file.set_len(bytes).unwrap();
+            Spool::saved(file, Contents { count: 2, runs: vec![0..50, 50..100] }).is_ok()
+        };
+        assert_eq!([0, 99, 100, 101].map(opens), [false, false, true, false]);
     }
 }

@@ -9,6 +9,8 @@ const LAST_SAMPLES: usize = 3;
 const HARMLESS_US: i64 = 3 * SECOND;
 /// A lag grows if it gains this part of the time that passes.
 const LEAST_GROWTH: f64 = 0.02;
+/// Presence is a sum of fractions, so it can fall just short of 1.
+const ALWAYS_PRESENT: f64 = 0.999;
 
 /// The worst of the nodes.
 pub struct Lag {
@@ -22,7 +24,7 @@ impl Lag {
     /// `None` if no node has such a lag. `entries` reads it from a sample.
     pub fn of(usage: &[Usage], length_us: i64, entries: fn(&Sample) -> Option<u64>) -> Option<Self> {
         // A newcomer or a restarted node begins far behind, and is judged by how it catches up, elsewhere.
-        let steady = usage.iter().filter(|used| ran_throughout(&used.samples));
+        let steady = usage.iter().filter(|used| ran_throughout(used, length_us));
         let series = Vec::from_iter(steady.map(|used| (used.validator, lags_us(&used.samples, entries))));
         let at_end = |lags: &[(i64, i64)]| lags.iter().rev().take(LAST_SAMPLES).map(|(_, lag)| *lag).min();
         let worst_us = series.iter().filter_map(|(_, lags)| at_end(lags)).max()?;
@@ -34,9 +36,11 @@ impl Lag {
     }
 }
 
-/// Whether one process gave all these samples, the first of them by the start of the measured load.
-pub fn ran_throughout(samples: &[Sample]) -> bool {
-    matches!(samples, [first, .., last] if first.at_us < SECOND && first.starts == last.starts)
+/// Whether one process ran from the start of the measured load to its end. One that was too busy to give its last samples did.
+pub fn ran_throughout(used: &Usage, length_us: i64) -> bool {
+    let [first, .., last] = &used.samples[..] else { return false };
+    let reached_the_end = last.at_us >= length_us || used.presence >= ALWAYS_PRESENT;
+    first.at_us < SECOND && first.starts == last.starts && reached_the_end
 }
 
 /// For each sample, its time and the time since the log was shorter by its lag.
@@ -95,6 +99,21 @@ mod tests {
     fn an_index_that_is_slower_than_the_log_keeps_falling_behind() {
         let lag = lag_of(|second| 900 * second);
         assert_eq!((lag.ms, lag.growing), (5800.0, vec![7]));
+    }
+
+    #[test]
+    fn a_node_that_stopped_for_good_does_not_count_but_one_too_busy_to_answer_does() {
+        let sample = |second: i64| Sample {
+            at_us: second * SECOND,
+            position: 1000 * second as u64,
+            index_lag: Some(500 * second as u64),
+            ..Sample::default()
+        };
+        let counts = |presence| {
+            let used = Usage { presence, samples: (0..=50).map(sample).collect(), ..Usage::default() };
+            Lag::of(&[used], 60 * SECOND, |sample| sample.index_lag).is_some()
+        };
+        assert_eq!([50.0 / 60.0, 1.0].map(counts), [false, true]);
     }
 
     #[test]

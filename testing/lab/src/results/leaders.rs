@@ -21,8 +21,9 @@ pub struct LeaderChanges {
 
 impl LeaderChanges {
     /// `None` if no node ran throughout.
-    pub fn of(usage: &[Usage]) -> Option<Self> {
-        let steady = usage.iter().map(|used| &used.samples[..]).filter(|samples| ran_throughout(samples));
+    pub fn of(usage: &[Usage], length_us: i64) -> Option<Self> {
+        let steady =
+            usage.iter().filter(|used| ran_throughout(used, length_us)).map(|used| &used.samples[..]);
         let ends = |samples: &[Sample]| Some((*samples.iter().find(|it| it.at_us >= 0)?, *samples.last()?));
         let ends = Vec::from_iter(steady.filter_map(ends));
         let median = |count: fn(&Sample) -> u64| {

@@ -220,7 +220,7 @@ impl Summary {
             statements_lag: usage.iter().filter_map(|used| used.statements_lag).max(),
             index_lag_ms: index.map(|lag| lag.ms),
             archive_lag_ms: archive.map(|lag| lag.ms),
-            leader_changes: LeaderChanges::of(&usage),
+            leader_changes: LeaderChanges::of(&usage, records.length_us),
             generator: Generator {
                 fell_behind: lag.p99 > LATE_MS,
                 lag_p99_ms: lag.p99,
