@@ -15,6 +15,8 @@ A tester who had not written [2580](2580-a-lab-that-runs-what-a-bank-runs.md) re
 
 [L721](bugs/L721-a-dead-node-counted-in-the-labs-lags.md) and [L722](bugs/L722-merge-panicked-on-a-short-file-of-offers.md). Neither let a wrong history pass.
 
+[L723](bugs/L723-an-opening-index-counted-as-falling-behind.md) failed sound runs. It showed only once other work had saturated the disk.
+
 ## What was left
 
 - The rule for a growing lag compares the least lag of each third. So an index that keeps up for the first third, and then stops, passes. `index_lag_ms` does show it.

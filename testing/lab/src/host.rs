@@ -320,7 +320,10 @@ impl Host<'_> {
         let limit = if self.plan.layout.hosts.len() > 1 { SETUP_LIMIT } else { READY_LIMIT };
         let mut give_up = Instant::now() + limit;
         let is_ready = |&validator: &u32| async move {
-            self.probes.of(validator).status().await.is_some_and(|status| status.ready)
+            let probe = self.probes.of(validator);
+            // The time that an index takes to open would otherwise count as a lag that grows.
+            probe.status().await.is_some_and(|status| status.ready)
+                && (!self.plan.scenario.has_statements() || probe.answers_statements().await)
         };
         // Only one is asked while they are starting. Distant ones take a few round trips each, so more are once they say yes.
         let mut at_once = 1;
@@ -354,7 +357,13 @@ impl Host<'_> {
     async fn describe_unready(&self, validators: &[u32]) -> String {
         let describe = |&validator: &u32| async move {
             let said = match self.probes.of(validator).status().await {
-                Some(status) if status.ready => return None,
+                Some(status) if status.ready => {
+                    let has_statements = self.plan.scenario.has_statements();
+                    if !has_statements || self.probes.of(validator).answers_statements().await {
+                        return None;
+                    }
+                    "has yet to open its index of statements".into()
+                }
                 Some(status) => format!("is in view {}, at position {}", status.view, status.position),
                 None => format!("does not answer at {}", self.plan.layout.endpoint(validator)),
             };

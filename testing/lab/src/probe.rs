@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use epochal_api::problem::Code;
-use epochal_api::{GetCheckpointsRequest, GetLogRequest, GetStatusRequest, StatusResponse};
+use epochal_api::{
+    GetCheckpointsRequest, GetLogRequest, GetStatementRequest, GetStatusRequest, StatusResponse,
+};
 use epochal_client::Client;
 use epochal_protocol::{CertifiedCheckpoint, Entry, Epoch, LogPage, Position, codec};
 use futures_util::StreamExt;
@@ -43,6 +45,15 @@ impl Probe {
     async fn ask_status(&self, request: GetStatusRequest) -> Option<StatusResponse> {
         let answer = timeout(STATUS_LIMIT, self.0.clone().get_status(request)).await;
         Some(answer.ok()?.ok()?.into_inner())
+    }
+
+    /// Whether its index of statements has opened, or has failed for good. A node is ready before that.
+    pub async fn answers_statements(&self) -> bool {
+        let call = GetStatementRequest { limit: 1, ..Default::default() };
+        let Ok(Ok(answer)) = timeout(PAGE_LIMIT, self.0.clone().get_statement(call)).await else {
+            return false;
+        };
+        answer.into_inner().problem.is_none_or(|problem| problem.code() != Code::NotYet)
     }
 
     /// From one to `limit` entries; or the problem, if the validator named one.
