@@ -22,3 +22,4 @@ A tester who had not written [2580](2580-a-lab-that-runs-what-a-bank-runs.md) re
 - The rule for a growing lag compares the least lag of each third. So an index that keeps up for the first third, and then stops, passes. `index_lag_ms` does show it.
   Comparing the last third with the end would catch more, but it sets a late sample against a minimum, and so could fail a lag that is steady and noisy.
 - A lane of `--bulk` never returns to a validator that it has left. After a restart, that validator has no clients of its own.
+- On the saturated disk, two tests of `runs.rs` failed and were not changed. The deployed run counted no closed epoch within its five seconds, and the test of pauses under two seconds missed its limit.
