@@ -4,7 +4,7 @@ A tester ran the binaries of 486dc0ef and 02233261 on two validators, with a fol
 
 ## What broke
 
-Four ways let an old key pay again: [G721](bugs/G721-a-former-store-that-had-not-read-its-log.md), [G722](bugs/G722-a-store-goes-back-under-its-import.md), [G723](bugs/G723-a-renamed-callers-imported-key.md) and [G724](bugs/G724-an-old-uetr-after-an-export.md). A settled return was rejected in [G725](bugs/G725-a-settled-return-is-rejected-after-an-export.md). All are fixed. No key that this release first signed paid twice.
+Four ways let an old key pay again: [G721](bugs/G721-a-former-store-that-had-not-read-its-log.md), [G722](bugs/G722-a-store-goes-back-under-its-import.md), [G723](bugs/G723-a-renamed-callers-imported-key.md) and [G724](bugs/G724-an-old-uetr-after-an-export.md). A settled return was rejected in [G725](bugs/G725-a-settled-return-is-rejected-after-an-export.md). The advice for an imported key misled in [G726](bugs/G726-an-import-reads-as-unpaid.md). All are fixed. No key that this release first signed paid twice.
 
 ## What held
 

@@ -68,7 +68,8 @@ pub async fn read(client: &Client, id: RequestId) -> Result<VerifiedReceipt, Err
 
 fn in_an_earlier_network(sequence: u64) -> Error {
     Error::InDoubt(format!(
-        "sequence {sequence} of an earlier network used this key, so nothing is paid under it here. If that log shows no payment \
-         before the export, or the export's holds.csv shows a hold that went back to its payer, give the order under a new key"
+        "sequence {sequence} of an earlier network used this key, so nothing is paid under it here. A refused rejection of hold \
+         2^62 + N there is an import, and stands for sequence N. If that log shows no payment before the export, or the export's \
+         holds.csv shows a hold that went back to its payer, give the order under a new key"
     ))
 }

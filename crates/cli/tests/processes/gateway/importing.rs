@@ -80,7 +80,9 @@ fn paid(cluster: &Cluster, client: usize) -> usize {
 fn assert_only_new_keys_pay(new: &Cluster, gateway: &Gateway, client: usize, calls: &[Call]) {
     let before = paid(new, client);
     for call in calls {
-        assert_eq!(repeat(gateway, call).0, 409, "{}", call.key);
+        let (status, answer) = repeat(gateway, call);
+        assert_eq!(status, 409, "{}", call.key);
+        assert!(answer.to_string().contains("is an import"), "a refused import reads as unpaid: {answer}");
     }
     let [from, to] = [0, 1].map(|nth| (2 * client + nth).to_string());
     gateway.api().post(200, PAY, "new", &payment(&from, &to, "0.01"));
