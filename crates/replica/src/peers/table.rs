@@ -685,13 +685,26 @@ impl Peers {
     /// Whom to ask for a page of the log: the [quickest](Self::quickest) of the same peers that is [level](Self::prefer_level).
     /// Once the page `is_overdue` it is one [drawn by stake](Self::draw_by_stake), and now and then one that is not level, since
     /// all that say that they are may be liars.
-    pub fn pick_page_server(&self, cx: &Context, is_overdue: bool, rng: &mut SeededRng) -> Option<PublicKey> {
+    ///
+    /// Those that have `refused` the page are passed over until all have, since one prompt page wipes a liar's record clean.
+    pub fn pick_page_server(
+        &self,
+        cx: &Context,
+        is_overdue: bool,
+        refused: &mut BTreeSet<PublicKey>,
+        rng: &mut SeededRng,
+    ) -> Option<PublicKey> {
         let servers = self.servers(cx, rng);
-        if !is_overdue {
-            return self.quickest(Service::Entries, &self.prefer_level(servers), rng);
+        let mut servers =
+            if is_overdue && rng.random_ratio(1, 4) { servers } else { self.prefer_level(servers) };
+        if servers.iter().all(|peer| refused.contains(peer)) {
+            refused.clear();
         }
-        let servers = if rng.random_ratio(1, 4) { servers } else { self.prefer_level(servers) };
-        self.draw_by_stake(cx, Service::Entries, &servers, rng)
+        servers.retain(|peer| !refused.contains(peer));
+        match is_overdue {
+            true => self.draw_by_stake(cx, Service::Entries, &servers, rng),
+            false => self.quickest(Service::Entries, &servers, rng),
+        }
     }
 
     /// Whom to ask for a block that is overdue: one of the same peers, [drawn by stake](Self::draw_by_stake).

@@ -267,7 +267,7 @@ mod tests {
     #[test]
     fn members_get_equal_bytes_however_many_keys_they_have_and_whatever_their_reads_cost() {
         let (honest, crowd) = pages_served(PAGE);
-        assert!(honest + 5 > crowd && honest > 1400, "{honest} and {crowd}");
+        assert!(honest.abs_diff(crowd) < 5 && honest > 1400, "{honest} and {crowd}");
         let (honest, crowd) = pages_served((100 * PAGE.0, PAGE.1));
         assert!(honest > 70 * crowd, "{honest} and {crowd}");
     }

@@ -63,6 +63,8 @@ pub(crate) struct RangeFetch {
     backoff: f64,
     /// A peer has said that it is busy. Others may be too, so each is given the time for which it may keep a request.
     is_crowded: bool,
+    /// The peers that have said so of the next page, since the last time that all had.
+    refused: BTreeSet<PublicKey>,
     /// How long the last page took.
     took: Duration,
     /// The peers that have reached the ledger head and yet lack the next page, and when the first said so.
@@ -85,6 +87,7 @@ impl RangeFetch {
             patience: Duration::ZERO,
             backoff: 1.0,
             is_crowded: false,
+            refused: BTreeSet::new(),
             took: Duration::ZERO,
             lacking: BTreeSet::new(),
             lacking_since: None,
@@ -184,7 +187,7 @@ impl RangeFetch {
         let is_overdue = cx.now - *self.first_asked.get_or_insert(cx.now) >= timeout;
         let peer = match self.peer.filter(|peer| stays && peers.is_connected(peer)) {
             Some(peer) => Some(peer),
-            None => peers.pick_page_server(cx, is_overdue, &mut out.rng),
+            None => peers.pick_page_server(cx, is_overdue, &mut self.refused, &mut out.rng),
         };
         let queueing = if self.is_crowded { LONGEST_QUEUEING } else { Duration::ZERO };
         match peer {
@@ -215,13 +218,15 @@ impl RangeFetch {
         }
     }
 
-    /// Takes a peer's word that it is too busy for the next page.
+    /// Takes a peer's word that it is too busy for the next page. That counts as a whole wait in its queue, however soon it
+    /// comes. Otherwise a liar that refused at once would seem far quicker than a busy server, and each refusal costs a pause.
     pub fn on_not_now(&mut self, now: Time, peer: PublicKey, under: Position, peers: &mut Peers) {
         if under == self.under.position
             && let Some(asked) = self.asked.remove(&peer)
         {
-            peers.on_not_served(Service::Entries, &peer, now - asked);
+            peers.on_not_served(Service::Entries, &peer, LONGEST_QUEUEING.max(now - asked));
             self.is_crowded = true;
+            self.refused.insert(peer);
             if self.peer == Some(peer) {
                 (self.peer, self.waiting, self.next) = (None, false, asked + ASK_AGAIN_IF_BUSY);
             }

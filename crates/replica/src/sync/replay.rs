@@ -359,18 +359,35 @@ mod tests {
     }
 
     /// How long a replay of so many transfers takes. Honest peers serve a full page in 80 ms. The Byzantine seats, which
-    /// are the last, seem a little nearer, and answer after such a time with so many true entries.
+    /// are the last, seem a little nearer, and answer after such a time with so many true entries, or with none say "not now".
     fn time_to_replay(
         transfer_count: u64,
         seats: u16,
         byzantine: u16,
         their_service: (Duration, usize),
     ) -> Duration {
+        time_with_honest_pages_in(millis(80), transfer_count, (seats, byzantine), |_| their_service)
+    }
+
+    /// The same with honest peers that take so long. How the Byzantine ones serve depends on how often they have been asked.
+    fn time_with_honest_pages_in(
+        honest_delay: Duration,
+        transfer_count: u64,
+        (seats, byzantine): (u16, u16),
+        their_service: impl Fn(usize) -> (Duration, usize),
+    ) -> Duration {
         let mut fixture = Fixture::with_stakes(&vec![1; seats.into()]);
         fixture.connect_all();
         fixture.cx.round_trip = millis(80);
         let liars = Vec::from_iter((seats - byzantine..seats).map(node));
-        let service = |peer| if liars.contains(&peer) { their_service } else { (millis(80), 4096) };
+        let mut asked = vec![0; liars.len()];
+        let mut service = |peer| match liars.iter().position(|liar| *liar == peer) {
+            Some(liar) => {
+                asked[liar] += 1;
+                their_service(asked[liar])
+            }
+            None => (honest_delay, 4096),
+        };
         for peer in (1..seats).map(node) {
             fixture.peers.on_round_trip(&peer, millis(if liars.contains(&peer) { 75 } else { 80 }));
         }
@@ -397,6 +414,10 @@ mod tests {
             for (_, peer, from, under, page) in answers.extract_if(.., |(due, ..)| *due <= cx.now) {
                 peers.on_page_answered(&peer);
                 let Some(range) = replay.range_at(from) else { continue };
+                if page.entries.is_empty() {
+                    range.on_not_now(cx.now, peer, under, peers);
+                    continue;
+                }
                 range.on_page(cx.now, peer, under, Some(page.clone()), peers, out);
                 if replay.awaits(from) {
                     replay.on_verified(cx, from, Some(page), peers);
@@ -406,6 +427,28 @@ mod tests {
             while !replay.take_blocks().is_empty() {}
         }
         fixture.cx.now - start
+    }
+
+    /// One seat of four says "not now" at once, to all but one request in so many.
+    fn a_refuser_costs_little_more_than_silence(
+        honest_delay: Duration,
+        transfers: u64,
+        serves_one_in: usize,
+    ) {
+        let refuses = |nth: usize| (millis(0), if nth.is_multiple_of(serves_one_in) { 4096 } else { 0 });
+        let refused = time_with_honest_pages_in(honest_delay, transfers, (4, 1), refuses);
+        let silent = time_with_honest_pages_in(honest_delay, transfers, (4, 1), |_| (millis(3_600_000), 0));
+        assert!(2 * refused < 3 * silent, "{refused:?} and {silent:?}");
+    }
+
+    #[test]
+    fn a_peer_that_says_not_now_at_once_does_not_seem_the_quickest() {
+        a_refuser_costs_little_more_than_silence(millis(80), 300_000, usize::MAX);
+    }
+
+    #[test]
+    fn a_peer_that_serves_one_page_in_twenty_cannot_refuse_the_same_page_again_and_again() {
+        a_refuser_costs_little_more_than_silence(millis(300), 1_000_000, 20);
     }
 
     /// If the Byzantine seats also stop voting, nothing commits until the replay ends.
