@@ -463,7 +463,7 @@ fn a_settled_return_keeps_its_answer_when_a_third_bank_takes_up_its_uetr() {
 #[test]
 fn a_payment_is_pending_while_the_ledger_is_down_and_one_that_nobody_answers_expires() {
     let (banks, _gateways, [a, b]) = two_banks();
-    assert_eq!(statuses(&post(&a, "expires_in=3&wait=60", &super::limits::made_now(1))), "ACSP");
+    assert_eq!(statuses(&post(&a, "expires_in=10&wait=60", &super::limits::made_now(1))), "ACSP");
     let banks = banks.while_down(|| {
         thread::scope(|scope| {
             for message in [one(2, "2.00"), pacs028(&uetr(2))] {

@@ -126,6 +126,7 @@ impl Timing {
         self.honest_sync = peers.honest_sync(cx, self.own_sync());
         self.quorum_sync = peers.quorum_sync(cx, self.own_sync());
         self.others_sync = peers.others_sync(cx);
+        self.own_sync.note_round_of_pings();
         let lead = peers.lead_over_quorum(cx).max(peers.lead_over_all(cx).min(clock_allowance));
         let drift = Duration::from_millis(cx.tuning.clock_drift_ms);
         self.clock_lead = if lead > drift { lead - drift / 2 } else { Duration::ZERO };

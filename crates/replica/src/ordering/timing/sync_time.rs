@@ -25,6 +25,10 @@ pub(crate) enum Recorder {
 pub(super) struct SyncTime {
     /// The latest few times of each [`Recorder`], newest first.
     latest: [[Duration; 2]; 2],
+    /// Our figure at the latest two rounds of pings, newest first. The peers' figures are as old as the second.
+    at_pings: [Duration; 2],
+    /// How long the quorum went on during the latest sync of each [`Recorder`].
+    outrun_for: [Duration; 2],
     /// When the oldest sync began that has yet to end.
     pending_since: Option<Time>,
     /// The latest time at which a quorum is known to have finished syncs of its own.
@@ -33,6 +37,7 @@ pub(super) struct SyncTime {
 
 impl SyncTime {
     pub fn note(&mut self, recorder: Recorder, took: Duration) {
+        self.outrun_for[recorder as usize] = self.hung_for();
         let latest = &mut self.latest[recorder as usize];
         latest.rotate_right(1);
         latest[0] = took;
@@ -41,6 +46,10 @@ impl SyncTime {
     /// The slower recorder's best time of late, so one hiccup counts for nothing.
     pub fn get(&self) -> Duration {
         self.latest.iter().filter_map(|latest| latest.iter().copied().min()).max().unwrap_or_default()
+    }
+
+    pub fn note_round_of_pings(&mut self) {
+        self.at_pings = [self.get(), self.at_pings[0]];
     }
 
     pub fn note_pending(&mut self, since: Option<Time>) {
@@ -52,11 +61,16 @@ impl SyncTime {
         self.quorum_synced_at = at;
     }
 
-    /// Whether our syncs take far longer than those of a `quorum`. One that hangs counts before it ends, but only for as long
-    /// as the quorum has gone on without us, since a hiccup that all share is no reason to change the leader.
+    /// How long the quorum has gone on during the sync that is under way.
+    fn hung_for(&self) -> Duration {
+        self.pending_since.map(|since| self.quorum_synced_at - since).unwrap_or_default()
+    }
+
+    /// Whether our syncs take far longer than those of a `quorum`. A slowness that the quorum shares is no reason to change the
+    /// leader. So ours counts only as far as the quorum went on meanwhile, until it is as old as the quorum's figures.
     pub fn is_far_slower_than(&self, quorum: Duration) -> bool {
-        let hung_for = self.pending_since.map(|since| self.quorum_synced_at - since).unwrap_or_default();
-        self.get().max(hung_for) > 2 * quorum + FAR_SLOWER
+        let shown = self.outrun_for.into_iter().fold(self.at_pings[1], Duration::max);
+        self.get().min(shown).max(self.hung_for()) > 2 * quorum + FAR_SLOWER
     }
 }
 
@@ -80,6 +94,9 @@ mod tests {
     fn a_slow_cosigner_is_far_slower_only_than_a_quorum_that_is_quick() {
         let mut time = SyncTime::default();
         (0..2).for_each(|_| time.note(Cosigner, Duration::from_millis(700)));
+        time.note_round_of_pings();
+        assert!(!time.is_far_slower_than(Duration::ZERO), "the quorum's figures are older than our slowness");
+        time.note_round_of_pings();
         assert_eq!([1, 400].map(|ms| time.is_far_slower_than(Duration::from_millis(ms))), [true, false]);
     }
 
