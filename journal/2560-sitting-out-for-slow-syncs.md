@@ -5,7 +5,7 @@ Closes [R701](bugs/R701-a-slow-validator-keeps-leading.md).
 **The problem.** Every proposal waits for its leader's disk and cosigner. A tester slowed one validator's syncs to 700 ms, among seven at three sites. The worst window's p99 was 1.5 to 1.8 s, against 0.5 to 1 s when that validator was killed.
 
 **The rule.** A validator declines to lead while its syncs take over twice as long as those of the quickest quorum without it, and 50 ms more. Both figures existed already: each validator tells its peers the better of its last two syncs.
-A sync that hangs gives no figure, so it counts for as long as QCs have gone on forming since it began. In a hiccup that all share no QCs form, and nobody declines.
+A sync that hangs gives no figure, so it counts for as long as QCs have gone on forming since it began. In a hiccup that all share no QCs form, and nobody declines. [R731](bugs/R731-sitting-out-on-stale-figures.md) later showed that the two figures must be of the same age.
 
 | Considered | Why not |
 |---|---|
