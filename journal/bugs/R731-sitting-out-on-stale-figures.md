@@ -11,6 +11,6 @@
 | With no sitting out | 13.1 | 12.4 | 10.9 | 11.5 | 11.1 | 10.9 |
 | With the bug | 18.3 | 19.1 | 19.1 | 19.2 | 11.4 | 20.1 |
 
-**Not explained.** The validator declined in second 6, and the long wait came in the handover, 27 s later. The likeliest link is that the terms had moved against the close. If so, a handover with syncs of a second can take 20 s whenever the close comes at a bad moment, with or without this rule. Moving the close in that test would show it.
+**Why it showed so late.** The validator declined in second 6, and the long wait came in the handover, 27 s later. That wait looks like [K230](K230-a-handover-on-slow-disks.md), which is still open, and which the shifted terms probably ran into. So this test passes in part by where its close falls.
 
 **Tests.** That one, and `a_slow_cosigner_is_far_slower_only_than_a_quorum_that_is_quick`.

@@ -73,29 +73,38 @@ fn the_first_payment_after_a_lull_takes_eight_hops_like_any_other() -> Verdict {
     Ok(())
 }
 
+/// The leader of a network at rest has this `fault`, and then someone pays.
+fn next_payment_is_within(fault: &str, limit: Duration) -> Verdict {
+    for sites in [0, 3] {
+        let mut world = at_rest(sites)?;
+        let leader = leader(&world, 0);
+        match fault {
+            "killed" => world.crash(leader, Crash::Kill),
+            "silent" => world.partition(&[leader], false),
+            _ => world.lose_messages(Box::new(move |from, _, message| {
+                from == leader && !matches!(message, Message::Pong(..))
+            })),
+        }
+        let took = time_to_settle(&mut world, leader + 1)?;
+        assert!(took < limit + HOP, "{fault}, with {sites} sites: {took:?}");
+        assert!(took < limit, "less than a hop late, with {sites} sites: {took:?}");
+    }
+    Ok(())
+}
+
 /// The limits are those of a committee that never rests, in `ordering.rs`.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_leader_that_fails_in_a_lull_costs_the_next_payment_no_more_than_in_a_small_committee() -> Verdict {
-    let timeout = ms(Tuning::default().timeout_ms);
-    for sites in [0, 3] {
-        for (fault, limit) in
-            [("killed", 18 * HOP), ("silent", timeout / 2 + 16 * HOP), ("mute", timeout + 16 * HOP)]
-        {
-            let mut world = at_rest(sites)?;
-            let leader = leader(&world, 0);
-            match fault {
-                "killed" => world.crash(leader, Crash::Kill),
-                "silent" => world.partition(&[leader], false),
-                _ => world.lose_messages(Box::new(move |from, _, message| {
-                    from == leader && !matches!(message, Message::Pong(..))
-                })),
-            }
-            let took = time_to_settle(&mut world, leader + 1)?;
-            assert!(took < limit, "{fault}, with {sites} sites: {took:?}");
-        }
-    }
-    Ok(())
+    next_payment_is_within("killed", 18 * HOP)?;
+    next_payment_is_within("silent", ms(Tuning::default().timeout_ms) / 2 + 16 * HOP)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("R732", fails_with = "less than a hop late")]
+fn a_leader_that_only_answers_pings_in_a_lull_costs_no_more_than_in_a_small_committee() -> Verdict {
+    next_payment_is_within("mute", ms(Tuning::default().timeout_ms) + 16 * HOP)
 }
 
 #[test]

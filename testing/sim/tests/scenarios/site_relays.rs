@@ -4,6 +4,8 @@ use epochal_sim::{Load, Report, Verdict};
 
 /// About the bytes of one transfer in a block.
 const TRANSFER_BYTES: f64 = 106.0;
+/// A p99 that shows no sign of the liars.
+const QUICK_MS: f64 = 450.0;
 
 /// Thirty equal seats in three sites, whose blocks are all coded.
 fn run(flags: &str) -> Verdict<Report> {
@@ -21,7 +23,10 @@ fn with_liars(lies: &[&str]) -> Verdict<Report> {
 }
 
 fn assert_ends_as_quick_as_ever(report: &Report) {
-    assert!(report.timeline[15..].iter().all(|second| second.p99_ms < 450.0), "{report}");
+    assert!(
+        report.timeline[15..].iter().all(|second| second.p99_ms < QUICK_MS),
+        "it did not stay quick\n{report}"
+    );
 }
 
 #[test]
@@ -53,11 +58,17 @@ fn silent_relays_that_all_declare_one_site_do_not_starve_it() -> Verdict {
 /// They have more stake than the site, so their word on its relays prevails.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("R733", fails_with = "it did not stay quick")]
 fn a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee() -> Verdict {
     let liars = [1, 2, 3, 4, 6, 7, 8, 9, 11];
     let events = ["pack-site", "silent-relay"]
         .map(|lie| liars.map(|liar| format!(" --event 0,lie,{liar},{lie}")).concat());
-    assert_ends_as_quick_as_ever(&run(&format!("--sites 5 --rate 500 --seconds 20{}", events.concat()))?);
+    let report = run(&format!("--sites 5 --rate 500 --seconds 20{}", events.concat()))?;
+    assert!(
+        report.timeline.windows(5).any(|seconds| seconds.iter().all(|it| it.p99_ms < QUICK_MS)),
+        "it was never quick for five seconds\n{report}"
+    );
+    assert_ends_as_quick_as_ever(&report);
     Ok(())
 }
 
