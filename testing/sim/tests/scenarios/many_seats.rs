@@ -75,6 +75,7 @@ fn the_first_payment_after_a_lull_takes_eight_hops_like_any_other() -> Verdict {
 
 /// The leader of a network at rest has this `fault`, and then someone pays.
 fn next_payment_is_within(fault: &str, limit: Duration) -> Verdict {
+    let mut slowest = Duration::ZERO;
     for sites in [0, 3] {
         let mut world = at_rest(sites)?;
         let leader = leader(&world, 0);
@@ -87,8 +88,9 @@ fn next_payment_is_within(fault: &str, limit: Duration) -> Verdict {
         }
         let took = time_to_settle(&mut world, leader + 1)?;
         assert!(took < limit + HOP, "{fault}, with {sites} sites: {took:?}");
-        assert!(took < limit, "less than a hop late, with {sites} sites: {took:?}");
+        slowest = slowest.max(took);
     }
+    assert!(slowest < limit, "{fault}, and less than a hop late: {slowest:?}");
     Ok(())
 }
 

@@ -68,6 +68,8 @@ fn a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee() ->
         report.timeline.windows(5).any(|seconds| seconds.iter().all(|it| it.p99_ms < QUICK_MS)),
         "it was never quick for five seconds\n{report}"
     );
+    assert!(report.timeline[15..].iter().all(|it| it.p99_ms < 2000.0), "it was far slower\n{report}");
+    assert!(report.timeline[19].p99_ms < QUICK_MS, "it never came back\n{report}");
     assert_ends_as_quick_as_ever(&report);
     Ok(())
 }

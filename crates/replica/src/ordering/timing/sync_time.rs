@@ -27,7 +27,7 @@ pub(super) struct SyncTime {
     latest: [[Duration; 2]; 2],
     /// Our figure at the latest two rounds of pings, newest first. The peers' figures are as old as the second.
     at_pings: [Duration; 2],
-    /// How long the quorum went on during the latest sync of each [`Recorder`].
+    /// How long the quorum went on without us, when each [`Recorder`] last ended a sync.
     outrun_for: [Duration; 2],
     /// When the oldest sync began that has yet to end.
     pending_since: Option<Time>,
@@ -98,6 +98,17 @@ mod tests {
         assert!(!time.is_far_slower_than(Duration::ZERO), "the quorum's figures are older than our slowness");
         time.note_round_of_pings();
         assert_eq!([1, 400].map(|ms| time.is_far_slower_than(Duration::from_millis(ms))), [true, false]);
+    }
+
+    #[test]
+    fn slow_syncs_count_at_once_if_a_quorum_went_on_during_the_last() {
+        let (mut time, began, took) = (SyncTime::default(), Time(1_000_000), Duration::from_millis(700));
+        time.note(Cosigner, took);
+        time.note_pending(Some(began));
+        time.note_quorum_synced(began + took);
+        time.note(Cosigner, took);
+        time.note_pending(None);
+        assert!(time.is_far_slower_than(Duration::ZERO));
     }
 
     #[test]
