@@ -686,7 +686,7 @@ impl Peers {
     /// Once the page `is_overdue` it is one [drawn by stake](Self::draw_by_stake), and now and then one that is not level, since
     /// all that say that they are may be liars.
     ///
-    /// Those that have `refused` the page are passed over until all have, since one prompt page wipes a liar's record clean.
+    /// Those that have `refused` the page are passed over until all have had a turn, since one prompt page wipes a liar's record clean.
     pub fn pick_page_server(
         &self,
         cx: &Context,

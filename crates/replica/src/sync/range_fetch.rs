@@ -63,7 +63,7 @@ pub(crate) struct RangeFetch {
     backoff: f64,
     /// A peer has said that it is busy. Others may be too, so each is given the time for which it may keep a request.
     is_crowded: bool,
-    /// The peers that have said so of the next page, since the last time that all had.
+    /// The peers that have said so of the next page, or have been asked for it since one did. It empties once that is all of them.
     refused: BTreeSet<PublicKey>,
     /// How long the last page took.
     took: Duration,
@@ -196,6 +196,10 @@ impl RangeFetch {
         }
         out.wake_at(self.next);
         peers.on_page_asked(&peer?);
+        // Otherwise a peer that never answers would never have refused, and would be the only one left to ask.
+        if !self.refused.is_empty() {
+            self.refused.insert(peer?);
+        }
         out.send(
             peer?,
             Message::FetchEntries { from: self.from, through: self.through, under: self.under.position },
