@@ -660,3 +660,15 @@ On the machines of [1422](1422-the-main-job-again.md).
 | The pause in the handover | 195 | 242 | 222 | 157 | |
 | Seconds until the last newcomer is ready | 89 | 55 | 64 | | |
 | Cores for each validator, with its cosigner | 0.71 | 0.71 | 0.70 | 0.99 | |
+
+## The scale model after the fixes of known bugs
+
+The worst-window p99 of `bench/main-job`, in ms, on a 32-core EPYC without IFMA.
+
+| Commits | The later one | The earlier one | |
+|---|---|---|---|
+| 7635a129 and 02233261 | 440, 424, 390 | 403, 407, 398 | |
+| 4ed1f898 and 486dc0ef | 387, 412, 418 | 368, 379, 372 | Each run of 4ed1f898 came straight after one with `--deployed`, and none of 486dc0ef did |
+| 05f4da90 and 486dc0ef | 415, 415, 377, 407, 366 | 363, 680, 411, 398, 358 | Like for like, on a busier host |
+
+The last pair's medians are 2% apart, which is within their spread. The pair before it differed by 11%, so a small loss is not ruled out.
