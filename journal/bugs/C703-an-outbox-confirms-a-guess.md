@@ -11,3 +11,5 @@
 **A way that keeps keys comparable.** Key the hash with a random secret that lies beside the signing key, outside the outbox, and that no rotation changes. If the new digest is a MAC of the old one, a folder can convert its lines without the texts. A lost secret makes those keys *unknown*, as a lost digest does today. It protects only a copy that lacks the secret, and hosts that share a folder must share that too. It has not been built.
 
 **Test.** `no_file_of_an_outbox_confirms_a_guess_of_sealed_details` is expected to fail.
+
+**A fix that has not been built.** A tester of the outboxes proposed a MAC of the present digest, under a secret that is kept outside the outbox and does not change with the client's key. Requests under one key could then still be compared.
