@@ -67,7 +67,8 @@ a transfer's. The files and types that they name may have moved.
 | 1341 | [One mechanism for long timeouts](1341-one-rule-for-long-timeouts.md) | Revised by 1461. W21 is a known issue |
 | 1253 | [How lanes should be built on the relays](1253-how-to-build-lanes.md) | Revised by 1300 |
 | 1300 | [Lanes are only a way to carry a payload](1300-lanes-as-a-way-to-carry-a-payload.md) | |
-| 1301 | [Lanes win only where long links are narrow](1301-lanes-against-one-leader.md) | Off by default |
+| 1301 | [Lanes win only where long links are narrow](1301-lanes-against-one-leader.md) | Deleted: see 2720 |
+| 2720 | [Lanes are deleted](2720-lanes-are-deleted.md) | |
 
 ## Handover, keys and membership
 

@@ -53,7 +53,7 @@ fn start(signing: (Keyring, SigningRecord)) -> Replica {
         node_key: key_of(Sender::Node(MemberId(0))),
         trust: epochal_replica::Trust::new(genesis.certified_by(QuorumSignature::NONE)).unwrap(),
         seeds: Vec::new(),
-        tuning: Tuning { lanes: true, ..Tuning::default() },
+        tuning: Tuning::default(),
         rng: SeededRng::seed_from_u64(0),
         entropy: |_| (),
         pairing: Some(InMemory::pairing()),
@@ -126,9 +126,6 @@ fn signed(message: Message) -> Message {
         }
         Message::Shard(shard) => {
             Message::Shard(Shard { proposal: NETWORK.propose(shard.proposal.header), ..shard })
-        }
-        Message::Names { proposal, names } => {
-            Message::Names { proposal: Box::new(NETWORK.propose(proposal.header)), names }
         }
         Message::Header(proposal) => Message::Header(Box::new(NETWORK.propose(proposal.header))),
         Message::Timeout { timeout: Timeout { seat, view, high, .. }, high_qc }

@@ -1,4 +1,6 @@
-# K228. Lanes make a starved host slower (open)
+# K228. Lanes make a starved host slower (gone with lanes)
+
+Lanes were deleted, and this bug and its test with them: see [2720](../2720-lanes-are-deleted.md).
 
 **Found by** a reader of journal 1301, in which fourteen scenarios failed with `lanes = true`, one of them untraced and on a starved host.
 

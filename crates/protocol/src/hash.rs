@@ -21,8 +21,6 @@ impl Domain {
     pub const PAYLOAD: Self = Self::named("epochal payload");
     /// One erasure-coded shard of a payload.
     pub const SHARD: Self = Self::named("epochal stripe");
-    /// The name of a hub's batch.
-    pub const BATCH: Self = Self::named("epochal batch");
     /// A checkpoint.
     pub const CHECKPOINT: Self = Self::named("epochal checkpoint");
     /// The link from a recovery checkpoint to the checkpoint before it.

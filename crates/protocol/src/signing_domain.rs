@@ -58,8 +58,6 @@ pub enum SigningDomain {
     StandIn,
     /// A cosigner's answer to its own node. No other party sees it.
     Cosigner,
-    /// A batch of requests, by its hub's node key.
-    Batch,
     /// A new voting key, by the cosigner that holds half of it.
     Endorsement,
 }
@@ -79,7 +77,6 @@ impl SigningDomain {
             Self::Recovery => b"epochal/recovery/",
             Self::StandIn => b"epochal/stand-in/",
             Self::Cosigner => b"epochal/cosigner/",
-            Self::Batch => b"epochal/batch/",
             Self::Endorsement => b"epochal/endorsement/",
         };
         [label, &network.0].concat()

@@ -139,10 +139,6 @@ pub enum Milestone {
     FetchedBlock,
     /// Enough shards of a block have arrived to decode it.
     RebuiltFromShards,
-    /// A block is being put together from the batches that it names.
-    JoinedFromBatches,
-    /// A block names a batch that has not come.
-    LackedBatch,
     /// The node has begun to catch up by executing committed entries.
     ReplayBegan,
     /// The replay has reached its commit proof.

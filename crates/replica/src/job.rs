@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
-    BatchVerifier, BlockRef, Committee, Hash, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
+    BatchVerifier, BlockRef, Committee, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
     ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, SignatureCache, Time, Verified,
 };
 use rand::SeedableRng;
@@ -15,7 +15,6 @@ use rand::SeedableRng;
 use crate::CallId;
 use crate::blocks::{self, BlockBody, IdleWorkers, PayloadPart, Relays, Verdict};
 use crate::execution::ReceiptBatch;
-use crate::lanes::{Arrived, LaneCheck, LaneVerdicts, join, join_certified};
 use crate::mempool::{BatchCheck, CheckedBatch};
 use crate::sync::state::{StateSyncJob, StateSyncJobResult};
 
@@ -44,14 +43,6 @@ pub(crate) enum Work {
     Batch(BatchCheck),
     /// The ticket, requests and relays of a block of our own.
     Build(u64, Arc<Vec<Request>>, Relays),
-    /// Requests that were sent to this node as a hub.
-    ForHub(BatchCheck),
-    /// The requests of our own next batch, and its relays.
-    Cut(Vec<Request>, Relays),
-    Lanes(LaneCheck),
-    /// A block's batches, and the hash and the length of its payload.
-    Join(BlockRef, Vec<Payload>, (Hash, u32)),
-    JoinCertified(BlockRef, Vec<Arrived>, (Hash, u32)),
     Entries(Position, ProvedEntries, LedgerHead),
     StateSync(StateSyncJob),
 }
@@ -93,10 +84,6 @@ pub(crate) enum Finding {
     Requests(Checker, Vec<Result<Verified<Request>, Request>>),
     Batch(CheckedBatch),
     Built(u64, BlockBody),
-    ForHub(CheckedBatch),
-    Cut(BlockBody),
-    Lanes(LaneVerdicts),
-    Joined(BlockRef, Option<Payload>),
     /// The entries from this position on, unless their proof failed.
     Entries(Position, Option<ProvedEntries>),
     StateSync(StateSyncJobResult),
@@ -121,11 +108,7 @@ impl Job {
                 | Work::Shards(..)
                 | Work::CertifiedShards(..)
                 | Work::PayloadPart(..)
-                | Work::Lanes(_)
                 | Work::Build(..)
-                | Work::Cut(..)
-                | Work::Join(..)
-                | Work::JoinCertified(..)
                 | Work::Receipts(_)
                 | Work::Qc(..)
         )
@@ -138,14 +121,10 @@ impl Job {
             // Its requests are not known yet, and may be up to this long.
             Work::Shards(_, header, _) => MAX_EXPANSION * header.payload_len as usize,
             Work::Requests(_, requests) => requests.iter().map(|request| request.bytes().len()).sum(),
-            Work::Batch(check) | Work::ForHub(check) => check.bytes(),
-            Work::Lanes(check) => check.signed_bytes(),
+            Work::Batch(check) => check.bytes(),
             Work::PayloadPart(_, part) => part.bytes(),
             Work::CertifiedShards(..)
             | Work::Build(..)
-            | Work::Cut(..)
-            | Work::Join(..)
-            | Work::JoinCertified(..)
             | Work::Receipts(_)
             | Work::Qc(..)
             | Work::Entries(..)
@@ -213,13 +192,6 @@ impl Job {
             Work::Build(ticket, requests, relays) => {
                 Finding::Built(ticket, BlockBody::new(&requests, relays))
             }
-            Work::ForHub(check) => Finding::ForHub(check.run(self.network, verifier, &mut self.rng)),
-            Work::Cut(requests, relays) => Finding::Cut(BlockBody::new(&requests, relays)),
-            Work::Lanes(check) => Finding::Lanes(check.run(self.network, verifier, &mut self.rng)),
-            Work::JoinCertified(at, batches, payload) => {
-                Finding::Joined(at, join_certified(batches, payload))
-            }
-            Work::Join(at, batches, payload) => Finding::Joined(at, join(&batches, payload)),
             Work::Entries(from, proved, ledger_head) => {
                 let starts = proved.entries.first().is_some_and(|entry| entry.position == from);
                 Finding::Entries(from, (starts && proved.verify(&ledger_head).is_ok()).then_some(proved))

@@ -14,7 +14,7 @@
 //! | `queries` | serves balances, old receipts and the log |
 //!
 //! `epoch` ends an epoch, and `trust` decides which checkpoint begins the next. `sync` brings back a node that was away.
-//! `peers` knows who is there. `lanes` is a second way for requests to reach everyone, and is off by default.
+//! `peers` knows who is there.
 
 #![warn(missing_docs)]
 #![allow(
@@ -49,7 +49,6 @@ mod blocks;
 mod cosigner_link;
 mod epoch;
 mod execution;
-mod lanes;
 mod mempool;
 mod ordering;
 mod peers;
@@ -64,7 +63,6 @@ pub use execution::{
     Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report, Subject,
 };
 pub use job::{Job, JobResult, JobStep};
-pub use lanes::{BatchHeader, BatchName, BatchShard};
 pub use message::*;
 pub use peers::Activity;
 pub use replica::{Replica, Setup};

@@ -11,14 +11,16 @@ use epochal_protocol::{
     Timeout, View, Vote, VoteData,
 };
 
-use crate::lanes::{BatchName, BatchShard, MAX_NAMES};
 use crate::limits;
 use crate::site::{Audience, MAX_SITES};
 use crate::streams::TrafficClass;
 use crate::{Shard, SiteName, StateSyncMessage};
 
-/// A message from one node to another. The order of the variants is part of the wire format.
+/// A message from one node to another. The order of the variants is part of the wire format. The tags 27 to 31
+/// were those of lanes in wire version 8.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Message {
     /// Requests from the sender's mempool, for the leader.
     Forward {
@@ -150,33 +152,8 @@ pub enum Message {
         /// The seats.
         seats: Vec<SeatIndex>,
     },
-    /// Requests from the sender's mempool, for its hub.
-    ForHub {
-        /// The requests, which the hub verifies again.
-        requests: Payload,
-        /// As in [`Self::Forward`].
-        light: u32,
-    },
-    /// A small batch, from its hub.
-    Batch(Payload),
-    /// One shard of a large batch, from its hub to a relay or from a relay to everyone.
-    BatchShard(BatchShard),
-    /// A block from its leader, with the names of some batches in place of its payload.
-    Names {
-        /// The signed header.
-        proposal: Box<Proposal>,
-        /// The batches whose requests make the payload, in order.
-        names: Vec<BatchName>,
-    },
-    /// The sender lacks a batch that the recipient has named.
-    Lacking {
-        /// The block's epoch.
-        epoch: Epoch,
-        /// The block.
-        block: BlockRef,
-    },
     /// The votes that a collector has from its site so far. It replaces that collector's last sum of the same votes.
-    Sum(VoteData, QuorumSignature),
+    Sum(VoteData, QuorumSignature) = 32,
     /// The leader of this view has waited in vain for sums, and wants the votes themselves.
     Solicit(Epoch, View),
     /// A quorum's signature on the checkpoint, from a collector to its site.
@@ -278,11 +255,7 @@ impl Message {
             }
             Self::Relayers { seats, .. } if seats.len() > MAX_SEATS => Err(Invalid::Shape("too many relays")),
             Self::OutOfReach(members) if members.len() > MAX_SEATS => Err(Invalid::Shape("too many members")),
-            Self::Names { names, .. } if names.len() > MAX_NAMES => Err(Invalid::Shape("too many batches")),
-            Self::Shard(Shard { audience: Audience::Outside(sites), .. })
-            | Self::BatchShard(BatchShard { audience: Audience::Outside(sites), .. })
-                if sites.len() > MAX_SITES =>
-            {
+            Self::Shard(Shard { audience: Audience::Outside(sites), .. }) if sites.len() > MAX_SITES => {
                 Err(Invalid::Shape("too many sites"))
             }
             _ => Ok(()),
@@ -292,9 +265,7 @@ impl Message {
     /// The requests that it asks the recipient to propose, if it is of a kind that does.
     pub fn forwarded(&self) -> Option<&Payload> {
         match self {
-            Self::Forward { requests, .. } | Self::ForHub { requests, .. } | Self::Overdue(requests) => {
-                Some(requests)
-            }
+            Self::Forward { requests, .. } | Self::Overdue(requests) => Some(requests),
             _ => None,
         }
     }
@@ -303,7 +274,7 @@ impl Message {
     pub fn proposal(&self) -> Option<&Proposal> {
         match self {
             Self::Block(Block { proposal, .. }) | Self::Shard(Shard { proposal, .. }) => Some(proposal),
-            Self::Header(proposal) | Self::Names { proposal, .. } => Some(proposal),
+            Self::Header(proposal) => Some(proposal),
             _ => None,
         }
     }
@@ -311,10 +282,8 @@ impl Message {
     /// The stream that it takes, and the budget that pays for it.
     pub fn class(&self) -> TrafficClass {
         match self {
-            Self::Block(_) | Self::Shard(_) | Self::Overdue(_) | Self::Batch(_) | Self::BatchShard(_) => {
-                TrafficClass::Payloads
-            }
-            Self::Forward { .. } | Self::ForHub { .. } => TrafficClass::Requests,
+            Self::Block(_) | Self::Shard(_) | Self::Overdue(_) => TrafficClass::Payloads,
+            Self::Forward { .. } => TrafficClass::Requests,
             Self::FetchEntries { .. }
             | Self::Entries { .. }
             | Self::EntriesNotNow { .. }
@@ -355,7 +324,7 @@ impl Message {
         Some(match self {
             Self::Block(block) => block.header().epoch,
             Self::Shard(shard) => shard.proposal.header.epoch,
-            Self::Header(proposal) | Self::Names { proposal, .. } => proposal.header.epoch,
+            Self::Header(proposal) => proposal.header.epoch,
             Self::Vote(vote) => vote.vote_data.epoch,
             Self::Certificate(ViewCertificate::Qc(qc)) => qc.vote_data.epoch,
             Self::Certificate(ViewCertificate::Tc(tc)) => tc.high_qc.vote_data.epoch,
@@ -371,7 +340,6 @@ impl Message {
             | Self::FetchBlocks { epoch, .. }
             | Self::RollCall { epoch, .. }
             | Self::Relayers { epoch, .. }
-            | Self::Lacking { epoch, .. }
             | Self::Backlog { epoch, .. } => *epoch,
             _ => return None,
         })
@@ -382,10 +350,7 @@ impl Message {
         self.epoch().is_some()
             || matches!(
                 self,
-                Self::Answer(_)
-                    | Self::BatchShard(_)
-                    | Self::Checkpoints(_)
-                    | Self::StateSync(StateSyncMessage::Answer { .. })
+                Self::Answer(_) | Self::Checkpoints(_) | Self::StateSync(StateSyncMessage::Answer { .. })
             )
     }
 

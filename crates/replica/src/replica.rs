@@ -6,7 +6,6 @@
 
 mod calls;
 mod inputs;
-mod lanes;
 mod links;
 mod questions;
 mod signing;
@@ -23,16 +22,15 @@ use epochal_protocol::{
 };
 use rand::Rng;
 
-use crate::blocks::SmallShardEngine;
+use crate::blocks::{Slot, SmallShardEngine};
 use crate::bottleneck::LimitedTime;
 use crate::context::Context;
 use crate::cosigner_link::CosignerLink;
 use crate::epoch::{Laggards, Lagging, Reconfiguration, Standing};
 use crate::execution::{ExecutorHandle, Fatal};
-use crate::lanes::Lanes;
 use crate::limits::fraction;
 use crate::mempool::Requests;
-use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
+use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker, Supply};
 use crate::outbox::Outbox;
 use crate::peers::{
     Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Suspicion, Sweep, Turn,
@@ -80,7 +78,6 @@ pub struct Replica {
     out: Outbox,
 
     requests: Requests,
-    lanes: Lanes,
     ordering: Orderer,
     pacemaker: Pacemaker,
     epoch: Reconfiguration,
@@ -149,7 +146,6 @@ impl Replica {
         let executed = catch_up.executor().and_then(ExecutorHandle::commit_proof).cloned();
         let mut replica = Self {
             requests,
-            lanes: Lanes::default(),
             ordering: Orderer::new(&cx, &safety, executed.as_ref()),
             pacemaker: Pacemaker::new(safety.view(), now),
             epoch: Reconfiguration::new(entropy, evidence),
@@ -287,7 +283,6 @@ impl Replica {
         // Bring the ledger up to date, since all that follows depends on where it stands.
         if self.may_follow_epoch() {
             self.replay()?;
-            self.join_batches();
             self.assemble_blocks();
             self.commit()?;
         }
@@ -313,7 +308,6 @@ impl Replica {
         self.keep_gate();
         self.serve_new_calls();
         self.run_mempool();
-        self.run_hub();
         self.check_proposal_queue();
         self.exchange_overdue();
         self.serve_postponed_calls();
@@ -374,14 +368,11 @@ impl Replica {
         self.requests.announce_credit(&self.cx, is_stalled, &mut self.out);
         self.requests.check_signatures(now, pace, &mut self.out);
         if !self.requests.holds_any() {
-            return self.lanes.choice.on_idle();
+            return;
         }
-        let (lag, is_live) = (self.catch_up.lag(now) + self.delay_in_lanes(), self.catch_up.is_live());
+        let (lag, is_live) = (self.catch_up.lag(now), self.catch_up.is_live());
         for refusal in self.requests.review(now, lag, is_live, self.catch_up.executor_mut(), &mut self.out) {
             self.refuse(refusal);
-        }
-        if self.forward_to_hub(pace) {
-            return;
         }
         let (route, scale) = (self.route(), |full| self.ordering.scale(full));
         for message in self.requests.forward(&self.cx, route, pace, scale, &mut self.out) {
@@ -428,16 +419,10 @@ impl Replica {
         let result = call(&mut self.ordering, &mut env);
         for outcome in env.outcomes {
             match outcome {
-                Outcome::TermBegan => {
-                    self.requests.begin_term(self.epoch.answers(), self.cx.now);
-                    self.begin_term_in_lanes();
-                }
+                Outcome::TermBegan => self.requests.begin_term(self.epoch.answers(), self.cx.now),
                 Outcome::TermEnded => self.requests.end_term(),
                 Outcome::Published { bytes } => self.budgets.on_published(self.cx.now, bytes),
-                Outcome::Proposed { bytes } => {
-                    self.budgets.on_proposed(self.cx.now, bytes);
-                    self.lanes.store.on_proposed(self.cx.now, bytes);
-                }
+                Outcome::Proposed { bytes } => self.budgets.on_proposed(self.cx.now, bytes),
                 // The QCs that a node meets while it starts up may be of any age.
                 Outcome::HighQc { .. } if !self.is_ready() => {}
                 Outcome::HighQc { qc, is_own } => self.participation.on_qc(&self.cx, &qc, is_own),
@@ -488,6 +473,16 @@ impl Replica {
             let left = self.supply();
             self.order(|ordering, env| ordering.propose(env, body, left));
         }
+    }
+
+    fn supply(&self) -> Supply {
+        self.requests.supply(self.is_closed())
+    }
+
+    fn fill_block(&mut self, (_, parent): Slot) -> Vec<Request> {
+        let executor = self.catch_up.executor_mut().expect("a node that can vote is live");
+        let on_branch = self.ordering.is_on_branch(executor, parent);
+        self.requests.fill_block(executor, on_branch, self.ordering.block_bytes())
     }
 
     fn assemble_blocks(&mut self) {
@@ -617,7 +612,6 @@ impl Replica {
     /// Follows up on what the ledger has just committed, from blocks or from a replay.
     fn on_committed(&mut self, committed: Committed) {
         if let Some(CommitProof::Commit(qc)) = &committed.commit_proof {
-            self.retire_batches(qc);
             self.order(|ordering, env| ordering.on_commit(env, qc, &committed.executions));
         }
         if !committed.executions.is_empty() {

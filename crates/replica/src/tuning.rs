@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::StateSyncTuning;
 
@@ -38,10 +39,9 @@ pub struct Tuning {
     /// millisecond. It is off because a QC then waits behind any job that has begun. Turn it on if the ordering thread is the
     /// busiest and workers are idle. See journal 1273.
     pub qcs_on_workers: bool,
-    /// Sends requests to a hub in this site, which spreads them in batches that blocks only name. With three even sites, no node then sends
-    /// more than a third of what a leader would over the long links. It is off because it adds 4 to 22 ms to the median, and up to 16% of
-    /// processor time. Turn it on, at every node, if the links between sites are what limits the rate. See journal 1301.
-    pub lanes: bool,
+    /// Does nothing. The release before wrote `lanes = false` into every `[tuning]` table, so that is still accepted.
+    #[serde(skip_serializing, deserialize_with = "refuse_lanes")]
+    pub lanes: (),
     /// A committee of more seats than this is *vast*: each site's collectors add up its votes, and pass certificates on. That takes a
     /// step more, and spares any one validator a message from every seat. See journal 1361.
     pub vast_seats: usize,
@@ -76,6 +76,15 @@ pub enum Confirm {
     Always,
 }
 
+fn refuse_lanes<'de, D: Deserializer<'de>>(setting: D) -> Result<(), D::Error> {
+    if bool::deserialize(setting)? {
+        return Err(D::Error::custom(
+            "this release has no lanes; delete this line at every node and restart it, before any node is upgraded",
+        ));
+    }
+    Ok(())
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -88,7 +97,7 @@ impl Default for Tuning {
             relay_bytes: 512 << 10,
             confirm: Confirm::Gainful,
             qcs_on_workers: false,
-            lanes: false,
+            lanes: (),
             vast_seats: 256,
             grace_ms: 2000,
             far_blocks: 32,

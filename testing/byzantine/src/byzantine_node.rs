@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochal_consensus::cosigning::Halves;
 use epochal_consensus::{Keyring, Signed};
 use epochal_protocol::{
-    Block, Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
+    Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
 };
 use epochal_replica::{
     Action, Call, CallId, Event, Message, Milestone, Replica, SiteName, Task, TaskResult, Tuning,
@@ -48,9 +48,6 @@ pub struct ByzantineNode {
     pub(crate) early_block: Option<(Epoch, View, Height)>,
     pub(crate) signers: Signers,
     pub(crate) first_site: Option<SiteName>,
-    pub(crate) hub_users: BTreeSet<PublicKey>,
-    /// The blocks that the replica stored in its latest step.
-    pub(crate) stored: Vec<Block>,
     pub(crate) sites: BTreeMap<PublicKey, SiteName>,
     /// The replica's configured grace period, which `whisper` overrides while it lasts.
     grace_ms: u64,
@@ -89,8 +86,6 @@ impl ByzantineNode {
             early_block: None,
             signers: Signers::default(),
             first_site: None,
-            hub_users: BTreeSet::new(),
-            stored: Vec::new(),
             sites: BTreeMap::new(),
             grace_ms: tuning.grace_ms,
             stuffing: Stuffing::default(),
@@ -146,7 +141,6 @@ impl ByzantineNode {
         self.now = now;
         if let Event::Message { from, message } = &event {
             self.note_site(*from, message);
-            self.hear_of_lanes(*from, message);
         }
         if self.tells(Lie::Crowd)
             && let Event::Message { from, message } = &event
@@ -162,20 +156,12 @@ impl ByzantineNode {
                 return self.swallowed.push(event);
             }
             Event::Message {
-                message:
-                    Message::Forward { .. } | Message::Overdue(_) | Message::Answer(_) | Message::ForHub { .. },
+                message: Message::Forward { .. } | Message::Overdue(_) | Message::Answer(_),
                 ..
             } if self.tells(Lie::Censor) => {
                 self.told += 1;
                 return;
             }
-            Event::Message { message: Message::Batch(_) | Message::BatchShard(_), .. }
-                if self.tells(Lie::Censor) && (self.leads(self.view) || self.leads(self.view.next())) =>
-            {
-                self.told += 1;
-                return;
-            }
-            Event::Message { message: Message::Names { proposal, .. }, .. } => self.see(&proposal.header),
             Event::Message { from, message: Message::Vote(vote) } => {
                 self.count_for_long_chain(from, vote);
             }
@@ -202,7 +188,6 @@ impl ByzantineNode {
             replica.tuning_mut().grace_ms = if self.tells(Lie::Whisper) { NEVER_MS } else { self.grace_ms };
         }
         let (truths, mut actions) = (replica.advance(now), Vec::new());
-        self.note_stored(&truths);
         for mut action in truths {
             match &mut action {
                 Action::Store(Task::Keep(certified)) => self.note_checkpoint(&certified.checkpoint),
@@ -223,7 +208,7 @@ impl ByzantineNode {
         if let Some(period) = self.outburst_period().filter(|_| now >= self.next_outburst) {
             self.next_outburst = now + period;
             self.flood();
-            self.stuff(replica.tuning_mut().lanes);
+            self.stuff();
             self.spread_rival_history();
         }
         if self.tells(Lie::Crowd) && now >= self.next_crowding {
@@ -251,10 +236,7 @@ impl ByzantineNode {
         let mut sendings = vec![truth];
         for lie in self.lies.clone() {
             let mut rewrite = |(to, message): Sending| {
-                // A lie about a block is told as if that had been sent whole.
-                let whole = self.named_block(&message).map(Message::Block);
-                let rewritten =
-                    self.tell_one(lie, &to, &message).or_else(|| self.tell_one(lie, &to, &whole?));
+                let rewritten = self.tell_one(lie, &to, &message);
                 self.told += u64::from(rewritten.is_some());
                 rewritten.unwrap_or_else(|| vec![(to, message)])
             };
@@ -275,20 +257,16 @@ impl ByzantineNode {
             _ => None
                 .or_else(|| self.as_leader(lie, to, message))
                 .or_else(|| self.as_voter(lie, to, message))
-                .or_else(|| self.as_server(lie, to, message))
-                .or_else(|| self.in_lanes(lie, to, message)),
+                .or_else(|| self.as_server(lie, to, message)),
         }
     }
 
-    /// Stuffs the queues of the present leader and of the next. If it `has_lanes`, it stuffs its own too.
-    fn stuff(&mut self, has_lanes: bool) {
+    /// Stuffs the queues of the present leader and of the next.
+    fn stuff(&mut self) {
         if self.tells(Lie::Stuff) {
             let views = [self.view, self.view.next()].into_iter().filter(|&view| !self.leads(view));
             let leaders = views.map(|view| self.committee[self.committee.leader(view)].node_key).collect();
             let message = self.stuffing.next_message(self.committee.network(), &self.node_key);
-            if has_lanes && let Some(requests) = message.forwarded() {
-                self.announce(Message::Batch(requests.clone()));
-            }
             self.outbox.push_front((self.now, (leaders, message)));
             self.told += 1;
         }

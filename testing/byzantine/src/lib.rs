@@ -8,7 +8,6 @@
 mod amplify;
 mod byzantine_node;
 mod crowd;
-mod lanes;
 mod leader;
 mod lie;
 mod long_chain;

@@ -61,12 +61,6 @@ pub enum Lie {
     PackSite,
     /// Declares a site that no other node does.
     InventSite,
-    /// As a hub, shows its batches only to the leaders and to its own users.
-    HideBatches,
-    /// As leader, names a forged batch of its own, or batches that do not make its block.
-    FalseNames,
-    /// Tells every leader that it lacks the batches which that has named.
-    LackBatches,
     /// Tells each peer that it is at that peer's site, and votes there, so that the sums of different sites overlap.
     EverySite,
 }
@@ -74,13 +68,13 @@ pub enum Lie {
 impl Lie {
     /// Every behaviour.
     #[rustfmt::skip]
-    pub const ALL: [Self; 33] = {
+    pub const ALL: [Self; 30] = {
         use Lie::*;
         [
             Equivocate, Withhold, Censor, ForgeReads, CorruptChunks, StaleKeys, Slow, BadStripes, BadRequests,
             WrongStatements, WrongTimes, SilentRelay, SpoilVotes, RogueKeys, AnswerAndVanish, Flood, DropRequests,
             EarlyBlocks, LateQc, FalseConfirmations, HideCommits, FalseAge, LongChain, Amplify, Whisper,
-            Stuff, Crowd, PackSite, InventSite, HideBatches, FalseNames, LackBatches, EverySite,
+            Stuff, Crowd, PackSite, InventSite, EverySite,
         ]
     };
 }

@@ -80,11 +80,6 @@ fn summary(message: &Message) -> String {
         Message::Block(block) => format!("Block {}", header(block.header())),
         Message::Shard(shard) => format!("Shard {} of {}", shard.index, header(&shard.proposal.header)),
         Message::Header(proposal) => format!("Header {}", header(&proposal.header)),
-        Message::ForHub { requests, .. } => format!("ForHub {:?}", requests.requests()),
-        Message::Batch(batch) => format!("Batch {:?}", batch.requests()),
-        Message::Names { proposal, names } => {
-            format!("{} names for {}", names.len(), header(&proposal.header))
-        }
         Message::Vote(vote) => {
             format!(
                 "Vote v{} h{} {:?}",

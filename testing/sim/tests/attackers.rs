@@ -102,21 +102,6 @@ outlasts! {
     whispered_answers: Whisper,
 }
 
-/// There are two sites, and the first liar is the hub of one.
-#[test]
-fn lanes_outlast_each_lie_of_a_hub_a_relay_or_a_leader() -> Verdict {
-    use Attack::*;
-    for attack in [HideBatches, FalseNames, LackBatches, Censor, BadRequests, Withhold, Equivocate, Stuff] {
-        let calm = Plan::calm(&[10; 8]);
-        println!("{attack}");
-        outlast_in(
-            Plan { sites: 2, tuning: Tuning { lanes: true, ..calm.tuning.clone() }, ..calm },
-            &[attack],
-        )?;
-    }
-    Ok(())
-}
-
 #[test]
 fn those_who_sign_twice_lose_their_seats() -> Verdict {
     let world = outlast(&[Attack::Equivocate])?;

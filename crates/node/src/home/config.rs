@@ -318,9 +318,16 @@ mod tests {
     }
 
     #[test]
+    fn the_lanes_that_the_last_release_wrote_as_off_are_accepted_and_not_written_again() {
+        let config = Config::parse(&format!("{LEAST}tuning = {{ lanes = false, term_ms = 300 }}")).unwrap();
+        assert!(config.tuning.term_ms == 300 && !toml::to_string(&config).unwrap().contains("lanes"));
+    }
+
+    #[test]
     fn a_mistake_is_named() {
         for (line, expected) in [
             ("cache_mb = 1", "unknown field `cache_mb`"),
+            ("tuning = { lanes = true }", "this release has no lanes; delete this line"),
             ("threads = 0", "`threads` must be from 1"),
             (r#"history = { public_archives = ["a", "a/"] }"#, "twice"),
             (r#"history = { publish_to = ["a"] }"#, "not among"),

@@ -207,8 +207,6 @@ fn milestone_name(milestone: Milestone) -> &'static str {
         Milestone::RolledBack => "rolled_back",
         Milestone::FetchedBlock => "fetched_block",
         Milestone::RebuiltFromShards => "rebuilt_from_stripes",
-        Milestone::JoinedFromBatches => "joined_from_batches",
-        Milestone::LackedBatch => "lacked_batch",
         Milestone::ReplayBegan => "replay_began",
         Milestone::StateSyncBegan => "copy_began",
         Milestone::RollCallOpened => "roll_call_opened",

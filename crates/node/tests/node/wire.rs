@@ -11,10 +11,7 @@ use epochal_ledger::{ChunkIndex, Held};
 use epochal_node::WIRE_VERSIONS;
 use epochal_protocol::log_tree::{Frontier, RangeProof};
 use epochal_protocol::*;
-use epochal_replica::{
-    Audience, BatchHeader, BatchName, BatchShard, Message, PeerStatus, Shard, StateSyncAnswer,
-    StateSyncMessage, Want,
-};
+use epochal_replica::{Message, PeerStatus, Shard, StateSyncAnswer, StateSyncMessage, Want};
 use epochal_storage::{EffectsMark, EffectsRun, SalvageOffer, SalvageWant};
 
 use crate::solo::{key, voting_key};
@@ -106,16 +103,6 @@ fn samples() -> Vec<(&'static str, Message)> {
         delay_ms: 72,
         clock: time,
     };
-    let coding = ErasureCoding { needed: 80, total: 81, root: hash(82) };
-    let batch_shard = BatchShard {
-        header: BatchHeader { hub: PublicKey([83; 32]), time, hash: hash(84), len: 85, coding },
-        signature,
-        index: 86,
-        bytes: vec![87, 88].into(),
-        proof: proof.clone(),
-        audience: Audience::EVERYONE,
-    };
-    let names = vec![BatchName { hash: hash(89), len: 90 }];
     let (from, through, under) = (Position(40), Position(41), Position(42));
     let content = Content::Request { request: request.clone(), outcome: Outcome::Done };
     let proved = Some(ProvedEntries { entries: vec![Entry { position: from, epoch, time, content }], proof });
@@ -129,11 +116,6 @@ fn samples() -> Vec<(&'static str, Message)> {
     let equivocation = Equivocation::TwoCheckpoints(epoch, Box::new([(hash(70), share), (hash(71), share)]));
     vec![
         ("forward", Message::Forward { requests: payload.clone(), light: 1500 }),
-        ("for-hub", Message::ForHub { requests: payload.clone(), light: 1501 }),
-        ("batch", Message::Batch(payload.clone())),
-        ("batch-shard", Message::BatchShard(batch_shard)),
-        ("names", Message::Names { proposal: Box::new(proposal.clone()), names }),
-        ("lacking", Message::Lacking { epoch, block: block(91) }),
         ("sum", Message::Sum(vote_data, qc.quorum.clone())),
         ("solicit", Message::Solicit(epoch, vote_data.view)),
         ("checkpoint-sum", Message::CheckpointSum { quorum: qc.quorum.clone(), commit_proof: qc.clone() }),
@@ -260,4 +242,10 @@ fn no_kind_of_message_lacks_a_sample() {
         let flaw = codec::decode::<Message>(&[tag]).unwrap_err().to_string();
         assert!(flaw.contains("Unexpected variant"), "there is a message with the tag {tag}");
     }
+}
+
+#[test]
+fn a_peer_of_wire_8_that_uses_lanes_is_said_to() {
+    let flaw = (WIRE_VERSIONS[0].decode)(&[28, 0, 0, 0, 0]).unwrap_err().to_string();
+    assert!(flaw.contains("lanes = true"), "{flaw}");
 }

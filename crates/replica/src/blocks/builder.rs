@@ -23,7 +23,7 @@ const WORKER_PATIENCE: Duration = Duration::from_millis(50);
 const MAX_BODIES: usize = 3;
 
 /// Whether the ordering thread should itself encode so many bytes, where payloads follow one another at this pace.
-pub(crate) fn is_built_inline(bytes: usize, pace: Duration) -> bool {
+fn is_built_inline(bytes: usize, pace: Duration) -> bool {
     bytes as u128 <= INLINE_BYTES_PER_MS * pace.as_millis()
 }
 

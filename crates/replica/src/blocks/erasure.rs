@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof};
-use epochal_protocol::{Domain, ErasureCoding, Hash, Header, Invalid, Payload, Proposal};
+use epochal_protocol::{Domain, ErasureCoding, Header, Invalid, Payload, Proposal};
 use reed_solomon_simd::rate::{RateDecoder, RateEncoder};
 
 use super::small_shards::SmallShardEngine;
@@ -32,21 +32,12 @@ impl Shard {
     pub(crate) fn verify(&self) -> Result<(), Invalid> {
         let header = &self.proposal.header;
         let coding = header.coding.as_ref().ok_or(Invalid::Shape("the block is not erasure-coded"))?;
-        verify_shard(coding, header.payload_len, (self.index, &self.bytes, &self.proof))
+        if self.bytes.len() != ErasureCoding::shard_len(header.payload_len as usize, coding.needed.into()) {
+            return Err(Invalid::Shape("a shard of the wrong length"));
+        }
+        let leaf = [Domain::SHARD.hash(&self.bytes)].into_iter();
+        self.proof.verify(self.index.into(), leaf, coding.total.into(), &coding.root)
     }
-}
-
-/// Checks a shard, given with its index and its proof, against the coding of a payload of this length.
-pub(crate) fn verify_shard(
-    coding: &ErasureCoding,
-    len: u32,
-    (index, bytes, proof): (u16, &Bytes, &RangeProof),
-) -> Result<(), Invalid> {
-    if bytes.len() != ErasureCoding::shard_len(len as usize, coding.needed.into()) {
-        return Err(Invalid::Shape("a shard of the wrong length"));
-    }
-    let leaf = [Domain::SHARD.hash(bytes)].into_iter();
-    proof.verify(index.into(), leaf, coding.total.into(), &coding.root)
 }
 
 /// All the shards of one payload: first its own pieces, then the parity.
@@ -83,40 +74,22 @@ impl Shards {
         }
     }
 
+    /// Each shard, with its proof under this proposal.
     pub fn under(&self, proposal: &Proposal) -> impl Iterator<Item = Shard> {
-        self.proved().map(|(index, bytes, proof)| Shard {
-            proposal: proposal.clone(),
-            index,
-            bytes,
-            proof,
-            audience: Audience::EVERYONE,
-        })
-    }
-
-    /// Each shard, with its index and its proof.
-    pub fn proved(&self) -> impl Iterator<Item = (u16, Bytes, RangeProof)> {
         (0..).zip(&self.shards).map(|(index, bytes)| {
             let subtree =
                 |subtree| Ok::<_, Infallible>(self.tree.get(subtree).expect("the whole tree is held"));
             let Ok(proof) = RangeProof::build(index..index + 1, self.shards.len() as u64, subtree);
-            (index as u16, bytes.clone(), proof)
+            let (proposal, bytes) = (proposal.clone(), bytes.clone());
+            Shard { proposal, index: index as u16, bytes, proof, audience: Audience::EVERYONE }
         })
     }
 }
 
 /// The payload, unless the leader's shards were not a true coding of it.
 pub(crate) fn decode(header: &Header, held: &BTreeMap<u16, Bytes>) -> Option<Payload> {
-    rebuild(header.coding.as_ref()?, (header.payload_hash, header.payload_len), held)
-}
-
-/// The payload with this hash and length, if the shards give it.
-pub(crate) fn rebuild(
-    coding: &ErasureCoding,
-    (hash, len): (Hash, u32),
-    held: &BTreeMap<u16, Bytes>,
-) -> Option<Payload> {
-    let bytes = join(coding, len as usize, held)?;
-    Payload::parse(bytes.into()).ok().filter(|payload| payload.hash() == hash)
+    let bytes = join(header.coding.as_ref()?, header.payload_len as usize, held)?;
+    Payload::parse(bytes.into()).ok().filter(|payload| payload.hash() == header.payload_hash)
 }
 
 fn join(coding: &ErasureCoding, payload_len: usize, held: &BTreeMap<u16, Bytes>) -> Option<Vec<u8>> {

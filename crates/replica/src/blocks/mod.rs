@@ -19,9 +19,9 @@ mod shortfall;
 mod small_shards;
 
 pub(crate) use body::{BlockBody, Slot};
-pub(crate) use builder::{BlockBuilder, is_built_inline};
+pub(crate) use builder::BlockBuilder;
 pub use erasure::Shard;
-pub(crate) use erasure::{Shards, decode, rebuild, verify_shard};
+pub(crate) use erasure::{Shards, decode};
 pub(crate) use fetch::BlockFetcher;
 pub(crate) use held::HeldBlocks;
 pub(crate) use parcel::Parcel;

@@ -43,8 +43,6 @@ struct Pending {
     is_stored: bool,
     /// It has been seen to lead to a QC. The mark stays when the high QC moves to a block that has yet to arrive.
     is_certified: bool,
-    /// Its payload is here in batches, which await only our own workers.
-    is_in_batches: bool,
 }
 
 #[derive(Debug)]
@@ -71,15 +69,7 @@ pub(crate) struct Sighting {
 
 impl Pending {
     fn new(proposal: Verified<Proposal>, body: Body, now: Time) -> Self {
-        Self {
-            proposal,
-            body,
-            first_seen: now,
-            last_shard: Time(0),
-            is_stored: false,
-            is_certified: false,
-            is_in_batches: false,
-        }
+        Self { proposal, body, first_seen: now, last_shard: Time(0), is_stored: false, is_certified: false }
     }
 
     fn header(&self) -> &Header {
@@ -88,10 +78,6 @@ impl Pending {
 
     fn parent(&self) -> BlockRef {
         BlockRef { height: Height(self.header().height.0 - 1), id: self.header().parent }
-    }
-
-    fn is_missing(&self) -> bool {
-        self.lacks_body() && !self.is_in_batches
     }
 
     fn lacks_body(&self) -> bool {
@@ -354,16 +340,6 @@ impl PendingBlocks {
         }
     }
 
-    /// While all of a block's batches are here, it is neither fetched nor replayed.
-    pub fn set_in_batches(&mut self, block: BlockRef, is_in_batches: bool) {
-        self.blocks.entry(block).and_modify(|held| held.is_in_batches = is_in_batches);
-    }
-
-    /// Whether the block has been seen to lead to a QC.
-    pub fn is_certified(&self, block: BlockRef) -> bool {
-        self.blocks.get(&block).is_some_and(|held| held.is_certified)
-    }
-
     /// Whether the leader of this view has signed a block that no honest leader would.
     pub fn discredits(&self, view: View) -> bool {
         let mut own = self.blocks.values().filter(|pending| pending.header().view == view);
@@ -381,7 +357,7 @@ impl PendingBlocks {
 
     /// Whether the block has not been seen, or has been seen without enough to make up its payload.
     fn is_missing(&self, block: BlockRef) -> bool {
-        self.blocks.get(&block).is_none_or(Pending::is_missing)
+        self.blocks.get(&block).is_none_or(Pending::lacks_body)
     }
 
     /// The lowest height at which a block is missing between the tree and this one, if any is.
@@ -396,7 +372,7 @@ impl PendingBlocks {
             .last()?;
         let mut absent = tree.head().height.next();
         for (at, pending) in &self.blocks {
-            if at.height == absent && !pending.is_missing() {
+            if at.height == absent && !pending.lacks_body() {
                 absent = absent.next();
             }
         }

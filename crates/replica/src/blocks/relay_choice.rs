@@ -283,7 +283,7 @@ mod tests {
         let length = ErasureCoding::shard_len(bytes, relays.shards_for(bytes).unwrap() * 2 / 3);
         let reach = |audience: &Audience| {
             let mut duty = crate::blocks::relay_duty::RelayDuty::default();
-            duty.take(&fixture.cx, &fixture.peers, (node(1), 1), (0, length), audience).len()
+            duty.take(&fixture.cx, &fixture.peers, (node(1), Default::default()), (0, length), audience).len()
         };
         let reached = reach(&relays.audiences[0].0);
         assert!(reached >= 358, "a shard reaches only {reached} of the relay's 358 listeners");

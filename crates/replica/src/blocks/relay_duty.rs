@@ -1,7 +1,7 @@
 //! What a relay does for whoever sends it shards, and the most that a Byzantine sender can make it do.
 
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RELAY_BYTES, MAX_SHARDS};
-use epochal_protocol::{ErasureCoding, PublicKey};
+use epochal_protocol::{ErasureCoding, PublicKey, Rank};
 
 use crate::Audience;
 use crate::context::Context;
@@ -20,38 +20,38 @@ fn most_bytes(cx: &Context, peers: &Peers, audience: &Audience) -> usize {
     MAX_RELAY_BYTES.max(seats * ErasureCoding::shard_len(MAX_PAYLOAD_BYTES, MAX_SHARDS * 2 / 3))
 }
 
-/// What has been relayed of one stream of payloads, whose serial numbers rise. Only the latest payload is served.
+/// What has been relayed of the leader's blocks. Only the latest is served.
 #[derive(Debug, Default)]
-pub(crate) struct RelayDuty<Serial> {
-    latest: Serial,
+pub(crate) struct RelayDuty {
+    latest: Rank,
     /// Each shard's index, and whether it went to a site. The same one may go to the rest as well.
     shards: Vec<(u16, bool)>,
     bytes: usize,
 }
 
-impl<Serial: Ord> RelayDuty<Serial> {
-    /// To whom a shard of this index and length goes, which its payload's `origin` has sent. A valid shard is short enough to
+impl RelayDuty {
+    /// To whom a shard of this index and length goes, which the `leader` of the block of this `rank` has sent. A valid shard is short enough to
     /// send to every seat, and observers get it as far as the limit for one payload allows.
     pub fn take(
         &mut self,
         cx: &Context,
         peers: &Peers,
-        (origin, serial): (PublicKey, Serial),
+        (leader, rank): (PublicKey, Rank),
         (index, length): (u16, usize),
         audience: &Audience,
     ) -> Vec<PublicKey> {
-        if serial < self.latest {
+        if rank < self.latest {
             return Vec::new();
         }
-        if serial > self.latest {
-            *self = Self { latest: serial, shards: Vec::new(), bytes: 0 };
+        if rank > self.latest {
+            *self = Self { latest: rank, shards: Vec::new(), bytes: 0 };
         }
         let shard = (index, matches!(audience, Audience::Site(_)));
         if self.shards.len() == MAX_SHARDS_PER_RELAY || self.shards.contains(&shard) {
             return Vec::new();
         }
         let mut others = peers.connected();
-        others.retain(|peer| *peer != origin && peers.is_in(audience, peer));
+        others.retain(|peer| *peer != leader && peers.is_in(audience, peer));
         let most = most_bytes(cx, peers, audience).saturating_sub(self.bytes) / length;
         if others.len() > most {
             others.sort_by_key(|peer| cx.committee.seat_of(peer).is_none());
@@ -73,8 +73,15 @@ mod tests {
     fn a_shard_is_relayed_once_and_a_payload_within_the_limits_and_none_after_a_later_one() {
         let (mut f, mut duty) = (Fixture::new(), RelayDuty::default());
         f.connect_all();
-        let mut copies = |serial: u64, index, length| {
-            duty.take(&f.cx, &f.peers, (node(1), serial), (index, length), &Audience::EVERYONE).len()
+        let mut copies = |height: u64, index, length| {
+            duty.take(
+                &f.cx,
+                &f.peers,
+                (node(1), Rank { height: epochal_protocol::Height(height), ..Rank::default() }),
+                (index, length),
+                &Audience::EVERYONE,
+            )
+            .len()
         };
         assert_eq!([0, 0, 1, 2].map(|index| copies(1, index, MAX_RELAY_BYTES / 3)), [2, 0, 1, 0]);
         assert_eq!((0..100).map(|index| copies(3, index, 2)).sum::<usize>(), 2 * MAX_SHARDS_PER_RELAY);
@@ -90,7 +97,7 @@ mod tests {
         let status = PeerStatus { site: Some(ours), is_short_of_shards: true, ..f.peer_status() };
         f.peers.on_status(&node(2), status, f.cx.now);
         let served = [Audience::Site(ours), Audience::Outside(vec![ours])].map(|audience| {
-            let to = duty.take(&f.cx, &f.peers, (node(4), 1), (0, 2), &audience);
+            let to = duty.take(&f.cx, &f.peers, (node(4), Rank::default()), (0, 2), &audience);
             Vec::from_iter((0..5).filter(|&seat| to.contains(&node(seat))))
         });
         assert_eq!(served, [[1, 2], [2, 3]]);

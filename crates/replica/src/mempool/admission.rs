@@ -178,11 +178,6 @@ impl Mempool {
         Vec::new()
     }
 
-    /// Whether [`Self::poll_overdue`] would search now.
-    pub fn is_review_due(&self, now: Time) -> bool {
-        now >= self.next_review
-    }
-
     /// The few requests that every validator should keep, since they are long overdue.
     pub fn listed(&self) -> Vec<Request> {
         self.pool.listed()

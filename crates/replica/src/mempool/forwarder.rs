@@ -45,7 +45,6 @@ impl Leader {
 #[derive(Debug, Default)]
 pub(crate) struct Forwarder {
     leader: Option<Leader>,
-    hub: Option<PublicKey>,
     next_forward: Time,
     next_return: Time,
 }
@@ -70,14 +69,7 @@ impl Forwarder {
 
     /// Returns whether this is another leader than the one who has what was forwarded.
     pub fn follow(&mut self, leader: Leader) -> bool {
-        self.hub = None;
         self.leader.replace(leader) != Some(leader)
-    }
-
-    /// The same for a hub.
-    pub fn follow_hub(&mut self, hub: PublicKey) -> bool {
-        self.leader = None;
-        self.hub.replace(hub) != Some(hub)
     }
 
     /// Until then, only a vote or a new leader makes us forward.
@@ -94,7 +86,7 @@ impl Forwarder {
 
     /// Votes that are summed do not go to the leader, which could not take a message from every seat for each of them.
     pub fn on_vote_sent(&mut self, is_summed: bool) {
-        if !is_summed || self.hub.is_some() {
+        if !is_summed {
             self.next_forward = Time(0);
         }
     }

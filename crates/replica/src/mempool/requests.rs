@@ -31,7 +31,6 @@ pub(crate) struct Requests {
     proposal_queue: ProposalQueue,
     overdue_sender: OverdueSender,
     overdue: OverdueRequests,
-    has_overdue: bool,
 }
 
 /// Why a call's request is not held.
@@ -145,10 +144,8 @@ impl Requests {
         out: &mut Outbox,
     ) -> Vec<Refusal> {
         let mut refusals = Vec::new();
-        self.has_overdue &= !self.mempool.is_review_due(now);
         for request in self.mempool.poll_overdue(now, lag, is_live, out) {
             let Some(skip) = why_skipped(&mut executor, &request) else {
-                self.has_overdue = true;
                 continue;
             };
             // These calls have had their turn, so what is left to do for them is the node's own work.
@@ -184,23 +181,6 @@ impl Requests {
             self.forwarder.on_forwarded(cx, pace);
         }
         own
-    }
-
-    /// The messages that are due for a hub, in place of any for a leader.
-    pub fn take_for_hub(
-        &mut self,
-        cx: &Context,
-        hub: PublicKey,
-        scale: impl Fn(usize) -> usize,
-    ) -> Vec<Message> {
-        if self.forwarder.follow_hub(hub) {
-            self.mempool.requeue_forwarded();
-        }
-        let readdress = |message| match message {
-            Message::Forward { requests, light } => Message::ForHub { requests, light },
-            other => other,
-        };
-        self.mempool.take_forwards(cx.now, cx.seats(), scale).into_iter().map(readdress).collect()
     }
 
     /// Sends a message along the route, and returns it if this node is on that.
@@ -285,7 +265,7 @@ impl Requests {
         executor: Option<&mut ExecutorHandle>,
         out: &mut Outbox,
     ) {
-        self.proposal_queue.check_signatures(cx, pace, block_bytes, Work::Batch, out);
+        self.proposal_queue.check_signatures(cx, pace, block_bytes, out);
         if let Some(executor) = executor {
             self.proposal_queue.check_costly(executor.directory(), out);
         }
@@ -373,11 +353,6 @@ impl Requests {
     /// How many units a second get into blocks, if they are queueing for that.
     pub fn rate_of_queue(&self, now: Time) -> Option<usize> {
         self.mempool.rate_of_queue(now)
-    }
-
-    /// Whether the latest review found a request that should have been in a block.
-    pub fn has_overdue(&self) -> bool {
-        self.has_overdue
     }
 
     /// What is holding back the requests of this node's own clients.

@@ -30,8 +30,8 @@ use super::unverified::Unverified;
 use super::view_budget::ViewBudget;
 use super::voter::{Voter, commits_entries};
 use crate::blocks::{
-    self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, Parcel, PendingBlocks, RelayDuty,
-    Relays, Shard, Shortfall, Slot, Verdict,
+    self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, PendingBlocks, RelayDuty, Relays, Shard,
+    Shortfall, Slot, Verdict,
 };
 use crate::bottleneck::Limit;
 use crate::context::Context;
@@ -101,7 +101,7 @@ pub(crate) struct Orderer {
 struct EpochState {
     tree: BlockTree,
     pending: PendingBlocks,
-    relay_duty: RelayDuty<Rank>,
+    relay_duty: RelayDuty,
     /// The next leader's shards, to be relayed when its view begins.
     early_shards: Vec<Shard>,
     fetcher: BlockFetcher,
@@ -262,7 +262,7 @@ impl Orderer {
     }
 
     /// The relays for a payload of this weight.
-    pub fn relays_for(env: &mut Env, bytes: usize, is_backlogged: bool) -> Relays {
+    fn relays_for(env: &mut Env, bytes: usize, is_backlogged: bool) -> Relays {
         let Env { cx, safety, pacemaker, peers, out, .. } = env;
         let timeout = pacemaker.peer_timeout(cx);
         let quickest = match safety.view_certificate() {
@@ -294,9 +294,12 @@ impl Orderer {
         env.out.wake();
     }
 
-    /// Our own block needs no checking, but takes the same way into the tree as any other. The caller sends it out.
-    pub fn publish(&mut self, env: &mut Env, proposal: Proposal) -> Option<Parcel> {
-        let parcel = self.epoch.proposer.publish(env.safety.view(), proposal, env.peers, env.out)?;
+    /// Our own block needs no checking, but takes the same way into the tree as any other.
+    pub fn publish(&mut self, env: &mut Env, proposal: Proposal) {
+        let Some(parcel) = self.epoch.proposer.publish(env.safety.view(), proposal, env.peers, env.out)
+        else {
+            return;
+        };
         let Block { proposal, payload } = parcel.block.clone();
         let at = proposal.header.reference();
         // Voters may be sending their votes to collectors although we expect no sums, since liars can show them other sites.
@@ -307,7 +310,7 @@ impl Orderer {
         if self.on_header(env, at, &proposal) == Ok(true) {
             self.epoch.pending.on_checked(at, Verdict::Valid(payload));
         }
-        Some(parcel)
+        self.send_block(env, parcel);
     }
 
     /// The payloads that have missed the close since the last call.
@@ -418,22 +421,6 @@ impl Orderer {
 
     pub fn on_payload_checked(&mut self, at: BlockRef, verdict: Verdict) {
         self.epoch.pending.on_checked(at, verdict);
-    }
-
-    pub fn set_in_batches(&mut self, at: BlockRef, is_in_batches: bool) {
-        self.epoch.pending.set_in_batches(at, is_in_batches);
-    }
-
-    /// A block's batches have given its valid payload, or have not. Any shards that it still lacks are then not missed.
-    pub fn on_joined(&mut self, at: BlockRef, payload: Option<Payload>) {
-        self.set_in_batches(at, false);
-        let Some(payload) = payload else { return };
-        if let Some((held, needed)) = self.epoch.pending.gathered(at)
-            && (1..needed).contains(&held)
-        {
-            self.shortfall.on_shard(needed, needed);
-        }
-        self.on_payload_checked(at, Verdict::Valid(payload));
     }
 
     /// Takes back the blocks that our own disk holds above the last commit.
@@ -815,13 +802,10 @@ impl Orderer {
         undone
     }
 
-    /// A block has led to this ledger head, on a branch where the epoch `is_closed` or is not. A payload that `is_in_lanes` again
-    /// need not be carried over.
-    pub fn on_executed(&mut self, at: BlockRef, ledger_head: LedgerHead, is_closed: bool, is_in_lanes: bool) {
+    /// A block has led to this ledger head, on a branch where the epoch `is_closed` or is not.
+    pub fn on_executed(&mut self, at: BlockRef, ledger_head: LedgerHead, is_closed: bool) {
         self.epoch.tree.executed(at, ledger_head);
-        if let Some(node) = self.epoch.tree.get(at)
-            && !is_in_lanes
-        {
+        if let Some(node) = self.epoch.tree.get(at) {
             self.carryover.on_executed(&node.block, is_closed);
         }
     }

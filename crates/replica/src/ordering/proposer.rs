@@ -417,6 +417,6 @@ impl Proposer {
         if term.handover == Some(HandoverBlock::Carried) {
             out.send_all(peers.connected(), Message::Header(Box::new(block.proposal.clone())));
         }
-        Some(Parcel::new(block, shards, relays))
+        Some(Parcel { block, shards, relays })
     }
 }

@@ -21,7 +21,7 @@ pub(crate) use reach::Reach;
 pub(crate) use sites::Site;
 pub(crate) use stand_ins::{LinkChange, StandIns};
 pub(crate) use sweep::Sweep;
-pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, PING_PERIOD, Peers, RELAY_MEMORY, Service, Suspicion};
+pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, PING_PERIOD, Peers, Service, Suspicion};
 pub(crate) use turn::Turn;
 #[cfg(test)]
 pub(crate) use weights::member;

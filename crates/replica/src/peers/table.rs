@@ -34,7 +34,7 @@ const BAN: Duration = Duration::from_secs(1);
 /// The least time between two hints to one peer that it is behind.
 const HINT_PERIOD: Duration = Duration::from_millis(250);
 /// How long a peer is counted on as a relay after it was last seen to be one.
-pub(crate) const RELAY_MEMORY: Duration = Duration::from_secs(10);
+const RELAY_MEMORY: Duration = Duration::from_secs(10);
 /// With a round trip shorter than this, all are taken to be at one site.
 pub(crate) const ONE_SITE: Duration = Duration::from_millis(10);
 /// A peer that measures farther than this is more likely slow than distant.

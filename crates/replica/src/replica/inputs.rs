@@ -124,13 +124,6 @@ impl Replica {
                 self.requests.on_overdue_list(flow().key, from, &list)?
             }
 
-            // Lanes.
-            Message::ForHub { requests, light } => self.on_for_hub(from, requests, light),
-            Message::Batch(batch) => self.on_batch(from, batch),
-            Message::BatchShard(shard) => self.on_batch_shard(from, shard)?,
-            Message::Names { proposal, names } => self.on_names(from, &proposal, names)?,
-            Message::Lacking { block, .. } => self.on_lacking(from, block),
-
             // Ordering.
             Message::Block(block) => self.order(|ordering, env| ordering.on_block(env, from, block))?,
             Message::Shard(shard) => self.order(|ordering, env| ordering.on_shard(env, from, shard))?,
@@ -296,13 +289,6 @@ impl Replica {
             }
             Finding::Batch(batch) => self.requests.on_batch_checked(batch),
             Finding::Built(ticket, body) => self.ordering.on_built(ticket, body),
-            Finding::ForHub(checked) => self.lanes.hub.on_checked(checked),
-            Finding::Cut(body) => self.spread_batch(body),
-            Finding::Lanes(verdicts) => {
-                self.pacemaker.on_block_checked(began, waited, now);
-                self.lanes.store.on_checked(now, verdicts);
-            }
-            Finding::Joined(block, payload) => self.ordering.on_joined(block, payload),
             Finding::Entries(from, page) => {
                 self.catch_up.on_entries_verified(&self.cx, from, page, &mut self.peers)
             }
@@ -417,8 +403,7 @@ impl Replica {
                     // A node that lags learns that much later what has been placed.
                     self.requests.on_executed(now, execution, self.pacemaker.timing().qc_latency() + lag);
                     let is_closed = self.is_closed();
-                    let is_in_lanes = is_closed && self.lanes.named.release(at, &mut self.lanes.store);
-                    self.ordering.on_executed(at, ledger_head, is_closed, is_in_lanes);
+                    self.ordering.on_executed(at, ledger_head, is_closed);
                     if governs && !self.proposed_node_keys().is_empty() {
                         self.choose_peers();
                     }

@@ -68,7 +68,9 @@ impl Replica {
         let epoch = self.cx.epoch();
         match signed {
             Signed::Vote(vote) if vote.vote_data.epoch == epoch => self.send_vote(vote),
-            Signed::Proposal(proposal) if proposal.header.epoch == epoch => self.publish(proposal),
+            Signed::Proposal(proposal) if proposal.header.epoch == epoch => {
+                self.order(|ordering, env| ordering.publish(env, proposal))
+            }
             Signed::Timeout(timeout) if timeout.epoch == epoch => {
                 self.order(|ordering, env| ordering.send_timeout(env, timeout));
                 self.deliver_to_self(Message::Timeout { timeout, high_qc: Qc::clone(self.safety.high_qc()) });

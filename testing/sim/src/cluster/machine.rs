@@ -406,16 +406,13 @@ impl World {
     fn check_proposal(&mut self, id: MachineId, action: &Action) -> Verdict {
         let Machine { node_key, process, .. } = &self.machines[id];
         let is_honest = process.as_ref().is_some_and(|process| process.attacker.is_none());
-        let proposal =
-            match action {
-                Action::Send { message: Message::Block(block), .. } if is_honest => &block.proposal,
-                Action::Send { message: Message::Shard(shard), .. } if is_honest => &shard.proposal,
-                Action::Send {
-                    message: Message::Header(proposal) | Message::Names { proposal, .. }, ..
-                } if is_honest => proposal,
-                Action::Store(Task::Append(_, block)) => &block.proposal,
-                _ => return Ok(()),
-            };
+        let proposal = match action {
+            Action::Send { message: Message::Block(block), .. } if is_honest => &block.proposal,
+            Action::Send { message: Message::Shard(shard), .. } if is_honest => &shard.proposal,
+            Action::Send { message: Message::Header(proposal), .. } if is_honest => proposal,
+            Action::Store(Task::Append(_, block)) => &block.proposal,
+            _ => return Ok(()),
+        };
         self.safety_checker.check_proposal(proposal, *node_key, &self.history)
     }
 

@@ -366,8 +366,6 @@ impl FaultPhase {
                 let is_idle = |attack: &Attack| {
                     matches!(attack, Attack::FalseAge | Attack::Amplify | Attack::Stuff | Attack::Crowd)
                         || matches!(attack, Attack::PackSite | Attack::InventSite | Attack::EverySite)
-                        || (matches!(attack, Attack::HideBatches | Attack::FalseNames | Attack::LackBatches)
-                            && !world.plan.tuning.lanes)
                 };
                 let attacks = Attack::ALL.into_iter().filter(|attack| !is_idle(attack));
                 world.attack(id, rng.pick(attacks).as_slice());
@@ -418,10 +416,8 @@ fn starve(world: &mut World, rng: &mut Rng) {
             [50, 25].map(|odds| Vec::from_iter(world.machines().filter(|_| rng.percent(odds))));
         world.coverage.note("blocks withheld");
         world.lose_messages(Box::new(move |from, to, message| {
-            matches!(
-                message,
-                Message::Block(_) | Message::Shard(_) | Message::Batch(_) | Message::BatchShard(_)
-            ) && senders.contains(&from)
+            matches!(message, Message::Block(_) | Message::Shard(_))
+                && senders.contains(&from)
                 && victims.contains(&to)
         }));
     }

@@ -28,8 +28,6 @@ pub enum Family {
     Administration,
     /// The same, but each new key is used at once, and at a node that is behind.
     NewKeys,
-    /// As the small family, with lanes.
-    Lanes,
     /// Rot, read errors and crashes at every machine at once, which leave a sound copy of everything.
     Rot,
 }
@@ -43,10 +41,6 @@ impl Family {
             Self::Rot => Plan { audit: 0, ..Plan::draw(seed) },
             Self::Forty => large_plan(seed, 40),
             Self::HundredAndFifty => large_plan(seed, 150),
-            Self::Lanes => {
-                let plan = Plan::draw(seed);
-                Plan { tuning: Tuning { lanes: true, ..plan.tuning.clone() }, ..plan }
-            }
             Self::Settlement => Plan { day_seconds: 2, ..Plan::draw(seed) },
             Self::Administration | Self::NewKeys => {
                 Plan { recovery_seconds: 1, rekey_seconds: 1, ..Plan::draw(seed) }

@@ -105,14 +105,6 @@ impl Forge {
         for id in self.machines.clone().into_iter().take(senders) {
             let messages = match step {
                 Move::FetchHistory => requests_for_history(world.history.position()),
-                Move::Forward(contents) if world.plan.tuning.lanes => {
-                    let requests = self.requests.fresh(world, id, *contents);
-                    vec![
-                        Message::Batch(requests.clone()),
-                        forward(requests.clone()),
-                        Message::ForHub { requests, light: 0 },
-                    ]
-                }
                 _ => self.message(world, id, step).into_iter().collect(),
             };
             built.extend(messages.into_iter().map(|message| (id, message)));

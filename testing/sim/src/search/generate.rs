@@ -58,12 +58,10 @@ impl Draw for Setting {
             observers: rng.percent(40),
             outages: (0..rng.one_of([0, 0, 0, 1, 2])).map(|_| Outage::draw(rng)).collect(),
             no_seeds: rng.percent(50),
-            lanes: false,
             rise: rng.percent(15),
             new_node_keys: if rng.percent(10) { several(rng, 1, 2) } else { Vec::new() },
             roll_backs: if rng.percent(20) { several(rng, 1, 3) } else { Vec::new() },
         };
-        setting.lanes = Rng::new(setting.seed.into(), "lanes").percent(20);
         // The adversary takes as much stake as the fault bound allows.
         for id in rng.shuffled(0..seats) {
             setting.committee[id].byzantine = true;

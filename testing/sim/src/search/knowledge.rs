@@ -62,9 +62,7 @@ impl Knowledge {
         match message {
             Message::Block(block) => self.learn_header(block.header()),
             Message::Shard(shard) => self.learn_header(&shard.proposal.header),
-            Message::Header(proposal) | Message::Names { proposal, .. } => {
-                self.learn_header(&proposal.header)
-            }
+            Message::Header(proposal) => self.learn_header(&proposal.header),
             Message::Certificate(ViewCertificate::Qc(qc)) => self.learn_qc(qc),
             Message::Timeout { timeout, high_qc } => {
                 self.timeouts.entry(timeout.view).or_default().insert(timeout.seat, *timeout);

@@ -80,10 +80,9 @@ impl Retained {
     /// The same message, counted for as long as it lives.
     pub fn count(&self, mut message: Message) -> Message {
         match &mut message {
-            Message::Forward { requests, .. }
-            | Message::ForHub { requests, .. }
-            | Message::Overdue(requests) => self.forwarded.count_payload(requests),
-            Message::Batch(batch) => self.blocks.count_payload(batch),
+            Message::Forward { requests, .. } | Message::Overdue(requests) => {
+                self.forwarded.count_payload(requests)
+            }
             Message::Block(block) => self.blocks.count_payload(&mut block.payload),
             Message::Shard(shard) if shard.bytes.len() >= MIN_COUNTED_BYTES => {
                 shard.bytes = self.blocks.encoded.count(&shard.bytes);

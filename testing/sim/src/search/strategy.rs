@@ -42,9 +42,6 @@ pub(super) struct Setting {
     /// Whether nodes have no seed peers, and so know only the committee.
     #[serde(default)]
     pub no_seeds: bool,
-    /// Whether requests go through hubs. The adversary then also sends what it forwards to hubs, and as batches of its own.
-    #[serde(default)]
-    pub lanes: bool,
     /// Whether the first Byzantine member asks for one more unit of stake, if the fault bound has room. It may then say
     /// that it lags.
     #[serde(default)]
@@ -388,12 +385,8 @@ impl Kind {
 
     pub fn of(message: &Message) -> Self {
         match message {
-            Message::Forward { .. }
-            | Message::Overdue(_)
-            | Message::ForHub { .. }
-            | Message::Batch(_)
-            | Message::BatchShard(_) => Self::Forward,
-            Message::Block(_) | Message::Shard(_) | Message::Header(_) | Message::Names { .. } => Self::Block,
+            Message::Forward { .. } | Message::Overdue(_) => Self::Forward,
+            Message::Block(_) | Message::Shard(_) | Message::Header(_) => Self::Block,
             Message::Vote(_) => Self::Vote,
             Message::Certificate(_) => Self::Certificate,
             Message::Timeout { .. } => Self::Timeout,
@@ -401,10 +394,9 @@ impl Kind {
             Message::CheckpointShare { .. } | Message::Checkpoints(_) => Self::Checkpoint,
             Message::Ping(..) | Message::Pong(..) => Self::Ping,
             Message::Challenge { .. } | Message::Report { .. } => Self::Recovery,
-            Message::FetchBlocks { .. }
-            | Message::Lacking { .. }
-            | Message::FetchEntries { .. }
-            | Message::FetchCheckpoints { .. } => Self::Fetch,
+            Message::FetchBlocks { .. } | Message::FetchEntries { .. } | Message::FetchCheckpoints { .. } => {
+                Self::Fetch
+            }
             _ => Self::Other,
         }
     }

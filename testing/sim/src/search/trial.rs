@@ -91,7 +91,7 @@ fn plan(setting: &Setting) -> Plan {
         sites: if setting.extra_hop_ms >= 4 { stakes.len().div_ceil(2) } else { 0 },
         has_seeds: !setting.no_seeds,
         rekey_seconds: if setting.new_node_keys.is_empty() { calm.rekey_seconds } else { 1 },
-        tuning: Tuning { lanes: setting.lanes, ..if setting.production { Tuning::default() } else { tiny } },
+        tuning: if setting.production { Tuning::default() } else { tiny },
         link_faults: LinkFaults::delay_only(ms(1 + u64::from(setting.extra_hop_ms))),
         load: (setting.calls_per_second > 0).then(|| seconds(1) / setting.calls_per_second),
         hardware: setting.hardware.then(Hardware::default),

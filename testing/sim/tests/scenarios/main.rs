@@ -30,7 +30,6 @@ mod hidden_qc;
 mod kept_behind;
 mod kept_evidence;
 mod laggards;
-mod lanes;
 mod leaders;
 mod liars;
 mod load;

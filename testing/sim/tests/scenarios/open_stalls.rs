@@ -40,17 +40,3 @@ fn a_bare_quorum_keeps_settling_when_its_syncs_come_to_take_three_seconds() -> V
     }
     Ok(())
 }
-
-#[test]
-#[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K228", fails_with = "lanes made it worse")]
-fn lanes_neither_fail_views_nor_slow_a_burst_on_a_starved_host() -> Verdict {
-    let burst = "--validators 10 --hosts 1 --cores 2 --cpu-percent 400 --cache-mib 256 --rate 500 \
-                 --burst 1:4:12000 --seconds 12";
-    for burst in with_each_seed(burst) {
-        let (plain, lanes) = (run(&burst)?, run(&format!("{burst} --tune lanes=true"))?);
-        let is_as_good = lanes.timeouts <= plain.timeouts && lanes.whole.p50_ms < 1.05 * plain.whole.p50_ms;
-        assert!(is_as_good, "lanes made it worse\n{plain}{lanes}");
-    }
-    Ok(())
-}

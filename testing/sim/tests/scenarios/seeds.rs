@@ -119,10 +119,3 @@ fn seeds_with_changes_of_keys_and_rules_pass_and_reach_every_outcome() {
     assert!(missing.is_empty(), "never reached: {missing:?}");
     assert!(hurried.count("client told WrongKey by a node that is behind") > 0);
 }
-
-#[test]
-#[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn seeds_with_lanes_pass_and_some_lack_batches() {
-    let coverage = campaign(Family::Lanes, 0..200).coverage;
-    assert!(coverage.count("JoinedFromBatches") > 1000 && coverage.count("LackedBatch") > 100, "{coverage}");
-}

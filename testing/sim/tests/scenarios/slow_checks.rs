@@ -44,16 +44,11 @@ fn outrun_the_slow_validator(world: &mut World) -> Verdict<u64> {
 /// It catches up at any point of a leader's turn, by the seed. It must not time that leader out for its own slow checks.
 #[test]
 fn a_validator_that_is_slow_at_signatures_never_replays_and_votes_soon_once_it_is_needed() -> Verdict {
-    (0..4).try_for_each(|seed| need_the_slow_validator(seed, false))
+    (0..4).try_for_each(need_the_slow_validator)
 }
 
-#[test]
-fn a_validator_that_is_slow_at_batches_never_replays_and_votes_soon_once_it_is_needed() -> Verdict {
-    (0..4).try_for_each(|seed| need_the_slow_validator(seed, true))
-}
-
-fn need_the_slow_validator(seed: u64, lanes: bool) -> Verdict {
-    let tuning = Tuning { lanes, confirm: Confirm::Always, ..Tuning::default() };
+fn need_the_slow_validator(seed: u64) -> Verdict {
+    let tuning = Tuning { confirm: Confirm::Always, ..Tuning::default() };
     let mut world = running(Plan { seed, tuning, load: None, ..Plan::calm(&[4, 32, 32, 32]) })?;
     let replays = world.coverage.count("ReplayBegan");
     let lag = outrun_the_slow_validator(&mut world)?;

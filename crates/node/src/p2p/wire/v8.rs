@@ -1,6 +1,7 @@
-//! Wire version 8, which is today's without [`Message::EntriesNotNow`].
+//! Wire version 8, which is today's without [`Message::EntriesNotNow`]. Its messages of lanes are not understood.
 
 use epochal_protocol::Position;
+use epochal_protocol::codec::Malformed;
 use epochal_replica::Message;
 
 use super::version::{CURRENT, WireVersion};
@@ -15,5 +16,8 @@ pub const V8: WireVersion = WireVersion {
         }
         _ => (CURRENT.encode)(message),
     },
-    decode: CURRENT.decode,
+    decode: |bytes| match bytes {
+        [27..=31, ..] => Err(Malformed("the peer has `lanes = true`, which its operator must remove".into())),
+        _ => (CURRENT.decode)(bytes),
+    },
 };

@@ -47,10 +47,6 @@ impl VerifiedNames {
         is_mostly_new
     }
 
-    pub fn clear(&self) {
-        self.lock().clear();
-    }
-
     fn lock(&self) -> MutexGuard<'_, HashSet<u64, FixedState>> {
         self.digests.lock().expect("a worker that panics stops the node")
     }

@@ -36,7 +36,7 @@ const SHELF_LIFE: Duration = Duration::from_secs(2);
 /// A batch this large is about as cheap per signature as any, so it is not worth waiting for more.
 const FULL_BATCH: usize = 256;
 /// In a block this large, what the block costs in itself no longer matters, so it is not worth waiting for more.
-pub(crate) const FULL_BLOCK_BYTES: usize = 512 << 10;
+const FULL_BLOCK_BYTES: usize = 512 << 10;
 /// A request for one transfer is over twice this long, and can change two pages of accounts.
 const BYTES_PER_PAGE: usize = 64;
 /// Jobs at once, until the block size limit grows with the rate. Their number and size then grow as much. Each job's result waits
@@ -124,11 +124,6 @@ impl ProposalQueue {
         self.names.get_or_insert_with(|| VerifiedNames::new(rng.next_u64()))
     }
 
-    /// Lets the requests that have been verified so far be queued again.
-    pub fn forget_names(&mut self) {
-        self.names.iter().for_each(VerifiedNames::clear);
-    }
-
     /// The weight of the requests that have been checked.
     pub fn ready_bytes(&self) -> usize {
         self.ready_bytes
@@ -179,7 +174,7 @@ impl ProposalQueue {
 
     /// Whether a block made now would be large enough that waiting for more saves nothing.
     pub fn has_full_block(&self) -> bool {
-        is_full(self.ready_bytes, self.block_bytes)
+        self.ready_bytes >= FULL_BLOCK_BYTES.max(self.block_bytes / 2)
     }
 
     /// Adds requests to those `taken` until they weigh `room`, and leaves out those that are `skipped`. A carried payload is
@@ -267,14 +262,7 @@ impl ProposalQueue {
     }
 
     /// Has signatures checked, a few blocks of `block_bytes` ahead of those that are being proposed at this `pace`.
-    pub fn check_signatures(
-        &mut self,
-        cx: &Context,
-        pace: Duration,
-        block_bytes: usize,
-        work: fn(BatchCheck) -> Work,
-        out: &mut Outbox,
-    ) {
+    pub fn check_signatures(&mut self, cx: &Context, pace: Duration, block_bytes: usize, out: &mut Outbox) {
         self.unchecked.set_seats(cx.seats());
         self.block_bytes = block_bytes;
         // Blocks shrink when views fail, and a term then has few. What has been checked is served in order, so a member that
@@ -291,7 +279,7 @@ impl ProposalQueue {
         {
             self.next_check = cx.now + pace / 8;
             let check = self.next_job(cx.now, block_bytes, &mut out.rng);
-            out.work(work(check));
+            out.work(Work::Batch(check));
         }
     }
 
@@ -350,18 +338,13 @@ impl ProposalQueue {
     }
 }
 
-/// Whether so many bytes make a block that is large enough, where the limit is `block_bytes`.
-pub(crate) fn is_full(bytes: usize, block_bytes: usize) -> bool {
-    bytes >= FULL_BLOCK_BYTES.max(block_bytes / 2)
-}
-
 /// How much of `block_bytes` the executor has room for.
-pub(crate) fn room(executor: &ExecutorHandle, block_bytes: usize) -> usize {
+fn room(executor: &ExecutorHandle, block_bytes: usize) -> usize {
     executor.room_for_block().saturating_mul(BYTES_PER_PAGE).min(block_bytes)
 }
 
 /// Tells whether the ledger would skip a request, after its speculative blocks if those are `on_branch`.
-pub(crate) fn screen(executor: &mut ExecutorHandle, on_branch: bool) -> impl FnMut(&Request) -> bool {
+fn screen(executor: &mut ExecutorHandle, on_branch: bool) -> impl FnMut(&Request) -> bool {
     let directory = executor.directory();
     move |request| {
         let skip = if on_branch {

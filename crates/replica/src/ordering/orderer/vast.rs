@@ -46,7 +46,7 @@ impl Orderer {
     }
 
     /// Sends out a block of our own.
-    pub fn send_block(&self, env: &mut Env, parcel: Parcel) {
+    pub(super) fn send_block(&self, env: &mut Env, parcel: Parcel) {
         let header = parcel.block.header();
         if routes::is_passed_on(env.cx, env.peers, header) && !self.epoch.solicitation.is_for(header.view) {
             let mut to = routes::for_every_seat(env.cx, env.peers, header.view);
