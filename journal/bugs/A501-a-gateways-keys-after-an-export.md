@@ -16,4 +16,4 @@ That left a key to pay again if the former store was an old copy, or was lost an
 
 **Test.** `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind` and `a_key_does_not_pay_again_after_an_export_though_its_former_store_is_lost`, which were expected failures, and the four tests in `gateway/importing.rs`.
 
-**What is left** is [G705](G705-an-old-key-in-no-store.md), for a key of an earlier release in a network that was exported before the import.
+**What was left,** and has since been fixed, is [G705](G705-an-old-key-in-no-store.md), for a key of an earlier release in a network that was exported before the import.

@@ -21,6 +21,9 @@ pub struct Config {
     /// Its stores in the networks from whose exports this one was founded. Only the import reads them.
     #[serde(default)]
     pub(crate) former_stores: Vec<Place>,
+    /// The folders of those exports, which show whether those stores are behind.
+    #[serde(default)]
+    pub(crate) former_exports: Vec<PathBuf>,
     /// The code of a list of old keys that the import cannot find, which are to count as new.
     pub(crate) give_up_keys: Option<String>,
     /// Settings of release 486dc0ef, which mean nothing now.
@@ -105,6 +108,7 @@ impl Config {
         let mut config: Self = toml::from_str(text)?;
         config.check()?;
         let mut paths = Vec::from_iter(&mut config.decryption_keys);
+        paths.extend(&mut config.former_exports);
         paths.extend(config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
         for place in config.former_stores.iter_mut().chain([&mut config.store]) {
             if let Place::Folder(store) = place {

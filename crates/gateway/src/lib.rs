@@ -29,6 +29,7 @@ mod drafting;
 mod error;
 mod events;
 mod first;
+mod former_export;
 mod gateway;
 mod history;
 mod http;

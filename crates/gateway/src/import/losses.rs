@@ -9,6 +9,7 @@ use epochal_protocol::{NetworkId, NetworkPrefix};
 
 use crate::counter::{Counter, Run};
 use crate::error::Error;
+use crate::former_export::FormerExport;
 use crate::signed::Signed;
 use crate::tag::{Tags, digest};
 use crate::trace::is_order;
@@ -43,6 +44,27 @@ impl Losses {
         }
         for Run { first, end, .. } in &counter.unread {
             self.add(format!("{store} had not read the client's requests {first} to {}", end - 1));
+        }
+    }
+
+    /// Takes note of the requests that a network ran after its stores had come as far as the sequence `next`. Only its export
+    /// shows whether there are any.
+    pub fn add_lag(&mut self, network: NetworkId, next: u64, exports: &[FormerExport]) {
+        let store = format!("the store of network {}", network.prefix());
+        match exports.iter().filter(|it| it.network == network).map(|it| it.next).max() {
+            None => {
+                let unproved = format!(
+                    "{store} may be an old copy, and `former_exports` lacks the export that would show it"
+                );
+                self.lines.insert(unproved);
+            }
+            Some(end) if end > next => {
+                self.add(format!(
+                    "{store} is behind its export, and lacks the client's requests {next} to {}",
+                    end - 1
+                ));
+            }
+            Some(_) => {}
         }
     }
 

@@ -14,7 +14,7 @@
 mod losses;
 mod source;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ use self::source::{Sink, Source};
 use crate::config::{Config, Place};
 use crate::counter::Counter;
 use crate::error::Error;
+use crate::former_export::FormerExport;
 use crate::ledger::TIMEOUT;
 use crate::outbox::Outbox;
 use crate::past::{Mark, Past, Stage};
@@ -66,6 +67,7 @@ pub struct Importer {
     records: Records,
     /// Those that the store has yet to import, by name.
     former_stores: Vec<([u8; 32], Source)>,
+    former_exports: Vec<FormerExport>,
     give_up_keys: Option<String>,
     /// Whether it begins before any call needs it.
     is_eager: bool,
@@ -90,6 +92,9 @@ impl Importer {
                 former_stores.push((name_of(place), Source::former(store, Tags { network, ..tags })));
             }
         }
+        let needed = if former_stores.is_empty() { &[][..] } else { &config.former_exports };
+        let former_exports =
+            needed.iter().map(|folder| FormerExport::read(folder, id)).collect::<anyhow::Result<_>>()?;
         let has_a_past = Counter::read(store).await?.has_old_orders
             || !former_stores.is_empty()
             || tags.network.predecessor().is_some();
@@ -99,6 +104,7 @@ impl Importer {
             own: Source::own(store.clone(), tags),
             records: records.space(SPACE),
             former_stores,
+            former_exports,
             give_up_keys: config.give_up_keys.clone(),
             is_eager: has_a_past && config.callers.iter().any(|caller| !caller.read_only),
             found: None,
@@ -219,12 +225,17 @@ impl Importer {
         let sink = Sink { outbox: &self.outbox, store: &self.own.store };
         let (mut losses, mut past) =
             if is_first || has_old_orders { self.import_own(&sink).await? } else { Default::default() };
-        let mut sources = vec![&self.own];
+        let (mut sources, mut reached) = (vec![&self.own], BTreeMap::new());
         for (_, former) in &self.former_stores {
             past.0.insert(Mark::FormerStores);
             // A store that has finished its own import has nothing to add to an export that carried the mark.
-            if is_first || Record::read(&former.store).await?.is_none() {
-                losses.add_unread(&Counter::read_former(&former.store).await?, former.tags.network);
+            let has_imported = Record::read(&former.store).await?.is_some();
+            if is_first || !has_imported {
+                let counter = Counter::read_former(&former.store).await?;
+                losses.add_unread(&counter, former.tags.network);
+                // No order without a tag comes after an import.
+                let furthest = reached.entry(former.tags.network).or_insert(0);
+                *furthest = if has_imported { u64::MAX } else { counter.next.max(*furthest) };
                 former.import_orders(&sink, &self.client).await?;
                 former.import_strays(&sink, &mut losses, &mut past).await?;
                 sources.push(former);
@@ -234,6 +245,9 @@ impl Importer {
             source.import_rejections(&sink).await?;
         }
         if is_first {
+            for (network, next) in reached.into_iter().filter(|&(_, next)| next < u64::MAX) {
+                losses.add_lag(network, next, &self.former_exports);
+            }
             past.0.extend(losses.has_keyless_orders().then_some(Mark::Keyless));
             let known = Vec::from_iter(self.former_stores.iter().map(|(_, former)| former.tags.network));
             losses.add_networks(self.own.tags.network, &known);

@@ -20,6 +20,7 @@ use crate::new_network::refounded_from;
 use crate::shell;
 
 const PAY: &str = "/v1/payments?wait=60";
+const EXPORT: &str = "former_exports = ['export']";
 
 /// A call to the old gateway, and its answer.
 #[derive(Deserialize)]
@@ -130,8 +131,11 @@ fn export_and_then_import(release: &str) {
 
     let mut gateways = Vec::new();
     for (client, former) in [format!("{:?}", kept.path().join("store")), database].iter().enumerate() {
-        let mut importing =
-            gateway_of(&new, client, &format!("store = 'store-{client}'\nformer_stores = [{former}]"));
+        let mut importing = gateway_of(
+            &new,
+            client,
+            &format!("store = 'store-{client}'\nformer_stores = [{former}]\n{EXPORT}"),
+        );
         import_through_kills(&mut importing, release);
         assert_only_new_keys_pay(&new, &importing, client, &calls[client]);
         gateways.push(importing);
@@ -234,13 +238,22 @@ fn an_import_begins_again_if_its_store_goes_back_under_it() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("G705", fails_with = "the key paid again")]
 fn an_old_key_does_not_pay_again_after_an_export_though_its_former_store_is_behind() {
     let (cluster, postgres, [_, calls]) = unpack("486dc0ef");
-    postgres.sql("DELETE FROM epochal_gateway WHERE key LIKE 'kbank%own'");
+    let own = calls.iter().find(|call| call.key == "own").unwrap();
+    // A copy from just before that order lacks its row, and has its sequence as the next. That is at byte 121 of the row.
+    postgres.sql(
+        "WITH lost AS (DELETE FROM epochal_gateway WHERE key LIKE 'kbank%own' RETURNING substring(value, 121, 8) AS next) \
+         UPDATE epochal_gateway SET value = overlay(value PLACING next FROM 1) FROM lost WHERE key = 's'",
+    );
     let (new, former) = (refounded_from(cluster, 1), postgres.setting().replace("store = ", ""));
-    let (gateway, before) =
-        (gateway_of(&new, 1, &format!("store = 'store'\nformer_stores = [{former}]")), paid(&new, 1));
-    repeat(&gateway, calls.iter().find(|call| call.key == "own").unwrap());
-    assert_eq!(paid(&new, 1), before, "the key paid again");
+    let before = paid(&new, 1);
+    for (export, words) in [("", "may be an old copy"), (EXPORT, "is behind its export")] {
+        let gateway = gateway_of(&new, 1, &format!("store = 'store'\nformer_stores = [{former}]\n{export}"));
+        until("it says what the store lacks", || {
+            let (_, answer) = gateway.api().try_post(PAY, &own.key, &own.body).unwrap();
+            assert_eq!(paid(&new, 1), before, "the key paid again");
+            answer.to_string().contains(words)
+        });
+    }
 }

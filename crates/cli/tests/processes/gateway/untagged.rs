@@ -198,7 +198,8 @@ fn a_rejection_in_a_former_store_of_format_1_stands_after_an_export() {
     let old = Banks::start();
     let postgres = old_store(&Outsider::new(&old), FIRST, vec![old_rejection()]);
     let (new, former) = (old.successor(), postgres.setting().replace("store = ", ""));
-    let gateway = new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{former}]"));
+    let mut gateway = new.gateway_with(0, &format!("store = 'store'\nformer_stores = [{former}]"));
+    assert!(gateway.give_up_keys().contains("may be an old copy"));
     assert_eq!(
         [1, 1, 2].map(|it| send(&gateway.api(), &one(it, "5.00"))),
         ["RJCT CNOR", "RJCT CNOR", "ACSP"]
