@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use epochal_client::{DecryptionKey, SigningKey};
-use epochal_keys::{Location, Secret};
+use epochal_keys::{Location, PASSPHRASE_FILE, Secret};
 use epochal_node::write_key;
 use epochal_protocol::{KeyUse, NetworkId, OfferedKey, PublicKey, Refusal, SecretKey, SigningDomain};
 use serde_json::json;
@@ -13,9 +13,6 @@ use serde_json::json;
 use crate::directory::ENCRYPTION_KEY_PREFIX;
 use crate::output::Output;
 use crate::owner;
-
-/// Names a file whose first line is the passphrase or PIN, for where there is no terminal to ask at.
-const PASSPHRASE_FILE: &str = "EPOCHAL_PASSPHRASE_FILE";
 
 #[derive(clap::Args)]
 #[command(

@@ -176,8 +176,7 @@ impl Submitted {
     async fn receipt(&self, deadline: Duration) -> Result<Arc<VerifiedReceipt>, Error> {
         let began = Instant::now();
         if let Ok(Ok(receipt)) = timeout(deadline, self.result.wait()).await
-            && self.client.release(receipt.verified_at(), Ok::<_, Error>(())).is_ok()
-            && self.client.network().check_trust().is_ok()
+            && self.client.still_trusts(receipt.verified_at()).is_ok()
         {
             return Ok(receipt.clone());
         }

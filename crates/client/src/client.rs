@@ -177,6 +177,12 @@ impl Client {
         outcome
     }
 
+    /// Fails unless an answer that was kept may still be shown. Its call began when the latest checkpoint was of that epoch.
+    pub fn still_trusts(&self, since: Epoch) -> Result<(), Error> {
+        self.network().check_trust()?;
+        self.0.verifier.release(since)
+    }
+
     /// Runs a call between those two, with the time that is left.
     async fn fenced<T, F: Future<Output = Result<T, Error>>>(
         &self,
@@ -189,8 +195,8 @@ impl Client {
         self.release(admitted_at, call(deadline.saturating_sub(began.elapsed())).await)
     }
 
-    /// The position that a read which starts now must reach.
-    pub(crate) fn min_position(&self) -> Result<Position, Error> {
+    /// The position that a read which starts now must reach. It is [`Self::seen`], after a look at the position's file.
+    pub fn min_position(&self) -> Result<Position, Error> {
         if let Some(disk) = self.0.verifier.disk.get() {
             self.resume(disk.file.read().map_err(|error| unusable_disk(Stage::NotSent, &error))?);
         }

@@ -144,6 +144,11 @@ impl Feed {
 
     /// The next items, or none if there is nothing new. All the items of one entry come together.
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
+        Ok(self.poll_entries(deadline).await?.iter().flat_map(FeedItem::all_of).collect())
+    }
+
+    /// The same as whole entries.
+    pub async fn poll_entries(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
         let began = Instant::now();
         let left = || deadline.saturating_sub(began.elapsed());
         let admitted_at = self.client.admit(deadline).await?;
@@ -165,7 +170,7 @@ impl Feed {
             }
         }
         let page = self.client.release(admitted_at, Ok::<_, Error>(page))?;
-        Ok(self.pass(page).iter().flat_map(FeedItem::all_of).collect())
+        Ok(self.pass(page))
     }
 
     /// The next entries, each with its receipt. It asks one endpoint, where [`Self::poll`] waits for most.

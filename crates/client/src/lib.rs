@@ -105,15 +105,15 @@ pub use {
     notes::{AccountLimits, Allowance},
     opening::{Profile, ProfileError, Session},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
-    record_lock::set_lock_timeout,
+    record_lock::{PerProcess, set_lock_timeout},
     sealing::{DecryptionKey, SealError, seal},
-    signer::Signer,
+    signer::{ExpandedKey, Signer, randomised_body},
     signing_key::{ExternalKey, SignError, SigningKey},
     transport::access::Options,
     trust::file as trust_file,
     trust::network::{Network, now},
     trust::seen::{Seen, SeenFile},
-    verified::{VerifiedBalance, VerifiedReceipt},
+    verified::{Run, VerifiedBalance, VerifiedReceipt},
 };
 
 /// One list of `sdk/files.json`, which every SDK's tests read.

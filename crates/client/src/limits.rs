@@ -73,5 +73,7 @@ pub const ANCESTOR_STRIDE: u64 = 128;
 /// Endpoints that are asked at once for a first checkpoint, and the time that each gets.
 pub const DISCOVERY_WIDTH: usize = 16;
 pub const DISCOVERY_TIMEOUT: Duration = ms(15_000);
+/// How soon a conflict that could not be saved is tried again.
+pub const SAVE_RETRY: Duration = ms(1_000);
 /// A follower starts its call afresh this often while the log is quiet.
 pub const FOLLOW_ROUND: Duration = ms(10_000);

@@ -1,25 +1,86 @@
 //! POSIX record locks, which every SDK and the command take on the files that they share.
 
 use std::fs::File;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Condvar, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 const RETRY: Duration = Duration::from_millis(1);
 
-static TIMEOUT: Mutex<Duration> = Mutex::new(Duration::from_secs(30));
+static TIMEOUT_MICROS: AtomicU64 = AtomicU64::new(30_000_000);
 
 /// Sets how long this process waits for a file that another program has locked, since that one may be paused. It is 30 s
 /// at first.
 pub fn set_lock_timeout(timeout: Duration) {
-    *TIMEOUT.lock() = timeout;
+    TIMEOUT_MICROS.store(timeout.as_micros().try_into().unwrap_or(u64::MAX), Relaxed);
 }
 
 pub(crate) fn lock_timeout() -> Duration {
-    *TIMEOUT.lock()
+    Duration::from_micros(TIMEOUT_MICROS.load(Relaxed))
+}
+
+/// A value for a `static`, which a forked child gets anew. The child lacks the thread that may have held its parent's lock.
+#[derive(Default)]
+pub struct PerProcess<T>(OnceLock<Box<Generation<T>>>);
+
+struct Generation<T> {
+    process: u32,
+    value: T,
+    child: PerProcess<T>,
+}
+
+impl<T: Default> PerProcess<T> {
+    /// It has no value yet.
+    pub const fn new() -> Self {
+        Self(OnceLock::new())
+    }
+
+    /// This process's value.
+    pub fn get(&self) -> &T {
+        let process = std::process::id();
+        let new = || Box::new(Generation { process, value: T::default(), child: Self::new() });
+        let mut generation = self.0.get_or_init(new);
+        // An ancestor that has ended may have had the same id.
+        while generation.process != process || generation.child.0.get().is_some() {
+            generation = generation.child.0.get_or_init(new);
+        }
+        &generation.value
+    }
+}
+
+/// A record lock belongs to the whole process, and closing any copy of its file releases it. So threads take turns before they
+/// open the file.
+///
+/// It is built on the standard library's locks. Those of `parking_lot` list their waiters in one table, which a fork leaves stale.
+pub(crate) struct Turn(PerProcess<(Mutex<bool>, Condvar)>);
+
+/// The turn ends when this is dropped.
+pub(crate) struct Taken<'a>(&'a (Mutex<bool>, Condvar));
+
+impl Turn {
+    pub const fn new() -> Self {
+        Self(PerProcess::new())
+    }
+
+    pub fn take(&self, timeout: Duration) -> io::Result<Taken<'_>> {
+        let turn @ (is_taken, freed) = self.0.get();
+        let is_taken = is_taken.lock().unwrap_or_else(PoisonError::into_inner);
+        let waited = freed.wait_timeout_while(is_taken, timeout, |is_taken| *is_taken);
+        let (mut is_taken, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        if std::mem::replace(&mut *is_taken, true) { Err(still_locked()) } else { Ok(Taken(turn)) }
+    }
+}
+
+impl Drop for Taken<'_> {
+    fn drop(&mut self) {
+        let (is_taken, freed) = self.0;
+        *is_taken.lock().unwrap_or_else(PoisonError::into_inner) = false;
+        freed.notify_one();
+    }
 }
 
 /// Takes the lock, which lasts until the file is closed. It polls, since the kernel's own wait has no timeout.
@@ -35,7 +96,7 @@ pub(crate) fn lock_exclusively(file: &File, timeout: Duration) -> io::Result<()>
 }
 
 /// The error of a wait for a lock that has timed out.
-pub(crate) fn still_locked() -> io::Error {
+fn still_locked() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "another program holds its lock, and may be paused")
 }
 

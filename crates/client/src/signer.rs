@@ -31,7 +31,7 @@ pub struct Signer {
     network: NetworkId,
     key: SigningKey,
     /// Absent for an external key.
-    hedged: Option<HedgedKey>,
+    hedged: Option<ExpandedKey>,
     sender: Sender,
     next: Mutex<Sequence>,
 }
@@ -42,7 +42,7 @@ impl Signer {
     pub fn new(network: NetworkId, key: impl Into<SigningKey>, sender: Sender, next: Sequence) -> Self {
         let key = key.into();
         let hedged = match &key {
-            SigningKey::Local(key) => Some(HedgedKey::new(key)),
+            SigningKey::Local(key) => Some(ExpandedKey::hedged(key)),
             SigningKey::External(_) => None,
         };
         Self { network, hedged, key, sender, next: Mutex::new(next) }
@@ -74,7 +74,7 @@ impl Signer {
                 let sign = |message: &[u8]| hedged.sign(message);
                 Request::sign_with(self.network, self.key.public(), id, operation, deadline, sign)?
             }
-            None => self.key.sign_body(self.network, &randomised(id, operation, deadline))?,
+            None => self.key.sign_body(self.network, &randomised_body(id, operation, deadline))?,
         })
     }
 
@@ -107,8 +107,9 @@ pub(crate) fn sign_tagged(
     key.sign_body(network, &Request::body_with_tag(id, operation, deadline.unwrap_or(NO_DEADLINE), tag))
 }
 
-/// A body that means the same as the plain one, and that no other request is likely to have.
-fn randomised(id: RequestId, operation: &Operation, deadline: Option<Time>) -> Vec<u8> {
+/// A body that means the same as the plain one, and that no other request is likely to have. It is for a key that cannot
+/// be hedged.
+pub fn randomised_body(id: RequestId, operation: &Operation, deadline: Option<Time>) -> Vec<u8> {
     let noise = getrandom::u64().expect("the operating system has randomness");
     let far = Time(FAR_DEADLINES.start + noise % (FAR_DEADLINES.end - FAR_DEADLINES.start));
     match deadline {
@@ -117,30 +118,37 @@ fn randomised(id: RequestId, operation: &Operation, deadline: Option<Time>) -> V
     }
 }
 
-/// An Ed25519 key whose nonce prefix (RFC 8032, section 5.1.6) is hashed together with fresh randomness. Each nonce
-/// still depends on the secret and on the message, so bad randomness cannot leak the key. Verifiers see no difference.
-struct HedgedKey {
+/// The secret scalar and the nonce prefix that an Ed25519 seed stands for (RFC 8032, section 5.1.5).
+pub struct ExpandedKey {
     secret: ExpandedSecretKey,
     public: VerifyingKey,
 }
 
-impl HedgedKey {
-    fn new(key: &SecretKey) -> Self {
-        let mut noise = [0; 32];
-        getrandom::fill(&mut noise).expect("the operating system has randomness");
-        let mut secret = ExpandedSecretKey::from(key.seed());
-        let prefix = Sha512::new().chain_update(secret.hash_prefix).chain_update(noise).finalize();
-        secret.hash_prefix.copy_from_slice(&prefix[..32]);
+impl ExpandedKey {
+    /// The same message always gets the same signature.
+    pub fn new(key: &SecretKey) -> Self {
+        let secret = ExpandedSecretKey::from(key.seed());
         Self { public: VerifyingKey::from(&secret), secret }
     }
 
-    fn sign(&self, message: &[u8]) -> Signature {
+    /// The prefix is hashed together with fresh randomness, so no other copy makes the same signatures. Each nonce still depends
+    /// on the secret and on the message, so bad randomness cannot leak the key. Verifiers see no difference.
+    pub fn hedged(key: &SecretKey) -> Self {
+        let (mut key, mut noise) = (Self::new(key), [0; 32]);
+        getrandom::fill(&mut noise).expect("the operating system has randomness");
+        let prefix = Sha512::new().chain_update(key.secret.hash_prefix).chain_update(noise).finalize();
+        key.secret.hash_prefix.copy_from_slice(&prefix[..32]);
+        key
+    }
+
+    /// Signs exactly these bytes.
+    pub fn sign(&self, message: &[u8]) -> Signature {
         Signature(raw_sign::<Sha512>(&self.secret, message, &self.public).to_bytes())
     }
 }
 
-impl std::fmt::Debug for HedgedKey {
+impl std::fmt::Debug for ExpandedKey {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("HedgedKey").finish_non_exhaustive()
+        f.debug_struct("ExpandedKey").finish_non_exhaustive()
     }
 }

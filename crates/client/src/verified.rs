@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochal_protocol::log_tree::{RangeProof, Subtree, cover};
 use epochal_protocol::{
     Account, CommitProof, Domain, Entry, Epoch, Freeze, Hash, Invalid, LedgerHead, Operation, Outcome,
-    Position, ProvedEntries, Receipt, Refusal, Request, RequestId, Time,
+    Position, ProvedEntries, Receipt, Refusal, Request, RequestId, Time, codec,
 };
 
 /// An account as it stood after the entry at `position`.
@@ -56,12 +56,12 @@ impl Run {
         Ok(Arc::new(Self { proved, commit_proof, head: head.position }))
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.proved.entries.len()
     }
 
     /// The receipt of the entry at this index, which must be that of a request with this id, or of the fence that voided it.
-    pub fn receipt(self: Arc<Self>, index: usize, id: RequestId) -> Result<VerifiedReceipt, Invalid> {
+    pub(crate) fn receipt(self: Arc<Self>, index: usize, id: RequestId) -> Result<VerifiedReceipt, Invalid> {
         let entry = self.proved.entries[index].clone();
         if !entry.uses(id) {
             return Err(Invalid::Shape("the receipt is for another sequence"));
@@ -69,28 +69,43 @@ impl Run {
         Ok(VerifiedReceipt { entry, retries: 0, run: self })
     }
 
-    /// The proof of one entry alone. The run's entries and its proof cover the whole tree between them, so every
-    /// subtree that is needed is one of those or is made of them.
-    fn proof_of(&self, position: Position) -> RangeProof {
+    /// Its encoding as a [`LogPage`](epochal_protocol::LogPage).
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(&self.proved, &self.commit_proof))
+    }
+
+    /// The proof of each entry alone, in order.
+    pub fn proofs(&self) -> Vec<RangeProof> {
+        let mut known = self.subtrees();
+        self.proved.entries.iter().map(|entry| self.proof_of(entry.position, &mut known)).collect()
+    }
+
+    /// The run's entries and its proof cover the whole tree between them, so every subtree that a proof needs is one of these or
+    /// is made of them.
+    fn subtrees(&self) -> BTreeMap<Subtree, Hash> {
         let ProvedEntries { entries, proof } = &self.proved;
         let first = entries[0].position.0 - 1;
         let leaves = (first..).zip(entries).map(|(index, entry)| (Subtree { level: 0, index }, entry.hash()));
         let before = cover(0..first).zip(proof.before.iter().copied());
         let after = cover(first + entries.len() as u64..self.head.0).zip(proof.after.iter().copied());
-        let known = before.chain(leaves).chain(after).collect();
+        before.chain(leaves).chain(after).collect()
+    }
+
+    fn proof_of(&self, position: Position, known: &mut BTreeMap<Subtree, Hash>) -> RangeProof {
         let Ok(proof) = RangeProof::build(position.0 - 1..position.0, self.head.0, |subtree| {
-            Ok::<_, Infallible>(hash_of(subtree, &known))
+            Ok::<_, Infallible>(hash_of(subtree, known))
         });
         proof
     }
 }
 
-fn hash_of(subtree: Subtree, known: &BTreeMap<Subtree, Hash>) -> Hash {
-    known.get(&subtree).copied().unwrap_or_else(|| {
-        let child =
-            |side| hash_of(Subtree { level: subtree.level - 1, index: 2 * subtree.index + side }, known);
-        Domain::LOG_NODE.join(&child(0), &child(1))
-    })
+fn hash_of(subtree: Subtree, known: &mut BTreeMap<Subtree, Hash>) -> Hash {
+    if let Some(hash) = known.get(&subtree) {
+        return *hash;
+    }
+    let [left, right] = [0, 1]
+        .map(|side| hash_of(Subtree { level: subtree.level - 1, index: 2 * subtree.index + side }, known));
+    *known.entry(subtree).or_insert(Domain::LOG_NODE.join(&left, &right))
 }
 
 impl VerifiedReceipt {
@@ -105,8 +120,13 @@ impl VerifiedReceipt {
     /// The proof of this entry alone, for anyone who trusts the same checkpoints. Entries arrive with proofs that they
     /// share, so this one is derived on demand.
     pub fn receipt(&self) -> Receipt {
-        let (proof, commit_proof) = (self.run.proof_of(self.entry.position), self.run.commit_proof.clone());
-        Receipt { entry: self.entry.clone(), proof, commit_proof }
+        let proof = self.run.proof_of(self.entry.position, &mut self.run.subtrees());
+        Receipt { entry: self.entry.clone(), proof, commit_proof: self.run.commit_proof.clone() }
+    }
+
+    /// The entries with which it was proved.
+    pub fn run(&self) -> &Arc<Run> {
+        &self.run
     }
 
     /// Whether all that was asked was done. If not, the ledger refused the request or some of its transfers.

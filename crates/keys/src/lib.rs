@@ -32,7 +32,7 @@ use epochal_protocol::PublicKey;
 pub use self::error::Error;
 pub use self::file::{read_file, write_encrypted};
 use self::module::ModuleKey;
-pub use self::secret::{Secret, read_secret};
+pub use self::secret::{PASSPHRASE_FILE, Secret, read_secret};
 pub use self::uri::Uri;
 
 /// Where a key is kept.

@@ -13,7 +13,7 @@ use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, SessionState, UserType};
 use cryptoki::types::AuthPin;
-use epochal_client::ExternalKey;
+use epochal_client::{ExternalKey, PerProcess};
 use epochal_protocol::{PublicKey, Signature};
 use parking_lot::{Mutex, RwLock};
 
@@ -23,9 +23,9 @@ use crate::{Error, Secret, Uri, read_secret};
 const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
 /// How often this process has restarted a module. A handle from before a restart may name another key after it.
-static RESTARTS: RwLock<u64> = RwLock::new(0);
+static RESTARTS: PerProcess<RwLock<u64>> = PerProcess::new();
 /// The tokens in which keys have been opened. Those log in again by themselves.
-static TOKENS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+static TOKENS: PerProcess<Mutex<BTreeSet<String>>> = PerProcess::new();
 
 /// A key pair in a token. It logs in again if its session is lost, as when the module restarts or fails over.
 pub struct ModuleKey {
@@ -52,10 +52,10 @@ struct Opened {
 impl ModuleKey {
     pub fn open(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Self, Error> {
         let pin = pin_of(uri, ask)?;
-        let restarts = RESTARTS.read();
+        let restarts = RESTARTS.get().read();
         let opened = Opened::find(log_in(uri, false, &pin)?, uri, *restarts)?;
         let public = opened.public;
-        TOKENS.lock().insert(uri.token.clone());
+        TOKENS.get().lock().insert(uri.token.clone());
         Ok(Self {
             uri: uri.clone(),
             public,
@@ -83,13 +83,13 @@ impl ModuleKey {
     fn sign_or_reopen(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
         let State { pin, opened } = &mut *self.state.lock();
         {
-            let restarts = RESTARTS.read();
+            let restarts = RESTARTS.get().read();
             let current = opened.as_ref().filter(|opened| opened.restarts == *restarts);
             if let Some(Ok(signature)) = current.map(|opened| opened.sign(message)) {
                 return Ok(signature);
             }
         }
-        let mut restarts = RESTARTS.write();
+        let mut restarts = RESTARTS.get().write();
         *opened = None;
         let known = pin.as_ref().ok_or_else(|| Error::WrongPin(self.uri.token.clone()))?;
         let reopened = self.reopen(known, &mut restarts);
@@ -189,7 +189,7 @@ fn is_used_by_host(module: &Path) -> bool {
     let Ok(module) = Pkcs11::new(module) else { return false };
     module.get_slots_with_token().unwrap_or_default().into_iter().any(|slot| {
         let state = || module.open_ro_session(slot)?.get_session_info().map(|it| it.session_state());
-        module.get_token_info(slot).is_ok_and(|token| !TOKENS.lock().contains(token.label()))
+        module.get_token_info(slot).is_ok_and(|token| !TOKENS.get().lock().contains(token.label()))
             && state().is_ok_and(|state| state == SessionState::RoUser)
     })
 }

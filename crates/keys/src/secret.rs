@@ -5,6 +5,9 @@ use std::path::Path;
 
 use zeroize::Zeroizing;
 
+/// The variable that names a file whose first line is the passphrase or PIN, for where there is nobody to ask.
+pub const PASSPHRASE_FILE: &str = "EPOCHAL_PASSPHRASE_FILE";
+
 /// A passphrase or a PIN. It is wiped when dropped.
 pub type Secret = Zeroizing<String>;
 

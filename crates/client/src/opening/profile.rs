@@ -82,10 +82,33 @@ impl Profile {
 
     /// Like [`Self::options`], for a program that reads files in its own way.
     pub fn options_with(&self, read: impl Fn(&Path) -> io::Result<Vec<u8>>) -> Result<Options, ProfileError> {
-        let token = self.token_file.as_deref().map(|file| read_text(file, &read)).transpose()?;
+        self.checked_options(self.read_token(&read)?, read)
+    }
+
+    /// Like [`Self::options`], for a program that has its credential from elsewhere than the profile's file.
+    pub fn options_with_token(&self, token: Option<String>) -> Result<Options, ProfileError> {
+        self.checked_options(token, |path| std::fs::read(path))
+    }
+
+    /// Reads the credential alone.
+    pub fn token(&self) -> Result<Option<String>, ProfileError> {
+        self.read_token(|path| std::fs::read(path))
+    }
+
+    fn read_token(
+        &self,
+        read: impl Fn(&Path) -> io::Result<Vec<u8>>,
+    ) -> Result<Option<String>, ProfileError> {
+        self.token_file.as_deref().map(|file| Ok(read_text(file, read)?.trim().to_owned())).transpose()
+    }
+
+    fn checked_options(
+        &self,
+        token: Option<String>,
+        read: impl Fn(&Path) -> io::Result<Vec<u8>>,
+    ) -> Result<Options, ProfileError> {
         let ca_pem = self.ca_file.as_deref().map(|file| read(file).map_err(cannot("read", file)));
-        let options =
-            Options { token: token.map(|token| token.trim().to_owned()), ca_pem: ca_pem.transpose()? };
+        let options = Options { token, ca_pem: ca_pem.transpose()? };
         if let (Err(why), Some(file)) = (options.check_certificates(), &self.ca_file) {
             return Err(ProfileError::Invalid(format!("cannot use {}: {why}", file.display())));
         }
@@ -123,11 +146,13 @@ fn read_text(path: &Path, read: impl Fn(&Path) -> io::Result<Vec<u8>>) -> Result
         char::decode_utf16(pairs.iter().copied().map(unit)).map(Result::ok).collect()
     };
     let decode = |bytes: Vec<u8>| {
-        let text = match &bytes[..] {
+        let text: Option<String> = match &bytes[..] {
             [0xff, 0xfe, rest @ ..] => utf16(rest, u16::from_le_bytes),
             [0xfe, 0xff, rest @ ..] => utf16(rest, u16::from_be_bytes),
             [0xef, 0xbb, 0xbf, rest @ ..] | rest => str::from_utf8(rest).ok().map(String::from),
         };
+        // UTF-16 with no mark can pass for UTF-8, with a zero beside each letter.
+        let text = text.filter(|text| !text.contains('\0'));
         text.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is not in UTF-8; save it as that"))
     };
     read(path).and_then(decode).map_err(cannot("read", path))

@@ -18,17 +18,37 @@ impl Client {
     /// Trust starts from the trust file. If there is none yet, it starts from the profile's digest, whose checkpoint is looked
     /// for until `timeout` has passed. This fails if that trust has expired or met a conflict, or if the file cannot be written.
     ///
-    /// The client saves each checkpoint and any conflict as it hears of them, and tries a failed save again when it next hears
-    /// checkpoints. It also [keeps its position](Self::keep_position_beside) and obeys renewals, so there is nothing to close.
+    /// The client saves each checkpoint as it hears of it, and saves a conflict before any call reports it. A save that fails is
+    /// logged with `tracing`, and tried again. The client also [keeps its position](Self::keep_position_beside) and obeys
+    /// renewals, so there is nothing to close.
     pub async fn open(profile: &Profile, timeout: Duration) -> Result<Self, ProfileError> {
-        let client = start::client(profile, profile.options()?, timeout).await?;
+        Self::open_with(profile, profile.options()?, timeout, |error| tracing::error!("{error}")).await
+    }
+
+    /// The same with [these options](Profile::options_with_token). A save of trust that fails later is told to `report`, once
+    /// until one succeeds or fails for another reason.
+    pub async fn open_with(
+        profile: &Profile,
+        options: Options,
+        timeout: Duration,
+        report: impl Fn(&ProfileError) + Send + Sync + 'static,
+    ) -> Result<Self, ProfileError> {
+        let client = start::client(profile, options, timeout).await?;
         client.network().check_trust().map_err(Error::Trust)?;
         let Some(beside) = profile.position_beside() else { return Ok(client) };
         client.keep_position_beside(beside);
         let file = &client.verifier().disk.get().expect("the position is kept").file;
         if let Some(writer) = TrustWriter::of(profile, file) {
             writer.save_if_changed(&client.network().current())?;
-            client.network().on_checkpoints(move |trust| _ = writer.save_if_changed(trust));
+            let reported = Mutex::new(None);
+            client.network().on_checkpoints(move |trust| {
+                let failure = writer.save_if_changed(trust).err();
+                let text = failure.as_ref().map(ProfileError::to_string);
+                if std::mem::replace(&mut *reported.lock(), text.clone()) != text {
+                    failure.iter().for_each(&report);
+                }
+                failure.is_none()
+            });
         }
         Ok(client)
     }

@@ -23,13 +23,12 @@ use std::time::{Duration, Instant};
 
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{KeyTag, NetworkId, Operation, Request, RequestId, Sender, Sequence, Time};
-use parking_lot::Mutex;
 
 pub use self::import::{Imported, OldFolders, UsedTwice};
 use self::likeness::Likeness;
 pub use self::reference::reference_of;
 use crate::durable::{folder_of, read_if_any, replace_privately};
-use crate::record_lock::{lock_exclusively, lock_timeout, still_locked};
+use crate::record_lock::{Turn, lock_exclusively, lock_timeout};
 use crate::signer::sign_tagged;
 use crate::{Client, Code, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
 
@@ -452,10 +451,8 @@ impl Outbox {
     ) -> Result<T, OutboxError> {
         self.create()?;
         let began = Instant::now();
-        // It is a POSIX record lock, the only kind that Java can take. Such a lock belongs to the whole process, and
-        // closing any copy of the file releases it, so threads take turns before they open the file.
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.try_lock_for(timeout).ok_or_else(still_locked)?;
+        static TURN: Turn = Turn::new();
+        let _turn = TURN.take(timeout)?;
         let lock = File::create(self.folder.join("lock"))?;
         lock_exclusively(&lock, timeout.saturating_sub(began.elapsed()))?;
         work()

@@ -6,10 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use epochal_protocol::{Hash, SavedTrust, codec};
-use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 
 use crate::durable::{folder_of, sync_folder_of};
-use crate::record_lock::{lock_exclusively, lock_timeout};
+use crate::record_lock::{Taken, Turn, lock_exclusively, lock_timeout};
 
 pub const MAGIC: &[u8] = b"epochal trust 1\n";
 
@@ -64,12 +63,21 @@ pub fn decode(path: &Path) -> io::Result<(SavedTrust, Vec<Hash>)> {
     codec::decode(bytes).map_err(io::Error::other)
 }
 
-/// The lock is on a file of its own, since the trust file is replaced by a rename. It is a POSIX record lock, the one kind
-/// that every SDK's language has. That belongs to the whole process, so its threads take turns first. Only a renewal holds
-/// two: the position file's, and then the trust file's.
-pub fn lock(path: &Path) -> io::Result<(File, ReentrantMutexGuard<'static, ()>)> {
-    static TURN: ReentrantMutex<()> = ReentrantMutex::new(());
-    let turn = TURN.lock();
+/// Locks a trust file.
+pub fn lock(path: &Path) -> io::Result<(File, Taken<'static>)> {
+    static TURN: Turn = Turn::new();
+    lock_in(&TURN, path)
+}
+
+/// Locks a position's file. Only a renewal holds both locks, and it takes this one first.
+pub fn lock_position(path: &Path) -> io::Result<(File, Taken<'static>)> {
+    static TURN: Turn = Turn::new();
+    lock_in(&TURN, path)
+}
+
+/// The lock is on a file of its own, since the file is replaced by a rename.
+fn lock_in(turn: &'static Turn, path: &Path) -> io::Result<(File, Taken<'static>)> {
+    let turn = turn.take(lock_timeout())?;
     let file = File::options().append(true).create(true).open(path.with_added_extension("lock"))?;
     lock_exclusively(&file, lock_timeout())?;
     Ok((file, turn))

@@ -2,7 +2,8 @@
 //! have learned of each validator.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -42,6 +43,8 @@ struct Shared {
     sound_until: AtomicU64,
     /// Held while checkpoints are verified, so that `state` is locked only to take the result.
     updating: Mutex<()>,
+    /// While it is set, no commit proof is accepted, and nobody is told why yet.
+    is_saving_conflict: AtomicBool,
     moved: Notify,
     listener: OnceLock<Listener>,
     endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
@@ -63,7 +66,8 @@ pub(crate) struct Ancestor {
     pub precedes_recovery: bool,
 }
 
-type Listener = Box<dyn Fn(&LightClient) + Send + Sync>;
+/// It saves the trust, and says whether it could.
+type Listener = Box<dyn Fn(&LightClient) -> bool + Send + Sync>;
 type Verdict = Arc<SetOnce<Result<LedgerHead, TrustError>>>;
 
 impl Network {
@@ -76,6 +80,7 @@ impl Network {
                 commit_proofs: VecDeque::new(),
             }),
             updating: Mutex::default(),
+            is_saving_conflict: false.into(),
             moved: Notify::new(),
             listener: OnceLock::new(),
             endpoints: Mutex::default(),
@@ -164,15 +169,13 @@ impl Network {
     }
 
     /// Has the trust shown to `listener` after each page of checkpoints, on a thread that may block. There can be only one.
-    pub(crate) fn on_checkpoints(&self, listener: impl Fn(&LightClient) + Send + Sync + 'static) {
+    pub(crate) fn on_checkpoints(&self, listener: impl Fn(&LightClient) -> bool + Send + Sync + 'static) {
         assert!(self.0.listener.set(Box::new(listener)).is_ok(), "a network has one listener");
     }
 
-    /// It blocks for as long as the listener does.
-    pub(crate) fn tell_listener(&self) {
-        if let Some(listener) = self.0.listener.get() {
-            listener(&self.current());
-        }
+    /// It blocks for as long as the listener does, and returns false if that has failed.
+    pub(crate) fn tell_listener(&self) -> bool {
+        self.0.listener.get().is_none_or(|listener| listener(&self.current()))
     }
 
     pub(crate) fn current(&self) -> Arc<LightClient> {
@@ -244,6 +247,12 @@ impl Network {
 
     /// Each commit proof is verified once, on a thread where a millisecond of pairings holds up no other task.
     async fn check(&self, commit_proof: &CommitProof) -> Result<LedgerHead, TrustError> {
+        while self.0.is_saving_conflict.load(SeqCst) {
+            let moved = Box::pin(self.0.moved.notified());
+            if self.0.is_saving_conflict.load(SeqCst) {
+                moved.await;
+            }
+        }
         let now = now();
         let known = {
             let state = self.0.state.read();
@@ -325,32 +334,53 @@ impl Network {
 
     async fn update(&self, page: Vec<CertifiedCheckpoint>) -> Result<(), TrustError> {
         let network = self.clone();
-        let update = move || {
-            let alone = network.0.updating.lock();
-            let (mut light_client, mut moved) = (network.light_client(), false);
-            let heard = page.into_iter().try_for_each(|certified| {
-                moved |= light_client.update(certified, now())?;
-                Ok(())
-            });
-            if moved || matches!(heard, Err(TrustError::Conflict(_))) {
-                network.0.sound_until.store(light_client.sound_until().0, Relaxed);
-                *network.0.state.write() =
-                    TrustState { light_client: Arc::new(light_client), commit_proofs: VecDeque::new() };
-                network
-                    .0
-                    .polls
-                    .lock()
-                    .iter()
-                    .filter_map(Weak::upgrade)
-                    .for_each(|polls| polls.schedule.make_due());
-                network.0.moved.notify_waiters();
-            }
-            drop(alone);
-            network.tell_listener();
-            heard
-        };
         // It is cancelled only when the runtime shuts down, and then nothing was heard.
-        spawn_blocking(update).await.unwrap_or(Ok(()))
+        spawn_blocking(move || network.hear(page, now()).map(drop)).await.unwrap_or(Ok(()))
+    }
+
+    /// Takes in checkpoints that came by other means than its clients' polls, and returns whether trust has moved on. It blocks.
+    ///
+    /// A program may end as soon as a call reports a conflict, so that is saved first. A close is used before it is saved, since
+    /// a stalled disk would otherwise keep a retired committee believed.
+    pub fn hear(&self, page: Vec<CertifiedCheckpoint>, now: Time) -> Result<bool, TrustError> {
+        let alone = self.0.updating.lock();
+        let (mut light_client, mut moved) = (self.light_client(), false);
+        let had_conflict = light_client.check(Time(0)).is_err();
+        let heard = page.into_iter().try_for_each(|certified| {
+            moved |= light_client.update(certified, now)?;
+            Ok(())
+        });
+        let is_new_conflict = !had_conflict && matches!(heard, Err(TrustError::Conflict(_)));
+        let mut is_unsaved = false;
+        if is_new_conflict && let Some(save) = self.0.listener.get() {
+            self.0.is_saving_conflict.store(true, SeqCst);
+            is_unsaved = !save(&light_client);
+        }
+        if moved || is_new_conflict {
+            self.0.sound_until.store(light_client.sound_until().0, Relaxed);
+            *self.0.state.write() =
+                TrustState { light_client: Arc::new(light_client), commit_proofs: VecDeque::new() };
+            self.0.is_saving_conflict.store(false, SeqCst);
+            self.0.polls.lock().iter().filter_map(Weak::upgrade).for_each(|polls| polls.schedule.make_due());
+            self.0.moved.notify_waiters();
+        }
+        drop(alone);
+        if is_unsaved {
+            self.keep_saving();
+        } else {
+            self.tell_listener();
+        }
+        heard.map(|()| moved)
+    }
+
+    /// After a conflict there are no more polls, which would otherwise try a failed save again.
+    fn keep_saving(&self) {
+        let network = Arc::downgrade(&self.0);
+        _ = std::thread::Builder::new().spawn(move || {
+            while network.upgrade().is_some_and(|shared| !Self(shared).tell_listener()) {
+                std::thread::sleep(limits::SAVE_RETRY);
+            }
+        });
     }
 }
 

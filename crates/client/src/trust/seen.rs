@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use crate::Network;
 use crate::durable::{folder_of, sync_folder_of};
-use crate::trust::disk::{self, lock};
+use crate::trust::disk::{self, lock_position};
 use crate::trust::fence::{Fence, Fenced, Renewal};
 use crate::trust::file;
 
@@ -240,7 +240,8 @@ impl SeenFile {
 
     fn lock(&self) -> Result<impl Sized> {
         self.fence.check_name()?;
-        lock(&self.path).map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
+        lock_position(&self.path)
+            .map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
     }
 
     /// The caller holds the lock, and has read these notes under it.
