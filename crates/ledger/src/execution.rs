@@ -23,6 +23,7 @@ use crate::operations::{
     accounts, clients, details, holds, keys, listings, motions, netting, nodes, returns, spending, stake,
     supply,
 };
+use crate::postings::FeedGrowth;
 use crate::registry::REMOVED_FROM_VERSION;
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
@@ -45,6 +46,8 @@ pub struct Execution {
     pub effects: Effects,
     /// The new hashes of the pages that it changed.
     pub page_hashes: PageHashes,
+    /// What its entries added to the clients' feeds, in the order of the entries.
+    pub feeds: Vec<FeedGrowth>,
     /// The requests that got no entry, by their index in the block.
     pub skipped: Vec<(u32, Skip)>,
     /// Whether the block has a request that is not a client's, or a step of the roll call, in which case the members, contacts or
@@ -108,6 +111,7 @@ pub struct Run<'a> {
     frontier: Frontier,
     /// That tree with some of the entries, if a request has needed it.
     grown: Option<Frontier>,
+    feeds: Vec<FeedGrowth>,
     skipped: Vec<(u32, Skip)>,
     governs: bool,
 }
@@ -120,6 +124,7 @@ impl<'a> Run<'a> {
             entries: Vec::new(),
             frontier,
             grown: None,
+            feeds: Vec::new(),
             skipped: Vec::new(),
             governs: false,
         }
@@ -139,7 +144,7 @@ impl<'a> Run<'a> {
             .zip(requests.chunks(STRIDE))
             .try_for_each(|(first, stride)| self.stride(first, stride, &mut batch))?;
         self.list_removals(version);
-        lists::extend_feeds(&mut self.context)
+        self.extend_feeds()
     }
 
     /// Executes the block that closes the epoch after a disaster. It has no requests.
@@ -153,7 +158,11 @@ impl<'a> Run<'a> {
             self.governs = true;
             self.list_removals(self.context.registry.header.version);
         }
-        lists::extend_feeds(&mut self.context)
+        self.extend_feeds()
+    }
+
+    fn extend_feeds(&mut self) -> Result<(), Damage> {
+        lists::extend_feeds(&mut self.context).map(|growth| self.feeds.push(growth))
     }
 
     /// Has the directory name the removed members, from the first entry of protocol version 4 on. `version` is the block's.
@@ -186,7 +195,7 @@ impl<'a> Run<'a> {
             });
         }
         // A feed may take its salt here, and must take the same one if a replay ends the block before its first request.
-        lists::extend_feeds(&mut self.context)
+        self.extend_feeds()
     }
 
     /// Executes a run of requests, of which the first has index `first` in the block.
@@ -253,7 +262,7 @@ impl<'a> Run<'a> {
     /// Ends the block in the state, and computes the new ledger head. `before` is the head that the block
     /// started from, with the block's own epoch and time.
     pub fn finish(self, before: LedgerHead) -> Execution {
-        let Self { context, entries, frontier, skipped, governs, .. } = self;
+        let Self { context, entries, frontier, feeds, skipped, governs, .. } = self;
         meter::note(Usage::UpdateTrees(entries.len()));
         let ((effects, state_root), new_nodes) =
             parallel::join(|| context.state.end_block(), entries.len(), || grow_log_tree(frontier, &entries));
@@ -265,7 +274,7 @@ impl<'a> Run<'a> {
             ..before
         };
         let page_hashes = context.state.take_page_hashes();
-        Execution { ledger_head, entries, new_nodes, effects, page_hashes, skipped, governs }
+        Execution { ledger_head, entries, new_nodes, effects, page_hashes, feeds, skipped, governs }
     }
 
     /// Whether the block's epoch is still open. The closing entry can end it partway through a block.

@@ -11,7 +11,7 @@ use epochal_protocol::{AccountId, ClientId, Domain, Hash, Item, LIST_RECORDS, Li
 use crate::context::ExecutionContext;
 use crate::layout::Records;
 use crate::parallel;
-use crate::postings::Posting;
+use crate::postings::{FeedGrowth, GrownList, Posting};
 use crate::registry::Registry;
 use crate::simd_hash::{Digests, Node, hash_each_into};
 use crate::state::Damage;
@@ -32,7 +32,7 @@ pub fn add_account(context: &mut ExecutionContext, owner: ClientId, id: AccountI
 }
 
 /// Adds each of the block's entries to the feeds of the clients whose accounts it names.
-pub fn extend_feeds(context: &mut ExecutionContext) -> Result<(), Damage> {
+pub fn extend_feeds(context: &mut ExecutionContext) -> Result<FeedGrowth, Damage> {
     let mut named = context.postings.take();
     parallel::sort_by_key(&mut named, |posting| posting.owner.0.into());
 
@@ -52,8 +52,18 @@ pub fn extend_feeds(context: &mut ExecutionContext) -> Result<(), Damage> {
     let feeds = addresses.into_iter().zip(&before).zip(by_owner);
     let feeds = feeds.map(|((address, before), postings)| Feed { address, before, postings });
     let parts = parallel::parts(feeds, parallel::MIN_PART, |feed| feed.postings.len());
-    let writes = parallel::map(parts, |feeds| extend(&feeds));
-    writes.iter().flatten().try_for_each(|&(address, record)| context.state.put(address, record))
+    let (parts, writes): (_, Vec<_>) = parallel::map(parts, |feeds| extend(&feeds)).into_iter().unzip();
+    writes.iter().flatten().try_for_each(|&(address, record)| context.state.put(address, record))?;
+    Ok(FeedGrowth { postings: named, parts })
+}
+
+/// Works out what executing some entries added to the feeds, from their `postings`, which ascend by owner and position, and from
+/// each of those owners' feeds as it stood `before`.
+pub fn regrow_feeds(postings: Vec<Posting>, before: &[List]) -> FeedGrowth {
+    let before = Vec::from_iter(before.iter().map(List::to_records));
+    let feeds = before.iter().zip(postings.chunk_by(|a, b| a.owner == b.owner));
+    let grown = grow(&Vec::from_iter(feeds.map(|(before, postings)| Feed { address: 0, before, postings })));
+    FeedGrowth { postings, parts: vec![grown] }
 }
 
 /// A client's feed, and the block's postings to that client's accounts.
@@ -63,34 +73,39 @@ struct Feed<'a> {
     postings: &'a [Posting],
 }
 
-/// The writes that add their postings to some feeds. Each link of a chain needs the one before, so a round takes one item
-/// of every feed, and hashes those together.
-fn extend(feeds: &[Feed]) -> Vec<(u64, Record)> {
+/// Some feeds with their postings added, and the writes that make them so.
+fn extend(feeds: &[Feed]) -> (Vec<GrownList>, Vec<(u64, Record)>) {
+    let (grown, mut writes) = (grow(feeds), Vec::with_capacity(3 * feeds.len()));
+    for (feed, grown) in feeds.iter().zip(&grown) {
+        let mut after = grown.list.to_records();
+        after[0][SALT].copy_from_slice(&feed.before[0][SALT]);
+        changes(feed.address, feed.before, &after).for_each(|write| writes.push(write));
+    }
+    (grown, writes)
+}
+
+/// Each link of a chain needs the one before, so a round takes one item of every feed, and hashes those together.
+fn grow(feeds: &[Feed]) -> Vec<GrownList> {
     let (digests, items) = digest_items(feeds);
-    let mut lists = Vec::from_iter(feeds.iter().map(|feed| List::from_records(feed.before)));
+    let begin = |feed: &Feed| GrownList::new(feed.postings[0].owner, List::from_records(feed.before));
+    let mut lists = Vec::from_iter(feeds.iter().map(begin));
     let mut growing = Vec::from_iter(lists.iter_mut().zip(items));
     let (mut pairs, mut links) = (Vec::new(), Vec::new());
     while !growing.is_empty() {
         pairs.clear();
-        pairs.extend(growing.iter().map(|(list, items)| [list.lowest_chain().0, digests[items.start]]));
+        pairs.extend(growing.iter().map(|(it, items)| [it.list.lowest_chain().0, digests[items.start]]));
         hash_each_into(
             Domain::LIST_NODE,
             pairs.as_flattened().as_flattened().as_chunks::<64>().0.iter(),
             &mut links,
         );
-        for ((list, items), link) in growing.iter_mut().zip(&links) {
-            list.push_linked(Hash(*link), |_, _, _| ());
+        for ((grown, items), link) in growing.iter_mut().zip(&links) {
+            grown.list.push_linked(Hash(*link), |level, index, link| grown.links.push((level, index, link)));
             items.start += 1;
         }
         growing.retain(|(_, items)| !items.is_empty());
     }
-    let mut writes = Vec::with_capacity(3 * feeds.len());
-    for (feed, list) in feeds.iter().zip(&lists) {
-        let mut after = list.to_records();
-        after[0][SALT].copy_from_slice(&feed.before[0][SALT]);
-        changes(feed.address, feed.before, &after).for_each(|write| writes.push(write));
-    }
-    writes
+    lists
 }
 
 /// The digests of the feeds' new items, and which of them belong to each feed.

@@ -5,14 +5,55 @@
 
 use std::collections::BTreeSet;
 
-use epochal_protocol::{AccountId, ClientId, Entry, Movement, Position};
+use epochal_protocol::{AccountId, ClientId, Entry, Hash, Link, List, Movement, Position};
 
 /// An account that an entry names, with its owner.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Posting {
+    /// The client that owns the account.
     pub owner: ClientId,
+    /// The position of the entry.
     pub position: Position,
+    /// The account.
     pub account: AccountId,
+}
+
+/// What consecutive entries added to the clients' feeds. The state keeps only a feed's latest hashes, so an index needs this.
+#[derive(Clone, Debug, Default)]
+pub struct FeedGrowth {
+    /// They ascend by owner, and then by position. An entry's accounts come in any order, and may repeat.
+    pub postings: Vec<Posting>,
+    /// The parts in which they were hashed. Joining those would cost the executor a copy.
+    pub(crate) parts: Vec<Vec<GrownList>>,
+}
+
+impl FeedGrowth {
+    /// The feeds that grew, ascending by owner.
+    pub fn feeds(&self) -> impl Iterator<Item = &GrownList> {
+        self.parts.iter().flatten()
+    }
+}
+
+/// A client's list that has gained some items.
+#[derive(Clone, Debug)]
+pub struct GrownList {
+    /// Whose it is.
+    pub owner: ClientId,
+    /// How many items it had before.
+    pub first: u64,
+    /// The value of its lowest chain before.
+    pub chain: Hash,
+    /// The list as it stands now.
+    pub list: List,
+    /// The new links above the lowest chain, each with its level and its index.
+    pub links: Vec<(u8, u64, Link)>,
+}
+
+impl GrownList {
+    /// A list that has yet to gain any.
+    pub fn new(owner: ClientId, list: List) -> Self {
+        Self { owner, first: list.count(), chain: list.lowest_chain(), list, links: Vec::new() }
+    }
 }
 
 /// Postings in the order in which they were made. One entry can post to an account several times.

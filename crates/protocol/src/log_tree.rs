@@ -77,7 +77,8 @@ impl Frontier {
         self.graft(Subtree { level: 0, index: self.len }, leaf, Domain::join, completed);
     }
 
-    fn graft(
+    /// Appends a perfect subtree, which must begin where the tree ends.
+    pub(crate) fn graft(
         &mut self,
         mut subtree: Subtree,
         mut hash: Hash,

@@ -9,11 +9,13 @@
 //! - A page is written only after the log that holds its effects is synced.
 //! - A segment is deleted only once recovery needs none of its effects.
 
+mod indexing;
+
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
-use epochal_ledger::{Genesis, HistoryPolicy, PageIndex, Tip};
+use epochal_ledger::{Execution, Genesis, HistoryPolicy, PageIndex, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
     Block, CertifiedCheckpoint, Checkpoint, CommitProof, Fenced, Hash, Position, QuorumSignature, Receipt,
@@ -90,6 +92,7 @@ pub struct Store {
     pruned_read_back: Mutex<Reread>,
     reexecution: Mutex<Reexecution>,
     public: Mutex<PublicState>,
+    follower: OnceLock<Box<dyn Fn(Vec<Execution>) + Send + Sync>>,
 }
 
 /// What the background lane and the threads for the archives tell each other.
@@ -288,6 +291,7 @@ impl Store {
             reread,
             pruned_read_back: Mutex::new(Reread::of_pruned()),
             reexecution: Mutex::default(),
+            follower: OnceLock::new(),
             public: Mutex::new(PublicState {
                 standings,
                 is_reading_pages,
@@ -540,13 +544,14 @@ impl Store {
     fn run_log<T: Tags>(&self, tasks: Vec<Task<T>>, mut report: impl FnMut(TaskResult<T>)) -> Result<()> {
         let (log, signing_folder) = &mut *self.log.lock();
         let before = self.logged();
-        let (mut pledges, mut sync) = (Vec::new(), false);
+        let (mut pledges, mut sync, mut executions) = (Vec::new(), false, Vec::new());
         for task in tasks {
             match task {
                 Task::Append(id, block) => log.append(id, block),
                 Task::Commit(committed) => {
                     self.changes.note(&committed);
-                    log.commit(committed)?;
+                    log.commit(&committed)?;
+                    executions.extend(committed.executions.into_iter().map(|(_, execution)| execution));
                 }
                 Task::Keep(checkpoint) => log.keep(checkpoint)?,
                 Task::Pledge(pledge) => pledges.push(pledge),
@@ -573,6 +578,9 @@ impl Store {
         }
         if !signed.is_empty() {
             report(TaskResult::Signed(signed));
+        }
+        if let Some(follower) = self.follower.get().filter(|_| !executions.is_empty()) {
+            follower(executions);
         }
         log.tidy()
     }

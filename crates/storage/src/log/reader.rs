@@ -108,6 +108,28 @@ impl<'a> Reader<'a> {
         if self.is_local(leaf) { or_none(self.entry(leaf)) } else { Ok(None) }
     }
 
+    /// The same from its disk or its own archive.
+    pub fn held_entry(&mut self, leaf: u64) -> Result<Option<Entry>> {
+        or_none(self.entry(leaf))
+    }
+
+    /// The hashes that cover some leaves, if they follow from this node's own segments. It must hold the leaf `beside`, which is
+    /// the next after them or the last before.
+    pub fn held_cover(&mut self, leaves: Range<u64>, beside: u64) -> Result<Option<Vec<Hash>>> {
+        let Some(near) = self.holding(beside) else { return Ok(None) };
+        self.bridged = false;
+        let hashes = self.open(near).and_then(|near| {
+            let hash_of = |subtree: Subtree| {
+                if subtree.level < LOWEST_KEPT_LEVEL {
+                    self.hash_group(leaves_of(subtree).start / GROUP_LEAVES);
+                }
+                self.node(subtree, &near)
+            };
+            cover(leaves).map(hash_of).collect()
+        });
+        Ok(or_none(hashes)?.filter(|_| !self.bridged))
+    }
+
     /// Whether the entry at this leaf is only in this node's archive.
     pub fn is_pruned(&self, leaf: u64) -> bool {
         self.holding(leaf).is_some() && !self.is_local(leaf)

@@ -128,12 +128,12 @@ pub struct Sources {
 
 impl Step {
     /// Encodes an execution, given its block and that block's offset. Gives `None` if it has no entries.
-    pub fn new(execution: Execution, block: Option<(u64, &Block)>) -> Option<Self> {
+    pub fn new(execution: &Execution, block: Option<(u64, &Block)>) -> Option<Self> {
         let &Entry { epoch, time, .. } = execution.entries.first()?;
         let mut requests = block.map_or(&[][..], |(_, block)| block.payload.requests());
         let mut lines = Vec::new();
-        for Entry { content, .. } in execution.entries {
-            let skipped = match &content {
+        for Entry { content, .. } in &execution.entries {
+            let skipped = match content {
                 Content::Request { request, .. } => requests.iter().position(|held| is_same(held, request)),
                 _ => None,
             };
@@ -144,10 +144,10 @@ impl Step {
                     match (outcome, lines.last_mut()) {
                         (Outcome::Done, Some(Line::Done(count))) => *count += 1,
                         (Outcome::Done, _) => lines.push(Line::Done(1)),
-                        (outcome, _) => lines.push(Line::Outcome(outcome)),
+                        (outcome, _) => lines.push(Line::Outcome(outcome.clone())),
                     }
                 }
-                (_, content) => lines.push(Line::Whole(content)),
+                (_, content) => lines.push(Line::Whole(content.clone())),
             }
         }
         Some(Self {
@@ -157,7 +157,7 @@ impl Step {
             time,
             block: block.map(|(offset, _)| offset),
             lines,
-            effects: execution.effects,
+            effects: execution.effects.clone(),
         })
     }
 

@@ -106,7 +106,7 @@ impl Log {
     }
 
     /// Buffers one record for these executions, which must follow the head, and advances the head.
-    pub fn commit(&mut self, Committed { executions, commit_proof }: Committed) -> Result<()> {
+    pub fn commit(&mut self, Committed { executions, commit_proof }: &Committed) -> Result<()> {
         let earlier = self.head.as_ref().ok_or(StoreError::Misuse("commit before there was a state"))?;
         let mut tip = earlier.tip.clone();
         let mut steps = Vec::with_capacity(executions.len());
@@ -119,7 +119,7 @@ impl Log {
             if execution.entries.last().is_some_and(|entry| matches!(entry.content, Content::Close { .. })) {
                 self.dir.catalog().set_last_close(execution.ledger_head.position);
             }
-            let block = self.blocks.iter().find(|(held, ..)| Some(*held) == id);
+            let block = self.blocks.iter().find(|(held, ..)| Some(*held) == *id);
             let block = block.filter(|(.., block)| !is_padded(block, &execution.entries));
             steps.extend(Step::new(execution, block.map(|(_, offset, block)| (*offset, block))));
         }
@@ -129,7 +129,7 @@ impl Log {
             }
             tip.ledger_head = certified;
         }
-        let head = Head::new(tip, commit_proof, Some(earlier));
+        let head = Head::new(tip, commit_proof.clone(), Some(earlier));
         self.blocks.retain(|(_, _, block)| head.awaits(block.header()));
         self.push(&LogRecord::Commit(Box::new(head.clone()), steps));
         self.head = Some(head);
