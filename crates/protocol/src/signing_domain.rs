@@ -60,6 +60,8 @@ pub enum SigningDomain {
     Cosigner,
     /// A new voting key, by the cosigner that holds half of it.
     Endorsement,
+    /// The secret of a sender's outboxes. The signature is that secret, so it is never stored or sent.
+    Outbox,
 }
 
 impl SigningDomain {
@@ -78,6 +80,7 @@ impl SigningDomain {
             Self::StandIn => b"epochal/stand-in/",
             Self::Cosigner => b"epochal/cosigner/",
             Self::Endorsement => b"epochal/endorsement/",
+            Self::Outbox => b"epochal/outbox/",
         };
         [label, &network.0].concat()
     }

@@ -1,22 +1,39 @@
-//! `epochal outbox import`.
+//! `epochal outbox`.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use epochal_client::{Imported, OldFolders, Outbox, OutboxError, UsedTwice};
+use epochal_keys::Location;
 use epochal_protocol::Sender;
+use serde_json::json;
 
 use super::SenderArgs;
 use crate::exit::Unsettled;
 use crate::output::Output;
-use crate::profile;
 use crate::session::Session;
+use crate::{keygen, profile};
 
 #[derive(clap::Subcommand)]
 pub enum OutboxCommand {
     /// Tell the ledger of a sender's old idempotency keys, once, so that every host may use keys. It pays nothing, and is safe
     /// to run again
     Import(ImportArgs),
+    /// After a sender's signing key has been replaced, let the new one compare the sealed details of earlier idempotency keys.
+    /// It sends nothing, and is safe to run again
+    Rekey(RekeyArgs),
+}
+
+#[derive(clap::Args)]
+pub struct RekeyArgs {
+    /// The key that was replaced: a file, or a pkcs11: URI
+    #[arg(long, value_name = "KEY")]
+    old_key: Location,
+    /// The outbox [default: the one beside the profile]
+    #[arg(value_name = "FOLDER")]
+    folder: Option<PathBuf>,
+    #[command(flatten)]
+    signing: SenderArgs,
 }
 
 #[derive(clap::Args)]
@@ -40,25 +57,56 @@ pub struct ImportArgs {
 
 impl OutboxCommand {
     pub async fn run(self, output: Output) -> Result<()> {
-        let Self::Import(args) = self;
-        let draft = args.signing.void_of(args.sender)?;
+        match self {
+            Self::Import(args) => args.run(output).await,
+            Self::Rekey(args) => args.run(output).await,
+        }
+    }
+}
+
+impl RekeyArgs {
+    async fn run(self, output: Output) -> Result<()> {
+        let (draft, old) = (self.signing.void_of(None)?, keygen::open(&self.old_key)?);
+        ensure!(
+            old.public() != draft.key.public(),
+            "--old-key is the present key; give the one that it replaced"
+        );
+        let rekey = async |session: &Session| {
+            let folder = self.folder.clone().map_or_else(|| own_outbox(session), Ok)?;
+            ensure!(folder.is_dir(), "{} is no outbox", folder.display());
+            let outbox = Outbox::new(&folder, session.client.network().id(), draft.key.clone(), draft.sender);
+            Ok(outbox.rekey(&old, session.timeout)?)
+        };
+        let changed = self.signing.network.session(rekey).await?;
+        output.show(
+            json!({ "rekeyed": changed }),
+            format!("Idempotency keys with details that were rekeyed: {changed}"),
+        )
+    }
+}
+
+fn own_outbox(session: &Session) -> Result<PathBuf> {
+    profile::outbox_beside(
+        session.profile.as_deref().context("give the profile whose outbox to use, with --profile")?,
+    )
+}
+
+impl ImportArgs {
+    async fn run(self, output: Output) -> Result<()> {
+        let draft = self.signing.void_of(self.sender)?;
         let import = async |session: &Session| {
-            let profile =
-                session.profile.as_deref().context("give the profile whose outbox to use, with --profile")?;
-            let own = profile::outbox_beside(profile)?;
+            let own = own_outbox(session)?;
             let outbox = Outbox::new(&own, session.client.network().id(), draft.key.clone(), draft.sender);
-            let folders = args.find_folders(&outbox, own, draft.sender).context("nothing was imported")?;
+            let folders = self.find_folders(&outbox, own, draft.sender).context("nothing was imported")?;
             match outbox.import(&session.client, &folders, session.timeout).await {
                 Err(error @ OutboxError::NeedsUpgrade(_)) => Err(error).context("nothing was imported"),
                 found => found.context(Unsettled::Incomplete),
             }
         };
-        let found = args.signing.network.session(import).await?;
+        let found = self.signing.network.session(import).await?;
         output.show(&found, report(&found, draft.sender))
     }
-}
 
-impl ImportArgs {
     /// The import cannot be taken back, so it does not guess at a folder that seems to be the wrong one.
     fn find_folders(&self, outbox: &Outbox, own: PathBuf, sender: Sender) -> Result<OldFolders> {
         let mut found = OldFolders::default();

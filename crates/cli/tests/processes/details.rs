@@ -82,8 +82,8 @@ fn the_directory_shows_the_overseer_of_genesis_and_what_was_listed_even_after_a_
     assert_eq!(directory["members"][0]["accounts"][0]["account"], 2);
 }
 
+/// C703.
 #[test]
-#[epochal_known_bug::known_bug("C703", fails_with = "confirms the guess")]
 fn no_file_of_an_outbox_confirms_a_guess_of_sealed_details() {
     let cluster = Cluster::running(&[1000], "");
     fs::write(cluster.path().join("text"), TEXT).unwrap();
@@ -95,4 +95,23 @@ fn no_file_of_an_outbox_confirms_a_guess_of_sealed_details() {
         .current_dir(cluster.path())
         .output();
     assert_eq!(search.unwrap().status.code(), Some(1), "the outbox confirms the guess");
+}
+
+#[test]
+fn after_a_rotation_a_key_with_details_is_unknown_until_the_outbox_is_rekeyed() {
+    let cluster = Cluster::running(&[1000], "");
+    fs::write(cluster.path().join("text"), "Alice").unwrap();
+    fs::write(cluster.path().join("other"), "Carol").unwrap();
+    list_key(&cluster, 0, "a");
+    let pay = "transfer --from 0 --to 1 --amount 1.00 --idempotency-key once";
+    let first = cluster.json(&format!("{pay} --details text"))["position"].take();
+    cluster.as_operator(0, &format!("member rotate-client 0 {}", cluster.keygen("new")));
+    for text in ["text", "other"] {
+        cluster.fails(&format!("{pay} --details {text} --key new.key"), 4, "epochal outbox rekey");
+    }
+    cluster.fails("outbox rekey --old-key new.key --key new.key", 1, "is the present key");
+    assert_eq!(cluster.json("outbox rekey --old-key client-0.key --key new.key")["rekeyed"], 1);
+    assert_eq!(cluster.json(&format!("{pay} --details text --key new.key"))["position"], first);
+    cluster.fails(&format!("{pay} --details other --key new.key"), 1, "already used for another operation");
+    assert_eq!(cluster.json("balance 0")["balance"], 999_900);
 }

@@ -70,6 +70,7 @@ fn every_documented_shape_is_what_the_command_prints() {
         ("A payroll", "transfer --batch payroll.csv --results results.csv"),
         ("A signed request", "account open EUR --sign-to payment.json"),
         ("outbox import", "outbox import"),
+        ("outbox rekey", "outbox rekey --old-key localnet/governor.key"),
         ("balance", "balance 1"),
         ("statement", "statement 1"),
         ("The end of a statement", "statement 3"),

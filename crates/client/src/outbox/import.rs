@@ -170,7 +170,7 @@ impl Outbox {
     ///
     /// The barrier would stop 486dc0ef too, which signs tags. So a folder that has that release's file `began` gets none.
     fn bar_old_releases(&self, folder: &Path, timeout: Duration) -> Result<(), OutboxError> {
-        let old = Self { folder: folder.into(), key: self.key.clone(), asking: Default::default(), ..*self };
+        let old = Self::of_folder(folder.into(), self.network, self.key.clone(), self.sender);
         old.locked(timeout, || {
             let text = reserved_text(folder)?;
             if !text.starts_with(BARRIER) && is_absent(&folder.join("began")) {

@@ -8,6 +8,7 @@
 //! key, or never had it, gets that key's first outcome. Keys from before the ledger kept tags are [imported](import) once, and
 //! no new key is taken [until they are](readiness).
 
+mod digests;
 mod first;
 mod import;
 mod likeness;
@@ -19,10 +20,12 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{KeyTag, NetworkId, Operation, Request, RequestId, Sender, Sequence, Time};
+use parking_lot::Mutex;
 
 pub use self::import::{Imported, OldFolders, UsedTwice};
 use self::likeness::Likeness;
@@ -83,8 +86,9 @@ impl OutboxError {
 
     fn unsure_of(request: &Request) -> Self {
         Self::InDoubt(format!(
-            "it was used for this operation as {request:?}, but the outbox cannot compare the sealed details; read that \
-             receipt or, if there is none, call the key off with `epochal void --idempotency-key`"
+            "it was used for this operation as {request:?}, but the outbox cannot compare the sealed details; if the signing \
+             key has been replaced since, run `epochal outbox rekey`, and otherwise read that receipt or, if there is none, call \
+             the key off with `epochal void --idempotency-key`"
         ))
     }
 }
@@ -115,13 +119,30 @@ pub struct Outbox {
     sender: Sender,
     /// Held while the ledger is asked whether it has all keys, so that concurrent calls ask only once.
     asking: tokio::sync::Mutex<()>,
+    /// It is derived when it is first needed, since an external key may be slow.
+    secret: OnceLock<digests::Secret>,
+    /// The files that have yet to be searched for plain digests.
+    sweep: Mutex<Option<fs::ReadDir>>,
 }
 
 impl Outbox {
     /// The sender's outbox under `folder`, which is created when it is first written.
     pub fn new(folder: &Path, network: NetworkId, key: impl Into<SigningKey>, sender: Sender) -> Self {
         let folder = folder.join(format!("{network:.16}{}", ending_of(sender)));
-        Self { folder, network, key: key.into(), sender, asking: Default::default() }
+        Self::of_folder(folder, network, key.into(), sender)
+    }
+
+    /// The same, given the sender's own folder.
+    fn of_folder(folder: PathBuf, network: NetworkId, key: SigningKey, sender: Sender) -> Self {
+        Self {
+            folder,
+            network,
+            key,
+            sender,
+            asking: Default::default(),
+            secret: Default::default(),
+            sweep: Default::default(),
+        }
     }
 
     /// Whether some sender's outbox under `folder` has a request under the key, or cannot be read. If not, that folder
@@ -268,8 +289,8 @@ impl Outbox {
     ) -> Result<Request, OutboxError> {
         let (path, until) = (self.path_of(idempotency_key)?, lost.map_or(until, Request::deadline));
         let keep = |request: &Request| {
-            likeness::keep_digest(operation, &path)?;
-            replace_privately(&path, request.bytes())
+            likeness::details_of(operation).sealed.iter().try_for_each(|it| self.keep_digest(it, &path))?;
+            Ok(replace_privately(&path, request.bytes())?)
         };
         self.locked(lock_timeout(), || {
             match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
@@ -295,7 +316,7 @@ impl Outbox {
         timeout: Duration,
     ) -> Result<Request, OutboxError> {
         let (path, used) = (self.path_of(idempotency_key)?, client.sequences(self.sender, timeout).await?);
-        let keep = |request: &Request| replace_privately(&path, request.bytes());
+        let keep = |request: &Request| Ok(replace_privately(&path, request.bytes())?);
         self.locked(timeout, || match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
             Some(request) => Ok(request),
             None => self.sign_and_reserve(None, operation, None, used, Pick::FirstFree, keep),
@@ -314,7 +335,7 @@ impl Outbox {
 
     fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
         let Some(request) = self.read_sound(path)? else { return Ok(None) };
-        match Likeness::of(&request, operation, path)? {
+        match self.likeness(&request, operation, path)? {
             Likeness::Other => return Err(OutboxError::KeyReused(request)),
             Likeness::Unsure => return Err(OutboxError::unsure_of(&request)),
             Likeness::Same => {}
@@ -387,7 +408,7 @@ impl Outbox {
         until: Option<Time>,
         used: Sequences,
         pick: Pick,
-        keep: impl FnOnce(&Request) -> io::Result<()>,
+        keep: impl FnOnce(&Request) -> Result<(), OutboxError>,
     ) -> Result<Request, OutboxError> {
         let mut reserved = reserved_in(&self.folder)?.split_off(&used.floor);
         let sequence = match pick {

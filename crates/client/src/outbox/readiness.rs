@@ -24,6 +24,7 @@ impl Outbox {
     /// They may be too low, as [`Client::sequences_to_try`] says. That costs a race, and the tag still lets the key pay only once.
     pub async fn catch_up(&self, client: &Client, timeout: Duration) -> Result<Sequences, OutboxError> {
         self.get_ready(client, timeout).await?;
+        self.encrypt_some_plain_digests(timeout)?;
         Ok(client.sequences_to_try(self.sender, timeout).await?)
     }
 
