@@ -48,6 +48,6 @@ That guards only the folders that the import is given. For the rest the step is 
 | A new folder's first call, on a network that was never upgraded | One receipt for each past request | One read of the window |
 | The same on any other network | The same, and 524,288 more sequences | That read, and one entry for the question |
 | An old key | Nothing on the ledger | One read and one entry, once, and a tag for ever |
-| A lost key with a nonce, from 486dc0ef under version 2 | It was found in the log | **It can pay again** if its folder was lost before the import, since a nonce is only half of a tag |
+| A lost key with a nonce, from 486dc0ef under version 2 | It was found in the log | **It could pay again** if its folder was lost before the import, until [S702](bugs/S702-an-old-key-in-no-imported-outbox.md) was narrowed |
 
 A keyed payment now needs nothing of the state once its folder has the file `ready`, which narrows [V74](bugs/V74-paying-without-a-sequence.md).

@@ -252,6 +252,32 @@ def test_an_old_keyed_return_with_a_deadline_holds_up_no_key_after_a_rotation(
     assert net.paid() == -100
 
 
+def test_a_key_of_486dc0ef_whose_outbox_was_left_out_pays_once(net: Net, command: Command) -> None:
+    """S702. The requests lie below a fence, inside it and above a gap."""
+    profile, sender = epochal.Profile.read(net.home / "epochal.toml"), epochal.Sender.client(0)
+    positions = {}
+    with epochal.Client(profile) as client:
+        key, network = profile.open_key(), client.light_client.network
+        for name, sequence in ("rent", 1), ("tax", 700), ("fence", 2**17), ("wages", 2**17 + 300):
+            order = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, reference_of(name))])
+            request = sign_tagged(key, network, sender, sequence, order, None, reference_of(name)[:8])
+            if name == "fence":
+                client.submit(key.sign(network, sender, sequence, epochal.Fence()))
+            else:
+                positions[name] = client.submit(request).entry.position
+    net.move_to_version(3)
+    found = import_keys(net, "--no-old-keys")
+    assert command.pay("rent", 90).verdict == "reused"
+    assert command.run("void --idempotency-key tax").verdict == "refused"
+    assert ({name: position_of(command, name) for name in positions}, net.paid()) == (positions, 300)
+    assert found["left_out"] == 3
+    # A later import changes nothing, and new keys pay once on every host.
+    second = Command(net.profile("second"))
+    assert second.run("outbox import --no-old-keys").verdict == "done"
+    assert position_of(second, "wages") == positions["wages"]
+    assert (position_of(command, "new"), net.paid()) == (position_of(second, "new"), 400)
+
+
 @pytest.mark.known_bug("S702")
 def test_an_old_key_whose_outbox_was_left_out_pays_once(net: Net, command: Command) -> None:
     pay_untagged(Command(net.profile("lost")), "rent")

@@ -111,6 +111,21 @@ def test_no_old_payroll_pays_again_from_any_folder(net: Net, command: Command, t
     assert net.paid() == PAID
 
 
+def test_no_key_of_486dc0ef_pays_again_although_its_outbox_was_left_out(
+    net: Net, node: contextlib.ExitStack, command: Command, tmp_path: Path
+) -> None:
+    """S702."""
+    assert import_keys(net, f"{outboxes(net)[0]} --profile {command.profile}")["left_out"] > 0
+    assert {key: position_of(command, key) for key in old_positions(net)} == old_positions(net)
+    assert command.pay("b-sealed", details="Alice").verdict == "unknown"
+    assert run_payrolls(command, tmp_path) == [("done", None), ("unknown", "already_begun")] * 2
+    assert net.paid() == PAID
+    new = export(net, node)
+    payer = Command(new.profile("office"))
+    assert is_refused_for(payer, "b-paid", "of an earlier network")
+    assert (payer.pay("new").verdict, new.paid()) == ("done", PAID + 100)
+
+
 def export(old: Net, node: contextlib.ExitStack) -> Net:
     node.close()
     cosigner = tomllib.loads((old.home / "cosigner-0/cosigner.toml").read_text())["listen"]

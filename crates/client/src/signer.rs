@@ -14,7 +14,7 @@ use crate::{SignError, SigningKey};
 /// The deadlines that stand for none, in microseconds since 1970: the years 9000 to 9998.
 const FAR_DEADLINES: Range<u64> = 221_845_392_000_000_000..253_370_764_800_000_000;
 /// The one that a request under an idempotency key has.
-const NO_DEADLINE: Time = Time(FAR_DEADLINES.start);
+pub(crate) const NO_DEADLINE: Time = Time(FAR_DEADLINES.start);
 
 /// There must be only one for a sender. Whatever it signs must be submitted, or its sequence
 /// [voided](Self::void): a gap ends up blocking the sender.

@@ -2,6 +2,8 @@
 //!
 //! An old request may get its entry at any time while its sequence is unused, and so may a void or another request. The import may
 //! be killed at any step, and begins again. Whatever has a tag takes a sequence of its own, which the model leaves out.
+//!
+//! The second folder may be lost before the import, once its request has settled. That request then shows half of the key's tag.
 
 use crate::explore::{Move, Rules};
 
@@ -19,6 +21,10 @@ pub enum Flaw {
     WaitingIsNamed,
     /// The import calls the key off before it has seen every folder.
     CallOffFirst,
+    /// The import uses its last tag before it has entered the halves in the log.
+    HalvesLast,
+    /// The new folder does not ask about the key's half.
+    HalfNotAsked,
 }
 
 /// What has become of an old folder's request.
@@ -47,6 +53,9 @@ pub struct State {
     /// How many folders this run of the import has dealt with.
     imported: usize,
     is_complete: bool,
+    is_second_lost: bool,
+    /// Whether the ledger has the tag of the key's half.
+    has_half: bool,
 }
 
 impl State {
@@ -66,7 +75,7 @@ impl Rules for Importing {
     type State = State;
 
     fn start(&self) -> State {
-        State { old: [Old::Waiting; 2], first: None, imported: 0, is_complete: false }
+        State { old: [Old::Waiting; 2], first: None, imported: 0, is_complete: false, is_second_lost: false, has_half: false }
     }
 
     fn moves(&self, state: &State) -> Vec<Move<State>> {
@@ -80,7 +89,12 @@ impl Rules for Importing {
         }
         add("the import", "is killed", State { imported: 0, ..*state });
         let (folder, on) = (state.imported, State { imported: state.imported + 1, ..*state });
+        if state.old[1] == Old::Settled && folder == 0 && !state.is_complete {
+            add("the second folder", "is lost", State { is_second_lost: true, ..*state });
+        }
+        let lacks_half = state.is_second_lost && !state.has_half;
         let (does, next) = match state.old.get(folder) {
+            Some(_) if folder == 1 && state.is_second_lost => ("goes on", on),
             Some(Old::Waiting) if is(Flaw::WaitingIsLeft) => ("passes a request over", on),
             Some(Old::Waiting) if !is(Flaw::WaitingIsNamed) => {
                 ("takes a waiting request's sequence", state.with(folder, Old::Overtaken))
@@ -93,10 +107,13 @@ impl Rules for Importing {
             None if state.first.is_none() && state.old.contains(&Old::Voided) => {
                 ("calls the key off", state.claimed_by(First::CallOff))
             }
+            None if lacks_half && (state.is_complete || !is(Flaw::HalvesLast)) => {
+                ("enters a half", State { has_half: true, ..*state })
+            }
             None => ("uses its last tag", State { is_complete: true, ..*state }),
         };
         add("the import", does, next);
-        if state.is_complete || is(Flaw::NoWait) {
+        if (state.is_complete || is(Flaw::NoWait)) && (!state.has_half || is(Flaw::HalfNotAsked)) {
             add("the new folder", "sends its order", state.claimed_by(First::Order));
         }
         moves
@@ -106,6 +123,8 @@ impl Rules for Importing {
         let has_paid = state.old.contains(&Old::Settled);
         match state.first? {
             First::Order => has_paid.then_some(AGAIN),
+            // A folder asks about the half first, and so never sees a call-off that the half overrules.
+            First::CallOff if state.is_second_lost => (state.is_complete && !state.has_half).then_some(DENIED),
             First::CallOff => has_paid.then_some(DENIED),
             First::Names(folder) => (state.old[folder] == Old::Overtaken).then_some(MISLED),
         }

@@ -519,7 +519,7 @@ fn check_importing(cases: &mut Cases) {
     use importing::{AGAIN, DENIED, Flaw::*, Importing, MISLED};
     cases.check("importing", Importing(None), None);
     for (flaw, failure) in
-        [(NoWait, AGAIN), (WaitingIsLeft, AGAIN), (WaitingIsNamed, MISLED), (CallOffFirst, DENIED)]
+        [(NoWait, AGAIN), (WaitingIsLeft, AGAIN), (WaitingIsNamed, MISLED), (CallOffFirst, DENIED), (HalvesLast, AGAIN), (HalfNotAsked, AGAIN)]
     {
         cases.check(&format!("importing/{flaw:?}"), Importing(Some(flaw)), Some(failure));
     }

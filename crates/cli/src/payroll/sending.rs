@@ -4,7 +4,7 @@ use anyhow::Result;
 use epochal_client::{Error, Outbox, OutboxError, Pick};
 use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_protocol::{Operation, Time};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 
 use super::results::Results;
 use crate::output::Output;
@@ -85,7 +85,9 @@ impl Sending<'_> {
         results: &mut Results<'_>,
     ) -> Result<()> {
         let Self { session: Session { client, timeout, .. }, outbox, parts, .. } = *self;
-        let (used, parts) = (outbox.catch_up(client, *timeout).await?, group.iter().map(|&nth| &parts[nth]));
+        let parts = group.iter().map(|&nth| &parts[nth]);
+        try_join_all(parts.clone().map(|(key, _)| outbox.recall(client, key, *timeout))).await?;
+        let used = outbox.catch_up(client, *timeout).await?;
         for (key, operation) in parts.clone() {
             outbox.request_given(key, operation, *until, None, used, Pick::FirstFree)?;
         }

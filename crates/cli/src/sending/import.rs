@@ -157,6 +157,11 @@ fn report(found: &Imported, sender: Sender) -> String {
             found.unknown,
             "Old keys that stay unknown, since their receipt is of an earlier network or cannot be read",
         ),
+        (found.left_out, "Old keys that no outbox had, and that were found in the log"),
+        (
+            found.unread,
+            "Sequences whose history is missing, and whose keys can pay again unless an outbox had them",
+        ),
         (found.done_before, "Old keys that an interrupted run had imported"),
     ] {
         lines.extend((count > 0).then(|| format!("{what}: {count}")));

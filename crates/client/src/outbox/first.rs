@@ -6,13 +6,16 @@
 use std::time::Duration;
 use std::{fs, io};
 
-use epochal_protocol::{Operation, Outcome, Request, RequestId, Sequence, Time};
+use epochal_protocol::{KeyTag, Operation, Outcome, Request, RequestId, Sequence, Time};
 
-use super::{MAX_RACES, Outbox, OutboxError, is_absent, key_of, lost_every_race, tag_of, unknown};
+use super::{
+    MAX_RACES, Outbox, OutboxError, first_free, is_absent, key_of, lost_every_race, reserved_in, tag_of,
+    unknown,
+};
 use crate::durable::{read_if_any, replace_privately};
 use crate::imported::{UNREAD, sequence_imported_by};
 use crate::signer::sign_tagged;
-use crate::{Client, Error, VerifiedReceipt};
+use crate::{Client, Error, Sequences, VerifiedReceipt};
 
 impl Client {
     /// The receipt that a [repeated](Outcome::Repeated) request's points to, or an [import's](crate::import_operation). Any other
@@ -72,9 +75,14 @@ impl Outbox {
     ) -> Result<Option<VerifiedReceipt>, OutboxError> {
         self.get_ready(client, timeout).await?;
         self.check_other_networks(idempotency_key)?;
+        if let Some(first) = self.receipt_of_half(client, idempotency_key, timeout).await? {
+            return Ok(Some(first));
+        }
         let long_ago = long_ago();
-        let question =
-            self.send_void(client, idempotency_key, Some(long_ago), timeout).await.map_err(unasked)?;
+        let question = self
+            .send_void(client, tag_of(idempotency_key), Some(long_ago), timeout)
+            .await
+            .map_err(unasked)?;
         let first = client.first_receipt(question, timeout).await.map_err(|error| unasked(error.into()))?;
         if first.request().operation() != Operation::Void {
             self.adopt(idempotency_key, first.request(), timeout)?;
@@ -121,7 +129,10 @@ impl Outbox {
             return Ok(client.first_receipt(void, timeout).await?);
         }
         self.get_ready(client, timeout).await?;
-        let void = self.send_void(client, idempotency_key, None, timeout).await?;
+        if let Some(first) = self.receipt_of_half(client, idempotency_key, timeout).await? {
+            return Ok(first);
+        }
+        let void = self.send_void(client, tag_of(idempotency_key), None, timeout).await?;
         Ok(client.first_receipt(void, timeout).await?)
     }
 
@@ -137,6 +148,9 @@ impl Outbox {
         let path = self.path_of(idempotency_key)?;
         self.get_ready(client, timeout).await?;
         self.check_other_networks(idempotency_key)?;
+        if let Some(first) = self.receipt_of_half(client, idempotency_key, timeout).await? {
+            return Ok(first);
+        }
         // The void takes a stored request's sequence if it can, since that would otherwise stay a gap.
         if let Some(stored) = self.locked(timeout, || self.read_sound(&path))? {
             let void = self.sign(Some(idempotency_key), stored.id().sequence, &Operation::Void, None)?;
@@ -148,7 +162,7 @@ impl Outbox {
                 answer => return Ok(client.first_receipt(answer?, timeout).await?),
             }
         }
-        let void = self.send_void(client, idempotency_key, None, timeout).await?;
+        let void = self.send_void(client, tag_of(idempotency_key), None, timeout).await?;
         Ok(client.first_receipt(void, timeout).await?)
     }
 
@@ -194,33 +208,66 @@ impl Outbox {
             && client.receipt(stored.id(), timeout).await?.is_some_and(is_executed))
     }
 
-    /// Sends a void with the key's tag under a new sequence, and returns its own receipt.
+    /// Sends a void with that tag under a new sequence, and returns its own receipt.
     pub(super) async fn send_void(
         &self,
         client: &Client,
-        idempotency_key: &str,
+        tag: KeyTag,
         until: Option<Time>,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
         for _ in 0..=MAX_RACES {
-            let sequence = self.free_sequence(client.sequences(self.sender, timeout).await?)?;
-            let void = self.sign(Some(idempotency_key), sequence, &Operation::Void, until)?;
-            match client.submit(&void, timeout).await {
-                Err(Error::SequenceTaken(_)) => {}
-                answer => return Ok(answer?),
+            let used = client.sequences(self.sender, timeout).await?;
+            let mut claim = Claim::new(self, used)?;
+            let id = RequestId { sender: self.sender, sequence: claim.sequence };
+            let void = sign_tagged(&self.key, self.network, id, &Operation::Void, until, tag)?;
+            let answer = client.submit(&void, timeout).await;
+            claim.is_used = matches!(answer, Ok(_) | Err(Error::SequenceTaken(_)));
+            if !matches!(answer, Err(Error::SequenceTaken(_))) {
+                return Ok(answer?);
             }
         }
         Err(lost_every_race().into())
     }
 
     /// Stores the key's first request in place of the folder's own.
-    fn adopt(&self, idempotency_key: &str, first: &Request, timeout: Duration) -> Result<(), OutboxError> {
+    pub(super) fn adopt(
+        &self,
+        idempotency_key: &str,
+        first: &Request,
+        timeout: Duration,
+    ) -> Result<(), OutboxError> {
         let path = self.path_of(idempotency_key)?;
         self.locked(timeout, || {
             let own = read_if_any(&path)?.and_then(|bytes| Request::parse(bytes.into()).ok());
             own.iter().try_for_each(|own| self.release(own.id().sequence))?;
             Ok(replace_privately(&path, first.bytes())?)
         })
+    }
+}
+
+/// Keeps the outbox's other calls off a void's sequence. If that may be unused at the end, they get it back, and so leave no gap.
+struct Claim<'a> {
+    outbox: &'a Outbox,
+    sequence: Sequence,
+    is_used: bool,
+}
+
+impl<'a> Claim<'a> {
+    fn new(outbox: &'a Outbox, used: Sequences) -> io::Result<Self> {
+        let (reserved, mut questions) = (reserved_in(&outbox.folder)?, outbox.questions.lock());
+        questions.sequences = questions.sequences.split_off(&used.floor);
+        let sequence = first_free(&reserved, &questions.sequences, used);
+        questions.sequences.insert(sequence);
+        Ok(Self { outbox, sequence, is_used: false })
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        if !self.is_used {
+            self.outbox.questions.lock().sequences.remove(&self.sequence);
+        }
     }
 }
 

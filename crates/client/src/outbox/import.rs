@@ -2,7 +2,8 @@
 //!
 //! Each such request first gets a final fate. If it still waits, a void that only asks takes its sequence, so that its bytes can
 //! never settle unguarded. A key whose request has an entry is then tied to that by [one that does nothing](import_by).
-//! Keys that were called off come last, since another folder may have paid one. Only then is the import declared complete.
+//! Keys that were called off come last, since another folder may have paid one. The log is then read once for the
+//! [halves](super::halves) of keys that no folder had. Only then is the import declared complete.
 //!
 //! No request in the old folders changes, and every step may be repeated. So after a kill, the import is simply run again.
 
@@ -12,16 +13,22 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochal_protocol::{Hash, Operation, Outcome, Request, Sender, Sequence, Time};
+use epochal_protocol::{
+    Hash, KeyTag, Operation, Outcome, Request, RequestId, Sender, Sequence, TagsKept, Time,
+};
 use futures_util::future::{join_all, try_join_all};
 
 use super::first::{is_order_of, long_ago};
+use super::halves::{Half, tag_of_half};
+use super::past::Past;
+use super::readiness::Kept;
 use super::{
     BARRIER, MAX_RACES, Outbox, OutboxError, is_absent, key_of, lines, lost_every_race, reference_of,
-    reserved_in, reserved_text,
+    reserved_in, reserved_text, tag_of,
 };
 use crate::durable::{read_if_any, replace_privately};
 use crate::imported::{UNREAD, import_by};
+use crate::signer::sign_tagged;
 use crate::{Client, Code, Error, VerifiedReceipt};
 
 /// How many keys are in flight together.
@@ -53,6 +60,10 @@ pub struct Imported {
     pub unknown: u64,
     /// How many an interrupted import had dealt with.
     pub done_before: u64,
+    /// How many the log showed by half of their tag, although no folder had them. Their key gives its receipt too.
+    pub left_out: u64,
+    /// How many sequences could not be searched for those, since their history is missing.
+    pub unread: u64,
     /// The keys that had been used twice before the import.
     pub used_twice: Vec<UsedTwice>,
 }
@@ -82,7 +93,37 @@ enum Fate {
     Unknown,
 }
 
+/// How far an import has read the log. It is a line in the file of progress.
+#[derive(Clone, Copy)]
+struct Reading {
+    /// The sequences from `end` up to `top` have been dealt with.
+    top: u64,
+    end: u64,
+    left_out: u64,
+    unread: u64,
+}
+
+impl Reading {
+    fn parse(line: &str) -> Option<Self> {
+        let mut numbers = line.strip_prefix("log ")?.split(' ');
+        let mut next = || numbers.next()?.parse().ok();
+        Some(Self { top: next()?, end: next()?, left_out: next()?, unread: next()? })
+    }
+
+    fn line(self) -> String {
+        let Self { top, end, left_out, unread } = self;
+        lines::checked(&format!("log {top} {end} {left_out} {unread}"))
+    }
+}
+
+/// Something of the caller's, the tag to enter for it, and the operation and deadline to do that with.
+type Entering<T> = (T, KeyTag, (Operation, Option<Time>));
+
 impl Old {
+    fn tag(&self) -> KeyTag {
+        tag_of(&self.key)
+    }
+
     /// What stands for it in the file of progress: its tag, and the end of its signature.
     fn name(&self) -> String {
         format!(
@@ -115,7 +156,8 @@ impl Outbox {
 
     /// Enters the old keys of these folders in the ledger, and declares that the sender has no others. Every host may then use keys.
     ///
-    /// So stop each program that signs keys with no tag, and give every folder at once. **A key that is left out can pay twice.**
+    /// So stop each program that signs keys with no tag, and give every folder at once. **A key of release 02233261 that is left
+    /// out can pay twice.** Those of 486dc0ef are found in the log.
     /// After any failure it is safe to call again.
     pub async fn import(
         &self,
@@ -123,11 +165,12 @@ impl Outbox {
         folders: &OldFolders,
         timeout: Duration,
     ) -> Result<Imported, OutboxError> {
-        let used = self.sequences_with_tags(client, timeout).await?.0;
+        let (used, tags) = self.sequences_with_tags(client, timeout).await?;
         self.create()?;
         folders.own.iter().try_for_each(|folder| self.bar_old_releases(folder, timeout))?;
         let path = self.folder.join(PROGRESS);
         let done = read_if_any(&path)?.unwrap_or_default();
+        let read_before = lines::sound(&done).filter_map(Reading::parse).last();
         let done = HashSet::<&str>::from_iter(lines::sound(&done));
         let mut run = Run {
             outbox: self,
@@ -144,10 +187,14 @@ impl Outbox {
             run.reserved.append(&mut reserved_in(folder)?);
         }
         let (own, earlier) = (folders.own.iter(), folders.earlier.iter());
-        let mut batch = Vec::new();
+        let (mut batch, mut given) = (Vec::new(), HashSet::new());
         for (folder, is_of_this_network) in own.map(|it| (it, true)).chain(earlier.map(|it| (it, false))) {
             for old in self.old_requests(folder, is_of_this_network)? {
-                match old? {
+                let old = old?;
+                if is_of_this_network {
+                    given.extend(old.request.nonce().map(|half| (old.request.id().sequence, half)));
+                }
+                match old {
                     old if done.contains(old.name().as_str()) => run.found.done_before += 1,
                     old => batch.push(old),
                 }
@@ -158,9 +205,14 @@ impl Outbox {
         }
         run.import(batch).await?;
         for batch in std::mem::take(&mut run.called_off).chunks(AT_ONCE) {
-            run.enter(batch.iter().map(|old| (old, (Operation::Void, None))).collect()).await?;
+            run.enter(batch.iter().map(|old| (old, old.tag(), (Operation::Void, None))).collect()).await?;
         }
-        self.declare_all_imported(client, timeout).await?;
+        let kept = match self.check_is_ready() {
+            Ok(kept) => kept,
+            Err(_) if tags == TagsKept::Always => Kept::Whole,
+            Err(_) => run.enter_halves(used.next.max(used.floor).0, &given, read_before).await?,
+        };
+        self.declare_all_imported(client, kept, timeout).await?;
         // Another import may have removed it.
         let _ = fs::remove_file(path);
         Ok(run.found)
@@ -245,8 +297,9 @@ impl Run<'_> {
                 import_by(id.sender, Sequence(id.sequence.0.saturating_add(offset)))
             }
         };
-        let receipts = self.enter(settled.iter().map(|old| (old, naming(0)(old))).collect()).await?;
-        self.enter(unknown.iter().map(|old| (old, naming(UNREAD)(old))).collect()).await?;
+        let receipts =
+            self.enter(settled.iter().map(|old| (old, old.tag(), naming(0)(old))).collect()).await?;
+        self.enter(unknown.iter().map(|old| (old, old.tag(), naming(UNREAD)(old))).collect()).await?;
 
         let mut names = Vec::from_iter(done.iter().chain(&unknown).map(Old::name));
         for (old, rival) in join_all(receipts.into_iter().map(|(old, saved)| self.rival_of(old, saved))).await
@@ -296,17 +349,56 @@ impl Run<'_> {
         })
     }
 
-    /// Sends each operation with its deadline and its key's tag, and returns the receipts in any order.
-    async fn enter<'a>(
+    /// Enters each half that the log has below `top`, unless a folder has `given` its request.
+    async fn enter_halves(
         &mut self,
-        mut waiting: Vec<(&'a Old, (Operation, Option<Time>))>,
-    ) -> Result<Vec<(&'a Old, VerifiedReceipt)>, OutboxError> {
+        top: u64,
+        given: &HashSet<(Sequence, Half)>,
+        mut before: Option<Reading>,
+    ) -> Result<Kept, OutboxError> {
+        let Self { outbox, client, timeout, .. } = *self;
+        let (sender, mut has_asked) = (outbox.sender, false);
+        let mut past = Past { client, sender, timeout, end: top, unread: 0, fenced: None };
+        while past.end > 0 {
+            let mut halves = past.read_on().await?;
+            halves.retain(|it| !given.contains(it) && before.is_none_or(|read| it.0.0 >= read.top));
+            // An import that has ended may have been given folders that this one was not.
+            if !halves.is_empty()
+                && !std::mem::replace(&mut has_asked, true)
+                && let Some(kept) = outbox.declared(client, timeout).await?
+            {
+                return Ok(kept);
+            }
+            self.found.left_out += halves.len() as u64;
+            self.enter(Vec::from_iter(
+                halves.iter().map(|&(old, half)| ((), tag_of_half(half), import_by(sender, old))),
+            ))
+            .await?;
+            if let Some(read) = before.take_if(|read| past.end <= read.top) {
+                (past.end, past.unread, past.fenced) = (read.end, past.unread.max(read.unread), None);
+                self.found.left_out += read.left_out;
+            }
+            if before.is_none() {
+                let read = Reading { top, end: past.end, left_out: self.found.left_out, unread: past.unread };
+                self.progress.write_all(read.line().as_bytes())?;
+            }
+        }
+        self.found.unread = past.unread;
+        Ok(if self.found.left_out == 0 { Kept::Whole } else { Kept::SomeByHalf })
+    }
+
+    /// Sends each operation with its deadline and its tag, and returns the receipts in any order.
+    async fn enter<T>(
+        &mut self,
+        mut waiting: Vec<Entering<T>>,
+    ) -> Result<Vec<(T, VerifiedReceipt)>, OutboxError> {
         let (Self { outbox, client, timeout, .. }, mut entered) = (&*self, Vec::new());
         let (outbox, client, timeout) = (*outbox, *client, *timeout);
         for _ in 0..=MAX_RACES {
             let mut requests = Vec::new();
-            for (old, (operation, until)) in &waiting {
-                requests.push(outbox.sign(Some(&old.key), self.take_sequence(), operation, *until)?);
+            for (_, tag, (operation, until)) in &waiting {
+                let id = RequestId { sender: outbox.sender, sequence: self.take_sequence() };
+                requests.push(sign_tagged(&outbox.key, outbox.network, id, operation, *until, *tag)?);
             }
             let answers = join_all(requests.iter().map(|request| client.submit(request, timeout))).await;
             for (each, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {

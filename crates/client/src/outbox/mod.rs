@@ -10,9 +10,11 @@
 
 mod digests;
 mod first;
+mod halves;
 mod import;
 mod likeness;
 mod lines;
+mod past;
 mod readiness;
 mod reference;
 
@@ -123,6 +125,7 @@ pub struct Outbox {
     secret: OnceLock<digests::Secret>,
     /// The files that have yet to be searched for plain digests.
     sweep: Mutex<Option<fs::ReadDir>>,
+    questions: Mutex<halves::Questions>,
 }
 
 impl Outbox {
@@ -142,6 +145,7 @@ impl Outbox {
             asking: Default::default(),
             secret: Default::default(),
             sweep: Default::default(),
+            questions: Default::default(),
         }
     }
 
@@ -260,14 +264,19 @@ impl Outbox {
             }
             stored => stored?,
         };
-        let Some(stored) = stored else { return Ok(None) };
         // The ledger guards a request only if that has a tag, and once it has all keys. Any other may only fetch its receipt.
-        let is_guarded = stored.tag().is_some() && self.check_is_ready().is_ok();
-        if is_guarded || client.receipt(stored.id(), timeout).await?.is_some() {
-            return Ok(Some(stored));
+        if let Some(stored) = &stored
+            && (stored.tag().is_some() && self.check_is_ready().is_ok()
+                || client.receipt(stored.id(), timeout).await?.is_some())
+        {
+            return Ok(Some(stored.clone()));
         }
-        self.get_ready(client, timeout).await?;
-        Ok(Some(if stored.tag().is_some() { stored } else { self.twin(idempotency_key, &stored)? }))
+        self.recall(client, idempotency_key, timeout).await?;
+        if !self.is_free_of_halves(idempotency_key)? {
+            return live();
+        }
+        let guarded = |it: Request| if it.tag().is_some() { Ok(it) } else { self.twin(idempotency_key, &it) };
+        Ok(stored.map(guarded).transpose()?)
     }
 
     /// The same with the key's tag, under the present signing key. Only one of the two can settle.
@@ -277,7 +286,7 @@ impl Outbox {
     }
 
     /// As [`Self::request`], for a caller that has read the sender's sequences itself. It asks the ledger nothing, so call
-    /// [`Self::catch_up`] first.
+    /// [`Self::recall`] and then [`Self::catch_up`] first.
     pub fn request_given(
         &self,
         idempotency_key: &str,
@@ -296,9 +305,16 @@ impl Outbox {
             match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
                 Some(request) => Ok(request),
                 None => {
-                    self.check_is_ready()?;
+                    if !self.is_free_of_halves(idempotency_key)? {
+                        return Err(OutboxError::InDoubt(
+                            "the ledger may have half of its tag; call `recall`".into(),
+                        ));
+                    }
                     self.check_other_networks(idempotency_key)?;
-                    self.sign_and_reserve(Some(idempotency_key), operation, until, used, pick, keep)
+                    let request =
+                        self.sign_and_reserve(Some(idempotency_key), operation, until, used, pick, keep)?;
+                    self.questions.lock().free_keys.remove(idempotency_key);
+                    Ok(request)
                 }
             }
         })
@@ -396,7 +412,7 @@ impl Outbox {
 
     /// A sequence that is not used, as far as `used` tells, and that no request of this outbox waits for.
     pub fn free_sequence(&self, used: Sequences) -> io::Result<Sequence> {
-        Ok(first_free(&reserved_in(&self.folder)?, used))
+        Ok(first_free(&reserved_in(&self.folder)?, &self.questions.lock().sequences, used))
     }
 
     /// The request is kept before its sequence is reserved. After a crash between the two, another request may take the
@@ -412,7 +428,7 @@ impl Outbox {
     ) -> Result<Request, OutboxError> {
         let mut reserved = reserved_in(&self.folder)?.split_off(&used.floor);
         let sequence = match pick {
-            Pick::FirstFree => first_free(&reserved, used),
+            Pick::FirstFree => first_free(&reserved, &self.questions.lock().sequences, used),
             Pick::Floor => used.floor,
         };
         let request = self.sign(idempotency_key, sequence, operation, until)?;
@@ -503,13 +519,13 @@ fn key_of(path: &Path) -> Option<String> {
     String::from_utf8((0..digits.len()).step_by(2).map(byte).collect::<Option<_>>()?).ok()
 }
 
-/// The floor, so that gaps are filled, unless it is reserved. Of the sequences above it, only those from `next` on are
+/// The floor, so that gaps are filled, unless it is reserved or asked under. Of the sequences above it, only those from `next` on are
 /// known to be unused.
-fn first_free(reserved: &BTreeSet<Sequence>, used: Sequences) -> Sequence {
+fn first_free(reserved: &BTreeSet<Sequence>, asked: &BTreeSet<Sequence>, used: Sequences) -> Sequence {
     let above = (used.next.max(used.floor).0..=u64::MAX).map(Sequence);
     std::iter::once(used.floor)
         .chain(above)
-        .find(|sequence| !reserved.contains(sequence))
+        .find(|sequence| !reserved.contains(sequence) && !asked.contains(sequence))
         .unwrap_or(used.floor)
 }
 

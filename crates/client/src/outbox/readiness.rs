@@ -1,22 +1,39 @@
 //! Whether the ledger has all of a sender's idempotency keys. Until it does, a key that it lacks may have paid, so none is taken.
 //!
 //! It does if the network began with protocol version 3 or later, and from no export. On any other, an [import](super::import)
-//! says so by using the tag of one well-known key. An export carries that tag with the rest. Once true, the answer stays so, and
+//! says so by using the tag of a well-known key. An export carries that tag with the rest. Once true, the answer stays so, and
 //! a folder keeps it in a file.
 
 use std::time::Duration;
 
-use epochal_protocol::{Epoch, Outcome, Sender, TAGS_FROM_VERSION, TagsKept};
+use epochal_protocol::{Epoch, KeyTag, Outcome, Sender, TAGS_FROM_VERSION, TagsKept};
 
 use super::first::{long_ago, unasked};
-use super::{Outbox, OutboxError};
-use crate::durable::replace_privately;
+use super::{Outbox, OutboxError, tag_of};
+use crate::durable::{read_if_any, replace_privately};
 use crate::{Client, Sequences};
 
-/// The key whose use says that the ledger has all others. No argument of a command can hold its zero byte.
-const ALL_IMPORTED: &str = "\0imported";
-/// The empty file by which a folder remembers that.
+/// The file by which a folder remembers it.
 const READY: &str = "ready";
+
+/// How the ledger has all of a sender's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kept {
+    /// It has each one's tag.
+    Whole,
+    /// Of some it has only [half](super::halves).
+    SomeByHalf,
+}
+
+impl Kept {
+    /// That of the key whose use says so. No argument of a command can hold its zero byte.
+    fn tag(self) -> KeyTag {
+        tag_of(match self {
+            Self::Whole => "\0imported",
+            Self::SomeByHalf => "\0imported with halves",
+        })
+    }
+}
 
 impl Outbox {
     /// Returns the sequences to sign a new key's request above. It fails unless the ledger has all of the sender's keys.
@@ -42,15 +59,13 @@ impl Outbox {
         let has_older_network =
             self.network.predecessor().is_some() && matches!(self.sender, Sender::Client(_));
         if kept == TagsKept::Always && !has_older_network {
-            return self.write_ready(timeout);
+            return self.write_ready(Kept::Whole, timeout);
         }
-        let question =
-            self.send_void(client, ALL_IMPORTED, Some(long_ago()), timeout).await.map_err(unasked)?;
-        if matches!(question.outcome(), Outcome::Repeated { .. }) {
-            self.write_ready(timeout)
+        if let Some(kept) = self.declared(client, timeout).await? {
+            self.write_ready(kept, timeout)
         } else if !has_older_network && began_with_tags(client, timeout).await {
             // So no other folder need follow the checkpoints back.
-            self.declare_all_imported(client, timeout).await
+            self.declare_all_imported(client, Kept::Whole, timeout).await
         } else {
             Err(OutboxError::NeedsUpgrade(format!(
                 "the ledger may lack keys that {0} used before protocol version 3 or before an export; run `epochal outbox \
@@ -58,6 +73,22 @@ impl Outbox {
                 self.sender
             )))
         }
+    }
+
+    /// What an import has declared, if any has ended.
+    pub(super) async fn declared(
+        &self,
+        client: &Client,
+        timeout: Duration,
+    ) -> Result<Option<Kept>, OutboxError> {
+        for kept in [Kept::Whole, Kept::SomeByHalf] {
+            let question =
+                self.send_void(client, kept.tag(), Some(long_ago()), timeout).await.map_err(unasked)?;
+            if matches!(question.outcome(), Outcome::Repeated { .. }) {
+                return Ok(Some(kept));
+            }
+        }
+        Ok(None)
     }
 
     /// The sender's proved sequences. It fails if the ledger takes no tags.
@@ -79,23 +110,25 @@ impl Outbox {
     pub(super) async fn declare_all_imported(
         &self,
         client: &Client,
+        kept: Kept,
         timeout: Duration,
     ) -> Result<(), OutboxError> {
-        self.send_void(client, ALL_IMPORTED, None, timeout).await?;
-        self.write_ready(timeout)
+        self.send_void(client, kept.tag(), None, timeout).await?;
+        self.write_ready(kept, timeout)
     }
 
-    pub(super) fn check_is_ready(&self) -> Result<(), OutboxError> {
-        if self.folder.join(READY).exists() {
-            return Ok(());
+    pub(super) fn check_is_ready(&self) -> Result<Kept, OutboxError> {
+        if let Some(text) = read_if_any(&self.folder.join(READY))? {
+            return Ok(if text.is_empty() { Kept::Whole } else { Kept::SomeByHalf });
         }
         Err(OutboxError::InDoubt(
             "the outbox has yet to learn that the ledger has all keys; call `catch_up`".into(),
         ))
     }
 
-    fn write_ready(&self, timeout: Duration) -> Result<(), OutboxError> {
-        self.locked(timeout, || Ok(replace_privately(&self.folder.join(READY), &[])?))
+    fn write_ready(&self, kept: Kept, timeout: Duration) -> Result<(), OutboxError> {
+        let text = if kept == Kept::Whole { "" } else { "halves\n" };
+        self.locked(timeout, || Ok(replace_privately(&self.folder.join(READY), text.as_bytes())?))
     }
 }
 

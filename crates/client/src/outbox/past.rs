@@ -1,0 +1,92 @@
+//! An import's one reading of its sender's past, from the newest request down, for the [halves](super::halves) of tags.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochal_protocol::{Outcome, RequestId, Sender, Sequence};
+use futures_util::future::try_join_all;
+
+use super::halves::Half;
+use crate::signer::NO_DEADLINE;
+use crate::{Client, Code, Error, VerifiedReceipt};
+
+/// How many receipts are asked for together.
+const AT_ONCE: usize = 256;
+
+enum Found {
+    Receipt(Box<VerifiedReceipt>),
+    /// The sequence is unused, or went to a proof or a netted set, which a credential that only pays may not read.
+    Nothing,
+    Missing,
+}
+
+pub struct Past<'a> {
+    pub client: &'a Client,
+    pub sender: Sender,
+    pub timeout: Duration,
+    /// All from this sequence on has been dealt with.
+    pub end: u64,
+    /// How many sequences no node had the history for.
+    pub unread: u64,
+    /// The floor below the last fence that was read, and the sequences that were used between the two.
+    pub fenced: Option<(u64, BTreeSet<u64>)>,
+}
+
+impl Past<'_> {
+    /// Reads a batch, and returns each half in it with its sequence.
+    pub async fn read_on(&mut self) -> Result<Vec<(Sequence, Half)>, Error> {
+        let is_voided = |sequence: &u64| {
+            self.fenced.as_ref().is_some_and(|(floor, used)| sequence >= floor && !used.contains(sequence))
+        };
+        let batch = Vec::from_iter((0..self.end).rev().filter(|it| !is_voided(it)).take(AT_ONCE));
+        let found = self.read(&batch).await?;
+        self.end = batch.last().copied().unwrap_or(0);
+        let missing = found.iter().filter(|it| matches!(it, Found::Missing)).count();
+        self.unread += missing as u64;
+        if missing == AT_ONCE {
+            self.pass_missing().await?;
+        }
+        let mut halves = Vec::new();
+        for saved in found.iter().filter_map(|it| if let Found::Receipt(it) = it { Some(it) } else { None }) {
+            if let Outcome::Fenced(fenced) = saved.outcome() {
+                let bits = |&(index, word): &(u32, u64)| {
+                    let first = fenced.floor.0 + 64 * u64::from(index);
+                    (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| first + bit)
+                };
+                self.fenced = Some((fenced.floor.0, fenced.used.iter().flat_map(bits).collect()));
+            }
+            // A gateway has nonces too, and nearly always a later deadline. It imports its own keys.
+            let request = saved.request();
+            if request.tag().is_none() && request.deadline() <= Some(NO_DEADLINE) {
+                halves.extend(request.nonce().map(|half| (request.id().sequence, half)));
+            }
+        }
+        Ok(halves)
+    }
+
+    /// To learn that a receipt is missing takes the whole timeout. So a long run is crossed in strides that double.
+    async fn pass_missing(&mut self) -> Result<(), Error> {
+        let probes = Vec::from_iter((0..u64::BITS).map_while(|power| self.end.checked_sub(1 << power)));
+        let found = self.read(&probes).await?;
+        let missing = probes.iter().zip(&found).take_while(|(_, found)| matches!(found, Found::Missing));
+        let end = missing.last().map_or(self.end, |(probe, _)| *probe);
+        (self.unread, self.end) = (self.unread + self.end - end, end);
+        Ok(())
+    }
+
+    async fn read(&self, sequences: &[u64]) -> Result<Vec<Found>, Error> {
+        let read = async |&sequence: &u64| {
+            let id = RequestId { sender: self.sender, sequence: Sequence(sequence) };
+            match self.client.receipt(id, self.timeout).await {
+                Ok(Some(saved)) => Ok(Found::Receipt(saved.into())),
+                Ok(None) | Err(Error::Declined { code: Code::Forbidden, .. }) => Ok(Found::Nothing),
+                Err(
+                    Error::Unknown { code: Some(Code::HistoryMissing), .. }
+                    | Error::Declined { code: Code::HistoryMissing, .. },
+                ) => Ok(Found::Missing),
+                Err(error) => Err(error),
+            }
+        };
+        try_join_all(sequences.iter().map(read)).await
+    }
+}
