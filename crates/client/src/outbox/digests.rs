@@ -8,10 +8,9 @@ use std::fs::{self, ReadDir};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::{Hash, Sealed, SigningDomain, codec};
-use zeroize::Zeroizing;
 
+use super::secret::{Secret, plain};
 use super::{Outbox, OutboxError, is_absent, lines};
 use crate::durable::{read_if_any, replace_privately};
 use crate::{SignError, SigningKey};
@@ -21,53 +20,6 @@ const EXTENSION: &str = "details";
 const ENCRYPTED: &str = "encrypted";
 /// How many such files one call rewrites. Each takes two syncs, and a folder may have millions.
 const FILES_PER_CALL: usize = 32;
-
-/// A signature that only the signing key can make, and that it makes alike each time (RFC 8032).
-pub struct Secret(Zeroizing<[u8; 64]>);
-
-impl Secret {
-    fn derive(&self, purpose: u8, commitment: Hash) -> Hash {
-        let digest =
-            Sha512::new().chain_update(&self.0[..]).chain_update([purpose]).chain_update(commitment.0);
-        Hash(*digest.finalize().first_chunk().expect("a digest has 64 bytes"))
-    }
-
-    /// The first word of a seal's line. Under another secret no line is found, so its digest is never taken for another text's.
-    fn name_of(&self, commitment: Hash) -> String {
-        format!("{:.16}:{commitment}", self.derive(0, commitment))
-    }
-
-    /// Encrypts or decrypts. A commitment is of a random key that seals one text, so no pad serves twice.
-    fn pad(&self, commitment: Hash, digest: Hash) -> Hash {
-        let pad = self.derive(1, commitment);
-        Hash(std::array::from_fn(|nth| digest.0[nth] ^ pad.0[nth]))
-    }
-
-    fn line(&self, commitment: Hash, digest: Hash) -> String {
-        lines::checked(&format!("{} {}", self.name_of(commitment), self.pad(commitment, digest)))
-    }
-
-    /// The commitment and the digest in a line that is plain or under this secret.
-    fn open(&self, line: &str) -> Option<(Hash, Hash)> {
-        plain(line).or_else(|| {
-            let (name, encrypted) = line.split_once(' ')?;
-            let (commitment, encrypted) = (name.split_once(':')?.1.parse().ok()?, encrypted.parse().ok()?);
-            (name == self.name_of(commitment)).then(|| (commitment, self.pad(commitment, encrypted)))
-        })
-    }
-}
-
-impl std::fmt::Debug for Secret {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Secret").finish_non_exhaustive()
-    }
-}
-
-/// A line as release 486dc0ef writes it.
-fn plain(line: &str) -> Option<(Hash, Hash)> {
-    let (commitment, digest) = line.split_once(' ')?;
-    commitment.parse().ok().zip(digest.parse().ok())
-}
 
 impl Outbox {
     /// Encrypts the folder's digests of sealed details anew, after the sender's signing key has replaced `old`.

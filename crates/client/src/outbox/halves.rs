@@ -4,10 +4,9 @@
 //! enters a tag that is made from that half alone. It then declares the import complete in another way, which tells every
 //! folder to ask about each new key's half before it signs. Any other sender asks nothing.
 
-use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use epochal_protocol::{KeyTag, Outcome, Sequence};
+use epochal_protocol::{KeyTag, Outcome};
 
 use super::first::{long_ago, unasked};
 use super::readiness::Kept;
@@ -20,15 +19,6 @@ pub type Half = [u8; 8];
 /// The tag that stands for every key with this half.
 pub fn tag_of_half(half: Half) -> KeyTag {
     KeyTag([half, *b"\0\0\0\0half"].concat().try_into().expect("two halves are a tag"))
-}
-
-/// What one process remembers of its questions.
-#[derive(Debug, Default)]
-pub struct Questions {
-    /// The sequences that its voids have taken. No folder stores a void, so nothing else keeps its calls from racing for one.
-    pub sequences: BTreeSet<Sequence>,
-    /// The keys that are not yet signed, and whose halves the ledger does not have. Only an import enters one, so that stays so.
-    pub free_keys: HashSet<String>,
 }
 
 impl Outbox {

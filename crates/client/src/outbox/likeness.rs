@@ -1,10 +1,6 @@
 //! Whether a request is what a caller asks for under its key.
 
-use std::path::Path;
-
-use epochal_protocol::{Details, Operation, Request};
-
-use super::{Outbox, OutboxError};
+use epochal_protocol::{Details, Hash, Operation, Request, Sealed};
 
 pub enum Likeness {
     Same,
@@ -13,29 +9,28 @@ pub enum Likeness {
     Unsure,
 }
 
-impl Outbox {
-    /// `path` is that of the key's request.
-    pub(super) fn likeness(
-        &self,
+impl Likeness {
+    /// `kept` gives the digest of the request's sealed text, if that is known.
+    pub fn of<E>(
         request: &Request,
         operation: &Operation,
-        path: &Path,
-    ) -> Result<Likeness, OutboxError> {
+        kept: impl FnOnce(&Sealed) -> Result<Option<Hash>, E>,
+    ) -> Result<Self, E> {
         let (had, asked) = (request.details().unwrap_or_default(), details_of(operation));
         let length = |details: &Details| details.sealed.as_ref().map(|sealed| sealed.ciphertext.len());
         if request.operation() != *operation.bare()
             || had.reason != asked.reason
             || length(&had) != length(&asked)
         {
-            return Ok(Likeness::Other);
+            return Ok(Self::Other);
         }
         let Some((had, asked)) = had.sealed.zip(asked.sealed).filter(|(had, asked)| had != asked) else {
-            return Ok(Likeness::Same);
+            return Ok(Self::Same);
         };
-        Ok(match self.kept_digest(&had, path)?.zip(asked.text_digest.0) {
-            Some((kept, asked)) if kept == asked => Likeness::Same,
-            Some(_) => Likeness::Other,
-            None => Likeness::Unsure,
+        Ok(match kept(&had)?.zip(asked.text_digest.0) {
+            Some((kept, asked)) if kept == asked => Self::Same,
+            Some(_) => Self::Other,
+            None => Self::Unsure,
         })
     }
 }

@@ -17,8 +17,9 @@ mod lines;
 mod past;
 mod readiness;
 mod reference;
+mod secret;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -105,6 +106,15 @@ pub enum Pick {
     Floor,
 }
 
+/// What one process remembers of its questions.
+#[derive(Debug, Default)]
+struct Questions {
+    /// The sequences that its voids have taken. No folder stores a void, so nothing else keeps its calls from racing for one.
+    sequences: BTreeSet<Sequence>,
+    /// The keys that are not yet signed, and whose halves the ledger does not have. Only an import enters one, so that stays so.
+    free_keys: HashSet<String>,
+}
+
 fn tag_of(idempotency_key: &str) -> KeyTag {
     KeyTag(reference_of(idempotency_key).0)
 }
@@ -122,10 +132,10 @@ pub struct Outbox {
     /// Held while the ledger is asked whether it has all keys, so that concurrent calls ask only once.
     asking: tokio::sync::Mutex<()>,
     /// It is derived when it is first needed, since an external key may be slow.
-    secret: OnceLock<digests::Secret>,
+    secret: OnceLock<secret::Secret>,
     /// The files that have yet to be searched for plain digests.
     sweep: Mutex<Option<fs::ReadDir>>,
-    questions: Mutex<halves::Questions>,
+    questions: Mutex<Questions>,
 }
 
 impl Outbox {
@@ -351,7 +361,7 @@ impl Outbox {
 
     fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
         let Some(request) = self.read_sound(path)? else { return Ok(None) };
-        match self.likeness(&request, operation, path)? {
+        match Likeness::of(&request, operation, |sealed| self.kept_digest(sealed, path))? {
             Likeness::Other => return Err(OutboxError::KeyReused(request)),
             Likeness::Unsure => return Err(OutboxError::unsure_of(&request)),
             Likeness::Same => {}
