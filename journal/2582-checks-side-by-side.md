@@ -35,4 +35,4 @@ The scenarios also begin late, since their build has the lowest priority, and th
 | `a_deployed_run_serves_only_tls_archives_and_reports_its_lags_and_its_changes_of_leader` | A dead member's roll call left 0.9 s to spare before the load ended. The load is now longer |
 | `a_payment_is_pending_while_the_ledger_is_down_and_one_that_nobody_answers_expires` | A time limit now runs from the message's own time, so its 3 s had become a limit on the gateway's first call. It is now 10 s, and the hold probably no longer expires during the outage |
 | `an_order_that_was_paid_and_that_the_promoted_standby_lacks_is_not_paid_again` | PostgreSQL did not start in 90 s, once, while other builds saturated the disk. It is unchanged |
-| `a_network_of_the_first_release_is_migrated_and_loses_nothing` | **Not mended, and perhaps a bug of the node.** In one run of eleven, a migrated node still had a whole key after 90 s. The last node to start answered the roll call 70 ms before the close, and no second close came. Its answer may have missed that close, after which it should have asked for another |
+| `a_network_of_the_first_release_is_migrated_and_loses_nothing` | A bug of the node, mended in [2721](2721-a-migrated-key-that-stayed-whole.md). In one run of eleven, a migrated node still had a whole key after 90 s. The last node to start answered the roll call 70 ms before the close, and no second close came. Its answer may have missed that close, after which it should have asked for another |

@@ -69,6 +69,7 @@ a transfer's. The files and types that they name may have moved.
 | 1300 | [Lanes are only a way to carry a payload](1300-lanes-as-a-way-to-carry-a-payload.md) | |
 | 1301 | [Lanes win only where long links are narrow](1301-lanes-against-one-leader.md) | Deleted: see 2720 |
 | 2720 | [Lanes are deleted](2720-lanes-are-deleted.md) | |
+| 2721 | [A migrated key that stayed whole](2721-a-migrated-key-that-stayed-whole.md) | |
 
 ## Handover, keys and membership
 

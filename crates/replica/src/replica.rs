@@ -820,6 +820,11 @@ impl Replica {
 
     fn follow_checkpoints(&mut self) {
         while !self.has_halted() {
+            if let Some(head) = self.head_in_hand()
+                && self.trust.awaits_own_close(head, &mut self.out)
+            {
+                return;
+            }
             let (own, handover) = (self.own_close(), self.epoch.handover());
             let heard =
                 self.trust.poll(&self.cx, own, |seat| handover.digest_of(seat), &self.peers, &mut self.out);

@@ -24,6 +24,8 @@ pub struct Plan {
     pub sites: usize,
     /// Whether each machine keeps in touch with the committee that it first trusted. Real nodes do not, unless they are told to.
     pub has_seeds: bool,
+    /// Whether the founders' first voting keys are whole, as in a network that has just been migrated from the first release.
+    pub is_migrated: bool,
     /// The accounts that the scripted clients use.
     pub accounts: u64,
     /// The time from one epoch's close to the next roll call.
@@ -69,6 +71,7 @@ impl Plan {
             observers: 0,
             sites: 0,
             has_seeds: true,
+            is_migrated: false,
             accounts: 600,
             epoch_seconds: 86_400,
             day_seconds: 86_400,
@@ -108,6 +111,7 @@ impl Plan {
             observers: 0,
             sites: Rng::new(seed, "sites").one_of([0, 0, 2, 3, 10]),
             has_seeds: Rng::new(seed, "seed peers").percent(50),
+            is_migrated: false,
             accounts: rng.one_of([12, 300, 3000]),
             epoch_seconds: rng.one_of([1, 1, 2, 86_400]),
             day_seconds: 86_400,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::Keyring;
+use epochal_consensus::cosigning::enrol;
 use epochal_protocol::{Epoch, NetworkId, Time};
 use epochal_replica::{Event, Lane, Message};
 use epochal_storage::{FaultyDisk, Store};
@@ -129,7 +130,13 @@ impl World {
             let id = world.add_machine(bank);
             *world.cosigner_mut(id) = cosigner;
             world.restore_genesis(id);
-            let (keyring, record) = Keyring::founding(checkpoint.clone(), secret);
+            let signing = Keyring::founding(checkpoint.clone(), secret);
+            if world.plan.is_migrated {
+                let cosigner = world.cosigner_mut(id);
+                enrol(&cosigner.pairing.clone(), &signing, |request| cosigner.exchange(Time(0), request))
+                    .expect("a new cosigner");
+            }
+            let (keyring, record) = signing;
             Store::init_keys(Arc::new(world.machines[id].keys.clone()), &keyring, &record)
                 .expect("an empty disk");
             world.start(id)?;

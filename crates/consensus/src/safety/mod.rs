@@ -412,6 +412,11 @@ impl Safety {
         self.session() == Session::Open && self.key().ok().is_none_or(|(_, key)| key.other_half().is_none())
     }
 
+    /// Whether the key with which this node sits is from before there were cosigners.
+    pub fn sits_with_whole_key(&self) -> bool {
+        self.key().is_ok_and(|(_, key)| key.other_half().is_none())
+    }
+
     /// Whether this node holds the voting key of the member's seat, whatever its node key.
     pub fn holds_key_of(&self, member: MemberId) -> bool {
         self.key_of(member).is_some()

@@ -37,15 +37,15 @@ pub(crate) struct Laggards {
     lags_until: Time,
     /// How long the open roll call may wait.
     patience: Duration,
+    rekeys_only: bool,
 }
 
 impl Laggards {
     /// Members, or what they have said, have changed on the committed ledger.
     pub fn on_governance(&mut self, ledger: &Snapshot) {
-        let may_seat = ledger.roll_call().is_some_and(|roll_call| !roll_call.rekeys_only);
-        let longest = LONGEST_WAIT.min(ledger.epoch_length() / WAITS_IN_AN_EPOCH);
+        self.rekeys_only = ledger.roll_call().is_some_and(|roll_call| roll_call.rekeys_only);
+        self.patience = LONGEST_WAIT.min(ledger.epoch_length() / WAITS_IN_AN_EPOCH);
         self.gaining = ledger.gaining_nodes();
-        self.patience = if may_seat { longest } else { Duration::ZERO };
     }
 
     /// A peer says that it lags.
@@ -56,8 +56,15 @@ impl Laggards {
     }
 
     /// Until when we keep open a roll call that we saw open at that time.
-    pub fn awaited_until(&self, opened_at: Time) -> Time {
-        self.lags_until.min(opened_at + self.patience)
+    ///
+    /// A rekeying is urgent, unless it is the one that replaces a migrated network's keys, as it is if ours `is_whole`. That one opens as
+    /// soon as a quorum has started, and a bank that misses it can ask for no other for an hour. So it waits for every seat.
+    pub fn awaited_until(&self, opened_at: Time, is_whole: bool) -> Time {
+        match (self.rekeys_only, is_whole) {
+            (false, _) => self.lags_until.min(opened_at + self.patience),
+            (true, true) => opened_at + self.patience,
+            (true, false) => opened_at,
+        }
     }
 }
 
@@ -111,10 +118,10 @@ mod tests {
         let (opened_at, length) = (fixture.cx.now, fixture.ledger.committed().epoch_length());
         laggards.lags_until = Time::NEVER;
         laggards.on_governance(fixture.ledger.committed());
-        assert_eq!(laggards.awaited_until(opened_at), opened_at);
+        assert_eq!(laggards.awaited_until(opened_at, false), opened_at);
         fixture.open_roll_call();
         laggards.on_governance(fixture.ledger.committed());
-        assert_eq!(laggards.awaited_until(opened_at) - opened_at, LONGEST_WAIT.min(length / 10));
+        assert_eq!(laggards.awaited_until(opened_at, false) - opened_at, LONGEST_WAIT.min(length / 10));
     }
 
     #[test]

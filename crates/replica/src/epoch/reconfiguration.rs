@@ -181,7 +181,8 @@ impl Reconfiguration {
         if safety.needs_new_key() || cx.stands_in() {
             own_requests.ask_for_rekeying(cx, safety, directory.committed(), out);
         }
-        roll_call.work_towards_close(cx, directory, has_changed, laggards, own_requests, out);
+        let awaited_until = |opened_at| laggards.awaited_until(opened_at, safety.sits_with_whole_key());
+        roll_call.work_towards_close(cx, directory, has_changed, awaited_until, own_requests, out);
     }
 
     // ---- The checkpoint ----

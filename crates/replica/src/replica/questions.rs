@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_ledger::Contact;
-use epochal_protocol::{Checkpoint, TrustError};
+use epochal_protocol::{Checkpoint, LedgerHead, TrustError};
 
 use super::Replica;
 use crate::context::Context;
@@ -26,6 +26,17 @@ impl Replica {
         let signed = self.safety.signed_checkpoint();
         let digest = signed.or_else(|| self.epoch.checkpoint().map(Checkpoint::digest));
         OwnClose { has_key: self.safety.has_key(), signed, digest }
+    }
+
+    /// The highest ledger head that is known to be committed, if this validator has the blocks for it, and could sign its checkpoint.
+    pub(super) fn head_in_hand(&self) -> Option<LedgerHead> {
+        if !self.can_sign() || !self.catch_up.is_live() || self.epoch.is_closing() {
+            return None;
+        }
+        let (commit, blocks) = (self.safety.commit_qc()?.vote_data.commits?, self.ordering.blocks());
+        let is_in_hand = commit.block.height > blocks.tree.root().height
+            && blocks.pending.gap_below(commit.block, blocks.tree).is_none();
+        is_in_hand.then_some(commit.ledger_head)
     }
 
     pub(super) fn may_follow_epoch(&self) -> bool {

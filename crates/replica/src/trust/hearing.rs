@@ -13,7 +13,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{CertifiedCheckpoint, Conflict, Epoch, Hash, Height, PublicKey, SeatIndex, Time};
+use epochal_protocol::{
+    CertifiedCheckpoint, Conflict, Epoch, Hash, Height, LedgerHead, PublicKey, SeatIndex, Time,
+};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -190,6 +192,12 @@ impl Hearing {
             chain.push_back((certified.checkpoint.digest(), certified.clone()));
         }
         self.pages.entry(from).or_insert(Page { came_at: now, chain });
+    }
+
+    /// When the first page came, if each that waits begins with a checkpoint of this ledger head.
+    pub fn shown_only(&self, head: LedgerHead) -> Option<Time> {
+        let agree = self.pages.values().all(|page| page.chain[0].1.checkpoint.ledger_head == head);
+        self.pages.values().map(|page| page.came_at).min().filter(|_| agree)
     }
 
     /// The rest of this peer's page is of no use.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Conflict, Hash, Height, Invalid, LightClient, PublicKey, SeatIndex,
-    Time, TrustError,
+    CertifiedCheckpoint, Checkpoint, Conflict, Hash, Height, Invalid, LedgerHead, LightClient, PublicKey,
+    SeatIndex, Time, TrustError,
 };
 
 use super::checkpoints::{CheckpointFetcher, contradicts, leavers};
@@ -20,6 +20,9 @@ use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::{Action, Message, PeerStatus};
+
+/// How long a certified checkpoint waits for the validator's own ledger to make it.
+const OWN_CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Owns the node's trust, and the checkpoints that it has been shown and has yet to follow.
 pub(crate) struct TrustKeeper {
@@ -245,6 +248,15 @@ impl TrustKeeper {
         if page.last().is_some_and(|last| followed.contains(&last.checkpoint.epoch())) {
             CheckpointFetcher::ask_for_next_page(from, page, out);
         }
+    }
+
+    /// Whether the checkpoints that peers have shown should wait for this validator's own ledger, which is about to commit `head`.
+    ///
+    /// It can then sign the checkpoint, which pins it. One that it only heard would leave its retired key on its disk, and the
+    /// cosigner's, until the next close. The wait is no different from a slow link, and any other checkpoint ends it.
+    pub fn awaits_own_close(&self, head: LedgerHead, out: &mut Outbox) -> bool {
+        self.hearing.is_over()
+            && self.hearing.shown_only(head).is_some_and(|came_at| !out.poll(came_at + OWN_CLOSE_PATIENCE))
     }
 
     /// The next checkpoint that has been heard out, and who showed it. `share_of` says which one a seat has signed.

@@ -54,8 +54,15 @@ impl Bank {
     }
 }
 
-fn make_founder(key_rng: &mut SeededRng, cosigner_rng: &mut Rng) -> (VotingSecret, CosignerMachine) {
+fn make_founder(
+    plan: &Plan,
+    key_rng: &mut SeededRng,
+    cosigner_rng: &mut Rng,
+) -> (VotingSecret, CosignerMachine) {
     let mut cosigner = CosignerMachine::new(cosigner_rng);
+    if plan.is_migrated {
+        return (VotingSecret::generate(key_rng), cosigner);
+    }
     let made =
         make_founding_key(&cosigner.pairing.clone(), key_rng, |request| cosigner.exchange(Time(0), request));
     (cosigner.halves().join(&made.expect("a new cosigner").0), cosigner)
@@ -88,7 +95,7 @@ impl Participants {
             banks: (0..plan.stakes.len()).map(founder).collect(),
             governor: SecretKey::generate(key_rng),
             payers: (0..PAYERS).map(|_| SecretKey::generate(key_rng)).collect(),
-            founders: plan.stakes.iter().map(|_| make_founder(key_rng, cosigner_rng)).collect(),
+            founders: plan.stakes.iter().map(|_| make_founder(plan, key_rng, cosigner_rng)).collect(),
             load_keys: (0..load_clients).map(|_| SecretKey::generate(key_rng)).collect(),
         }
     }

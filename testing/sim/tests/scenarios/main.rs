@@ -38,6 +38,7 @@ mod lost_history;
 mod main_job;
 mod many_laggards;
 mod many_seats;
+mod migrated;
 mod new_node_keys;
 mod no_seeds;
 mod old_copies;
