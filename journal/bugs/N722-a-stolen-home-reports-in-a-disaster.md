@@ -1,17 +1,21 @@
 # N722. A stolen home reports in a disaster
 
-**Open. Found by** a tester of [N401](N401-a-stolen-home-answers-the-roll-call.md)'s fix, on real processes.
+**Found by** a tester of [N401](N401-a-stolen-home-answers-the-roll-call.md)'s fix, on real processes.
 
 **Cause.** A disaster report is signed with the node key alone, so that a bank which has lost both machines can keep its seat. A thief of its home can therefore report too, with a cosigner of his own.
 The plan seats his key, and the other operators' approvals are enough to adopt it. He can then sign twice, and so have the bank slashed. If the bank reports as well, the plan refuses the two reports for sharing a key.
 
-**What a fix needs.** A report must carry its cosigner's endorsement. A seat whose endorsement is not by the ledger's known cosigner must need its own operator's approval. That changes the format of reports and plans, and was not built.
+**Fix.** A report carries the endorsement that its cosigner gives each new key. From protocol version 4 it makes a witness and takes a seat only if that is by the cosigner which the ledger knows, or by the operator, with `disaster vouch`.
+Any other report still gives its certificates and blocks, which prove themselves. So a thief can neither take a seat, nor pass for a witness, nor hold a plan up.
 
-| Shorter rule | Why not |
+| Other rule | Why not |
 |---|---|
-| Only a member that is no witness needs its operator's approval | A report proves nothing about the keys that it says it has erased, so a thief can call himself a witness |
-| Every seated member needs its operator's approval | A plan may need the report of a witness whose operator key was lost with the rest, and could then never be adopted |
+| A seat with an unknown cosigner needs its operator among those who approve the plan | That was the first idea. The others would have signed by the time that the robbed bank refused, and none may sign a second plan. A lost bank's operator also signs as a matter of course |
+| Refuse to draft with such a report | It is as safe, but the report may hold the only copy of a block |
+| Only a member that is no witness needs its operator | A report proves nothing about the keys that it says it has erased, so a thief can call himself a witness |
+| Every member needs its operator | A plan may need the report of a witness whose operator key was lost with the rest |
+| The sitting key introduces the cosigner, as at a roll call | It would spare operators a step between the move to version 4 and the next close. The key is erased by then, so a second report could not repeat it |
 
-**Until then,** the survivors hear from each seated bank that it sent its report. A robbed bank gets its seat back by naming its cosigner, at the next close.
+**Cost.** A bank with a new cosigner has one more step. Reports and plans have format 2.
 
-**Test.** `a_stolen_home_cannot_take_its_banks_seat_in_a_disaster`, which is marked.
+**Tests.** `a_stolen_home_cannot_take_its_banks_seat_in_a_disaster` and `a_stolen_home_makes_no_witness_and_cannot_borrow_an_endorsement`. On real processes, `a_report_with_a_new_cosigner_keeps_its_seat_only_once_its_operator_vouches`.

@@ -1,7 +1,7 @@
 //! Why a recovery cannot go on. Each message says what to do next.
 
 use epochal_ledger::Damage;
-use epochal_protocol::{Epoch, Hash, Height, Invalid, Position, PublicKey};
+use epochal_protocol::{Epoch, Hash, Height, Invalid, MemberId, Position, PublicKey};
 use epochal_storage::StoreError;
 
 /// What is left when the reports cannot show that a plan keeps every saved transfer.
@@ -122,6 +122,12 @@ pub enum Error {
         /// Its blocking set.
         needed: u128,
     },
+    /// There are too few witnesses, and a report that might be one does not count.
+    #[error(
+        "there are too few witnesses, and nobody that the ledger knows has vouched for the report of member {0}; if that bank \
+         made it, its operator runs `epochal disaster vouch`; if not, leave it out"
+    )]
+    Unvouched(MemberId),
     /// No report is from a sitting member.
     #[error("no sitting member has reported, so there is nobody to seat")]
     NoSeats,

@@ -4,7 +4,8 @@
 //!
 //! 1. Each survivor [stands down](stand_down): it erases its voting keys, and only then makes a [`Report`].
 //! 2. One survivor [drafts](Recovery::draft) a [`Plan`] from the reports. It executes the branch of the highest QC in
-//!    them, and closes the epoch with a recovery checkpoint that seats those who reported.
+//!    them, and closes the epoch with a recovery checkpoint that seats those who reported. A report counts only
+//!    if the member's cosigner or operator has vouched for it.
 //! 3. The others [work it out again](Recovery::check), and operators with a quorum of the stake give an [`Approval`].
 //! 4. Each survivor [adopts](Approved::write) it. Everyone else is given its digest.
 //!
@@ -41,6 +42,7 @@ mod rebuilt;
 mod recovery;
 mod report;
 mod tally;
+mod vouching;
 
 pub use approval::Approval;
 pub use error::Error;

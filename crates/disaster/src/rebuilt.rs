@@ -9,6 +9,7 @@ use epochal_storage::{RecoveredState, Store};
 
 use crate::proof::{self, HeldCommit, Runs};
 use crate::report::read_checkpoint;
+use crate::vouching::Endorsers;
 use crate::{Error, Report, Tally, branch};
 
 /// A survivor's ledger, as it is carried forward in memory.
@@ -24,6 +25,7 @@ pub struct Rebuilt {
     found: LedgerHead,
     /// How far the ledger is known to be committed. What follows has only a QC.
     settled: Position,
+    endorsers: Endorsers,
     pub executions: Vec<Execution>,
     pub checkpoints: Vec<CertifiedCheckpoint>,
 }
@@ -40,6 +42,7 @@ impl Rebuilt {
     pub fn open(
         store: &Store,
         RecoveredState { ledger, commit_proof, .. }: RecoveredState,
+        endorsers: Endorsers,
     ) -> Result<Self, Error> {
         let found = ledger.tip().ledger_head;
         let block = match commit_proof {
@@ -62,6 +65,7 @@ impl Rebuilt {
             committed,
             found,
             settled: found.position,
+            endorsers,
             executions: Vec::new(),
             checkpoints: Vec::new(),
         })
@@ -191,7 +195,10 @@ impl Rebuilt {
     pub fn tally(&self, committee: &Committee, reports: &[&Report]) -> Tally {
         let members = self.ledger.committed().members();
         let evicted = Vec::from_iter(members.iter().filter(|member| member.evicted).map(|member| member.id));
-        Tally::of(committee, &self.seating.next, &evicted, reports)
+        let seats =
+            Vec::from_iter(self.seating.next.iter().chain(committee.indices().map(|seat| &committee[seat])));
+        let (vouched, unvouched) = self.endorsers.sort(&self.ledger, &seats, reports);
+        Tally { unvouched, ..Tally::of(committee, &self.seating.next, &evicted, &vouched) }
     }
 
     /// Whether the reports show that no entry was ever committed after the ledger's last, or will be.
@@ -378,6 +385,7 @@ impl Rebuilt {
     pub fn close(&mut self, reports: &[&Report], time: Time) -> Result<Checkpoint, Error> {
         let members = self.ledger.committed().members();
         let seating = &self.seating;
+        let (reports, _) = self.endorsers.sort(&self.ledger, &Vec::from_iter(&seating.next), reports);
         let offers = seating.next.iter().filter_map(|seat| {
             // The seat will have the node key that this ledger knows.
             members.iter().find(|member| (member.id, member.node_key) == (seat.member, seat.node_key))?;

@@ -17,6 +17,7 @@ use epochal_storage::{Committed, Lane, Recovered, Store, Tags, Task};
 
 use crate::rebuilt::Rebuilt;
 use crate::report::holds_key;
+use crate::vouching::Endorsers;
 use crate::{Approval, Error, Report, SignedReport, Tally};
 
 /// How far a plan may be dated ahead of a survivor's clock, or before its report.
@@ -75,7 +76,7 @@ impl Survivor<'_> {
     /// Its ledger, the reports once they are checked, and its own among them.
     pub(crate) fn open(self, signed: &[SignedReport]) -> Result<(Rebuilt, Vec<&Report>, &Report), Error> {
         let Self { store, recovered, node_key } = self;
-        let log = Rebuilt::open(store, recovered.state.ok_or(Error::NoState)?)?;
+        let log = Rebuilt::open(store, recovered.state.ok_or(Error::NoState)?, Endorsers::of(signed))?;
         let network = log.seating.network;
         let reports: Vec<_> = signed.iter().map(|report| report.verify(network)).collect::<Result<_, _>>()?;
         check_distinct(&reports)?;
@@ -131,10 +132,12 @@ impl Recovery {
         let tally = |committee| log.tally(committee, &reports);
         let tallies: Vec<_> = committees.iter().map(tally).collect();
         // Only a blocking set of witnesses shows that a committee has committed nothing more, and has signed no close.
-        if let Some(&Tally { epoch, witnessed, needed, .. }) =
-            tallies.iter().find(|tally| tally.margin().is_none())
-        {
-            return Err(Error::TooFewWitnesses { epoch, witnessed, needed });
+        if let Some(tally) = tallies.iter().find(|tally| tally.margin().is_none()) {
+            let Tally { epoch, witnessed, needed, .. } = *tally;
+            return Err(match tally.unvouched.first() {
+                Some(&member) => Error::Unvouched(member),
+                None => Error::TooFewWitnesses { epoch, witnessed, needed },
+            });
         }
 
         let time = date(log.ledger.tip().ledger_head.time + Duration::from_micros(1))?;

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::cosigning::{self, Answer, Pairing, Request};
 use epochal_consensus::{Keyring, Safety};
 use epochal_protocol::{
-    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Entry, Epoch, Invalid, NetworkId,
-    Position, PublicKey, Qc, QuorumSignature, SecretKey, SeededRng, Signature, SignedMessage, SigningDomain,
-    Time, VotingKey,
+    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Endorsement, Entry, Epoch, Invalid,
+    KeyOffer, NetworkId, Position, PublicKey, Qc, QuorumSignature, SecretKey, SeededRng, Signature,
+    SignedMessage, SigningDomain, Time, VotingKey,
 };
 use epochal_storage::{Lane, Recovered, Store, Task, TaskResult};
 
@@ -60,6 +60,8 @@ pub struct SignedReport {
     pub report: Report,
     /// The signature on its digest, by its node key.
     pub signature: Signature,
+    /// The word of its cosigner or its operator for the key that it offers. A copy of a home can give neither.
+    pub endorsement: Option<Endorsement>,
 }
 
 impl Report {
@@ -78,20 +80,35 @@ impl Report {
     pub fn sign(self, node_key: &SecretKey) -> SignedReport {
         let network = self.checkpoint.checkpoint.network;
         let signature = node_key.sign(network, SigningDomain::Report, &Domain::REPORT.digest(&self).0);
-        SignedReport { report: self, signature }
+        SignedReport { report: self, signature, endorsement: None }
     }
 }
 
 impl SignedReport {
-    /// Checks the signature, the offer and the payloads. Certificates are checked when they are used.
+    /// Adds an operator's word that its own node made this report. `sign` signs with the operator's key.
+    pub fn vouch<E>(
+        self,
+        operator_key: PublicKey,
+        sign: impl FnOnce(NetworkId, SigningDomain, &[u8]) -> Result<Signature, E>,
+    ) -> Result<Self, E> {
+        let Report { node_key, offer, checkpoint, .. } = &self.report;
+        let purpose = KeyOffer::Recovery(checkpoint.checkpoint.network, *node_key);
+        Ok(Self { endorsement: Some(Endorsement::sign_with(operator_key, *offer, purpose, sign)?), ..self })
+    }
+
+    /// Checks the signatures, the offer and the payloads. Certificates are checked when they are used.
     pub(crate) fn verify(&self, network: NetworkId) -> Result<&Report, Error> {
-        let Self { report, signature } = self;
+        let Self { report, signature, endorsement } = self;
         let message = &Domain::REPORT.digest(report).0;
         let signed = SignedMessage { key: report.node_key, message, signature: *signature };
         let flaw = if !signed.holds(network, SigningDomain::Report) {
             Invalid::Signature
         } else if !report.offer.is_offered_by(&report.possession, network, report.node_key) {
             Invalid::Shape("it does not hold the key that it offers")
+        } else if endorsement
+            .is_some_and(|it| !it.holds(report.offer, KeyOffer::Recovery(network, report.node_key)))
+        {
+            Invalid::Shape("its endorsement is not of the key that it offers")
         } else if report.blocks.iter().any(|block| block.payload.hash() != block.header().payload_hash) {
             Invalid::Shape("a payload is not its block's")
         } else {
@@ -141,7 +158,7 @@ pub fn stand_down(
     let mut safety =
         Safety::resume(checkpoint.clone(), committee, node_key.public(), signing, Some(cosigner.pairing));
     let exchange = |request: &Request| (cosigner.exchange)(request).map_err(Error::Cosigner);
-    let (standby, possession) = safety
+    let (standby, possession, endorsement) = safety
         .stand_down(rng, exchange, |pledge| Ok(store.persist(pledge)?))
         .map_err(|error| match error {
             cosigning::Error::Io(error) => error,
@@ -173,7 +190,7 @@ pub fn stand_down(
             report.earlier = read_closes(store, &report.entries, report.checkpoint.checkpoint.epoch())?;
         }
     }
-    Ok(report.sign(node_key))
+    Ok(SignedReport { endorsement, ..report.sign(node_key) })
 }
 
 /// Whether the keyring has this key, to sign with or as its standby.

@@ -12,7 +12,9 @@ pub struct Tally {
     pub epoch: Epoch,
     /// The members that report having erased the voting key of their seat.
     pub witnesses: Vec<MemberId>,
-    /// Their stake.
+    /// The members whose reports count for nothing, since neither the cosigner that the ledger knows nor the operator vouches.
+    pub unvouched: Vec<MemberId>,
+    /// The witnesses' stake.
     pub witnessed: u128,
     /// The committee's blocking set. Nothing is lost if the honest witnesses have this much stake.
     pub needed: u128,
@@ -49,6 +51,7 @@ impl Tally {
         Self {
             epoch: committee.epoch(),
             witnesses: seats.iter().map(|&seat| committee[seat].member).collect(),
+            unvouched: Vec::new(),
             witnessed: committee.weigh(seats),
             needed: committee.blocking(),
             total: committee.total_stake(),

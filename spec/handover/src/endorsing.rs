@@ -2,6 +2,7 @@
 //!
 //! It begins as a founder, as a seated member of a network that has just moved to version 4, or with no seat. The bank may
 //! lose its cosigner, and its operator may name either of two node keys at any time. The thief has both from the start.
+//! A disaster may come at any time, and either of them may then report.
 
 use crate::explore::{Move, Rules};
 
@@ -17,6 +18,8 @@ pub enum Flaw {
     AnyKeyIntroduces,
     /// The operator cannot replace a cosigner that the ledger knows.
     NamingDoesNotReplace,
+    /// A recovery seats a report for which neither the known cosigner nor the operator has vouched.
+    AnyReportIsSeated,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +60,13 @@ impl Endorsing {
         }
     }
 
+    /// The operator vouches only for its own bank's report.
+    fn recovered(&self, state: &State, by: Cosigner, operator_vouches: bool) -> Option<State> {
+        let is_vouched = operator_vouches || state.known[state.answering] == Some(by);
+        (is_vouched || self.1 == Some(Flaw::AnyReportIsSeated))
+            .then_some(State { seated: Some(by), offer: None, ..*state })
+    }
+
     fn answered(&self, state: &State, by: Cosigner) -> Option<State> {
         let mut next = State { offer: Some(by), ..*state };
         next.known[state.answering].get_or_insert(by);
@@ -85,6 +95,16 @@ impl Rules for Endorsing {
         }
         if let Some(next) = self.answered(state, state.cosigner) {
             step("the bank", "answers", true, next);
+        }
+        let reports = [
+            ("the thief", Cosigner::Thiefs, false),
+            ("the bank", state.cosigner, false),
+            ("the bank, with its operator,", state.cosigner, true),
+        ];
+        for (who, by, operator_vouches) in reports.into_iter().filter(|_| state.seated.is_some()) {
+            if let Some(next) = self.recovered(state, by, operator_vouches) {
+                step(who, "reports in a disaster", false, next);
+            }
         }
         step("the bank", "replaces its cosigner", false, State { cosigner: Cosigner::Replacement, ..*state });
 

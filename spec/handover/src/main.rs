@@ -168,6 +168,7 @@ fn check_endorsing(cases: &mut Cases) {
         (FirstAnswerIsTrusted, Newcomer, STOLEN),
         (AnyKeyIntroduces, Upgraded, STOLEN),
         (NamingDoesNotReplace, Founder, STALL),
+        (AnyReportIsSeated, Founder, STOLEN),
     ] {
         cases.check(&format!("endorsing/{flaw:?}"), Endorsing(start, Some(flaw)), Some(failure));
     }

@@ -6,11 +6,14 @@ mod left_behind;
 mod papers;
 mod survivor;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use epochal_client::{Client, Network, now};
-use epochal_disaster::{Approval, CosignerLink, Plan, Recovery, ReportOptions, Tally, stand_down};
+use epochal_disaster::{
+    Approval, CosignerLink, Plan, Recovery, ReportOptions, SignedReport, Tally, stand_down,
+};
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
 use epochal_protocol::{Checkpoint, Hash, Position};
@@ -18,7 +21,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use self::export::ExportArgs;
-use self::papers::{PLAN_MAGIC, REPORT_MAGIC, read, read_plan, read_reports, write};
+use self::papers::{Paper, read, read_plan, read_reports, write};
 use self::survivor::SurvivorArgs;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
@@ -47,6 +50,16 @@ pub enum Command {
         #[arg(long, value_name = "POSITION")]
         entries_from: Option<Position>,
         /// Where to write the report. It holds no secrets
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Vouch for a report that your own node has made with a new cosigner, offline. Never do so for a file that you were sent
+    Vouch {
+        report: PathBuf,
+        /// The operator's secret key: a file, or a pkcs11: URI
+        #[arg(long)]
+        key: Location,
+        /// Where to write the report with your signature. It may be the same file
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
@@ -107,14 +120,25 @@ impl Command {
             Self::Report { home, out, recover_again, entries_from, .. } => {
                 report(&Home::at(home), ReportOptions { entries_from, recover_again }, &out, output)
             }
+            Self::Vouch { report, key, out } => {
+                let (report, key) = (read::<SignedReport>(&report)?, keygen::open(&key)?);
+                let signed = report
+                    .vouch(key.public(), |network, domain, message| key.sign(network, domain, message))?;
+                write(&out, &signed)?;
+                let node = signed.report.node_key;
+                output.show(
+                    json!({ "node_key": node }),
+                    format!("Vouched for the report of node {node} with the key {}. Send this file in place of the other.", key.public()),
+                )
+            }
             Self::Plan { reports, survivor, out } => {
                 let reports = read_reports(&reports)?;
                 let recovery = survivor.work(|survivor| Ok(Recovery::draft(survivor, reports, now())?))?;
-                write(&out, PLAN_MAGIC, recovery.plan())?;
+                write(&out, recovery.plan())?;
                 show(&recovery, output)
             }
             Self::Check { plan, survivor } => {
-                let plan = read(&plan, PLAN_MAGIC, "plan")?;
+                let plan = read(&plan)?;
                 show(&survivor.work(|survivor| Ok(Recovery::check(survivor, plan, now())?))?, output)
             }
             Self::Sign { plan, key, out, mut network } => {
@@ -148,7 +172,7 @@ impl Command {
 }
 
 fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Result<()> {
-    files::check_replaceable(out, REPORT_MAGIC)?;
+    files::check_replaceable(out, SignedReport::MAGIC)?;
     let StoppedNode { store, recovered, trust, lock: _lock } = home.open_stopped()?;
     let mut cosigner = home.reach_cosigner()?;
     let link = CosignerLink {
@@ -164,7 +188,7 @@ fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Re
         now(),
         &mut epochal_node::rng(),
     )?;
-    write(out, REPORT_MAGIC, &signed)?;
+    write(out, &signed)?;
     let report = &signed.report;
     if let Some((first, last)) = report.entries.first().zip(report.entries.last()) {
         output.remark(format_args!(
@@ -174,6 +198,7 @@ fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Re
     }
     if report.erased.is_empty() {
         output.remark("This node is no witness, since it cannot show all that its validator has signed.");
+        output.remark("If its cosigner is new, it keeps its seat only once its operator has run `epochal disaster vouch` on this report.");
     }
     let (node, epoch, position) =
         (report.node_key, report.checkpoint.checkpoint.epoch().next(), report.position);
@@ -250,6 +275,10 @@ fn show(recovery: &Recovery, output: Output) -> Result<()> {
     let checkpoint = &recovery.plan().checkpoint;
     let mut lines = vec![describe(checkpoint)];
     lines.extend(recovery.tallies().iter().map(describe_tally));
+    let unvouched = BTreeSet::from_iter(recovery.tallies().iter().flat_map(|tally| &tally.unvouched));
+    lines.extend(unvouched.iter().map(|member| {
+        format!("unvouched   member {member}, whose report does not count; if that bank made it, have its operator run `disaster vouch`, and draft again")
+    }));
     lines.extend(
         recovery
             .members()

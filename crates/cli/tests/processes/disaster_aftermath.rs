@@ -3,7 +3,7 @@
 use std::fs;
 
 use epochal_client::trust_file;
-use epochal_disaster::Plan;
+use epochal_disaster::{Plan, SignedReport};
 use epochal_node::{Config, History, Home, Statements};
 use epochal_protocol::{Checkpoint, Epoch, Hash, codec};
 use epochal_replica::Role;
@@ -146,7 +146,7 @@ fn a_report_that_is_repeated_after_the_plan_was_adopted_does_not_erase_the_new_s
     cluster.fails(&adopt, 1, "no longer has the voting key");
 }
 
-const PLAN_MAGIC: &[u8] = b"epochal plan 1\n";
+const PLAN_MAGIC: &[u8] = b"epochal plan 2\n";
 
 /// Writes a plan that closes epoch 1, as one would if witnesses lied that they had seen no close. Returns its digest.
 fn plan_of_false_witnesses(cluster: &Cluster) -> Hash {
@@ -154,7 +154,7 @@ fn plan_of_false_witnesses(cluster: &Cluster) -> Hash {
     checkpoint.previous = Checkpoint::recovery_link(checkpoint.digest());
     checkpoint.ledger_head.epoch = Epoch(1);
     let report = fs::read(cluster.path().join("report")).unwrap();
-    let report = codec::decode(report.strip_prefix(b"epochal report 1\n").unwrap()).unwrap();
+    let report = codec::decode(report.strip_prefix(b"epochal report 2\n").unwrap()).unwrap();
     let plan = Plan { checkpoint, reports: vec![report] };
     fs::write(cluster.path().join("plan"), [PLAN_MAGIC, &codec::encode(&plan)].concat()).unwrap();
     plan.checkpoint.digest()
@@ -274,4 +274,47 @@ fn a_node_without_a_seat_drafts_the_plan_and_gives_the_only_witness_its_state() 
     cluster.succeeds(&format!("trust renew {digest}"));
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_008);
+}
+
+/// Bank 1 has lost its cosigner, so its report is just what a thief of its home could make.
+#[test]
+fn a_report_with_a_new_cosigner_keeps_its_seat_only_once_its_operator_vouches() {
+    let mut cluster = Cluster::running(&[100; 2], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    (0..2).for_each(|node| cluster.kill(node));
+    fs::remove_file(cluster.home(1).pairing_file()).unwrap();
+    let pair = format!("cosigner pair --home node-1 {}", cluster.new_cosigner(1));
+    cluster.succeeds(&pair);
+    for node in 0..2 {
+        cluster
+            .succeeds(&format!("disaster report --home node-{node} --erase-voting-keys --out report-{node}"));
+    }
+    let plan = "disaster plan report-0 report-1 --home node-0 --out plan";
+    assert!(cluster.succeeds(plan).contains("unvouched   member 1,"));
+    for (operator, unseated) in [(0, vec![1]), (1, vec![])] {
+        cluster.succeeds(&format!("disaster vouch report-1 --key operator-{operator}.key --out report-1"));
+        assert_eq!(cluster.json(plan)["unseated"], serde_json::json!(unseated));
+    }
+}
+
+#[test]
+fn a_report_and_a_plan_of_format_1_still_open() {
+    let mut cluster = Cluster::running(&[100; 2], "");
+    (0..2).for_each(|node| cluster.kill(node));
+    let read =
+        |name: &str, magic: &[u8]| fs::read(cluster.path().join(name)).unwrap()[magic.len()..].to_vec();
+    cluster.succeeds("disaster report --home node-0 --erase-voting-keys --out report");
+    let SignedReport { report, signature, .. } =
+        codec::decode(&read("report", b"epochal report 2\n")).unwrap();
+    let old = (report, signature);
+    fs::write(cluster.path().join("old"), [b"epochal report 1\n", &codec::encode(&old)[..]].concat())
+        .unwrap();
+    cluster.succeeds("disaster vouch old --key operator-0.key --out vouched");
+    let digest = cluster.json("disaster plan vouched --home node-0 --out plan")["digest"].take();
+
+    let Plan { checkpoint, .. } = codec::decode(&read("plan", PLAN_MAGIC)).unwrap();
+    let plan = [b"epochal plan 1\n", &codec::encode(&(checkpoint, vec![old]))[..]].concat();
+    fs::write(cluster.path().join("old"), plan).unwrap();
+    let digest = digest.as_str().unwrap();
+    cluster.succeeds(&format!("disaster sign old --digest {digest} --key operator-0.key --out ok"));
 }

@@ -103,6 +103,7 @@ fn every_documented_shape_is_what_the_command_prints() {
     for (heading, line) in [
         ("disaster report", "disaster report --home stopped/validator-0 --erase-voting-keys --out report"),
         ("disaster plan and disaster check", "disaster plan report --home stopped/validator-0 --out plan"),
+        ("disaster vouch", "disaster vouch report --key new.key --out vouched"),
         ("disaster export", "disaster export report --home stopped/validator-0 --founders 0 --out export"),
     ] {
         examples.check(heading, &stdout(line));

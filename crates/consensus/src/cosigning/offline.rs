@@ -1,7 +1,7 @@
 //! The cosigner's part in commands that run while the node is stopped. Each takes an `exchange`, which sends one request
 //! and waits for its answer.
 
-use epochal_protocol::{BlsSignature, Epoch, KeyOffer, SeededRng, VotingSecret};
+use epochal_protocol::{BlsSignature, Endorsement, Epoch, KeyOffer, SeededRng, VotingSecret};
 
 use super::messages::{Answer, Half, Pairing, Refusal, Reply, Request};
 use crate::signing_record::Stamp;
@@ -42,18 +42,17 @@ pub(crate) fn ask<E>(
     }
 }
 
-/// Has the cosigner add its half to `secret`, and returns the key with its proof of possession.
+/// Has the cosigner add its half to `secret`, and returns the key with its proof of possession and its endorsement.
 pub(crate) fn split_key<E>(
     pairing: &Pairing,
     secret: &VotingSecret,
     (offered_for, offer): (Epoch, KeyOffer),
     exchange: impl FnMut(&Request) -> Result<Answer, E>,
-) -> Result<(VotingSecret, BlsSignature), Error<E>> {
+) -> Result<(VotingSecret, BlsSignature, Endorsement), Error<E>> {
     let request = Request::MakeHalf { key: secret.own_half(), offered_for, offer, introducer: None };
-    match ask(pairing, &request, exchange)?.reply {
-        Reply::Half(half) => half.add_to(secret, offer).ok_or(Error::Invalid),
-        _ => Err(Error::Invalid),
-    }
+    let Reply::Half(half) = ask(pairing, &request, exchange)?.reply else { return Err(Error::Invalid) };
+    let (secret, possession) = half.add_to(secret, offer).ok_or(Error::Invalid)?;
+    Ok((secret, possession, half.endorsement))
 }
 
 /// Makes the node's half of a founder's first voting key, and the proof of possession that genesis needs.
@@ -65,6 +64,7 @@ pub fn make_founding_key<E>(
     exchange: impl FnMut(&Request) -> Result<Answer, E>,
 ) -> Result<(VotingSecret, BlsSignature), Error<E>> {
     split_key(pairing, &VotingSecret::generate(rng), (Epoch(1), KeyOffer::FOUNDING), exchange)
+        .map(|(secret, possession, _)| (secret, possession))
 }
 
 /// Puts whole keys and their record under a cosigner that was never used. It can be repeated until the node has run.

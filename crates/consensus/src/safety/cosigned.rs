@@ -2,8 +2,8 @@
 //! record that they agree on allows to sign.
 
 use epochal_protocol::{
-    BareTimeout, BlsMessage, BlsSignature, Epoch, Height, KeyOffer, PublicKey, Qc, QuorumSignature, Rank,
-    SeededRng, Tc, VotingKey, VotingSecret,
+    BareTimeout, BlsMessage, BlsSignature, Endorsement, Epoch, Height, KeyOffer, PublicKey, Qc,
+    QuorumSignature, Rank, SeededRng, Tc, VotingKey, VotingSecret,
 };
 
 use super::clearance::{Clearance, Settled};
@@ -279,7 +279,8 @@ impl Safety {
     }
 
     /// Stops voting for good, after a disaster: erases both halves of every voting key, and makes a key for a recovery
-    /// checkpoint to name. It returns that key and its proof of possession. A second call keeps the key.
+    /// checkpoint to name. It returns that key, its proof of possession and, unless the key is whole, the cosigner's
+    /// endorsement. A second call keeps the key.
     ///
     /// The erasure is a compare-and-set, so the record covers all that the [erased keys](Standby::erased) ever signed.
     pub fn stand_down<E>(
@@ -287,7 +288,7 @@ impl Safety {
         rng: &mut SeededRng,
         mut exchange: impl FnMut(&Request) -> Result<Answer, E>,
         mut persist: impl FnMut(Pledge) -> Result<Vec<Signed>, E>,
-    ) -> Result<(Standby, BlsSignature), Error<E>> {
+    ) -> Result<(Standby, BlsSignature, Option<Endorsement>), Error<E>> {
         self.settle(&mut exchange, &mut persist)?;
         let pairing = self.client.pairing().expect("it has answered").clone();
         let (network, next) = (self.committee.network(), self.committee.epoch().next());
@@ -295,18 +296,15 @@ impl Safety {
         // Only the cosigner that an earlier call used has the other half of that call's key.
         let kept = kept.filter(|secret| self.is_covered(secret.public()).is_some());
         let is_same_cosigner = kept.is_some();
-        let (secret, possession) = match kept {
+        let (secret, possession, endorsement) = match kept {
             Some(whole) if whole.other_half().is_none() => {
-                (whole.clone(), whole.prove_offer(network, self.node_key))
+                (whole.clone(), whole.prove_offer(network, self.node_key), None)
             }
             kept => {
                 let secret = kept.unwrap_or_else(|| VotingSecret::generate(rng));
-                split_key(
-                    &pairing,
-                    &secret,
-                    (next, KeyOffer::Recovery(network, self.node_key)),
-                    &mut exchange,
-                )?
+                let offer = (next, KeyOffer::Recovery(network, self.node_key));
+                let (secret, possession, endorsement) = split_key(&pairing, &secret, offer, &mut exchange)?;
+                (secret, possession, Some(endorsement))
             }
         };
         let mut keyring = self.keyring.clone();
@@ -317,7 +315,7 @@ impl Safety {
         self.settled = Settled { begins: Epoch(u64::MAX), seated: Vec::new() };
         persist(self.save()).map_err(Error::Io)?;
         self.settle(exchange, persist)?;
-        Ok((standby, possession))
+        Ok((standby, possession, endorsement))
     }
 }
 

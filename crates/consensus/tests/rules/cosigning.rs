@@ -433,7 +433,7 @@ fn standing_down_erases_both_halves_and_reports_what_another_copy_signed() {
     let offers = [2, 3].map(|seed| {
         let rng = &mut SeededRng::seed_from_u64(seed);
         let exchange = |request: &_| stage.cosigner.exchange(request);
-        let (standby, proof) =
+        let (standby, proof, _) =
             old.safety.stand_down(rng, exchange, |pledge| persist(&mut old.disk, pledge)).unwrap();
         assert_eq!((standby.erased(), old.safety.high_qc()), (&[key][..], &qc));
         assert!(standby.key().is_offered_by(&proof, NetworkId::ZERO, node_key(0).public()));

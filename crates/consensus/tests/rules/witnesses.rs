@@ -19,7 +19,7 @@ fn stand_down(disk: &mut Disk, cosigner: &mut InMemory, is_killed: bool) -> Opti
             if is_killed && disk.0.standby().is_some() { Err(()) } else { Ok(signed) }
         },
     );
-    outcome.ok().map(|(standby, _)| standby.erased().to_vec())
+    outcome.ok().map(|(standby, ..)| standby.erased().to_vec())
 }
 
 /// A validator with a split key, and a copy of it that was killed between its two erasures.

@@ -42,9 +42,14 @@ impl World {
         stand_down(&store, recovered, machine.trust.latest(), keys, options, now, &mut self.rng.fork())
     }
 
-    /// Signs any report with a machine's node key, as a Byzantine survivor would.
+    /// Signs any report with a machine's node key and its operator's, as a Byzantine survivor would.
     pub fn sign_report(&self, id: MachineId, report: Report) -> SignedReport {
-        report.sign(&self.participants.banks[self.machines[id].bank].node)
+        let bank = &self.participants.banks[self.machines[id].bank];
+        let sign = |network, domain, message: &[u8]| {
+            Ok::<_, Infallible>(bank.operator.sign(network, domain, message))
+        };
+        let Ok(signed) = report.sign(&bank.node).vouch(bank.operator.public(), sign);
+        signed
     }
 
     /// Drafts a plan in a stopped machine's home.

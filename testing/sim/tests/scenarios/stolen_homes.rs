@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::ViewCertificate;
+use epochal_disaster::{Error, Report, SignedReport};
 use epochal_protocol::{
-    BlsMessage, Certifiable, Checkpoint, CommitProof, Committee, Epoch, Equivocation, Evidence, Hash, Header,
-    Height, LightClient, MemberId, Operation, Proposal, Qc, QuorumSignature, SeatIndex, SignatureAggregator,
-    Tc, Timeout, View, VotingSecret,
+    BlsMessage, Certifiable, Checkpoint, CommitProof, Committee, Endorsement, Epoch, Equivocation, Evidence,
+    Hash, Header, Height, LightClient, MemberId, Operation, Proposal, Qc, QuorumSignature, SeatIndex,
+    SignatureAggregator, Tc, Timeout, View, VotingSecret,
 };
 use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
@@ -402,7 +403,6 @@ fn no_key_that_a_home_has_stored_since_a_roll_call_or_a_restart_can_sign_a_propo
 
 /// m3's site is lost, and a thief reports from a copy of its home. m3's operator signs nothing.
 #[test]
-#[epochal_known_bug::known_bug("N722", fails_with = "the thief's key is seated")]
 fn a_stolen_home_cannot_take_its_banks_seat_in_a_disaster() -> Verdict {
     let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
     settle(&mut world, None)?;
@@ -414,5 +414,30 @@ fn a_stolen_home_cannot_take_its_banks_seat_in_a_disaster() -> Verdict {
     let is_adopted = world.adopt_plan(0, &plan, &approvals)?.is_ok();
     let is_seated = plan.checkpoint.next.iter().any(|seat| seat.voting_key == reports[2].report.offer);
     assert!(!(is_adopted && is_seated), "the thief's key is seated");
+    Ok(())
+}
+
+/// Only m0 survives. A thief says that m3 has erased its key, which would make half of the stake witnesses.
+#[test]
+fn a_stolen_home_makes_no_witness_and_cannot_borrow_an_endorsement() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    settle(&mut world, None)?;
+    let seat = world.history.latest_checkpoint().checkpoint.next[3].clone();
+    world.replace_cosigner(3);
+    let mut reports = crate::disaster::stand_down(&mut world, &[0, 3]);
+    let stolen = reports.remove(1);
+    let banks_own = world.sign_report(3, Report { erased: vec![seat.voting_key], ..stolen.report });
+    let mut draft = |report| {
+        reports.splice(1.., [report]);
+        world.draft_plan(0, &reports)
+    };
+    for endorsement in [None, stolen.endorsement] {
+        let refusal = draft(SignedReport { endorsement, ..banks_own.clone() });
+        assert!(matches!(refusal, Err(Error::Unvouched(MemberId(3)))), "{refusal:?}");
+    }
+    let claimed = stolen.endorsement.zip(banks_own.endorsement);
+    let endorsement = claimed.map(|(own, operators)| Endorsement { cosigner: operators.cosigner, ..own });
+    assert!(matches!(draft(SignedReport { endorsement, ..banks_own.clone() }), Err(Error::FalseReport(..))));
+    assert_eq!(draft(banks_own).expect("its operator vouches").checkpoint.next.len(), 2);
     Ok(())
 }
