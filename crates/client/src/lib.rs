@@ -23,7 +23,7 @@
 //! | `client`, `signer`, `follower` | the calls that a program makes |
 //! | `opening` | profiles, and clients that keep their trust and position on disk |
 //! | `books`, `feed`, `outbox` | currencies and proved statements, a client's feed, and idempotency keys |
-//! | `directory`, `sealing` | the members' listings, and payments' sealed details |
+//! | `directory`, `sealing`, `sealer` | the members' listings, and payments' sealed details |
 //! | `bundler` | one signature for concurrent transfers |
 //! | [`resolver`] | the search for queued payments that can settle together |
 //! | `trust` | the light client, and all verification of certificates |
@@ -76,6 +76,8 @@ mod record_lock;
 #[cfg(feature = "transport")]
 mod returns;
 #[cfg(feature = "transport")]
+mod sealer;
+#[cfg(feature = "transport")]
 mod sealing;
 #[cfg(feature = "transport")]
 mod sequences;
@@ -106,6 +108,7 @@ pub use {
     opening::{Profile, ProfileError, Session},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
     record_lock::{PerProcess, set_lock_timeout},
+    sealer::Sealer,
     sealing::{DecryptionKey, SealError, seal},
     signer::{ExpandedKey, Signer, randomised_body},
     signing_key::{ExternalKey, SignError, SigningKey},

@@ -1,9 +1,13 @@
 //! Seals a payment's details to the two banks and the overseer, and opens them. `docs/formats.md` has the scheme.
 
-use std::collections::BTreeSet;
+pub mod cipher;
+pub mod markup;
+pub mod series;
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use chacha20poly1305::Nonce;
 use chacha20poly1305::aead::{Aead, Payload};
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::limits::MAX_DETAILS_BYTES;
 use epochal_protocol::{
@@ -11,7 +15,11 @@ use epochal_protocol::{
     Request, Sealed, SecretKey, Sender, TextDigest, WrappedKey, codec,
 };
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use parking_lot::RwLock;
 use zeroize::Zeroizing;
+
+use self::cipher::{Secret, cipher, random};
+use self::series::SeriesKey;
 
 type Kem = hpke::kem::X25519HkdfSha256;
 type Kdf = hpke::kdf::HkdfSha256;
@@ -19,6 +27,8 @@ type Wrapper = hpke::aead::ChaCha20Poly1305;
 
 /// HPKE's `info`.
 const PURPOSE: &[u8] = b"epochal/details";
+/// A reader forgets the series that it knows once they are so many. Each then costs one more key agreement.
+const MAX_KNOWN_SERIES: usize = 1 << 14;
 
 /// Why details cannot be sealed or opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,13 +77,7 @@ pub fn seal(
     if text.len() > MAX_DETAILS_BYTES {
         return Err(SealError::TooLong(text.len()));
     }
-    let mut keys = BTreeSet::from_iter(directory.overseer.as_ref().map(|overseer| overseer.encryption_key));
-    for bank in banks {
-        let newest = directory.member(bank).and_then(|listing| listing.encryption_keys.first());
-        keys.insert(*newest.ok_or(SealError::NoKey(bank))?);
-    }
-    let mut content_key = Zeroizing::new([0; 32]);
-    getrandom::fill(&mut *content_key).expect("the operating system has randomness");
+    let (keys, content_key) = (readers(directory, banks)?, random());
     let aad = binding(network, sender, reason.as_deref(), &operation);
     let ciphertext = cipher(&*content_key).encrypt(&Nonce::default(), Payload { msg: text, aad: &aad });
     let sealed = Sealed {
@@ -85,17 +89,38 @@ pub fn seal(
     Ok(operation.with(Details { reason, sealed: Some(sealed) }))
 }
 
+/// The newest keys of two banks and of the overseer.
+pub fn readers(
+    directory: &MemberDirectory,
+    banks: [MemberId; 2],
+) -> Result<BTreeSet<EncryptionKey>, SealError> {
+    let mut keys = BTreeSet::from_iter(directory.overseer.as_ref().map(|overseer| overseer.encryption_key));
+    for bank in banks {
+        let newest = directory.member(bank).and_then(|listing| listing.encryption_keys.first());
+        keys.insert(*newest.ok_or(SealError::NoKey(bank))?);
+    }
+    Ok(keys)
+}
+
+/// What a reader finds wrapped for it.
+enum Unwrapped {
+    ContentKey(Secret),
+    Series(SeriesKey),
+}
+
 /// The secret half of an [`EncryptionKey`]. Keep each one for as long as what was sealed to it must be read.
 pub struct DecryptionKey {
     secret: <Kem as hpke::Kem>::PrivateKey,
     public: EncryptionKey,
+    /// By all that they were unwrapped from, so that a seal opens here just if it opens for a reader that knows none.
+    series: RwLock<BTreeMap<Vec<u8>, SeriesKey>>,
 }
 
 impl DecryptionKey {
     /// Derives it from the secret in an ordinary key file, which should serve no other purpose.
     pub fn new(key: &SecretKey) -> Self {
         let (secret, public) = Kem::derive_keypair(key.seed());
-        Self { secret, public: EncryptionKey(public.to_bytes().into()) }
+        Self { secret, public: EncryptionKey(public.to_bytes().into()), series: RwLock::default() }
     }
 
     /// The half that the directory lists.
@@ -105,26 +130,66 @@ impl DecryptionKey {
 
     /// The text that is sealed in a request. Take the request from a verified entry, since this checks no signature.
     pub fn open(&self, network: NetworkId, request: &Request) -> Result<Vec<u8>, SealError> {
-        let Details { reason, sealed } = *request.details().unwrap_or_default();
-        let sealed = sealed.ok_or_else(|| match request.operation() {
-            Operation::SettleNet { .. } => SealError::Netted,
-            _ => SealError::NotSealed,
-        })?;
-        let own =
-            sealed.recipients.iter().find(|it| it.key == self.public).ok_or(SealError::NotARecipient)?;
-        let aad = binding(network, request.id().sender, reason.as_deref(), &request.operation());
-        let content_key = self.unwrap(own, &aad).or(Err(SealError::Forged))?;
-        if Domain::CONTENT_KEY.hash(&content_key) != sealed.commitment {
-            return Err(SealError::Forged);
+        match request.operation() {
+            Operation::SettleNet { .. } => Err(SealError::Netted),
+            operation => {
+                self.open_details(network, request.id().sender, &operation, &request.details().unwrap_or_default())
+            }
         }
-        let payload = Payload { msg: &sealed.ciphertext, aad: &aad };
-        cipher(&content_key).decrypt(&Nonce::default(), payload).or(Err(SealError::Forged))
     }
 
-    fn unwrap(&self, own: &Recipient, aad: &[u8]) -> Result<Zeroizing<Vec<u8>>, hpke::HpkeError> {
-        let encapsulated = Deserializable::from_bytes(&own.encapsulated.0)?;
-        let open = hpke::single_shot_open::<Wrapper, Kdf, Kem>;
-        open(&OpModeR::Base, &self.secret, &encapsulated, PURPOSE, &own.wrapped.0, aad).map(Zeroizing::new)
+    /// The same for the details that `sender` gave an operation, which is without them here.
+    pub fn open_details(
+        &self,
+        network: NetworkId,
+        sender: Sender,
+        operation: &Operation,
+        Details { reason, sealed }: &Details,
+    ) -> Result<Vec<u8>, SealError> {
+        let sealed = sealed.as_ref().ok_or(SealError::NotSealed)?;
+        let own =
+            sealed.recipients.iter().find(|it| it.key == self.public).ok_or(SealError::NotARecipient)?;
+        let aad = binding(network, sender, reason.as_deref(), operation);
+        let text = match self.unwrap(own, sealed.commitment, &SeriesKey::binding(network, sender), &aad) {
+            Some(Unwrapped::ContentKey(key)) => {
+                cipher(&*key).decrypt(&Nonce::default(), Payload { msg: &sealed.ciphertext, aad: &aad }).ok()
+            }
+            Some(Unwrapped::Series(key)) => key.decrypt(&sealed.ciphertext, &aad, operation),
+            None => None,
+        };
+        text.ok_or(SealError::Forged)
+    }
+
+    /// A name for a text that only the holder of this key can work out, so that an index by such names confirms no guess.
+    pub fn pseudonym(&self, text: &[u8]) -> Hash {
+        let (kdf, mut name) = (hkdf::Hkdf::<sha2::Sha256>::new(None, &self.secret.to_bytes()), Hash::ZERO);
+        kdf.expand_multi_info(&[b"epochal/pseudonym", text], &mut name.0).expect("one block is short enough");
+        name
+    }
+
+    /// One key agreement serves for both forms. The commitment is to only one of them, so all readers agree on which it is.
+    fn unwrap(&self, own: &Recipient, commitment: Hash, series_aad: &[u8], aad: &[u8]) -> Option<Unwrapped> {
+        let name = [&commitment.0[..], &own.encapsulated.0, &own.wrapped.0, series_aad].concat();
+        if let Some(key) = self.series.read().get(&name) {
+            return Some(Unwrapped::Series(key.clone()));
+        }
+        let encapsulated = Deserializable::from_bytes(&own.encapsulated.0).ok()?;
+        let setup = hpke::setup_receiver::<Wrapper, Kdf, Kem>;
+        let mut context = setup(&OpModeR::Base, &self.secret, &encapsulated, PURPOSE).ok()?;
+        let mut open = |aad| {
+            let bytes = Zeroizing::new(context.open(&own.wrapped.0, aad).ok()?);
+            Some(Secret::new(*bytes.first_chunk()?))
+        };
+        if let Some(key) = open(aad) {
+            return (Domain::CONTENT_KEY.hash(&*key) == commitment).then_some(Unwrapped::ContentKey(key));
+        }
+        let key = open(series_aad).map(SeriesKey).filter(|key| key.commitment() == commitment)?;
+        let mut known = self.series.write();
+        if known.len() >= MAX_KNOWN_SERIES {
+            known.clear();
+        }
+        known.insert(name, key.clone());
+        Some(Unwrapped::Series(key))
     }
 }
 
@@ -135,16 +200,11 @@ impl std::fmt::Debug for DecryptionKey {
 }
 
 /// The associated data. It leaves out the sequence, so that a request which lost its own can be signed again.
-fn binding(network: NetworkId, sender: Sender, reason: Option<&str>, operation: &Operation) -> Vec<u8> {
+pub fn binding(network: NetworkId, sender: Sender, reason: Option<&str>, operation: &Operation) -> Vec<u8> {
     codec::encode(&(network, sender, reason, operation))
 }
 
-/// Each content key encrypts one text, so the nonce can be zeros.
-fn cipher(content_key: &[u8]) -> ChaCha20Poly1305 {
-    ChaCha20Poly1305::new_from_slice(content_key).expect("a content key has 32 bytes")
-}
-
-fn wrap(content_key: &[u8; 32], key: EncryptionKey, aad: &[u8]) -> Result<Recipient, SealError> {
+pub fn wrap(content_key: &[u8; 32], key: EncryptionKey, aad: &[u8]) -> Result<Recipient, SealError> {
     let seal =
         |to| hpke::single_shot_seal::<Wrapper, Kdf, Kem>(&OpModeS::Base, &to, PURPOSE, content_key, aad);
     let (encapsulated, wrapped) =
@@ -154,37 +214,40 @@ fn wrap(content_key: &[u8; 32], key: EncryptionKey, aad: &[u8]) -> Result<Recipi
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use epochal_protocol::*;
 
     use super::*;
 
-    const NETWORK: NetworkId = NetworkId([7; 32]);
-    const SENDER: Sender = Sender::Client(ClientId(5));
-    const OVERSEER: u8 = 9;
+    pub const NETWORK: NetworkId = NetworkId([7; 32]);
+    pub const SENDER: Sender = Sender::Client(ClientId(5));
+    pub const OVERSEER: u8 = 9;
 
-    fn key(number: u8) -> DecryptionKey {
+    pub fn key(number: u8) -> DecryptionKey {
         DecryptionKey::new(&SecretKey::from_seed(&[number; 32]))
     }
 
-    fn reject(hold: u64) -> Operation {
+    pub fn reject(hold: u64) -> Operation {
         Operation::Reject { hold: HoldId(hold) }
     }
 
-    fn sealed(text: &[u8], banks: [u32; 2]) -> Result<Operation, SealError> {
+    pub fn directory() -> MemberDirectory {
         let listing =
             |bank| MemberListing { encryption_keys: vec![key(bank).public()], ..Default::default() };
         let overseer =
             Overseer { name: "O".into(), credentials: Vec::new(), encryption_key: key(OVERSEER).public() };
-        let directory = MemberDirectory {
+        MemberDirectory {
             overseer: Some(overseer),
             members: [0, 1, 2].map(listing).into(),
             removed: Vec::new(),
-        };
-        seal(NETWORK, SENDER, reject(1), Some("AC04".into()), text, &directory, banks.map(MemberId))
+        }
     }
 
-    fn signed(sender: Sender, operation: &Operation) -> Request {
+    fn sealed(text: &[u8], banks: [u32; 2]) -> Result<Operation, SealError> {
+        seal(NETWORK, SENDER, reject(1), Some("AC04".into()), text, &directory(), banks.map(MemberId))
+    }
+
+    pub fn signed(sender: Sender, operation: &Operation) -> Request {
         let id = RequestId { sender, sequence: Sequence(0) };
         Request::sign(NETWORK, &SecretKey::from_seed(&[77; 32]), id, operation).unwrap()
     }

@@ -51,6 +51,8 @@ impl Domain {
     pub const DIRECTORY: Self = Self::named("epochal directory");
     /// The key with which a payment's details are encrypted.
     pub const CONTENT_KEY: Self = Self::named("epochal content key");
+    /// The key from which the content keys of a series of seals are derived.
+    pub const SERIES_KEY: Self = Self::named("epochal series key");
     /// The key of a member's note, which gives its bucket.
     pub const NOTE: Self = Self::named("epochal note");
     /// The tag of an idempotency key, which gives its place in the ledger's tree.
