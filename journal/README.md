@@ -780,6 +780,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2510 | [Import old keys once, and search the log no more](2510-import-old-keys-once.md) | |
 | 2615 | [Testing the outboxes' import](2615-testing-the-outboxes-import.md) | |
 | 2800 | [What a shared key agreement and shorter details would show](2800-what-shorter-seals-show.md) | Measured |
+| 2801 | [A gateway that stays bounded](2801-a-gateway-that-stays-bounded.md) | |
 | 2625 | [Testing laggards and sitting out](2625-testing-laggards-and-sitting-out.md) | |
 
 ## Where the replaced designs are

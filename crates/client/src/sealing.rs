@@ -132,9 +132,12 @@ impl DecryptionKey {
     pub fn open(&self, network: NetworkId, request: &Request) -> Result<Vec<u8>, SealError> {
         match request.operation() {
             Operation::SettleNet { .. } => Err(SealError::Netted),
-            operation => {
-                self.open_details(network, request.id().sender, &operation, &request.details().unwrap_or_default())
-            }
+            operation => self.open_details(
+                network,
+                request.id().sender,
+                &operation,
+                &request.details().unwrap_or_default(),
+            ),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_protocol::{AccountId, ClientId, EncryptionKey, is_name};
@@ -18,6 +19,14 @@ pub struct Config {
     pub(crate) admin_listen: Option<SocketAddr>,
     pub(crate) tls: Option<Tls>,
     pub(crate) store: Place,
+    /// How long the store keeps each event. That saves most of its growth. It is off because an older event must then be read from the
+    /// ledger, which takes longer and an endpoint that still has it. Turn it on once the store grows too large (journal 2801).
+    #[serde(default, deserialize_with = "read_duration")]
+    pub(crate) keep_events_for: Option<Duration>,
+    /// Whether the gateway puts off its recovery until its first order, so that its fence voids nothing before then. It is off because
+    /// that order then waits, while `/health` passes. Turn it on if other programs sign as the same client (journal 2801).
+    #[serde(default)]
+    pub(crate) shares_client: bool,
     /// Its stores in the networks from whose exports this one was founded. Only the import reads them.
     #[serde(default)]
     pub(crate) former_stores: Vec<Place>,
@@ -167,6 +176,14 @@ fn read_accounts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeSet<
     values.into_iter().map(read).collect::<Result<_, _>>().map_err(serde::de::Error::custom)
 }
 
+fn read_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
+    const YEAR: u64 = 366 * 86_400;
+    match humantime::parse_duration(&String::deserialize(deserializer)?) {
+        Ok(duration) if (1..=100 * YEAR).contains(&duration.as_secs()) => Ok(Some(duration)),
+        _ => Err(serde::de::Error::custom("give a time from a second to 100 years, such as \"90d\"")),
+    }
+}
+
 /// Whether a URL's host is this machine, so that nothing crosses the network on the way to it.
 pub fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
@@ -204,6 +221,7 @@ mod tests {
             ("'data'", "'postgress://db/bank'", "postgres://"),
             ("'data'", "'host=db user=bank'", "postgres://"),
             ("'data'", "'$DATABASE_URL'", "postgres://"),
+            ("store =", "keep_events_for = '30'\nstore =", "such as"),
             ("EP95-1", "EP95-2", "typing error"),
             ("[0, 'EP95-1']", "[]", "some `accounts`"),
             ("accounts", "acounts", "unknown field"),

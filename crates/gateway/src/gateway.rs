@@ -9,7 +9,7 @@ use epochal_client::{
     AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
 };
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, EncryptionKey, Mark, MemberId, NetworkId, Position,
+    Account, AccountId, AccountStatement, ClientId, EncryptionKey, Hash, Mark, MemberId, NetworkId, Position,
     Receipt, Reference, Request, Sender, Time,
 };
 use futures_util::FutureExt;
@@ -23,6 +23,7 @@ use crate::config::{Config, IsoSettings};
 use crate::delivery_ids::DeliveryIds;
 use crate::error::Error;
 use crate::events::copier::Copier;
+use crate::events::pruning::Pruner;
 use crate::events::stream::Stream;
 use crate::events::{Cursor, Event, Events};
 use crate::import::Importer;
@@ -101,7 +102,7 @@ impl Gateway {
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
         let outbox =
             Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
-        let stream = Arc::new(Stream::new(store.clone(), ledger.client().clone()));
+        let stream = Arc::new(Stream::new(store.clone(), ledger.clone()));
         let whole_bank = Caller::whole_bank(&callers.all, id);
         let (records, writer) = Records::new(store.clone());
         tasks.spawn(writer);
@@ -121,6 +122,9 @@ impl Gateway {
             accounts: whole_bank.accounts().clone(),
         };
         tasks.spawn(copier.run());
+        if let Some(kept_for) = config.keep_events_for {
+            tasks.spawn(Pruner { store: store.clone(), ledger: ledger.clone(), kept_for }.run());
+        }
         let probe = Probe::new(&records);
         let is_stopping = watch::Sender::new(false);
         let parts = Parts {
@@ -344,6 +348,11 @@ impl Gateway {
         Some(self.open(event.sealed.as_ref()?))
     }
 
+    /// A name for a text that confirms no guess to whoever lacks the first of the `decryption_keys`.
+    pub(crate) fn pseudonym(&self, text: &str) -> Option<Hash> {
+        Some(self.0.decryption_keys.first()?.pseudonym(text.as_bytes()))
+    }
+
     pub(crate) fn has_lost_keys(&self) -> bool {
         !self.0.lost_keys.is_empty()
     }
@@ -393,12 +402,6 @@ impl Gateway {
         self.0.stream.page(caller, Some(reference), after, limit).await
     }
 
-    /// The events that placed the caller's holds which are open now, incoming and outgoing.
-    pub async fn open_holds(&self, caller: &Caller) -> Result<Vec<Event>, Error> {
-        self.catch_up_for(caller).await?;
-        self.0.stream.open_holds(caller).await
-    }
-
     /// One of the caller's accounts.
     pub async fn balance(&self, caller: &Caller, id: AccountId) -> Result<Balance, Error> {
         self.ledger().own_account(caller, id).await?;
@@ -409,19 +412,30 @@ impl Gateway {
 
     /// All of them, in the order of their numbers. Each is read by itself, so they may be of different positions.
     pub async fn balances(&self, caller: &Caller) -> Result<Vec<Balance>, Error> {
+        self.balances_from(caller, AccountId(0), usize::MAX).await
+    }
+
+    /// Up to `limit` of those, from a number on. There are fewer only if no more follow.
+    pub async fn balances_from(
+        &self,
+        caller: &Caller,
+        first: AccountId,
+        limit: usize,
+    ) -> Result<Vec<Balance>, Error> {
         self.0.stream.draw_level().await?;
-        let (client, named) = (self.ledger().client(), caller.accounts());
-        let reads = try_join_all(named.iter().map(|&id| client.balance(id, TIMEOUT))).await?;
-        let mut all = BTreeMap::from_iter(named.iter().copied().zip(reads));
+        let (client, named) = (self.ledger().client(), caller.accounts().range(first..));
+        let read = |&id| async move { Ok::<_, Error>(Balance::of(id, client.balance(id, TIMEOUT).await?)) };
+        let reads = try_join_all(Vec::from_iter(named.map(read))).await?;
+        let mut all = BTreeMap::from_iter(reads.into_iter().flatten().map(|it| (it.id, it)));
         for &owner in caller.clients() {
-            let mut from = Some(AccountId(0));
-            while let Some(first) = from {
+            let (mut from, mut count) = (Some(first), 0);
+            while let Some(first) = from.filter(|_| count < limit) {
                 let page = client.balances(owner, first, TIMEOUT).await?.items;
-                from = page.last().map(|(id, _)| id.next());
-                all.extend(page);
+                (from, count) = (page.last().map(|(id, _)| id.next()), count + page.len());
+                all.extend(page.into_iter().filter_map(|(id, read)| Some((id, Balance::of(id, read)?))));
             }
         }
-        Ok(all.into_iter().filter_map(|(id, read)| Balance::of(id, read)).collect())
+        Ok(all.into_values().take(limit).collect())
     }
 
     /// The proved statement of a period. It reads all of the account's lines after the mark.

@@ -6,10 +6,10 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
-use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use futures_util::TryStreamExt;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -17,6 +17,9 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::timer::within;
+
+/// An answer begins once it has so many bytes, or is whole. Until then a failure can still be told as one.
+const HELD_BACK_BYTES: usize = 1 << 20;
 
 impl FromRequestParts<Gateway> for Caller {
     type Rejection = Error;
@@ -48,6 +51,47 @@ pub async fn read_body(body: Body, max_bytes: usize, limit: Duration) -> Result<
         Some(Err(_)) => Err(Error::Unavailable("the body was cut short".into())),
         None => Err(Error::Unavailable(format!("the body did not come whole within {limit:?}"))),
     }
+}
+
+/// An answer that is written as its parts come, so that it need not fit in memory. If a part fails once it has begun, the connection
+/// is cut, and so nobody takes the rest for the whole.
+pub async fn streamed(
+    content_type: &'static str,
+    parts: impl Stream<Item = Result<Vec<u8>, Error>> + Send + 'static,
+) -> Result<Response, Error> {
+    let (mut parts, mut start, headers) = (parts.boxed(), Vec::new(), [(CONTENT_TYPE, content_type)]);
+    while start.len() < HELD_BACK_BYTES {
+        let Some(part) = parts.try_next().await? else { return Ok((headers, start).into_response()) };
+        start.extend(part);
+    }
+    let rest = parts.inspect_err(|error| tracing::warn!(%error, "an answer was cut short"));
+    Ok((headers, Body::from_stream(stream::iter([Ok(start)]).chain(rest))).into_response())
+}
+
+/// A [streamed] object of JSON, which has these fields and then a list.
+pub async fn streamed_list<T: Serialize>(
+    fields: impl Serialize,
+    list: &str,
+    pages: impl Stream<Item = Result<Vec<T>, Error>> + Send + 'static,
+) -> Result<Response, Error> {
+    let mut head = serde_json::to_value(fields).expect("it has only strings for keys");
+    head.as_object_mut().expect("it is an object").remove(list);
+    let head = head.to_string();
+    let head = format!("{}{}\"{list}\":[", &head[..head.len() - 1], if head == "{}" { "" } else { "," });
+    let mut is_first = true;
+    let items = pages.map_ok(move |page| {
+        let mut bytes = Vec::new();
+        for item in &page {
+            bytes.extend((!std::mem::take(&mut is_first)).then_some(b','));
+            serde_json::to_writer(&mut bytes, item).expect("it has only strings for keys");
+        }
+        bytes
+    });
+    streamed(
+        "application/json",
+        stream::iter([Ok(head.into())]).chain(items).chain(stream::iter([Ok("]}".into())])),
+    )
+    .await
 }
 
 /// Why a call has no answer.

@@ -15,11 +15,13 @@
 //! | `drafting` | what a caller may order, and the operation that carries it out |
 //! | `gateway`, `intake` | the core that every interface calls |
 //! | `json`, `iso`, `page`, `webhooks`, `server` | the interfaces, and the listeners |
+//! | `admission` | which calls are refused in an overload |
 
 #![warn(missing_docs)]
 // The proof that a task is `Send` runs through every future that it awaits, down to the socket.
 #![recursion_limit = "256"]
 
+mod admission;
 mod calendar;
 mod caller;
 mod config;

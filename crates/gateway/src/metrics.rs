@@ -8,6 +8,7 @@ use prometheus_client::registry::{Metric, Registry};
 
 pub struct Metrics {
     pub responses: Family<[(&'static str, u16); 1], Counter>,
+    pub shed: Counter,
     pub signed: Counter,
     pub strays: Counter,
     pub commits: Counter,
@@ -31,6 +32,7 @@ impl Metrics {
         let (to, times) = (&mut registry, || Histogram::new(exponential_buckets(0.000_312_5, 2.0, 16)));
         Self {
             responses: add(to, "responses", "Answers, by their HTTP status", Family::default()),
+            shed: add(to, "shed", "Calls that were refused in an overload", Counter::default()),
             signed: add(to, "signed", "Orders that were signed and stored", Counter::default()),
             strays: add(
                 to,

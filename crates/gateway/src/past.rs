@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::KeyTag;
@@ -79,6 +80,8 @@ pub enum Stage {
 pub struct Gate {
     pub stage: watch::Sender<Stage>,
     pub wanted: Notify,
+    /// Whether an order would still have to wait for what the gateway does at its start.
+    pub is_recovering: AtomicBool,
 }
 
 const RUNNING: &str = "the gateway is giving the ledger the keys of its earlier orders";
@@ -109,7 +112,9 @@ impl Gate {
     /// Why no order can be taken.
     pub fn hindrance(&self) -> Option<String> {
         match &*self.stage.borrow() {
-            Stage::Idle | Stage::Done(_) => None,
+            Stage::Idle | Stage::Done(_) => {
+                self.is_recovering.load(Relaxed).then(|| "the gateway is starting".into())
+            }
             Stage::Running => Some(RUNNING.into()),
             Stage::Failed(why) => Some(why.clone()),
         }

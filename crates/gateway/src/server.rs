@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use axum::extract::State;
-use axum::http::StatusCode;
+use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -25,6 +26,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::admission::Admission;
 use crate::config::{Config, Tls};
 use crate::error::Error;
 use crate::gateway::{Gateway, Identity};
@@ -83,8 +85,9 @@ impl Server {
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
         let Self { gateway, listener, tls, admin, webhooks, mut tasks } = self;
         let mut finishing = JoinSet::from_iter(webhooks.into_iter().map(Webhook::run));
-        let counted = routes().layer(axum::middleware::map_response_with_state(gateway.clone(), count));
-        finishing.spawn(serve(listener, tls, counted, gateway.clone()));
+        let state = (gateway.clone(), Arc::new(Admission::new(gateway.callers())));
+        let guarded = routes().layer(axum::middleware::from_fn_with_state(state, admit_and_count));
+        finishing.spawn(serve(listener, tls, guarded, gateway.clone()));
         if let Some(admin) = admin {
             let routes = Router::new().route("/health", get(health)).route("/metrics", get(metrics));
             finishing.spawn(serve(admin, None, routes, gateway.clone()));
@@ -107,7 +110,16 @@ fn routes() -> Router<Gateway> {
     interfaces.route("/health", get(health)).fallback(unknown)
 }
 
-async fn count(State(gateway): State<Gateway>, response: Response) -> Response {
+async fn admit_and_count(
+    State((gateway, admission)): State<(Gateway, Arc<Admission>)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let response = if request.method() == Method::POST {
+        admission.pass(&gateway, request, next).await.into_response()
+    } else {
+        next.run(request).await
+    };
     gateway.metrics().responses.get_or_create(&[("status", response.status().as_u16())]).inc();
     response
 }

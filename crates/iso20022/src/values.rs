@@ -62,7 +62,7 @@ impl Bic {
     }
 
     /// Whether the two are the same, or one is the other's head office.
-    pub(crate) fn may_mean(&self, other: &Self) -> bool {
+    pub fn may_mean(&self, other: &Self) -> bool {
         self == other || *self == other.head_office() || self.head_office() == *other
     }
 

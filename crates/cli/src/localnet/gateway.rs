@@ -26,7 +26,7 @@ pub fn start(folder: &Folder, processes: &mut Validators) -> Result<SocketAddr> 
         let first = folder.home(0).config()?.api_listen;
         let listen = free_addresses((first.ip(), first.port().saturating_add(PORT_OFFSET)).into(), 1)?[0];
         let text = format!(
-            "listen = \"{listen}\"\nstore = \"gateway-store\"\ndecryption_keys = {:?}\n\n\
+            "listen = \"{listen}\"\nstore = \"gateway-store\"\nshares_client = true\ndecryption_keys = {:?}\n\n\
              [[callers]]\nname = \"local\"\ntoken_file = \"gateway.token\"\nclients = [0]\n",
             // A localnet that was founded under protocol version 1 has none.
             Vec::from_iter(["encryption-0.key"].iter().filter(|key| folder.0.join(key).exists())),

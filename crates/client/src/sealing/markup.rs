@@ -157,7 +157,8 @@ mod tests {
     fn a_right_guess_at_one_value_in_another_is_as_long_as_a_wrong_one() {
         let secret = "DE89370400440532013000";
         for filler in (0..2 * BLOCK).map(|length| "x".repeat(length)) {
-            let length = |guess| pack(payment(secret, &format!("{filler}{guess}")).as_bytes(), OWN).unwrap().len();
+            let length =
+                |guess| pack(payment(secret, &format!("{filler}{guess}")).as_bytes(), OWN).unwrap().len();
             assert_eq!(length(secret), length("NL17265981736450918273"));
         }
     }

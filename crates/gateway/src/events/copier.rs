@@ -8,17 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::{Feed, FeedItem};
-use epochal_protocol::{AccountId, ClientId, Entry, Movement, MovementKind, Notice, Position, codec};
+use epochal_client::Feed;
+use epochal_protocol::{AccountId, ClientId, Position, codec};
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Error;
 use crate::events::asking::keep_asking;
-use crate::events::cursor::Cursor;
 use crate::events::event::Event;
 use crate::events::gaps::{self, Page};
 use crate::events::numbers;
@@ -34,8 +32,6 @@ const IDLE_GAP: Duration = Duration::from_millis(200);
 const FAILURE_GAP: Duration = Duration::from_secs(1);
 /// Events are committed once there are so many, even if the feed has more.
 const MAX_BATCH: usize = 512;
-/// How many netted payments have their details read at once.
-const READS_AT_ONCE: usize = 8;
 
 pub struct Copier {
     pub stream: Arc<Stream>,
@@ -229,51 +225,10 @@ impl Copier {
             Page::Stalled(why) => return Err(source.stall.insert(why).clone()),
         };
         for notice in notices {
-            self.add_events(owner, &notice, &mut source.events).await?;
+            Event::add_all(&self.ledger, owner, &notice.receipt.entry, &notice.accounts, &mut source.events)
+                .await?;
         }
         Ok(())
-    }
-
-    async fn add_events(
-        &self,
-        owner: ClientId,
-        notice: &Notice,
-        events: &mut Vec<Event>,
-    ) -> Result<(), Error> {
-        let entry = &notice.receipt.entry;
-        let with_origin = |item: FeedItem| async move {
-            Ok::<_, Error>((self.queuing_of(entry, &item.movement).await?, item))
-        };
-        let mut items = stream::iter(FeedItem::all_of(notice)).map(with_origin).buffered(READS_AT_ONCE);
-        while let Some(item) = items.next().await {
-            let (queuing, FeedItem { account, position, time, movement, .. }) = item?;
-            let request = queuing.as_ref().unwrap_or(entry).request().map(|(request, _)| request);
-            let details = request.and_then(|request| request.details()).map(|it| *it).unwrap_or_default();
-            let unknown = || Error::Unavailable(format!("the ledger does not show account {account} yet"));
-            events.push(Event {
-                cursor: Cursor::of(position, &movement, account),
-                account,
-                owner,
-                currency: self.ledger.account(account).await?.ok_or_else(unknown)?.1,
-                position,
-                time,
-                movement,
-                placed: entry.hold_placed(),
-                reason: details.reason.clone(),
-                sealed: details.sealed.as_ref().and(request).cloned(),
-            });
-        }
-        Ok(())
-    }
-
-    /// The entry that queued a netted payment, and has its details. If that is lost for good, the event goes without them.
-    async fn queuing_of(&self, entry: &Entry, movement: &Movement) -> Result<Option<Entry>, Error> {
-        if matches!(movement.kind, MovementKind::NetCredit | MovementKind::NetDebit)
-            && let Some(position) = entry.queued_at(movement.index)
-        {
-            return self.ledger.entry_unless_waived(position).await;
-        }
-        Ok(None)
     }
 
     /// Stores the events through a position that every feed has reached, but for those that another gateway has stored.

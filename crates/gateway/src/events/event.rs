@@ -2,14 +2,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    AccountId, ClientId, Currency, EncryptionKey, Hold, Movement, MovementKind, PaymentId, Position, Request,
-    Time, codec,
+    AccountId, ClientId, Currency, EncryptionKey, Entry, Hold, HoldId, Movement, MovementKind, PaymentId,
+    Position, Request, Time, codec,
 };
+use futures_util::{StreamExt, stream};
 
 use crate::error::Error;
 use crate::events::cursor::Cursor;
-use crate::store::keys::{Key, Table, Value, Writes};
-use crate::store::transactions::Store;
+use crate::ledger::Ledger;
+use crate::store::keys::{Key, Table, Writes};
+
+/// How many netted payments have their details read at once.
+const READS_AT_ONCE: usize = 8;
 
 /// One movement, as one of its accounts saw it. A movement between two accounts of the gateway's makes two events.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +41,52 @@ pub struct Event {
 }
 
 impl Event {
+    /// Appends an entry's events for these accounts of one client, which are in order.
+    pub(crate) async fn add_all(
+        ledger: &Ledger,
+        owner: ClientId,
+        entry: &Entry,
+        accounts: &[AccountId],
+        events: &mut Vec<Self>,
+    ) -> Result<(), Error> {
+        let (position, time, placed) = (entry.position, entry.time, entry.hold_placed());
+        let is_own = |account: &AccountId| accounts.binary_search(account).is_ok();
+        let mut own = entry.movements();
+        own.retain(|movement| movement.accounts().any(|it| is_own(&it)));
+        // A netted payment's details are in the entry that queued it. If that is lost for good, the event goes without them.
+        let queuing_of = |movement: &Movement| {
+            let is_netted = matches!(movement.kind, MovementKind::NetCredit | MovementKind::NetDebit);
+            is_netted.then(|| entry.queued_at(movement.index)).flatten()
+        };
+        let reads = stream::iter(Vec::from_iter(own.iter().filter_map(queuing_of)));
+        let mut queuings = reads.map(|at| ledger.entry_unless_waived(at)).buffered(READS_AT_ONCE);
+        for movement in own {
+            let queuing = match queuing_of(&movement) {
+                Some(_) => queuings.next().await.expect("each has a read")?,
+                None => None,
+            };
+            let request = queuing.as_ref().unwrap_or(entry).request().map(|(request, _)| request);
+            let details = request.and_then(|request| request.details()).map(|it| *it).unwrap_or_default();
+            for account in movement.accounts().filter(is_own) {
+                let unknown =
+                    || Error::Unavailable(format!("the ledger does not show account {account} yet"));
+                events.push(Self {
+                    cursor: Cursor::of(position, &movement, account),
+                    account,
+                    owner,
+                    currency: ledger.account(account).await?.ok_or_else(unknown)?.1,
+                    position,
+                    time,
+                    movement,
+                    placed,
+                    reason: details.reason.clone(),
+                    sealed: details.sealed.as_ref().and(request).cloned(),
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// The movement's id. That of a payment is what a return names.
     pub fn id(&self) -> PaymentId {
         PaymentId { position: self.position, index: self.movement.index }
@@ -69,24 +119,36 @@ impl Event {
         writes.insert(Table::Events.at(cursor.0), Some(codec::encode(self)));
         writes.extend(self.reference_key().map(|key| (key, Some(codec::encode(cursor)))));
         let Some(hold) = movement.hold else { return };
-        let open = Table::OpenHolds.key(&[&hold.0.to_be_bytes(), &account.0.to_be_bytes()]);
+        let open = OpenHold::key(hold, *account);
         writes.insert(open, (movement.kind == MovementKind::Hold).then(|| codec::encode(self)));
         writes.extend(placed.map(|terms| (Table::Holds.at(hold.0), Some(codec::encode(&terms)))));
     }
+}
 
-    /// The events with these stored cursors.
-    pub(crate) async fn at(store: &Store, cursors: Vec<Value>) -> Result<Vec<Self>, Error> {
-        if cursors.is_empty() {
-            return Ok(Vec::new());
-        }
-        let keys = cursors.iter().map(|cursor| Ok(Table::Events.at(codec::decode(cursor)?)));
-        let keys = keys.collect::<Result<_, Error>>()?;
-        store
-            .get_many(keys)
-            .await?
-            .into_iter()
-            .map(|row| Ok(codec::decode(&row.unwrap_or_default())?))
-            .collect()
+/// What a list of all open holds keeps of each, so that it takes little memory.
+#[derive(Clone, Copy)]
+pub struct OpenHold {
+    /// That of the event which placed it.
+    pub cursor: Cursor,
+    pub id: HoldId,
+    pub account: AccountId,
+    pub currency: Currency,
+    pub expires: Time,
+    /// Its amount, if the account is its payee.
+    pub offered: Option<u64>,
+}
+
+impl OpenHold {
+    pub fn placed_by(event: &Event) -> Option<Self> {
+        let (Event { cursor, account, currency, .. }, Hold { id, expires, transfer, .. }) =
+            (event, event.placed?);
+        let offered = event.is_incoming().then_some(transfer.amount);
+        Some(Self { cursor: *cursor, id, account: *account, currency: *currency, expires, offered })
+    }
+
+    /// Its row in the index of open holds.
+    pub fn key(id: HoldId, account: AccountId) -> Key {
+        Table::OpenHolds.key(&[&id.0.to_be_bytes(), &account.0.to_be_bytes()])
     }
 }
 

@@ -6,7 +6,8 @@ mod cursor;
 mod event;
 pub mod gaps;
 pub mod numbers;
+pub mod pruning;
 pub mod stream;
 
 pub use cursor::Cursor;
-pub use event::{Event, Events};
+pub use event::{Event, Events, OpenHold};

@@ -72,8 +72,8 @@ pub async fn migrate(store: &Store) -> Result<(), Error> {
     }
 }
 
-/// Up to `limit` of the numbered events after this one, with their numbers as cursors. It fails if the store never gave that number.
-pub async fn events_after(store: &Store, after: Cursor, limit: usize) -> Result<Vec<Event>, Error> {
+/// The places of up to `limit` numbered events after this one. It fails if the store never gave that number.
+pub async fn places_after(store: &Store, after: Cursor, limit: usize) -> Result<Vec<Cursor>, Error> {
     let Numbers { last, moved } = Numbers::read(store.get(Table::LastNumber.key(&[])).await?)?;
     if moved < last {
         return Err(Error::Unavailable(format!("the store has migrated {moved} of its {last} events")));
@@ -82,10 +82,8 @@ pub async fn events_after(store: &Store, after: Cursor, limit: usize) -> Result<
         return Err(refusal("this store never gave it, or has gone back to before it did"));
     }
     let numbers = (after.0 + 1..=last).take(limit);
-    let places = store.get_many(numbers.clone().map(|number| Table::Numbers.at(number)).collect()).await?;
-    let places = places.into_iter().map(Option::unwrap_or_default).collect();
-    let events = Event::at(store, places).await?;
-    Ok(numbers.zip(events).map(|(number, event)| Event { cursor: Cursor(number), ..event }).collect())
+    let places = store.get_many(numbers.map(|number| Table::Numbers.at(number)).collect()).await?;
+    places.into_iter().map(|place| Ok(codec::decode(&place.unwrap_or_default())?)).collect()
 }
 
 /// Whether the cursor is a number that this store does not have.

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use epochal_client::Client;
 use epochal_protocol::{AccountId, ClientId, Hold, HoldId, Position, Reference, codec};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
@@ -15,19 +16,22 @@ use tokio::time::{Instant, timeout};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::cursor::Cursor;
-use crate::events::event::{Event, Events};
+use crate::events::event::{Event, Events, OpenHold};
 use crate::events::gaps::{self, Gaps};
-use crate::events::numbers;
-use crate::ledger::{TIMEOUT, too_few_answers};
+use crate::events::{numbers, pruning};
+use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::store::keys::{Direction, Key, Table, Value, count, under};
 use crate::store::transactions::Store;
 
 /// The fewest rows that are read at once, since most may be other callers'.
 const MIN_SCAN: usize = 256;
+/// How many pruned events are read from the ledger at once.
+const READS_AT_ONCE: usize = 32;
+const HOLDS_PAGE: usize = 4096;
 
 pub struct Stream {
     pub store: Store,
-    client: Client,
+    ledger: Arc<Ledger>,
     /// The furthest that the store has had each feed. It has gone back for as long as it has less.
     reached: RwLock<BTreeMap<ClientId, Position>>,
     pub owners: RwLock<Owners>,
@@ -70,9 +74,9 @@ pub struct Progress {
 }
 
 impl Stream {
-    pub fn new(store: Store, client: Client) -> Self {
+    pub fn new(store: Store, ledger: Arc<Ledger>) -> Self {
         let (reached, owners, grown, asked, progress, hurry) = Default::default();
-        Self { store, client, reached, owners, grown, asked, progress, hurry }
+        Self { store, ledger, reached, owners, grown, asked, progress, hurry }
     }
 
     /// Waits until no read can be older than an outcome that another gateway on the store has given by now.
@@ -150,7 +154,7 @@ impl Stream {
         }
         let horizon = Cursor::before(ends.into_iter().min().unwrap_or_default());
         // Another gateway may have stored them. No balance that this one gives from now on may be older.
-        self.client.has_seen(horizon.position());
+        self.ledger.client().has_seen(horizon.position());
         Ok(horizon)
     }
 
@@ -171,7 +175,7 @@ impl Stream {
         while page.next < horizon {
             let is_numbered = page.next.is_number();
             let events = match is_numbered {
-                true => numbers::events_after(&self.store, page.next, wanted).await?,
+                true => self.numbered_after(page.next, wanted).await?,
                 false => self.between(caller, reference, page.next, horizon, wanted).await?,
             };
             let is_last = events.len() < wanted;
@@ -187,7 +191,7 @@ impl Stream {
                 }
             }
             if is_last && is_numbered {
-                page.next = numbers::end(&self.store, &self.client, &self.feeds_of(caller).0).await?;
+                page.next = numbers::end(&self.store, self.ledger.client(), &self.feeds_of(caller).0).await?;
             } else if is_last {
                 // The horizon depends on when the copier ran, so only an event moves the cursor.
                 break;
@@ -206,7 +210,7 @@ impl Stream {
         let end = self.gaps(caller).await?.after(after).fold(end, Cursor::min);
         events.retain(|event| event.cursor < end);
         match events.last() {
-            None if is_reached => Err(gaps::notice(end, self.client.network().id())),
+            None if is_reached => Err(gaps::notice(end, self.ledger.client().network().id())),
             last => Ok(Events { next: last.map_or(after, |event| event.cursor), events }),
         }
     }
@@ -251,13 +255,41 @@ impl Stream {
         let prefix = reference.map_or_else(|| Table::Events.key(&[]), |it| Table::References.key(&[&it.0]));
         let [start, end] = [after.0 + 1, before.0].map(|place| [&prefix[..], &place.to_be_bytes()].concat());
         let rows = self.scan(caller, before, Direction::Up, start..end, limit).await?;
-        match reference {
-            None => rows.iter().map(|event| Ok(codec::decode(event)?)).collect(),
-            Some(_) => Event::at(&self.store, rows).await,
+        if reference.is_some() {
+            return self.at(rows.iter().map(|cursor| codec::decode(cursor)).collect::<Result<_, _>>()?).await;
         }
+        if after < pruning::mark(&self.store).await? {
+            let owners = self.feeds_of(caller).0;
+            return Box::pin(pruning::events_between(&self.ledger, &owners, (after, before), limit)).await;
+        }
+        rows.iter().map(|event| Ok(codec::decode(event)?)).collect()
     }
 
-    /// The caller's events among the last `limit` of all callers, oldest first, and whether those were all that the store has.
+    /// The events at these places, which the store has had.
+    pub async fn at(&self, cursors: Vec<Cursor>) -> Result<Vec<Event>, Error> {
+        if cursors.is_empty() {
+            return Ok(Vec::new());
+        }
+        let rows = self.store.get_many(cursors.iter().map(|it| Table::Events.at(it.0)).collect()).await?;
+        let read = |(cursor, row): (Cursor, Option<Value>)| async move {
+            match row {
+                Some(row) => Ok(codec::decode(&row)?),
+                None => Box::pin(pruning::event_at(&self.ledger, cursor)).await,
+            }
+        };
+        stream::iter(cursors.into_iter().zip(rows)).map(read).buffered(READS_AT_ONCE).try_collect().await
+    }
+
+    /// Up to `limit` of the numbered events after this one, with their numbers as cursors.
+    async fn numbered_after(&self, after: Cursor, limit: usize) -> Result<Vec<Event>, Error> {
+        let events = self.at(numbers::places_after(&self.store, after, limit).await?).await?;
+        Ok((after.0 + 1..)
+            .zip(events)
+            .map(|(number, event)| Event { cursor: Cursor(number), ..event })
+            .collect())
+    }
+
+    /// The caller's events among the last `limit` of all callers, oldest first, and whether there have been no others.
     pub async fn latest(&self, caller: &Caller, limit: usize) -> Result<(Vec<Event>, bool), Error> {
         let horizon = self.horizon(caller).await?;
         let range = Table::Events.at(0)..Table::Events.at(horizon.0);
@@ -265,7 +297,7 @@ impl Stream {
         let mut events: Vec<Event> =
             rows.iter().rev().map(|event| codec::decode(event)).collect::<Result<_, _>>()?;
         events.retain(|event| caller.reaches(event.account, event.owner));
-        Ok((events, rows.len() < limit))
+        Ok((events, rows.len() < limit && pruning::mark(&self.store).await? == Cursor::default()))
     }
 
     /// A hold that names a followed account, whether or not it is open.
@@ -273,19 +305,49 @@ impl Stream {
         Ok(self.store.get(Table::Holds.at(id.0)).await?.map(|bytes| codec::decode(&bytes)).transpose()?)
     }
 
-    pub async fn open_holds(&self, caller: &Caller) -> Result<Vec<Event>, Error> {
-        let (horizon, range) = (self.horizon(caller).await?, under(Table::OpenHolds.key(&[]), None));
-        let rows = self.scan(caller, horizon, Direction::Up, range, usize::MAX).await?;
-        // The store may have gone on meanwhile.
-        self.horizon(caller).await?;
-        let mut open: Vec<Event> = rows.iter().map(|event| codec::decode(event)).collect::<Result<_, _>>()?;
-        // A hold may have ended in a gap.
-        let gaps = self.gaps(caller).await?;
-        open.retain(|event| {
-            caller.reaches(event.account, event.owner) && gaps.is_whole_from(event.owner, event.position)
-        });
-        open.sort_by_key(|event| event.cursor);
-        Ok(open)
+    /// The events that placed up to `limit` of the caller's open holds, by hold and account. There are fewer only if no more follow.
+    pub async fn open_holds(
+        &self,
+        caller: &Caller,
+        after: Option<(HoldId, AccountId)>,
+        limit: usize,
+    ) -> Result<Vec<Event>, Error> {
+        let (horizon, wanted) = (self.horizon(caller).await?, limit.max(MIN_SCAN));
+        let (mut open, mut after) = (Vec::new(), after.map(|(id, account)| OpenHold::key(id, account)));
+        loop {
+            let range = under(Table::OpenHolds.key(&[]), after.take());
+            let rows = self.scan(caller, horizon, Direction::Up, range, wanted).await?;
+            // The store may have gone on meanwhile.
+            self.horizon(caller).await?;
+            // A hold may have ended in a gap.
+            let gaps = self.gaps(caller).await?;
+            for row in &rows {
+                let event: Event = codec::decode(row)?;
+                after = event.movement.hold.map(|id| OpenHold::key(id, event.account));
+                if caller.reaches(event.account, event.owner)
+                    && gaps.is_whole_from(event.owner, event.position)
+                {
+                    open.push(event);
+                }
+            }
+            if rows.len() < wanted || open.len() >= limit {
+                open.truncate(limit);
+                return Ok(open);
+            }
+        }
+    }
+
+    /// All the caller's open holds, oldest first. One that is placed or ended meanwhile may be among them or not.
+    pub async fn all_open_holds(&self, caller: &Caller) -> Result<Vec<OpenHold>, Error> {
+        let mut all = Vec::<OpenHold>::new();
+        loop {
+            let page = self.open_holds(caller, all.last().map(|it| (it.id, it.account)), HOLDS_PAGE).await?;
+            all.extend(page.iter().filter_map(OpenHold::placed_by));
+            if page.len() < HOLDS_PAGE {
+                all.sort_unstable_by_key(|hold| hold.cursor);
+                return Ok(all);
+            }
+        }
     }
 }
 

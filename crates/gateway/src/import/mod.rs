@@ -16,6 +16,7 @@ mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -71,6 +72,8 @@ pub struct Importer {
     give_up_keys: Option<String>,
     /// Whether it begins before any call needs it.
     is_eager: bool,
+    /// Whether the gateway also fences before any call needs that.
+    recovers_at_start: bool,
     /// The marks that the ledger had when this process first asked.
     found: Option<Past>,
 }
@@ -98,6 +101,9 @@ impl Importer {
         let has_a_past = Counter::read(store).await?.has_old_orders
             || !former_stores.is_empty()
             || tags.network.predecessor().is_some();
+        let takes_orders = config.callers.iter().any(|caller| !caller.read_only);
+        let recovers_at_start = takes_orders && !config.shares_client;
+        outbox.gate.is_recovering.store(recovers_at_start, Relaxed);
         Ok(Self {
             outbox,
             client,
@@ -106,13 +112,26 @@ impl Importer {
             former_stores,
             former_exports,
             give_up_keys: config.give_up_keys.clone(),
-            is_eager: has_a_past && config.callers.iter().any(|caller| !caller.read_only),
+            is_eager: recovers_at_start || has_a_past && takes_orders,
+            recovers_at_start,
             found: None,
         })
     }
 
     /// Returns once the outbox takes orders.
     pub async fn run(mut self) {
+        self.import().await;
+        if self.recovers_at_start {
+            // A fence would void what is pending, which would then be signed again.
+            _ = self.outbox.send_pending_once().await;
+            while self.outbox.get_ready().await.is_err() {
+                sleep(RETRY_GAP).await;
+            }
+            self.outbox.gate.is_recovering.store(false, Relaxed);
+        }
+    }
+
+    async fn import(&mut self) {
         let (outbox, mut told) = (self.outbox.clone(), String::new());
         loop {
             match self.attempt().await {

@@ -120,6 +120,9 @@ impl Checked {
     }
 }
 
+/// When the last update of an index began that has ended. One call at a time updates it.
+pub type LastUpdate = Arc<tokio::sync::Mutex<Option<tokio::time::Instant>>>;
+
 /// The gateway, as one caller uses it.
 #[derive(Clone)]
 pub struct Desk {
@@ -127,6 +130,7 @@ pub struct Desk {
     pub caller: Caller,
     pub checked: Checked,
     pub histories: Histories,
+    pub ids_indexed: LastUpdate,
 }
 
 impl Desk {

@@ -1,6 +1,6 @@
 //! ISO 20022 between two banks' gateways, with nothing but the log between them. `docs/iso20022.md` is the guide.
 //!
-//! It stores nothing of its own. What a bank sends becomes an order under a key that is made from the UETR, and what it receives
+//! It stores nothing that it cannot make again. What a bank sends becomes an order under a key that is made from the UETR, and what it receives
 //! is worked out from the stream of events. So it survives whatever the core survives.
 
 mod desk;
@@ -16,5 +16,6 @@ mod saying;
 mod sender;
 mod sending;
 mod statements;
+mod transaction_ids;
 
 pub use routes::routes;

@@ -1,9 +1,9 @@
 //! Finds the UETR of a transaction that came with none, as SEPA's do.
 //!
 //! Such a payment gets a UETR that follows from its bank and its `TxId`. So each later message can be given the same one, from
-//! the same two facts or from the delivery that it names, and nothing need be stored.
+//! the same two facts or from the delivery that it names.
 
-use epochal_iso20022::{Bic, Kind, Transaction, Uetr};
+use epochal_iso20022::{Bic, Ids, Kind, Transaction, Uetr};
 use epochal_protocol::{MemberId, PaymentId};
 
 use crate::error::Error;
@@ -106,7 +106,7 @@ impl Sender {
             }
         }
         match found[..] {
-            [only] => Ok(only),
+            [only] if !self.has_come_with_a_uetr(id, named.as_ref()).await? => Ok(only),
             [] => {
                 let problem =
                     "no payment that came without a UETR has it, so name the delivery in OrgnlMsgId";
@@ -118,5 +118,23 @@ impl Sender {
                 Err(Stop::Ambiguous(message.flaw("RC01", "OrgnlTxId", problem)))
             }
         }
+    }
+
+    /// Whether the caller was also given a payment with this `TxId` and a UETR of its own, from that debtor's bank if one is named.
+    async fn has_come_with_a_uetr(&self, id: &str, debtors_bank: Option<&Bic>) -> Result<bool, Error> {
+        let desk = &self.desk;
+        for reference in desk.references_with_id(id).await? {
+            for payment in desk.payments(reference, Side::Payee).await? {
+                if desk.reaches(&payment)
+                    && let Some((Ids { transaction, customers_banks: [bank, _], .. }, None)) =
+                        desk.ids(&payment).await?
+                    && transaction.is_none_or(|own| own == id)
+                    && debtors_bank.zip(bank).is_none_or(|(named, bank)| bank.may_mean(named))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::Gateway;
-use crate::iso::desk::{Checked, Desk};
+use crate::iso::desk::{Checked, Desk, LastUpdate};
 use crate::iso::history::Histories;
 use crate::iso::inbox::{self, Inbox};
 use crate::iso::sender::{Sender, Terms};
@@ -40,19 +40,20 @@ pub fn routes() -> Router<Gateway> {
         .route("/v1/iso20022/messages", post(send).get(receive))
         .route("/v1/iso20022/accounts/{account}/camt.053", get(report::<true>))
         .route("/v1/iso20022/accounts/{account}/camt.054", get(report::<false>))
-        .layer(Extension((Checked::default(), Histories::default())))
+        .layer(Extension((Checked::default(), Histories::default(), LastUpdate::default())))
 }
 
 impl FromRequestParts<Gateway> for Desk {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Error> {
-        let (checked, histories) = parts.extensions.remove().expect("the routes add it");
+        let (checked, histories, ids_indexed) = parts.extensions.remove().expect("the routes add it");
         Ok(Self {
             gateway: gateway.clone(),
             caller: Caller::from_request_parts(parts, gateway).await?,
             checked,
             histories,
+            ids_indexed,
         })
     }
 }

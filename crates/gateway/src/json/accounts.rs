@@ -2,15 +2,18 @@
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use epochal_input::parse_time;
 use epochal_protocol::{AccountId, Mark, Time};
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::{Balance, Gateway};
-use crate::http::Problem;
+use crate::http::{Problem, streamed_list};
+use crate::json::events::{MAX_PAGE, Part, limit};
 use crate::json::input::{Named, Options, field, optional};
 use crate::json::views::{self, Movement};
 
@@ -34,9 +37,30 @@ pub struct Account {
     time: String,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Default, Serialize, ToSchema)]
 pub struct Accounts {
+    /// In the order of their numbers.
     accounts: Vec<Account>,
+    /// The `after` of the next page, if there may be one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    next: Option<String>,
+}
+
+impl Accounts {
+    async fn page(
+        gateway: &Gateway,
+        caller: &Caller,
+        after: &Option<String>,
+        limit: usize,
+    ) -> Result<Self, Error> {
+        let first = optional("after", after, AccountId::parse)?.map_or(0, |last| last.0.saturating_add(1));
+        let mut accounts = Vec::new();
+        for balance in gateway.balances_from(caller, AccountId(first), limit).await? {
+            accounts.push(Account::new(gateway, balance).await?);
+        }
+        Ok(Self { next: accounts.get(limit - 1).map(|last| last.account.clone()), accounts })
+    }
 }
 
 impl Account {
@@ -57,16 +81,28 @@ impl Account {
 }
 
 /// List the caller's accounts, with their balances
-#[utoipa::path(get, path = "/v1/accounts", tag = "accounts", responses(
+#[utoipa::path(get, path = "/v1/accounts", tag = "accounts", params(Part), responses(
     (status = 200, description = "The accounts", body = Accounts),
     (status = "default", description = "No answer", body = Problem),
 ))]
-pub async fn list_accounts(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Accounts>, Error> {
-    let mut accounts = Vec::new();
-    for balance in gateway.balances(&caller).await? {
-        accounts.push(Account::new(&gateway, balance).await?);
+pub async fn list_accounts(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(asked): Options<Part>,
+) -> Result<Response, Error> {
+    let limit = if asked.is_whole() { MAX_PAGE } else { limit(asked.limit)? };
+    let first = Accounts::page(&gateway, &caller, &asked.after, limit).await?;
+    if !asked.is_whole() || first.next.is_none() {
+        return Ok(Json(first).into_response());
     }
-    Ok(Json(Accounts { accounts }))
+    let rest = stream::try_unfold((gateway, caller, first.next), async |(gateway, caller, after)| {
+        if after.is_none() {
+            return Ok(None);
+        }
+        let Accounts { accounts, next } = Accounts::page(&gateway, &caller, &after, MAX_PAGE).await?;
+        Ok(Some((accounts, (gateway, caller, next))))
+    });
+    streamed_list(Accounts::default(), "accounts", stream::iter([Ok(first.accounts)]).chain(rest)).await
 }
 
 /// Read a balance

@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use epochal_input::parse_reference;
+use epochal_protocol::{AccountId, HoldId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -18,12 +19,12 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::{self, Cursor, gaps};
 use crate::gateway::Gateway;
-use crate::http::Problem;
+use crate::http::{Problem, streamed_list};
 use crate::json::input::{self, Options, field, number, optional};
 use crate::json::views::{self, Movement};
 
 const DEFAULT_PAGE: usize = 100;
-const MAX_PAGE: usize = 1000;
+pub const MAX_PAGE: usize = 1000;
 
 /// Something that happened to one of the caller's accounts. Its `id` and its `account` together name it for good.
 #[derive(Serialize, ToSchema)]
@@ -115,7 +116,7 @@ fn cursor(gateway: &Gateway, after: &Option<String>) -> Result<Cursor, Error> {
     Cursor::read(optional("after", after, number)?.unwrap_or(0), gateway.network())
 }
 
-fn limit(limit: Option<usize>) -> Result<usize, Error> {
+pub fn limit(limit: Option<usize>) -> Result<usize, Error> {
     match limit.unwrap_or(DEFAULT_PAGE) {
         limit @ 1..=MAX_PAGE => Ok(limit),
         _ => Err(Error::Invalid(format!("limit: it is from 1 to {MAX_PAGE}"))),
@@ -245,17 +246,64 @@ pub async fn search(
     Events::new(&gateway, gateway.search_page(&caller, reference, after, limit).await?).await
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Part {
+    /// The `next` of the page before.
+    pub after: Option<String>,
+    /// The most to give: at most 1,000, and 100 if only `after` is given. With neither, the answer is the whole list.
+    pub limit: Option<usize>,
+}
+
+impl Part {
+    pub fn is_whole(&self) -> bool {
+        self.after.is_none() && self.limit.is_none()
+    }
+}
+
+#[derive(Default, Serialize, ToSchema)]
 pub struct Holds {
-    /// The events that placed them, oldest first.
+    /// The events that placed them. The whole list has the oldest first, and pages go by the holds' numbers.
     holds: Vec<Event>,
+    /// The `after` of the next page, if there may be one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    next: Option<String>,
+}
+
+fn place_of_hold(text: &str) -> Result<(HoldId, AccountId), String> {
+    let numbers =
+        text.split_once('-').and_then(|(hold, account)| number(hold).ok().zip(number(account).ok()));
+    numbers
+        .map(|(hold, account)| (HoldId(hold), AccountId(account)))
+        .ok_or("it is no `next` of this list".into())
 }
 
 /// List the caller's open holds, incoming and outgoing
-#[utoipa::path(get, path = "/v1/holds", tag = "events", responses(
+///
+/// A hold that is placed or ended while you read may be listed or not.
+#[utoipa::path(get, path = "/v1/holds", tag = "events", params(Part), responses(
     (status = 200, description = "The open holds", body = Holds),
     (status = "default", description = "No answer", body = Problem),
 ))]
-pub async fn list_holds(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Holds>, Error> {
-    Ok(Json(Holds { holds: Event::all(&gateway, &gateway.open_holds(&caller).await?).await? }))
+pub async fn list_holds(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(asked): Options<Part>,
+) -> Result<Response, Error> {
+    let (after, limit) = (optional("after", &asked.after, place_of_hold)?, limit(asked.limit)?);
+    gateway.catch_up_for(&caller).await?;
+    if asked.is_whole() {
+        let cursors = gateway.stream().all_open_holds(&caller).await?.into_iter().map(|hold| hold.cursor);
+        let pages = stream::iter(cursors).chunks(MAX_PAGE).then(move |cursors| {
+            let gateway = gateway.clone();
+            async move { Event::all(&gateway, &gateway.stream().at(cursors).await?).await }
+        });
+        return streamed_list(Holds::default(), "holds", pages).await;
+    }
+    let open = gateway.stream().open_holds(&caller, after, limit).await?;
+    let next =
+        open.get(limit - 1).and_then(|last| Some(format!("{}-{}", last.movement.hold?.0, last.account.0)));
+    Ok(Json(Holds { holds: Event::all(&gateway, &open).await?, next }).into_response())
 }

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::State;
 use epochal_iso20022::held_change;
-use epochal_protocol::{Currency, MovementKind, Transfer};
+use epochal_protocol::{Currency, Transfer};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::{Cursor, Event};
+use crate::events::OpenHold;
 use crate::gateway::{Balance, Gateway};
 use crate::json::views;
 use crate::page::rows::{Row, bic};
@@ -24,10 +24,11 @@ pub async fn overview(State(gateway): State<Gateway>, caller: Caller) -> Result<
     let (mut balances, mut holds) = at_one_position(&gateway, &caller).await?;
     balances.retain(|Balance { account, .. }| !account.closed || account.balance != 0 || account.held != 0);
     let positions = positions(&gateway, &balances, &holds).await?;
-    holds.sort_by_key(|event| event.placed.map(|hold| hold.expires));
+    holds.sort_by_key(|hold| hold.expires);
+    let soonest = gateway.stream().at(holds.iter().take(MAX_ROWS).map(|hold| hold.cursor).collect()).await?;
     let shown = &balances[..balances.len().min(MAX_ROWS)];
     let (open, accounts, queued) = tokio::try_join!(
-        try_join_all(holds.iter().take(MAX_ROWS).map(|event| Row::of(&gateway, event))),
+        try_join_all(soonest.iter().map(|event| Row::of(&gateway, event))),
         try_join_all(shown.iter().map(|balance| account(&gateway, &caller, balance))),
         queued(&gateway, &caller),
     )?;
@@ -44,53 +45,48 @@ pub async fn overview(State(gateway): State<Gateway>, caller: Caller) -> Result<
 /// The caller's balances and open holds, all as they were at one position.
 ///
 /// The ledger is read in several calls, and moves on between them. So the events since the first call bring the rest back to it.
-async fn at_one_position(gateway: &Gateway, caller: &Caller) -> Result<(Vec<Balance>, Vec<Event>), Error> {
+async fn at_one_position(gateway: &Gateway, caller: &Caller) -> Result<(Vec<Balance>, Vec<OpenHold>), Error> {
     if !gateway.is_following() {
         gateway.catch_up_for(caller).await?;
     }
-    let before = gateway.horizon(caller).await?;
-    let holds = gateway.open_holds(caller).await?;
+    let mut after = gateway.horizon(caller).await?;
+    gateway.catch_up_for(caller).await?;
+    let holds = gateway.stream().all_open_holds(caller).await?;
     let mut balances = gateway.balances(caller).await?;
     let Some(position) = balances.iter().map(|it| it.position).min() else { return Ok((balances, holds)) };
     gateway.catch_up_for(caller).await?;
 
-    let place = |event: &Event| (event.movement.hold, event.account);
-    let mut holds = BTreeMap::from_iter(holds.into_iter().map(|event| (place(&event), event)));
-    for event in events_since(gateway, caller, before).await? {
-        if event.position > position {
-            if let Ok(nth) = balances.binary_search_by_key(&event.account, |balance| balance.id)
-                && event.position <= balances[nth].position
-            {
-                // These are undone oldest first, so a sum may pass through a value that no account can have.
-                let account = &mut balances[nth].account;
-                account.balance = account.balance.wrapping_sub(event.change() as _);
-                account.held = account.held.wrapping_sub(held_change(&event.movement, event.account) as _);
+    let mut holds = BTreeMap::from_iter(holds.into_iter().map(|hold| ((Some(hold.id), hold.account), hold)));
+    loop {
+        let page = gateway.stream().page(caller, None, after, PAGE).await?;
+        for event in &page.events {
+            let place = (event.movement.hold, event.account);
+            if event.position > position {
+                if let Ok(nth) = balances.binary_search_by_key(&event.account, |balance| balance.id)
+                    && event.position <= balances[nth].position
+                {
+                    // These are undone oldest first, so a sum may pass through a value that no account can have.
+                    let account = &mut balances[nth].account;
+                    account.balance = account.balance.wrapping_sub(event.change() as _);
+                    account.held =
+                        account.held.wrapping_sub(held_change(&event.movement, event.account) as _);
+                }
+            } else if let Some(hold) = OpenHold::placed_by(event) {
+                holds.insert(place, hold);
+            } else {
+                holds.remove(&place);
             }
-        } else if event.movement.kind == MovementKind::Hold {
-            holds.insert(place(&event), event);
-        } else {
-            holds.remove(&place(&event));
         }
+        if page.events.len() < PAGE {
+            break;
+        }
+        after = page.next;
     }
     balances.iter_mut().for_each(|balance| balance.position = position);
     Ok((balances, holds.into_values().collect()))
 }
 
-/// The caller's events that the stream has after a cursor.
-async fn events_since(gateway: &Gateway, caller: &Caller, mut after: Cursor) -> Result<Vec<Event>, Error> {
-    let mut events = Vec::new();
-    loop {
-        let page = gateway.stream().page(caller, None, after, PAGE).await?;
-        let is_last = page.events.len() < PAGE;
-        after = page.next;
-        events.extend(page.events);
-        if is_last {
-            return Ok(events);
-        }
-    }
-}
-
-async fn positions(gateway: &Gateway, balances: &[Balance], holds: &[Event]) -> Result<Vec<Value>, Error> {
+async fn positions(gateway: &Gateway, balances: &[Balance], holds: &[OpenHold]) -> Result<Vec<Value>, Error> {
     #[derive(Default)]
     struct Sums {
         available: i128,
@@ -103,8 +99,8 @@ async fn positions(gateway: &Gateway, balances: &[Balance], holds: &[Event]) -> 
         sum.available += i128::from(account.balance);
         sum.held += i128::from(account.held);
     }
-    for hold in holds.iter().filter(|hold| hold.is_incoming()) {
-        sums.entry(hold.currency).or_default().offered += i128::from(hold.movement.amount);
+    for (currency, amount) in holds.iter().filter_map(|hold| Some((hold.currency, hold.offered?))) {
+        sums.entry(currency).or_default().offered += i128::from(amount);
     }
     let mut positions = Vec::new();
     for (code, Sums { available, held, offered }) in sums {

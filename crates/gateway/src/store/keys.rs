@@ -54,6 +54,8 @@ pub enum Table {
     Gaps = b'G',
     /// A cursor, to its event.
     Events = b'E',
+    /// The cursor through which events may have been [pruned](crate::events::pruning).
+    Pruned = b'P',
     /// A reference and a cursor, to that cursor.
     References = b'r',
     /// A hold's number, to its terms.
@@ -103,6 +105,7 @@ impl Table {
             Self::Feeds,
             Self::Gaps,
             Self::Events,
+            Self::Pruned,
             Self::References,
             Self::Holds,
             Self::OpenHolds,

@@ -3,7 +3,7 @@
 use epochal_iso20022::samples::*;
 use serde_json::Value;
 
-use super::harness::{column, text};
+use super::harness::{Banks, Gateway, column, text};
 use super::iso_meaning::told;
 use super::iso20022::{
     A, B, STRANGER, all, inbox, one, post, report, send, set_bic, statuses, to, two_banks,
@@ -71,11 +71,10 @@ fn a_payment_with_no_uetr_goes_by_its_id_through_its_whole_life_and_is_paid_once
     assert_eq!([&flawed, &flawed.replace('?', "SLEV")].map(|it| send(&a, it)), ["RJCT FF01"; 2]);
 }
 
-#[test]
-fn two_banks_may_use_one_id_and_an_answer_reaches_only_the_one_that_it_names() {
-    let (banks, _gateways, [a, b]) = two_banks();
+/// The gateway of the bank `STRANGER`, which has 5.00 in account 11.
+fn third_bank(banks: &Banks) -> Gateway {
     let run = |line: &str| succeeds(banks.path(), line);
-    set_bic(&banks, 2, STRANGER);
+    set_bic(banks, 2, STRANGER);
     run(&format!(
         "member register-client {} --as 2 --key localnet/operator-2.key",
         run("keygen client-2.key")
@@ -84,7 +83,39 @@ fn two_banks_may_use_one_id_and_an_answer_reaches_only_the_one_that_it_names() {
     run("issue --to 11 --amount 5.00");
     let profile = std::fs::read_to_string(banks.path().join("bank-1.toml")).unwrap();
     banks.write("bank-2.toml", &profile.replace("client = 1", "client = 2").replace("client-1", "client-2"));
-    let (third, paid) = (banks.gateway(2), by_id(1, &one(1, "5.00")));
+    banks.gateway(2)
+}
+
+#[test]
+fn an_id_alone_reaches_no_strangers_payment_if_one_with_a_uetr_has_it_too() {
+    let (banks, [_payer, mut payee], [a, b]) = two_banks();
+    let (third, paid) = (third_bank(&banks), one(1, "5.00"));
+    assert_eq!(send(&a, &paid), "ACSP");
+    // The stranger even claims that its debtor is at the other bank.
+    let cent = by_id(1, &one(1, "0.01"));
+    assert_eq!(statuses(&post(&third.api(), "account=11&wait=60", &cent)), "ACSP");
+    let (accept, back) = (by_id(1, &pacs002(&[uetr(1)], None)), by_id(1, &pacs004("R-1", &uetr(1), "0.01")));
+    let of_debtors_bank = format!("<OrgnlTxRef>{}</OrgnlTxRef></TxInfAndSts>", agent("DbtrAgt", A));
+    let about_return =
+        "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004</OrgnlMsgNmId></OrgnlGrpInf>";
+    let ask = by_id(1, &pacs028(&uetr(1))).replace("<TxInf>", &format!("<TxInf>{about_return}"));
+    for _ in 0..2 {
+        for message in [&accept, &accept.replace("</TxInfAndSts>", &of_debtors_bank), &back, &ask] {
+            assert_eq!(send(&b, message), "PDNG RC01");
+        }
+        payee.kill();
+        std::fs::remove_dir_all(banks.path().join("store-1")).unwrap();
+        payee.start();
+    }
+    assert_eq!(banks.balance(10), 1_000_000);
+    assert_eq!([pacs002(&[uetr(1)], None), to(STRANGER, &accept)].map(|it| send(&b, &it)), ["ACSC"; 2]);
+    assert_eq!(banks.balance(10), 1_000_501);
+}
+
+#[test]
+fn two_banks_may_use_one_id_and_an_answer_reaches_only_the_one_that_it_names() {
+    let (banks, _gateways, [a, b]) = two_banks();
+    let (third, paid) = (third_bank(&banks), by_id(1, &one(1, "5.00")));
     assert_eq!(statuses(&post(&third.api(), "account=11&wait=60", &paid.replace(A, STRANGER))), "ACSP");
     assert_eq!(send(&a, &paid), "ACSP");
     let accept = by_id(1, &pacs002(&[uetr(1)], None));

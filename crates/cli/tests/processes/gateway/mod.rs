@@ -7,6 +7,7 @@ mod fitness;
 mod folder_store;
 mod forgetting;
 mod freshness;
+mod growth;
 mod guide;
 pub mod harness;
 mod importing;
