@@ -1,1 +1,1 @@
-"""The parts of `bench/day`."""
+"""The parts of `bench/day`, and the rig of the other benchmarks of the gateway."""

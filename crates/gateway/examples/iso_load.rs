@@ -1,7 +1,10 @@
-//! The two banks of `bench/iso20022`: `iso_load PAYER_URL PAYEE_URL TOKEN RATE SECONDS PER_MESSAGE`.
+//! The two banks of `bench/iso20022`: `iso_load PAYER_URL PAYEE_URL TOKEN RATE SECONDS PER_MESSAGE PARTS`.
 //!
 //! The payer posts pacs.008 on a fixed schedule. The payee reads them, and accepts all but one in sixteen. Each payment is timed from
 //! when it was due until the payer has read its outcome. It fails unless each comes once, with the right amount and outcome.
+//! Each inbox is read in so many parts at once.
+
+mod shared;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -9,17 +12,25 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_iso20022::samples::{pacs002, pacs008, transfer, uetr};
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-const WARM_UP: Duration = Duration::from_secs(2);
 const CONNECTIONS: usize = 2000;
 
 /// By UETR: when it is due, and its cents.
 type Plan = HashMap<String, (Duration, u64)>;
+
+/// What the readers of one bank's inbox have had between them.
+#[derive(Default)]
+struct Tally {
+    offered: Mutex<HashSet<String>>,
+    ended: watch::Sender<HashSet<String>>,
+}
 
 #[derive(Deserialize)]
 struct Inbox {
@@ -40,6 +51,8 @@ struct Bank {
     token: String,
     connections: Arc<Semaphore>,
     calls: JoinSet<Result<()>>,
+    /// The option that names its part of the inbox.
+    part: String,
     cursor: String,
 }
 
@@ -52,13 +65,14 @@ fn euros(cents: u64) -> String {
 }
 
 impl Bank {
-    fn new(url: &str, token: &str) -> Result<Self> {
+    fn new(url: &str, token: &str, (part, parts): (usize, usize)) -> Result<Self> {
         Ok(Self {
             http: reqwest::Client::builder().no_proxy().build()?,
             url: format!("{url}/v1/iso20022/messages?wait=60"),
             token: token.into(),
             connections: Semaphore::new(CONNECTIONS).into(),
             calls: JoinSet::new(),
+            part: if parts == 1 { String::new() } else { format!("&part={part}/{parts}") },
             cursor: "0".into(),
         })
     }
@@ -68,7 +82,7 @@ impl Bank {
         let place = self.connections.clone().acquire_owned().await?;
         let request = self.http.post(&self.url).bearer_auth(&self.token).body(message);
         self.calls.spawn(async move {
-            let answer = request.send().await?.text().await?;
+            let answer = shared::call(request).await?;
             drop(place);
             ensure!(answer.matches(status).count() == count, "not {status}: {answer}");
             Ok(())
@@ -76,14 +90,24 @@ impl Bank {
         self.calls.try_join_next().unwrap_or(Ok(Ok(())))?
     }
 
-    async fn read(&mut self) -> Result<Vec<Message>> {
-        let request = self.http.get(format!("{}&limit=1000&after={}", self.url, self.cursor));
-        let text = request.bearer_auth(&self.token).send().await?.text().await?;
+    /// The next messages, or `None` once the bank has had the end of every payment.
+    async fn read(&mut self, plan: &Plan, tally: &Tally) -> Result<Option<Vec<Message>>> {
+        let request = self.http.get(format!("{}&limit=1000&after={}{}", self.url, self.cursor, self.part));
+        let mut ended = tally.ended.subscribe();
+        let text = tokio::select! {
+            text = shared::call(request.bearer_auth(&self.token)) => text?,
+            _ = ended.wait_for(|ended| ended.len() == plan.len()) => return Ok(None),
+        };
         let inbox: Inbox =
             serde_json::from_str(&text).with_context(|| format!("not a page of messages: {text:.500}"))?;
         ensure!(!inbox.messages.is_empty(), "nothing has come for a minute");
         self.cursor = inbox.next;
-        Ok(inbox.messages)
+        for Message { uetr, document, .. } in inbox.messages.iter().filter(|it| it.r#type == "pacs.002") {
+            let is_right = document.contains(if is_rejected(uetr) { "RJCT" } else { "ACSC" });
+            let is_new = tally.ended.send_if_modified(|ended| ended.insert(uetr.clone()));
+            ensure!(is_right && is_new && plan.contains_key(uetr), "wrong or repeated: {document}");
+        }
+        Ok(Some(inbox.messages))
     }
 
     async fn pay(mut self, plan: Arc<Plan>, start: Instant, per_message: usize) -> Result<()> {
@@ -100,15 +124,15 @@ impl Bank {
         self.calls.join_all().await.into_iter().collect()
     }
 
-    async fn answer(mut self, plan: Arc<Plan>, per_message: usize) -> Result<()> {
-        let (mut offered, mut ended) = (HashSet::new(), 0);
-        while ended < plan.len() {
-            let (offers, endings): (Vec<_>, _) =
-                self.read().await?.into_iter().partition(|it| it.r#type == "pacs.008");
-            ended += endings.len();
+    async fn answer(mut self, plan: Arc<Plan>, tally: Arc<Tally>, per_message: usize) -> Result<()> {
+        while let Some(mut offers) = self.read(&plan, &tally).await? {
+            offers.retain(|it| it.r#type == "pacs.008");
             for Message { uetr, document, .. } in &offers {
                 let is_right = document.contains(&format!(">{}<", euros(plan[uetr].1)));
-                ensure!(is_right && offered.insert(uetr.clone()), "wrong or repeated: {document}");
+                ensure!(
+                    is_right && tally.offered.lock().insert(uetr.clone()),
+                    "wrong or repeated: {document}"
+                );
             }
             let (rejected, accepted): (Vec<_>, _) =
                 offers.into_iter().map(|it| it.uetr).partition(|uetr| is_rejected(uetr));
@@ -121,24 +145,28 @@ impl Bank {
         self.calls.join_all().await.into_iter().collect()
     }
 
-    async fn await_outcomes(mut self, plan: Arc<Plan>, start: Instant) -> Result<Vec<Duration>> {
-        let (mut ended, mut latencies) = (HashSet::new(), Vec::new());
-        while ended.len() < plan.len() {
-            for Message { uetr, document, .. } in self.read().await? {
-                let (due, status) = (plan[&uetr].0, if is_rejected(&uetr) { "RJCT" } else { "ACSC" });
-                ensure!(document.contains(status) && ended.insert(uetr), "wrong or repeated: {document}");
-                latencies.extend((due >= WARM_UP).then(|| (start + due).elapsed()));
-            }
+    /// When each of its payments was due, and how long that took.
+    async fn await_outcomes(
+        mut self,
+        plan: Arc<Plan>,
+        tally: Arc<Tally>,
+        start: Instant,
+    ) -> Result<Vec<(Duration, Duration)>> {
+        let mut payments = Vec::new();
+        while let Some(messages) = self.read(&plan, &tally).await? {
+            let now = start.elapsed();
+            payments.extend(messages.iter().map(|it| plan[&it.uetr].0).map(|due| (due, now - due)));
         }
-        Ok(latencies)
+        Ok(payments)
     }
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let usage = "give PAYER_URL PAYEE_URL TOKEN RATE SECONDS PER_MESSAGE";
-    let arguments: [String; 7] = Vec::from_iter(std::env::args()).try_into().ok().context(usage)?;
-    let [_, payer, payee, token, rate, seconds, per_message] = arguments;
+    let usage = "give PAYER_URL PAYEE_URL TOKEN RATE SECONDS PER_MESSAGE PARTS";
+    let arguments: [String; 8] = Vec::from_iter(std::env::args()).try_into().ok().context(usage)?;
+    let [_, payer, payee, token, rate, seconds, per_message, parts] = arguments;
+    let parts: usize = parts.parse()?;
     let (rate, seconds, per_message): (u32, u32, _) = (rate.parse()?, seconds.parse()?, per_message.parse()?);
     let planned = |nth| {
         // Most amounts are small, and a few are large.
@@ -147,23 +175,23 @@ async fn main() -> Result<()> {
         })
     };
     let plan = Arc::new((0..rate * seconds).map(planned).collect::<Result<Plan, _>>()?);
-    let [paying, reading, answering] = [&payer, &payer, &payee].map(|url| Bank::new(url, &token));
-    let start = Instant::now();
-    let ((), (), mut latencies) = tokio::try_join!(
-        async { tokio::spawn(paying?.pay(plan.clone(), start, per_message)).await? },
-        async { tokio::spawn(answering?.answer(plan.clone(), per_message)).await? },
-        reading?.await_outcomes(plan.clone(), start),
+    let (start, [payers, payees]) = (Instant::now(), <[Arc<Tally>; 2]>::default());
+    let (mut answering, mut reading) = (Vec::new(), Vec::new());
+    for part in 1..=parts {
+        let [payer, payee] = [&payer, &payee].map(|url| Bank::new(url, &token, (part, parts)));
+        answering.push(tokio::spawn(payee?.answer(plan.clone(), payees.clone(), per_message)));
+        reading.push(tokio::spawn(payer?.await_outcomes(plan.clone(), payers.clone(), start)));
+    }
+    let paying = tokio::spawn(Bank::new(&payer, &token, (1, 1))?.pay(plan.clone(), start, per_message));
+    let ((), _, payments) = tokio::try_join!(
+        async { paying.await? },
+        try_join_all(answering.into_iter().map(async |task| task.await?)),
+        try_join_all(reading.into_iter().map(async |task| task.await?)),
     )?;
-    let per_s = plan.len() as f64 / start.elapsed().as_secs_f64();
-    latencies.sort();
-    let [p50_ms, p99_ms] = [50, 99]
-        .map(|percent| latencies.get(latencies.len() * percent / 100).map(|it| it.as_secs_f64() * 1e3));
+    let mut figures = shared::figures(&payments.concat(), start.elapsed());
     let accepted =
         Vec::from_iter(plan.iter().filter(|(uetr, _)| !is_rejected(uetr)).map(|(_, (_, cents))| *cents));
-    let (entries, cents) = (accepted.len(), accepted.iter().sum::<u64>());
-    println!(
-        "{}",
-        json!({ "per_s": per_s, "p50_ms": p50_ms, "p99_ms": p99_ms, "entries": entries, "cents": cents })
-    );
+    (figures["entries"], figures["cents"]) = (json!(accepted.len()), json!(accepted.iter().sum::<u64>()));
+    println!("{figures}");
     Ok(())
 }

@@ -3,6 +3,8 @@
 //! It posts payments among a localnet's ten accounts on a fixed schedule, whether or not earlier ones are answered, and times each from
 //! when it was due. It fails unless every answer says that just that payment was made. It prints the figures, and each account's change.
 
+mod shared;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +15,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 const ACCOUNTS: usize = 10;
-const WARM_UP: Duration = Duration::from_secs(2);
 static CONNECTIONS: Semaphore = Semaphore::const_new(4000);
 
 #[tokio::main]
@@ -45,23 +46,16 @@ async fn main() -> Result<()> {
         }
         let place = CONNECTIONS.acquire().await?;
         calls.spawn(async move {
-            let answer: Value =
-                serde_json::from_slice(&request.body(body.to_string()).send().await?.bytes().await?)?;
+            let answer: Value = serde_json::from_str(&shared::call(request.body(body.to_string())).await?)?;
             let is_same = ["from", "to", "amount"].iter().all(|field| answer[field] == body[field]);
             ensure!(answer["status"] == "done" && is_same, "{body} was answered with {answer}");
             drop(place);
-            Ok((due >= start + WARM_UP).then(|| due.elapsed()))
+            Ok((due - start, due.elapsed()))
         });
     }
-    let mut latencies =
-        calls.join_all().await.into_iter().filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
-    let settled_per_s = f64::from(rate * seconds) / start.elapsed().as_secs_f64();
-    latencies.sort();
-    let [p50_ms, p99_ms] = [50, 99]
-        .map(|percent| latencies.get(latencies.len() * percent / 100).map(|it| it.as_secs_f64() * 1e3));
-    println!(
-        "{}",
-        json!({ "settled_per_s": settled_per_s, "p50_ms": p50_ms, "p99_ms": p99_ms, "changes": changes })
-    );
+    let payments = calls.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+    let mut figures = shared::figures(&payments, start.elapsed());
+    figures["changes"] = json!(changes);
+    println!("{figures}");
     Ok(())
 }
