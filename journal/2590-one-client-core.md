@@ -3,7 +3,7 @@
 The light client, failover, the outbox and the address book are written three times, in Rust, Python and Java. Of the last 32 commits that
 changed the Rust client before 486dc0ef, 20 had to change the other two. So the Rust client is to become the core of all of them.
 
-**Only the first section is built. Everything from "The plan" on is a plan: no crate `binding` exists, and nothing in it has been run.**
+**Everything from "The plan" on was a plan. [2820](2820-python-on-the-rust-client.md) says what was built.**
 
 ## Built: the Rust client opens a profile
 

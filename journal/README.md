@@ -775,13 +775,15 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2572 | [Two more ways back from rot, and where that ends](2572-two-more-ways-back-from-rot.md) | |
 | 2530 | [A verdict for every element of ISO 20022](2530-a-verdict-for-every-element.md) | |
 | 2531 | [What an ISO 20022 message is about, and what the other bank is told](2531-references-and-statuses.md) | |
-| 2590 | [One client core: the first step, and the plan for the binding](2590-one-client-core.md) | |
+| 2590 | [One client core: the first step, and the plan for the binding](2590-one-client-core.md) | Its plan is superseded by 2820 |
 | 2610 | [Trying to move money with a message that says not to](2610-messages-that-say-not-to.md) | |
 | 2510 | [Import old keys once, and search the log no more](2510-import-old-keys-once.md) | |
 | 2615 | [Testing the outboxes' import](2615-testing-the-outboxes-import.md) | |
 | 2800 | [What a shared key agreement and shorter details would show](2800-what-shorter-seals-show.md) | Measured |
 | 2801 | [A gateway that stays bounded](2801-a-gateway-that-stays-bounded.md) | |
 | 2625 | [Testing laggards and sitting out](2625-testing-laggards-and-sitting-out.md) | |
+| 2820 | [Python on the Rust client](2820-python-on-the-rust-client.md) | Measured |
+| 2821 | [The Python tests that went with its own transport](2821-the-python-tests-that-went.md) | |
 
 ## Where the replaced designs are
 

@@ -1,5 +1,6 @@
 //! What has state and needs no network: keys, resolvers and light clients.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,7 +10,10 @@ use epochal_client::resolver::Resolver;
 use epochal_client::{Client, ExpandedKey, ExternalKey, Seen, SigningKey, now, trust_file};
 use epochal_keys::{Location, PASSPHRASE_FILE, Secret, read_secret};
 use epochal_protocol::codec::{decode, encode};
-use epochal_protocol::{Account, LightClient, Request, SecretKey, SigningDomain};
+use epochal_protocol::{
+    Account, CommitProof, Committee, LedgerHead, LightClient, Request, SecretKey, SigningDomain, Time,
+    TrustError,
+};
 
 use crate::messages::{ClientMethod, KeyMethod, Make, Method, ResolverMethod, TrustMethod, Waiting};
 use crate::{Failure, Kind, panics};
@@ -26,8 +30,32 @@ enum State {
     SecretKey(SecretKey, Box<ExpandedKey>),
     ModuleKey(Arc<dyn ExternalKey>),
     Resolver(Mutex<Resolver>),
-    Trust(Mutex<LightClient>),
-    Client(Client),
+    Trust(Mutex<LightClient>, Verdicts),
+    Client(Client, Verdicts),
+}
+
+/// The commit proofs that were verified last, each with the committee that was then the latest. The receipts of a block share
+/// one, and its check takes a millisecond.
+#[derive(Default)]
+struct Verdicts(Mutex<VecDeque<(Arc<Committee>, CommitProof, LedgerHead)>>);
+
+impl Verdicts {
+    const KEPT: usize = 64;
+
+    fn verify(&self, trust: &LightClient, proof: CommitProof, now: Time) -> Result<LedgerHead, TrustError> {
+        trust.check(now)?;
+        let is_same = |(committee, known, _): &&(_, CommitProof, _)| {
+            Arc::ptr_eq(committee, trust.committee()) && *known == proof
+        };
+        if let Some(&(_, _, head)) = lock(&self.0).iter().find(is_same) {
+            return Ok(head);
+        }
+        let head = trust.verify(&proof, now)?;
+        let mut known = lock(&self.0);
+        known.truncate(Self::KEPT - 1);
+        known.push_front((trust.committee().clone(), proof, head));
+        Ok(head)
+    }
 }
 
 impl Object {
@@ -37,11 +65,11 @@ impl Object {
     }
 
     pub(crate) fn of_client(client: Client) -> Self {
-        Self::of(State::Client(client))
+        Self::of(State::Client(client, Verdicts::default()))
     }
 
     fn of(state: State) -> Self {
-        let is_bound = matches!(state, State::ModuleKey(_) | State::Client(_));
+        let is_bound = matches!(state, State::ModuleKey(_) | State::Client(..));
         Self { process: is_bound.then(std::process::id), state: Some(state.into()) }
     }
 
@@ -55,7 +83,7 @@ impl Object {
         match state {
             State::ModuleKey(_) if self.is_inherited() => Err(Kind::KeyUnusable
                 .because("a module's session cannot cross a fork; open the key only in the workers")),
-            State::Client(_) if self.is_inherited() => {
+            State::Client(..) if self.is_inherited() => {
                 Err(Kind::Malformed.because("a client cannot cross a fork; connect one in each worker"))
             }
             _ => panics::caught(|| state.call(decode(method)?)),
@@ -87,14 +115,14 @@ impl State {
                 }
             }
             Make::Resolver => Self::Resolver(Mutex::default()),
-            Make::Trust(pinned) => Self::Trust(LightClient::new(pinned)?.into()),
+            Make::Trust(pinned) => Self::Trust(LightClient::new(pinned)?.into(), Verdicts::default()),
             Make::SavedTrust { path, digest } => {
                 let path = PathBuf::from(path);
                 let loaded = match digest {
                     Some(digest) => trust_file::load_with(digest, &path),
                     None => trust_file::resolve(&path).and_then(|path| trust_file::load(&path)),
                 };
-                Self::Trust(loaded.map_err(cannot("use", &path))?.into())
+                Self::Trust(loaded.map_err(cannot("use", &path))?.into(), Verdicts::default())
             }
         })
     }
@@ -120,39 +148,39 @@ impl State {
                 encode(&key.sign(&message).map_err(|why| Kind::KeyUnusable.because(why))?)
             }
             (Self::Resolver(resolver), Method::Resolver(method)) => resolve(&mut lock(resolver), method),
-            (Self::Trust(trust), Method::Trust(TrustMethod::Update { certified, now: time })) => {
+            (Self::Trust(trust, _), Method::Trust(TrustMethod::Update { certified, now: time })) => {
                 encode(&lock(trust).update(*certified, time.unwrap_or_else(now))?)
             }
-            (Self::Trust(trust), Method::Trust(TrustMethod::Merge(path))) => {
+            (Self::Trust(trust, _), Method::Trust(TrustMethod::Merge(path))) => {
                 let (mut trust, path) = (lock(trust), PathBuf::from(path));
                 *trust = trust_file::merge(&trust, &path).map_err(cannot("write", &path))?;
                 Vec::new()
             }
-            (Self::Trust(trust), Method::Trust(method)) => {
+            (Self::Trust(trust, verdicts), Method::Trust(method)) => {
                 let current = lock(trust).clone();
-                consult(&current, method)?
+                consult(&current, verdicts, method)?
             }
-            (Self::Client(client), Method::Trust(TrustMethod::Update { certified, now: time })) => {
+            (Self::Client(client, _), Method::Trust(TrustMethod::Update { certified, now: time })) => {
                 encode(&client.network().hear(vec![*certified], time.unwrap_or_else(now))?)
             }
-            (Self::Client(client), Method::Trust(method)) => {
-                consult(&client.network().light_client(), method)?
+            (Self::Client(client, verdicts), Method::Trust(method)) => {
+                consult(&client.network().light_client(), verdicts, method)?
             }
-            (Self::Client(client), Method::Client(method)) => ask(client, method)?,
+            (Self::Client(client, _), Method::Client(method)) => ask(client, method)?,
             _ => return Err(Kind::Malformed.because("this object has no such method")),
         })
     }
 }
 
 /// What leaves the light client as it is.
-fn consult(trust: &LightClient, method: TrustMethod) -> Result<Vec<u8>, Failure> {
+fn consult(trust: &LightClient, verdicts: &Verdicts, method: TrustMethod) -> Result<Vec<u8>, Failure> {
     Ok(match method {
         TrustMethod::Pinned => encode(trust.pinned()),
         TrustMethod::Latest => encode(trust.latest()),
         TrustMethod::Held(epoch) => encode(&trust.known(epoch)),
         TrustMethod::Check { now: time } => encode(&trust.check(time.unwrap_or_else(now))?),
         TrustMethod::VerifyCommit { proof, now: time } => {
-            encode(&trust.verify(&proof, time.unwrap_or_else(now))?)
+            encode(&verdicts.verify(trust, proof, time.unwrap_or_else(now))?)
         }
         TrustMethod::Save(path) => {
             let path = PathBuf::from(path);

@@ -35,6 +35,11 @@
 
 #![warn(missing_docs)]
 
+#[cfg(all(feature = "transport", not(unix)))]
+compile_error!(
+    "the Epochal client needs Linux or another Unix, for its locks on files; on Windows, use WSL or the gateway"
+);
+
 pub mod policy;
 pub mod resolver;
 pub mod vouching;

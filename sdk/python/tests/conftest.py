@@ -1,56 +1,32 @@
 """A real localnet, and stand-ins for validators."""
 
 import contextlib
-import json
 import os
 import re
 import signal
 import subprocess
-import threading
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from typing import Any
 
 import httpx
 import pytest
 from machine import free_ports as free_ports
 from machine import wait_until as wait_until
+from stand_ins import Behaviour as Behaviour
+from stand_ins import Json as Json
+from stand_ins import behaving
 
 import epochal
 
-Json = dict[str, Any]
-Behaviour = Callable[[str, Json], Any]
-"""From a method and its fields to the answer: JSON, or raw bytes."""
 Serve = Callable[[Behaviour], str]
-
-
-class Server(ThreadingHTTPServer):
-    request_queue_size = 128
 
 
 @pytest.fixture
 def serve() -> Iterator[Serve]:
     """Starts an API that behaves so, and returns its URL."""
     with contextlib.ExitStack() as servers:
-
-        def start(behaviour: Behaviour) -> str:
-            class Handler(BaseHTTPRequestHandler):
-                def do_POST(self) -> None:
-                    fields = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-                    answer = behaviour(self.path.removeprefix("/v1/"), fields)
-                    with contextlib.suppress(ConnectionError):
-                        self.send_response_only(200)
-                        self.end_headers()
-                        self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
-
-            server = servers.enter_context(Server(("127.0.0.1", 0), Handler))
-            threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-            servers.callback(server.shutdown)
-            return f"http://127.0.0.1:{server.server_port}"
-
-        yield start
+        yield lambda behaviour: servers.enter_context(behaving(behaviour))
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

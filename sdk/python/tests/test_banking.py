@@ -188,7 +188,7 @@ def test_a_table_of_several_pages_is_read_whole_and_no_record_of_it_can_be_chang
     assert [each.client for each in scene.client.limits(9).allowances] == services
     with Client(replace(scene.net.profile, endpoints=[serve(lie)])) as captive:
         captive.balance(9)
-        with pytest.raises(epochal.OutcomeUnknown, match="state root"):
+        with pytest.raises(epochal.OutcomeUnknown, match="certified root"):
             captive.limits(9, deadline=3)
 
 

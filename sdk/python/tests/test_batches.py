@@ -3,17 +3,15 @@
 import asyncio
 import dataclasses
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
-import httpx
 import pytest
-from conftest import Localnet, Serve, run_localnet
+from conftest import Localnet, run_localnet
+from stand_ins import editing
 
 import epochal
 from epochal import AsyncClient, Done, Signer, Transfer
-from epochal.endpoint import Endpoint
-from epochal.messages import METHODS
 
 Lie = Callable[[Any], object]
 """It changes a response in place."""
@@ -25,30 +23,26 @@ def net(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
 
 
 class Wire:
-    """Counts the responses to batches, and lets the first endpoint lie in them."""
+    """A proxy for the first validator. It counts the responses to batches, and may lie in them."""
 
     def __init__(self) -> None:
         self.responses, self.lies = Counter[str](), 0
         self.liars: dict[str, Lie] = {}
+        self.endpoints: list[str] = []
+
+    def edit(self, method: str, response: Any) -> None:
+        self.responses[method] += 1
+        true = response.SerializeToString()
+        self.liars.get(method, id)(response)
+        self.lies += response.SerializeToString() != true
 
 
 @pytest.fixture
-def wire(net: Localnet, monkeypatch: pytest.MonkeyPatch) -> Wire:
-    wire, true = Wire(), Endpoint._responses
-
-    async def responses(
-        self: Endpoint, http: httpx.AsyncClient, method: str, body: bytes
-    ) -> AsyncIterator[bytes]:
-        async for encoded in true(self, http, method, body):
-            wire.responses[method] += 1
-            response = METHODS[method][1].FromString(encoded)
-            if self.url == net.profile.endpoints[0] and method in wire.liars:
-                wire.liars[method](response)
-                wire.lies += response != METHODS[method][1].FromString(encoded)
-            yield response.SerializeToString()
-
-    monkeypatch.setattr(Endpoint, "_responses", responses)
-    return wire
+def wire(net: Localnet) -> Iterator[Wire]:
+    wire, (first, *others) = Wire(), net.profile.endpoints
+    with editing(first, wire.edit) as proxy:
+        wire.endpoints = [proxy, *others]
+        yield wire
 
 
 def play(net: Localnet, scene: Callable[[AsyncClient, Signer], Awaitable[None]], *endpoints: str) -> None:
@@ -84,13 +78,8 @@ async def pay_and_read(client: AsyncClient, signer: Signer, count: int = 45) -> 
 def test_more_calls_than_the_window_share_responses_and_each_receipt_holds_alone(
     net: Localnet, wire: Wire
 ) -> None:
-    play(net, lambda client, signer: pay_and_read(client, signer, 4500))
+    play(net, lambda client, signer: pay_and_read(client, signer, 4500), *wire.endpoints)
     assert 0 < wire.responses["SubmitBatches"] < 1000 and wire.responses["BalanceBatches"]
-
-
-def test_a_proxy_that_passes_on_only_json_still_serves(net: Localnet, wire: Wire, serve: Serve) -> None:
-    play(net, pay_and_read, serve(net.forward))
-    assert not wire.responses
 
 
 def test_each_call_of_a_batch_gets_its_own_error(net: Localnet) -> None:
@@ -158,7 +147,7 @@ LIES: dict[str, tuple[str, Lie]] = {
     ),
     "receipts left out": in_groups(lambda group: group.ClearField("runs")),
     "another balance": in_answers(lambda answer: setattr(answer, "proof", flipped(answer.proof, 0))),
-    "another account's proof": in_answers(lambda answer: setattr(answer, "tag", 19 - answer.tag)),
+    "another account's proof": in_answers(lambda answer: setattr(answer, "tag", (19 - answer.tag) % 2**64)),
     "a tag that was not sent": in_answers(lambda answer: setattr(answer, "tag", 99)),
     "no proof of the freeze": in_answers(lambda answer: answer.ClearField("freeze_leaves")),
     "leaves left out": ("BalanceBatches", lambda response: response.ClearField("leaves")),
@@ -176,8 +165,8 @@ def test_a_lie_in_a_batch_is_caught_and_the_calls_go_elsewhere(net: Localnet, wi
             else:
                 await asyncio.gather(*(client.submit(signer.void(used), 1) for used in (0, 1)))
 
-    play(net, pay_and_read)
-    play(net, captive, net.profile.endpoints[0])
+    play(net, pay_and_read, *wire.endpoints)
+    play(net, captive, wire.endpoints[0])
     assert wire.lies
 
 
@@ -186,9 +175,12 @@ def test_an_old_balance_in_a_batch_is_not_believed(net: Localnet, wire: Wire) ->
 
     def replay(response: Any) -> None:
         if any(answer.proof for answer in response.answers):
-            first.append(response)
-            response.CopyFrom(first[0])
+            first.append(type(response).FromString(response.SerializeToString()))
+            for answer in response.answers:
+                answer.proof = first[0].answers[0].proof
+                answer.freeze_leaves[:] = first[0].answers[0].freeze_leaves
+            response.leaves[:] = first[0].leaves
 
     wire.liars["BalanceBatches"] = replay
-    play(net, pay_and_read)
+    play(net, pay_and_read, *wire.endpoints)
     assert wire.lies

@@ -1,16 +1,12 @@
 """The client against validators that answer from the vectors, and so with retired and rival keys."""
 
-import asyncio
 import base64
-import gc
-import ssl
 import threading
 import time
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-import anyio
 import pytest
 from conftest import Behaviour, Json, Serve
 from vectors import VECTORS, blob
@@ -18,7 +14,6 @@ from vectors import VECTORS, blob
 import epochal
 from epochal import Client, Profile, Receipt, decode
 from epochal.certificates import LedgerHead, Qc
-from epochal.endpoint import Endpoint, Unreachable
 
 GENESIS = VECTORS["scenarios"]["true answers"]["digest"]
 FIRST = VECTORS["scenarios"]["a pinned checkpoint overrules a fork"]["digest"]
@@ -99,9 +94,10 @@ def test_one_of_two_endpoints_cannot_stop_a_client(serve: Serve) -> None:
 
 def test_a_deadline_gives_unknown_and_the_reason(serve: Serve) -> None:
     with Client(Profile([serve(validator("receipt with another outcome"))], GENESIS)) as client:
-        with pytest.raises(epochal.OutcomeUnknown, match="safe to resend.*log root"):
+        with pytest.raises(epochal.OutcomeUnknown, match="safe to resend.*certified root"):
             client.submit(REQUEST, deadline=1)
-        assert client.seen == 0
+        # The head above the forged receipt is a true one, and the first of its epoch.
+        assert client.seen == 11
 
 
 def test_a_silent_validator_is_not_waited_for(serve: Serve) -> None:
@@ -217,7 +213,7 @@ def test_a_longer_rival_history_is_exposed_by_a_validator_that_seems_behind(
 
 
 def test_an_unknown_digest_is_no_start(serve: Serve) -> None:
-    with pytest.raises(epochal.Declined, match="no checkpoint has the digest"):
+    with pytest.raises(epochal.Declined, match="no endpoint gave a checkpoint with the digest"):
         Client(Profile([serve(validator(None))], "00" * 32))
 
 
@@ -232,56 +228,22 @@ def test_signatures_that_were_never_checked_are_not_passed_on(serve: Serve) -> N
         assert client.submit(true.entry.request) == true
 
 
-def test_a_page_with_many_certificates_does_not_outlast_the_deadline(
-    serve: Serve, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    # A page has room for 3,000 true certificates. Here two stand for them, and take longer to verify.
-    def slowly(committee: object, qc: Qc) -> None:
-        verified.append(qc)
-        time.sleep(0.05)
-
-    verified: list[Qc] = []
-    monkeypatch.setattr("epochal.trust._REMEMBERED_QCS", 1)
-    monkeypatch.setattr("epochal.certificates.Committee.verify_qc", slowly)
-    names = 100 * ["receipt in epoch 1", "receipt signed by the least quorum"]
+def test_a_page_with_many_certificates_does_not_outlast_the_deadline(serve: Serve) -> None:
+    names = 1500 * ["receipt in epoch 1", "receipt signed by the least quorum"]
     postings = len(names).to_bytes(4, "little") + b"".join(blob(name) + bytes(16) for name in names)
     liar = serve(validator({"postings": base64.b64encode(postings).decode()}))
     with Client(Profile([liar], GENESIS)) as client, pytest.raises(epochal.OutcomeUnknown):
+        began = time.monotonic()
         client.statement(1, deadline=2)
-    assert len(verified) * 0.05 < 3
+    assert time.monotonic() - began < 3
 
 
 def test_only_a_submission_that_is_declined_warns_against_signing_again(serve: Serve) -> None:
     with Client(Profile([serve(validator(problem("MALFORMED")))], GENESIS)) as client:
         with pytest.raises(epochal.Declined, match="do not sign"):
             client.submit(REQUEST)
-        with pytest.raises(epochal.Declined, match="^MALFORMED$"):
+        with pytest.raises(epochal.Declined, match=r"^MALFORMED \(said 1 validator\(s\)\)$"):
             client.feed(0)
-
-
-def test_an_exchange_that_fails_as_its_caller_is_cancelled_prints_nothing(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    printed: list[Json] = []
-
-    async def fail_late(*_: object) -> Json:
-        with anyio.CancelScope(shield=True):
-            await asyncio.sleep(0.1)
-        raise Unreachable("it is down")
-
-    async def cancel_a_call() -> None:
-        asyncio.get_running_loop().set_exception_handler(lambda _, context: printed.append(context))
-        for turns in range(4):
-            call = asyncio.create_task(Endpoint(DEAD, None, ssl.create_default_context()).call("submit", {}))
-            for _ in range(turns):
-                await asyncio.sleep(0)
-            call.cancel()
-        await asyncio.sleep(0.3)
-        gc.collect()
-
-    monkeypatch.setattr(Endpoint, "_exchange", fail_late)
-    asyncio.run(cancel_a_call())
-    assert printed == []
 
 
 def test_a_minority_of_many_endpoints_cannot_decline_a_call(serve: Serve) -> None:

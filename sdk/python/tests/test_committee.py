@@ -1,19 +1,20 @@
 """A client follows the committee, whatever a Byzantine member lists."""
 
+import base64
 import contextlib
 import time
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from banks import Banks
 from conftest import Json, Localnet, Serve
+from layouts import DirectoryPage
+from stand_ins import unbase64
 
 from epochal import Client, EpochalError, OutcomeUnknown, Profile, Role, SecretKey, Sender, Signer, Transfer
-from epochal.codec import decode
-from epochal.directory import DirectoryPage
-from epochal.endpoint import unbase64
-from epochal.errors import Invalid
+from epochal.codec import decode, encode
 from epochal.operations import ApiCertificate, ApiEndpoint, SetEndpoints
 
 
@@ -105,15 +106,26 @@ def page_of(net: Localnet, fields: Json) -> DirectoryPage:
     return decode(DirectoryPage, unbase64(net.forward("get_directory", fields)["page"]))
 
 
-def test_a_doctored_directory_is_refused(steady_localnet: Localnet, steady_client: Client) -> None:
-    page = page_of(steady_localnet, {})
-    head = steady_client.light_client.verify_commit(page.commit_proof)
-    page.verify(0, head)
-    swapped = replace(page, listings=page.listings[::-1])
-    consistent = replace(swapped, contents=replace(page.contents, digests=page.contents.digests[::-1]))
-    for lie in (swapped, consistent, replace(page, listings=page.listings[:-1])):
-        with pytest.raises(Invalid):
-            lie.verify(0, head)
+def test_a_doctored_directory_is_refused(steady_localnet: Localnet, serve: Serve) -> None:
+    def read(change: Callable[[DirectoryPage], DirectoryPage]) -> int:
+        def doctor(method: str, fields: Json) -> Json:
+            answer = steady_localnet.forward(method, fields)
+            if method == "get_directory" and answer.get("page"):
+                page = change(decode(DirectoryPage, unbase64(answer["page"])))
+                answer["page"] = base64.b64encode(encode(page)).decode()
+            return answer
+
+        with Client(replace(steady_localnet.profile, endpoints=[serve(doctor)])) as client:
+            return len(client.directory(deadline=3).members)
+
+    assert read(lambda page: page) == 4
+    for lie in [
+        lambda page: replace(page, listings=page.listings[::-1]),
+        lambda page: replace(page, listings=page.listings[::-1], digests=page.digests[::-1]),
+        lambda page: replace(page, listings=page.listings[:-1]),
+    ]:
+        with pytest.raises(OutcomeUnknown, match="false answer"):
+            read(lie)
 
 
 def test_a_member_with_a_second_address_neither_declines_a_call_alone_nor_chooses_the_path(

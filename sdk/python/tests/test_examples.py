@@ -19,11 +19,11 @@ import httpx
 import psycopg
 import pytest
 from conftest import Json, Localnet, Serve, balance_of, wait_until
+from layouts import SlotProof
 
 import epochal
 from epochal import Client, Transfer
 from epochal.certificates import LedgerHead
-from epochal.slots import SlotProof
 
 SDK = Path(__file__).parents[1]
 

@@ -1,44 +1,14 @@
 """A file as people really save it gives the same result as a clean one, or a message that names the cause."""
 
-import re
 from pathlib import Path
 
 import pytest
 from conftest import Json
 from vectors import FILES
 
-from epochal import LightClient, Malformed, Profile, SecretKey
-from epochal.access import audience, certificates_for, token_for
+from epochal import LightClient, Malformed, Profile, SecretKey, open_key
 
-URLS = ["https://a:1", "https://b:1", "https://c:1"]
 CREDENTIAL = "epochal-credential-" + "07" * 32
-
-
-def part_for(url: str, content: bytes) -> str | None:
-    """An endpoint that lacks a label is refused, and so has no certificate."""
-    try:
-        return certificates_for(url, content)
-    except Malformed as error:
-        if f"add the line `endpoint: {url}`" not in str(error):
-            raise
-        return ""
-
-
-@pytest.mark.parametrize("case", FILES["certificates"], ids=lambda case: case["name"])
-def test_certificates_are_for_the_endpoint_that_their_label_names_or_the_file_is_refused(case: Json) -> None:
-    content = case["text"].encode(case.get("encoding", "utf-8"))
-    if isinstance(case["accepted"], str):
-        with pytest.raises(Malformed, match=case["accepted"]):
-            certificates_for(URLS[0], content)
-    else:
-        parts = [part_for(url, content) for url in URLS]
-        bodies = [None if pem is None else re.findall("BEGIN CERTIFICATE-----\n(.*)\n", pem) for pem in parts]
-        assert bodies == case["accepted"]
-
-
-@pytest.mark.parametrize("case", FILES["endpoints"], ids=lambda case: case["url"])
-def test_an_endpoint_has_the_same_audience_as_in_the_other_sdks(case: Json) -> None:
-    assert audience(case["url"]) == case["audience"]
 
 
 @pytest.mark.parametrize("case", FILES["trust_files"], ids=lambda case: case["name"])
@@ -60,13 +30,23 @@ def test_a_byte_order_mark_and_windows_line_ends_change_no_profile_token_or_key(
     assert read_all(tmp_path, "utf-8-sig", "\r\n") == read_all(tmp_path)
 
 
-@pytest.mark.parametrize("name", ["profile", "token", "key"])
-@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-le"])
-def test_a_file_in_utf_16_is_named(tmp_path: Path, name: str, encoding: str) -> None:
-    with pytest.raises(Malformed, match=f"{name} is not text in UTF-8"):
+@pytest.mark.parametrize("name", ["profile", "token"])
+def test_a_profile_or_a_token_in_utf_16_is_read_if_its_mark_says_so(tmp_path: Path, name: str) -> None:
+    assert read_all(tmp_path, "utf-16", only=name) == read_all(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "encoding"), [("key", "utf-16"), *((name, "utf-16-le") for name in ["profile", "token", "key"])]
+)
+def test_any_other_file_in_utf_16_is_named(tmp_path: Path, name: str, encoding: str) -> None:
+    with pytest.raises(Malformed, match=f"{name}(: it)? is not (text )?in UTF-8"):
         read_all(tmp_path, encoding, only=name)
 
 
-def test_a_credential_is_never_sent_however_an_editor_saved_it() -> None:
-    saved = token_for(URLS[0], f"\ufeff {CREDENTIAL}\r\n", is_first=True)
-    assert saved == token_for(URLS[0], CREDENTIAL, is_first=True)
+def test_a_missing_file_and_an_unknown_setting_are_named(tmp_path: Path) -> None:
+    for read in Profile.read, open_key, LightClient.load:
+        with pytest.raises(FileNotFoundError, match="absent"):
+            read(tmp_path / "absent")
+    (tmp_path / "profile").write_text("trust_fiel = 'a'")
+    with pytest.raises(Malformed, match="trust_fiel"):
+        Profile.read(tmp_path / "profile")

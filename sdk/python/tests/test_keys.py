@@ -1,6 +1,7 @@
 """Keys that the command made, in encrypted files and in SoftHSM, pay on a real network."""
 
 import json
+import multiprocessing
 import subprocess
 import time
 from collections.abc import Iterator
@@ -10,12 +11,12 @@ from typing import Any
 import pkcs11
 import pytest
 from conftest import Localnet
-from nacl.signing import SigningKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from pkcs11 import Attribute
 
 import epochal
 from epochal import Client, Done, KeyUnusable, Profile, Sender, Signer, Void, open_key
-from epochal.hardware import ModuleKey, ModuleUri
+from epochal.keys import ModuleKey
 
 SECRET = "2468 é"
 MODULES = ["/usr/lib/softhsm", "/usr/lib64/pkcs11", "/usr/local/lib/softhsm"]
@@ -42,7 +43,13 @@ def folder(localnet: Localnet, tmp_path_factory: pytest.TempPathFactory) -> Iter
                 f"endpoints = {localnet.profile.endpoints}\ndigest = '{localnet.profile.digest}'\n"
                 f"client = {made['outcome']['created']}\nkey = '{key}'"
             )
+        # This library fails on a module that is initialised already, so it comes before any key.
+        pkcs11.lib(str(module))
         yield folder
+
+
+def module_of(uri: str) -> str:
+    return uri.partition("module-path=")[2]
 
 
 def test_a_module_refuses_each_mistake_by_name(folder: Path) -> None:
@@ -53,7 +60,7 @@ def test_a_module_refuses_each_mistake_by_name(folder: Path) -> None:
         (uri, "", "not tried"),
         (uri.replace("Bank", "Other"), SECRET, "0 tokens"),
         (uri.replace("payments", "other"), SECRET, "0 Ed25519 key pairs"),
-        (uri + ".missing", SECRET, "cannot use the module"),
+        (uri + ".missing", SECRET, "cannot load"),
     ]:
         with pytest.raises(KeyUnusable, match=why):
             open_key(location, pin)
@@ -62,7 +69,7 @@ def test_a_module_refuses_each_mistake_by_name(folder: Path) -> None:
 def test_a_key_that_asks_for_the_pin_at_each_signature_is_refused_when_it_is_opened(folder: Path) -> None:
     uri = str(Profile.read(folder / "module.toml").key)
     logged_in = open_key(f"{uri}&pin-source=file://{folder}/secret", "unused")
-    session = pkcs11.lib(ModuleUri.parse(uri).module).get_token(token_label="Bank A").open()
+    session = pkcs11.lib(module_of(uri)).get_token(token_label="Bank A").open()
     session.generate_keypair(
         pkcs11.KeyType.EC_EDWARDS,
         label="guarded",
@@ -111,8 +118,21 @@ def test_a_key_file_opens_as_windows_saves_it_and_only_with_its_passphrase(
         open_key(saved)
 
 
+def test_a_modules_key_says_so_in_a_forked_child_and_still_signs_in_its_parent(folder: Path) -> None:
+    key = ModuleKey(str(Profile.read(folder / "module.toml").key), SECRET)
+    before = key.sign(b"message")
+
+    def work() -> None:
+        with pytest.raises(KeyUnusable, match="fork"):
+            key.sign(b"message")
+
+    (child := multiprocessing.get_context("fork").Process(target=work)).start()
+    child.join()
+    assert (child.exitcode, key.sign(b"message")) == (0, before)
+
+
 def test_each_key_signs_again_once_its_token_is_back(folder: Path, tmp_path: Path) -> None:
-    uri = ModuleUri.parse(str(Profile.read(folder / "module.toml").key))
+    uri = str(Profile.read(folder / "module.toml").key)
     keys = [ModuleKey(uri, SECRET) for _ in range(2)]
     before = keys[0].sign(b"message")
     [token] = Path((folder / "conf").read_text().partition(" = ")[2]).iterdir()
@@ -126,11 +146,11 @@ def test_each_key_signs_again_once_its_token_is_back(folder: Path, tmp_path: Pat
 
 def test_a_token_that_is_away_ends_no_session_of_the_host_program(folder: Path, tmp_path: Path) -> None:
     """It comes last of those with a module, since it leaves the token away."""
-    uri = ModuleUri.parse(str(Profile.read(folder / "module.toml").key))
+    uri = str(Profile.read(folder / "module.toml").key)
     [token] = Path((folder / "conf").read_text().partition(" = ")[2]).iterdir()
     line = "softhsm2-util --init-token --free --label host --so-pin 135790 --pin 246810"
     subprocess.run(line.split(), check=True, capture_output=True)
-    library: Any = pkcs11.lib(uri.module)
+    library: Any = pkcs11.lib(module_of(uri))
     library.reinitialize()
     hosts = library.get_token(token_label="host").open(user_pin="246810")
     secret, key = hosts.generate_key(pkcs11.KeyType.AES, 128, label="the host's"), ModuleKey(uri, SECRET)
@@ -142,10 +162,10 @@ def test_a_token_that_is_away_ends_no_session_of_the_host_program(folder: Path, 
 
 def test_a_faulty_signature_is_never_used_and_takes_no_sequence() -> None:
     class Faulty:
-        public = bytes(SigningKey(bytes(32)).verify_key)
+        public = epochal.SecretKey(bytes(32)).public
 
         def sign(self, message: bytes) -> bytes:
-            return SigningKey(bytes([1]) * 32).sign(message).signature
+            return Ed25519PrivateKey.from_private_bytes(bytes([1]) * 32).sign(message)
 
     signer = Signer(bytes(32), Faulty(), Sender.client(0), 7)
     with pytest.raises(KeyUnusable, match="does not verify"):

@@ -6,9 +6,8 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import pytest
+from blake3 import blake3
 from vectors import VECTORS
-
-from epochal.domains import hash_as
 
 RECORD_BYTES = 32
 LEAF_BYTES = 512
@@ -16,6 +15,10 @@ DEPTH = 37
 FIRST_ACCOUNT = 2**40
 WINDOW = bytes(24)
 NONE = FALSE = b"\0"
+
+
+def hash_as(name: str, data: bytes) -> bytes:
+    return blake3(data, key=f"epochal {name}".encode().ljust(32, b"\0")).digest()
 
 
 def u32(*numbers: int) -> bytes:

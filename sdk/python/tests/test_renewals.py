@@ -1,39 +1,36 @@
 """A renewal of a trust file fences off every program that uses it, until the program's trust matches."""
 
-import inspect
 import json
 import os
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Json, Localnet, Serve
+from conftest import Json, Localnet, Serve, wait_until
 from test_client import GENESIS, REQUEST, TRUE_HISTORY, validator
 from test_restarts import pay
 from test_shared_trust import checkpoint
-from vectors import FILES
 
 import epochal
 from epochal import Client, LightClient, Profile
-from epochal.fence import Renewal, record_beside
 
 
 def pinned(name: str) -> LightClient:
     return LightClient(checkpoint(name).checkpoint)
 
 
-@pytest.mark.parametrize("case", FILES["renewals"], ids=lambda case: case["name"])
-def test_a_record_is_read_as_in_the_other_sdks(case: Json) -> None:
-    if case["fields"] is None:
-        with pytest.raises(ValueError, match="damaged"):
-            Renewal.parse(case["text"].encode())
-    else:
-        renewal = Renewal.parse(case["text"].encode())
-        assert (list(renewal), bytes(renewal).decode()) == (case["fields"], case["text"])
+def kept(folder: Path) -> list[Path]:
+    """The files of trust and of the position. What endpoints say of themselves is no part of either."""
+    return [each for each in folder.glob("epochal.*") if ".owners-" not in each.name]
+
+
+def record_beside(file: Path) -> Path:
+    return file.with_name(f"{file.name}.renewal")
 
 
 @pytest.mark.parametrize(
@@ -59,25 +56,33 @@ def test_every_call_of_a_misled_client_fails_and_changes_no_file(
         outbox = epochal.Outbox(
             tmp_path / "o", misled.light_client.network, epochal.SecretKey(bytes(32)), sender
         )
-        before = {each: each.read_bytes() for each in tmp_path.glob("epochal.*")}
+        before = {each: each.read_bytes() for each in kept(tmp_path)}
         calls: list[Callable[[], object]] = [
             lambda: misled.submit(REQUEST),
             lambda: misled.submit_once(outbox, "a", epochal.Void()),
             lambda: misled.receipt(REQUEST.sender, REQUEST.sequence),
             lambda: misled.balance(1),
+            lambda: misled.balances([1]),
+            lambda: misled.sequences(sender),
+            lambda: misled.member_of(0),
+            lambda: misled.directory(),
+            lambda: misled.currencies(),
+            lambda: misled.business_days(),
+            lambda: misled.accounts(0),
+            lambda: misled.limits(1),
+            lambda: misled.queued(1),
+            lambda: misled.request_of(epochal.PaymentId(1)),
+            lambda: misled.payment_proof(epochal.PaymentId(1)),
+            lambda: misled.log(1),
+            lambda: misled.statement(1),
+            lambda: misled.proved_statement(1),
             lambda: misled.feed(0),
             lambda: next(misled.follow(1)),
         ]
         for call in calls:
             with pytest.raises(epochal.Renewed):
                 call()
-    assert {each: each.read_bytes() for each in tmp_path.glob("epochal.*")} == before
-
-
-def test_every_call_passes_the_fence_unless_it_proves_nothing_or_ends_in_one_that_does() -> None:
-    calls = inspect.getmembers(epochal.AsyncClient, inspect.iscoroutinefunction)
-    unfenced = {name for name, call in calls if not name.startswith("_") and not hasattr(call, "__wrapped__")}
-    assert unfenced == {"close", "connect", "status", "submit_once"}
+    assert {each: each.read_bytes() for each in kept(tmp_path)} == before
 
 
 def test_a_forged_receipt_that_was_on_its_way_is_withheld(serve: Serve, tmp_path: Path) -> None:
@@ -100,20 +105,17 @@ def test_a_forged_receipt_that_was_on_its_way_is_withheld(serve: Serve, tmp_path
 def test_an_answer_of_retired_keys_is_withheld_even_if_trust_catches_up_before_it_is_returned(
     serve: Serve, tmp_path: Path
 ) -> None:
-    file = tmp_path / "epochal.trust"
-    with Client(Profile([serve(validator("receipt in epoch 1"))], GENESIS, file)) as client:
-        client.submit(REQUEST)
-        verify = client.light_client.verify_commit
-
-        def verify_and_be_renewed(*arguments: Any) -> Any:
-            head = verify(*arguments)
-            pinned("checkpoint 1").save(file)
-            client.light_client.update(checkpoint("checkpoint 1"))
-            return head
-
-        client.light_client.verify_commit = verify_and_be_renewed  # type: ignore[method-assign,assignment]
-        with pytest.raises(epochal.OutcomeUnknown, match="renewed during"):
-            client.submit(REQUEST)
+    file, pipe = tmp_path / "epochal.trust", tmp_path / "epochal.seen.lock"
+    # The receipt is verified, and then waits at this pipe for its position to be saved.
+    os.mkfifo(pipe)
+    profile = Profile([serve(validator("receipt in epoch 1"))], GENESIS, file)
+    with Client(profile) as client, ThreadPoolExecutor() as pool:
+        paying = pool.submit(client.submit, REQUEST)
+        wait_until(lambda: client.seen > 0, "the receipt")
+        pinned("checkpoint 1").save(file)
+        client.light_client.update(checkpoint("checkpoint 1"))
+        with pipe.open("r+b", buffering=0), pytest.raises(epochal.OutcomeUnknown, match="renewed during"):
+            paying.result()
 
 
 def test_a_client_that_is_only_behind_catches_up_and_a_restart_needs_no_match(
@@ -123,7 +125,8 @@ def test_a_client_that_is_only_behind_catches_up_and_a_restart_needs_no_match(
     with Client(Profile([honest], GENESIS, file)) as behind:
         pinned("checkpoint 1").save(file)
         behind.submit(REQUEST)
-    record_beside(file).write_bytes(bytes(Renewal.to(pinned("checkpoint 0"))))
+    pinned("checkpoint 0").save(other := tmp_path / "other")
+    record_beside(other).replace(record_beside(file))
     with Client(Profile([honest], GENESIS, file)) as restarted:
         restarted.submit(REQUEST)
 
@@ -138,8 +141,8 @@ def test_the_command_renews_for_an_honest_client_and_is_fenced_off_itself(
         time.sleep(3)  # An epoch closes, which the idle client does not hear of.
         renew = [*command, "trust", "renew", str(localnet.profile.digest), *options]
         shown = json.loads(subprocess.check_output(renew, cwd=localnet.folder))
-        renewal = Renewal.parse(record_beside(file).read_bytes())
-        assert (renewal.epoch, renewal.digest) == (shown["epoch"], shown["digest"])
+        renewal = record_beside(file).read_text()
+        assert renewal.split()[-2:] == [str(shown["epoch"]), shown["digest"]]
         assert client.balance(0).position >= paid
 
     follow = [*command, "log", "--follow", *options]
@@ -148,7 +151,7 @@ def test_the_command_renews_for_an_honest_client_and_is_fenced_off_itself(
     ) as log:
         try:
             assert log.stdout and log.stdout.readline()
-            (tmp_path / "draft").write_bytes(bytes(renewal._replace(digest="0" * 64)))
+            (tmp_path / "draft").write_text(renewal.replace(shown["digest"], "0" * 64))
             (tmp_path / "draft").replace(record_beside(file))
             assert b"trust_renewed" in log.communicate(timeout=60)[0]
         finally:

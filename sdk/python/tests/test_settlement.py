@@ -10,13 +10,12 @@ from pathlib import Path
 
 import pytest
 from conftest import Behaviour, Json, Localnet, Serve, balance_of, wait_until
+from layouts import LeafProof, Notice, Notices, Postings, SlotProof
 
 import epochal
 from epochal import Client, Created, Kind, Refusal, Refused, SecretKey, Sender, Signer, Transfer, Transfers
 from epochal.operations import RegisterClient
-from epochal.proofs import LeafProof
-from epochal.slots import SlotProof
-from epochal.statement import Notice, Notices, Postings
+from epochal.request import sign_tagged
 
 
 def new_payee(localnet: Localnet, client: Client) -> tuple[Signer, int]:
@@ -132,11 +131,7 @@ def test_an_idempotency_key_pays_once_across_crashes_and_races(localnet: Localne
         pay("a", 8)
 
     # It crashed before sending, and another program has since taken its sequence.
-    used, unsent = (
-        client.sequences(Sender.client(0)),
-        Transfers.of([Transfer(0, 9, 7, epochal.reference_of("e"))]),
-    )
-    stored = outbox_of(localnet, client).sign("e", unsent, None, (used.floor, used.next), None)
+    stored = store(localnet, client, "e", reference=epochal.reference_of("e"))
     take_sequence(localnet, client, stored.sequence)
     assert pay("e") == pay("e")
 
@@ -146,10 +141,21 @@ def test_an_idempotency_key_pays_once_across_crashes_and_races(localnet: Localne
     assert balance_of(client, 9) == before + 5 * 7
 
 
-def store(localnet: Localnet, client: Client, key: str, until: int | None = None) -> epochal.Request:
-    """As a run does that is killed before it sends."""
-    used, payment = client.sequences(Sender.client(0)), Transfers.of([Transfer(0, 9, 7)])
-    return outbox_of(localnet, client).sign(key, payment, until, (used.floor, used.next), None)
+def store(
+    localnet: Localnet, client: Client, key: str, until: int | None = None, reference: bytes = bytes(16)
+) -> epochal.Request:
+    """Leaves the files of a run that is killed before it sends, as `docs/formats.md` gives them."""
+    network, sender, payment = (
+        client.light_client.network,
+        Sender.client(0),
+        Transfers.of([Transfer(0, 9, 7, reference)]),
+    )
+    secret, sequence = SecretKey.read(localnet.folder / "client.key"), client.sequences(sender).next
+    request = sign_tagged(secret, network, sender, sequence, payment, until, epochal.reference_of(key))
+    (folder := localnet.folder / f"outbox/{network.hex()[:16]}-client-0").mkdir(parents=True, exist_ok=True)
+    (folder / f"{key.encode().hex()}.request").write_bytes(bytes(request))
+    (folder / "reserved").write_text(f"{sequence}\n")
+    return request
 
 
 def test_a_payment_that_was_called_off_is_never_made(localnet: Localnet, client: Client) -> None:
@@ -180,16 +186,6 @@ def test_a_request_that_is_signed_again_keeps_its_deadline(localnet: Localnet, c
     take_sequence(localnet, client, stored.sequence)
     receipt = client.submit_once(outbox_of(localnet, client), "late", stored.operation, 1 << 60)
     assert receipt.entry.outcome == Refused(Refusal.LATE)
-
-
-def test_the_folder_is_synced_before_a_stored_request_is_given_out(
-    localnet: Localnet, client: Client, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    stored, outbox, synced = store(localnet, client, "unsynced"), outbox_of(localnet, client), []
-    client.submit(stored)
-    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
-    assert outbox.stored("unsynced", stored.operation) == stored
-    assert next((localnet.folder / "outbox").glob("*-client-0")).stat().st_ino in synced
 
 
 def test_a_period_that_the_mark_cuts_into_is_refused(localnet: Localnet, client: Client) -> None:
@@ -225,7 +221,7 @@ def test_a_false_sequence_is_not_taken(localnet: Localnet, client: Client, serve
             assert both.sequences(sender) == truth
     with Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive:
         captive.balance(0)
-        with pytest.raises(epochal.OutcomeUnknown, match="state root"):
+        with pytest.raises(epochal.OutcomeUnknown, match="certified root"):
             captive.sequences(sender, deadline=2)
     with Client(localnet.following(liar)) as following:
         following.seen = client.seen
@@ -322,34 +318,6 @@ def test_pages_of_one_entry_do_not_keep_a_follower_behind(
         assert len(both.log(paid[0], deadline=60)) >= len(paid)
 
 
-def test_pages_of_one_entry_keep_no_follower_behind_if_a_close_retires_the_slow_pages_proof(
-    steady_localnet: Localnet, steady_client: Client, serve: Serve, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    net, payer, held = steady_localnet, steady_localnet.signer(steady_client), list[Json]()
-    paid = [steady_client.submit(payer.transfer(Transfer(0, 1, 1))).entry for _ in range(20)]
-    # The page waits for a real close, however long that takes.
-    monkeypatch.setattr("epochal.limits.ATTEMPT_TIMEOUT", 150)
-    monkeypatch.setattr("epochal.limits.MIN_TIMEOUT", 150)
-
-    def drip(method: str, fields: Json) -> Json:
-        return net.forward(method, fields | {"limit": 1} if method == "get_log" else fields)
-
-    def hold(method: str, fields: Json) -> Json:
-        answer = net.forward(method, fields)
-        if method == "get_log" and not held:
-            held.append(answer)
-            close = ["governor", "close", "--key", "governor.key"]
-            subprocess.run([os.environ["EPOCHAL"], *close], cwd=net.folder, check=True)
-            wait_until(lambda: both.balance(0).epoch > paid[-1].epoch, "the client has heard of the close")
-        return answer
-
-    with Client(dataclasses.replace(net.profile, endpoints=[serve(drip), serve(hold)])) as both:
-        both.balance(0)
-        page = both.log(paid[0].position, deadline=300)
-        assert held[0]["page"] and both.light_client.latest.epoch == paid[-1].epoch
-        assert page[: len(paid)] == paid
-
-
 def test_a_follower_leaves_an_endpoint_that_begins_to_drip(
     steady_localnet: Localnet, steady_client: Client, serve: Serve
 ) -> None:
@@ -372,16 +340,15 @@ def test_a_follower_leaves_an_endpoint_that_begins_to_drip(
 
 
 def test_full_pages_that_come_just_in_time_do_not_slow_a_statement(
-    steady_localnet: Localnet, steady_client: Client, serve: Serve, monkeypatch: pytest.MonkeyPatch
+    steady_localnet: Localnet, steady_client: Client, serve: Serve
 ) -> None:
     net, payer, asked = steady_localnet, steady_localnet.signer(steady_client), []
-    for _ in range(60):
-        steady_client.submit(payer.transfer(Transfer(0, 1, 1)))
+    with ThreadPoolExecutor(200) as threads:
+        list(threads.map(steady_client.submit, [payer.transfer(Transfer(0, 1, 1)) for _ in range(6000)]))
     whole = steady_client.proved_statement(1)
-    monkeypatch.setattr("epochal.client.PAGE_ENTRIES", 1)
 
     def prompt(method: str, fields: Json) -> Json:
-        return net.forward(method, fields | {"limit": 1} if method == "get_statement" else fields)
+        return net.forward(method, fields | {"limit": 100} if method == "get_statement" else fields)
 
     def dawdle(method: str, fields: Json) -> Json:
         if method == "get_statement":

@@ -9,10 +9,10 @@ from collections.abc import Callable, Iterator
 
 import pytest
 from conftest import Json, Localnet, Serve, balance_of
+from layouts import Posting, Postings
 
 import epochal
 from epochal import Client, Transfer, decode, encode
-from epochal.statement import Posting, Postings
 
 
 def test_pages_add_up_to_the_proved_balance(localnet: Localnet, client: Client) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import datetime
-import http.server
 import ipaddress
 import json
 import os
@@ -19,9 +18,9 @@ from conftest import free_ports
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from stand_ins import eavesdropping
 
 import epochal
-from epochal.access import tls_for, token_for
 
 
 def issue_certificate(folder: Path, name: str) -> None:
@@ -109,7 +108,7 @@ def test_a_credential_that_may_only_pay_pays_alone_and_in_batches_and_is_refused
             signer = epochal.Signer(network, key, sender, (await client.sequences(sender)).next)
             rest = await asyncio.gather(*(client.submit(signer.sign(payment)) for _ in range(50)))
             assert all(each.entry.outcome for each in (first, *rest)) and await client.receipt(sender, 50)
-            assert client._endpoints[0]._has_spoken_grpc and (await client.directory()).members
+            assert (await client.directory()).members
 
             others = epochal.Signer(network, profile.open_key(), epochal.Sender.client(0), 0)
             calls = [client.balance(0), client.balance(2), client.log(1), client.sequences(others.sender)]
@@ -129,7 +128,7 @@ def test_a_caller_without_a_credential_is_told_so(profile: epochal.Profile, toke
 def test_a_certificate_from_anyone_else_is_refused(profile: epochal.Profile, tmp_path: Path) -> None:
     issue_certificate(tmp_path, "other")
     for ca_file in [tmp_path / "other.pem", None]:
-        with pytest.raises(epochal.Declined, match="CERTIFICATE_VERIFY_FAILED"):
+        with pytest.raises(epochal.Declined, match="certificate that is not accepted"):
             epochal.Client(dataclasses.replace(profile, ca_file=ca_file), deadline=3)
 
 
@@ -149,35 +148,17 @@ def test_a_certificate_is_good_only_at_the_endpoint_of_its_label(
     banks.write_text(f"endpoint: https://b.example:1\n{other}endpoint: {profile.endpoints[0]}/\n{shown}")
     epochal.Client(profile).close()
     banks.write_text(f"endpoint: https://b.example:1\n{shown}endpoint: {profile.endpoints[0]}/\n{other}")
-    with pytest.raises(epochal.Declined, match="CERTIFICATE_VERIFY_FAILED"):
+    with pytest.raises(epochal.Declined, match="certificate that is not accepted"):
         epochal.Client(profile)
 
 
 def test_what_one_endpoint_is_sent_is_refused_at_another(profile: epochal.Profile) -> None:
     heard: list[str] = []
 
-    class Eavesdropper(http.server.BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            heard.append(self.headers["Authorization"].removeprefix("Bearer "))
-            self.rfile.read(int(self.headers["Content-Length"]))
-            self.send_error(401)
-
-    with http.server.HTTPServer(("127.0.0.1", 0), Eavesdropper) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        with pytest.raises(epochal.Declined):
-            epochal.Client(dataclasses.replace(profile, endpoints=[f"http://127.0.0.1:{server.server_port}"]))
-        server.shutdown()
-    with pytest.raises(epochal.Declined, match="credential"):
+    with eavesdropping(heard) as url, pytest.raises(epochal.Declined):
+        epochal.Client(dataclasses.replace(profile, endpoints=[url]))
+    with pytest.raises(epochal.Declined, match="made for another endpoint"):
         epochal.Client(dataclasses.replace(profile, token=heard[0]))
-
-
-def test_a_token_is_that_of_the_documents_and_a_plain_one_goes_to_one_endpoint() -> None:
-    assert token_for("https://A.example:7200/", "epochal-credential-" + "07" * 32, is_first=False) == (
-        "epochal-token-ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c-"
-        "2af3a410a20c4cde27ff61aa5b783cd2fbb9a1d725a5604f503d2c06d9b3e991"
-        "e42fa962a5875c91cb44ac47fee8b1fa6b3e51cabfcba1e490cd8ec8c78df301"
-    )
-    assert [token_for("https://a:1", "plain", is_first=first) for first in (True, False)] == ["plain", None]
 
 
 def test_an_issuing_authority_is_trusted_without_its_root(tmp_path: Path) -> None:
@@ -189,13 +170,13 @@ def test_an_issuing_authority_is_trusted_without_its_root(tmp_path: Path) -> Non
 
     certify("root", "keyUsage=keyCertSign")
     certify("issuing", "keyUsage=keyCertSign", "root")
-    certify("node", "subjectAltName=IP:127.0.0.1", "issuing")
+    certify("node", "subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE", "issuing")
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(tmp_path / "node.pem", tmp_path / "node.key")
+    tls.set_alpn_protocols(["h2"])
     with tls.wrap_socket(socket.create_server(("127.0.0.1", 0)), server_side=True) as server:
-        threading.Thread(target=lambda: server.accept()[0].close(), daemon=True).start()
-        [context] = tls_for(["https://127.0.0.1"], tmp_path / "issuing.pem")
-        with context.wrap_socket(
-            socket.create_connection(server.getsockname()), server_hostname="127.0.0.1"
-        ) as peer:
-            assert peer.getpeercert()
+        url, heard = f"https://127.0.0.1:{server.getsockname()[1]}", []
+        threading.Thread(target=lambda: heard.append(server.accept()[0].recv(3)), daemon=True).start()
+        with pytest.raises(epochal.OutcomeUnknown):
+            epochal.Client(epochal.Profile([url], "00" * 32, ca_file=tmp_path / "issuing.pem"), deadline=3)
+        assert heard == [b"PRI"]

@@ -3,19 +3,15 @@
 from dataclasses import replace
 from pathlib import Path
 
-import pytest
 from conftest import Localnet, wait_until
 
 import epochal
-from epochal import limits
 
 
 def test_a_close_that_cannot_be_saved_fails_no_payment(
-    steady_localnet: Localnet, steady_client: epochal.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    steady_localnet: Localnet, steady_client: epochal.Client, tmp_path: Path
 ) -> None:
     net, trust_file, lock = steady_localnet, tmp_path / "epochal.trust", tmp_path / "epochal.trust.lock"
-    # The client must learn of the close from its receipt, and not from a poll.
-    monkeypatch.setattr(limits, "POLL_GAP", 3600)
     with epochal.Client(replace(net.profile, trust_file=trust_file)) as client:
         signer = net.signer(client)
         lock.unlink(missing_ok=True)

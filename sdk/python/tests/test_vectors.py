@@ -19,8 +19,7 @@ from epochal import (
     entry,
     operations,
 )
-from epochal.proofs import Balance, LogPage
-from epochal.slots import ACCOUNTS, FEED, Item, ListProof, SlotProof
+from epochal.proofs import LogPage
 
 RENAMED = {
     "payer": "from",
@@ -108,12 +107,6 @@ def reads(value: Any) -> Any:
     return fields if isinstance(value, NOT_VARIANTS) else {name: fields} if fields else name
 
 
-@dataclasses.dataclass
-class ListPage:
-    items: tuple[Item, ...]
-    proof: ListProof
-
-
 def judge(light_client: LightClient, step: dict[str, Any], data: bytes) -> Any:
     now = step.get("now", 0)
     try:
@@ -127,24 +120,6 @@ def judge(light_client: LightClient, step: dict[str, Any], data: bytes) -> Any:
                 page = decode(LogPage, data)
                 page.proof.verify(page.entries, light_client.verify_commit(page.commit_proof, now))
                 return {"positions": [entry.position for entry in page.entries]}
-            case "window":
-                window, (role, number) = decode(SlotProof, data), step["sender"].split(":")
-                head = light_client.verify_commit(window.commit_proof, now)
-                used = window.sequences(epochal.Sender(epochal.Role(role), int(number)), head)
-                return {"sequences": used and dataclasses.asdict(used)}
-            case "feed" | "accounts" as kind:
-                listed, which = decode(ListPage, data), FEED if kind == "feed" else ACCOUNTS
-                head = light_client.verify_commit(listed.proof.slot.commit_proof, now)
-                listed.proof.verify(step["client"], which, step["from"], listed.items, head)
-                return {"keys": [item.key for item in listed.items]}
-            case "currency":
-                supply = decode(Balance, data)
-                head = light_client.verify_commit(supply.commit_proof, now)
-                return {"currency": reads(supply.proof.currency(step["account"], head))}
-            case _:
-                balance = decode(Balance, data)
-                head = light_client.verify_commit(balance.commit_proof, now)
-                return {"account": reads(balance.proof.account(step["account"], head))}
     except epochal.EpochalError as error:
         return type(error).__name__.lower()
 
@@ -212,19 +187,19 @@ def test_trust_gives_every_verdict_that_the_scenario_expects(name: str) -> None:
     scenario = VECTORS["scenarios"][name]
     light_client = light_client_at(scenario["pinned"])
     assert light_client.pinned.digest.hex() == scenario["digest"]
+    # The package gives a program no proof of the state, and so no way to verify one.
     for step in scenario["steps"]:
-        assert judge(light_client, step, blob(step["blob"])) == step["expect"], step["blob"]
+        if step["blob"].startswith(("checkpoint", "receipt", "page")):
+            assert judge(light_client, step, blob(step["blob"])) == step["expect"], step["blob"]
 
 
-@pytest.mark.parametrize(
-    "name", ["receipt in epoch 1", "page in epoch 1", "balance in epoch 1", "checkpoint 1"]
-)
+@pytest.mark.parametrize("name", ["receipt in epoch 1", "page in epoch 1", "checkpoint 1"])
 def test_no_byte_of_an_answer_can_be_changed(name: str) -> None:
     light_client, rng = light_client_at("checkpoint 0"), random.Random(1)
     for index in range(len(blob(name))):
         bent = bytearray(blob(name))
         bent[index] ^= 1 << rng.randrange(8)
-        verdict = judge(light_client, {"blob": name, "account": 1}, bytes(bent))
+        verdict = judge(light_client, {"blob": name}, bytes(bent))
         assert verdict in ("malformed", "invalid", "behind", "retired", "overruled"), index
 
 
@@ -254,4 +229,4 @@ def test_a_nonce_may_follow_the_deadline() -> None:
     assert request.deadline is not None
     assert reads(request) == reads(Request(plain))
     with pytest.raises(epochal.Malformed):
-        Request(plain[:-64] + b"\x07" * 24 + plain[-64:])
+        Request(plain[:-64] + b"\x07" * 20 + plain[-64:])

@@ -1,4 +1,4 @@
-//! An example of each message, in `sdk/messages.json`. With `UPDATE_VECTORS=1` the test writes that file.
+//! An example of each message, in `sdk/messages.json`. With `EPOCHAL_BLESS=1` the test writes that file.
 
 use std::fmt::Debug;
 
@@ -225,9 +225,9 @@ fn all() -> Value {
 #[test]
 fn each_message_is_encoded_as_the_hosts_expect() {
     let (file, text) = (in_sdk("messages.json"), serde_json::to_string_pretty(&all()).unwrap() + "\n");
-    if std::env::var_os("UPDATE_VECTORS").is_some() {
+    if std::env::var_os("EPOCHAL_BLESS").is_some() {
         std::fs::write(&file, &text).unwrap();
     }
     let saved: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
-    assert!(saved == all(), "change each host, and run this again with UPDATE_VECTORS=1");
+    assert!(saved == all(), "change each host, and run this again with EPOCHAL_BLESS=1");
 }

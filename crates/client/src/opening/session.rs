@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use super::error::{ProfileError, cannot};
 use super::profile::Profile;
 use super::start;
-use crate::{Client, Error, Options, SeenFile};
+use crate::{Client, Error, Options, SeenFile, trust_file};
 
 impl Client {
     /// A client of a profile's network, with its credential and certificates.
     ///
     /// Trust starts from the trust file. If there is none yet, it starts from the profile's digest, whose checkpoint is looked
-    /// for until `timeout` has passed. This fails if that trust has expired or met a conflict, or if the file cannot be written.
+    /// for until `timeout` has passed. This fails if that trust has expired or met a conflict, or if a new file cannot be written.
     ///
     /// The client saves each checkpoint as it hears of it, and saves a conflict before any call reports it. A save that fails is
     /// logged with `tracing`, and tried again. The client also [keeps its position](Self::keep_position_beside) and obeys
@@ -39,7 +39,13 @@ impl Client {
         client.keep_position_beside(beside);
         let file = &client.verifier().disk.get().expect("the position is kept").file;
         if let Some(writer) = TrustWriter::of(profile, file) {
-            writer.save_if_changed(&client.network().current())?;
+            trust_file::resolve(&writer.path).map_err(cannot("use", &writer.path))?;
+            let trust = client.network().current();
+            // Trust that is just as its file has it needs no lock, which a paused program may hold.
+            if trust.was_loaded() && !profile.is_digest_given {
+                *writer.saved.lock() = Some(state_of(&trust));
+            }
+            writer.save_if_changed(&trust)?;
             let reported = Mutex::new(None);
             client.network().on_checkpoints(move |trust| {
                 let failure = writer.save_if_changed(trust).err();
@@ -118,6 +124,11 @@ impl Session {
     }
 }
 
+/// Nothing has expired at the start of time, so only a conflict fails that check.
+fn state_of(trust: &LightClient) -> (Epoch, bool) {
+    (trust.latest().epoch(), trust.check(Time(0)).is_err())
+}
+
 /// Adds what one client learns to a trust file.
 struct TrustWriter {
     path: PathBuf,
@@ -133,8 +144,7 @@ impl TrustWriter {
     }
 
     fn save_if_changed(&self, trust: &LightClient) -> Result<(), ProfileError> {
-        // Nothing has expired at the start of time, so only a conflict fails that check.
-        let state = Some((trust.latest().epoch(), trust.check(Time(0)).is_err()));
+        let state = Some(state_of(trust));
         let mut saved = self.saved.lock();
         if *saved != state {
             self.save(trust)?;

@@ -68,6 +68,20 @@ fn trust_gives_every_verdict_that_the_scenarios_expect() {
     }
 }
 
+#[test]
+fn no_byte_of_a_balance_can_be_changed() {
+    let (vectors, step) = (published(), json!({ "blob": "balance in epoch 1", "account": 1 }));
+    let pinned: CertifiedCheckpoint = codec::decode(&bytes(&vectors["blobs"]["checkpoint 0"])).unwrap();
+    let (mut light_client, true_one) =
+        (LightClient::new(pinned.checkpoint).unwrap(), bytes(&vectors["blobs"]["balance in epoch 1"]));
+    assert!(judge(&mut light_client, &step, &true_one).is_ok());
+    for index in 0..true_one.len() {
+        let mut bent = true_one.clone();
+        bent[index] ^= 1 << (index % 8);
+        assert!(judge(&mut light_client, &step, &bent).is_err(), "{index}");
+    }
+}
+
 /// A blob's name starts with what it claims to be.
 fn judge(light_client: &mut LightClient, step: &Value, blob: &[u8]) -> Result<Value, Rejection> {
     let now = Time(step["now"].as_u64().unwrap_or(0));

@@ -1,14 +1,15 @@
 """Send payments to an Epochal settlement log, and verify every answer.
 
-`docs/formats.md` specifies all that is verified here. The operations of operators and governors are in
-`epochal.operations`.
+The Rust client inside this package verifies all that `docs/formats.md` specifies. The operations of operators
+and governors are in `epochal.operations`.
 """
 
+from .answers import AccountLimits, Allowance, Sequences, VerifiedBalance
 from .blocking import Client
 from .bundler import Bundled, BundledReceipt, Bundler, BundlerFull, BundlerStopped, refusal_of
 from .business_days import BusinessDays
 from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead, Seat
-from .client import AsyncClient, VerifiedBalance
+from .client import AsyncClient
 from .codec import decode, encode
 from .directory import Directory, MemberListing
 from .entry import (
@@ -38,8 +39,10 @@ from .entry import (
 )
 from .errors import (
     CalledOff,
+    Conflict,
     Declined,
     EpochalError,
+    Expired,
     Invalid,
     KeyReused,
     KeyUnusable,
@@ -52,7 +55,6 @@ from .errors import (
 )
 from .keys import open_key, read_key_file
 from .movement import Kind, Movement, movements
-from .notes import AccountLimits, Allowance
 from .operations import (
     MAX_TRANSFERS,
     UNTIL_DEADLINE,
@@ -91,9 +93,8 @@ from .records import Account, CurrencyStatus, parse_account, printed_account
 from .request import ExternalKey, Request, Role, SecretKey, Sender, Signer, SigningKey
 from .resolver import Resolver, Waiting, set_digest
 from .sealing import DecryptionKey, seal
-from .slots import Sequences
 from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Listing, Mark
-from .trust import Conflict, Expired, LightClient
+from .trust import LightClient
 
 __all__ = [
     "Accept",

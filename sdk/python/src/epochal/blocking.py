@@ -1,29 +1,24 @@
 """The same client for programs without asyncio."""
 
 import asyncio
-import contextlib
 import os
 import threading
 from collections.abc import Coroutine, Iterable, Iterator
 from typing import Any, Self, TypeVar
 
+from .answers import AccountLimits, Sequences, VerifiedBalance
 from .business_days import BusinessDays
-from .client import AsyncClient, VerifiedBalance
+from .client import DEADLINE, AsyncClient
 from .codec import require
 from .directory import Directory
 from .entry import Entry
-from .errors import OutcomeUnknown
-from .limits import DEADLINE
-from .notes import AccountLimits
 from .operations import Operation, PaymentId, ProvePayment
 from .outbox import Outbox
 from .profile import Profile
 from .proofs import Receipt
-from .record_lock import Turn
 from .records import Account, CurrencyStatus
 from .request import Request, Sender
 from .resolver import Waiting
-from .slots import Sequences
 from .statement import AccountStatement, FeedPage, Lines, Listing, Mark
 from .trust import LightClient
 
@@ -57,7 +52,8 @@ class _Connection:
         self.loop.close()
 
 
-_CONNECTING = Turn()
+_CONNECTING: dict[int, threading.Lock] = {}
+"""One for each process, since a forked child lacks the thread that may have held its parent's."""
 _INHERITED: list[_Connection] = []
 """A child shares these sockets with its parent, so it must never close them, not even by dropping them."""
 
@@ -74,7 +70,7 @@ class Client:
 
     def _connected(self, deadline: float | None = None) -> AsyncClient:
         if self._pid != os.getpid():
-            with _CONNECTING:
+            with _CONNECTING.setdefault(os.getpid(), threading.Lock()):
                 if self._pid != os.getpid():
                     self._connect_in_child(self._deadline if deadline is None else deadline)
         return self._connection.client
@@ -82,9 +78,9 @@ class Client:
     def _connect_in_child(self, deadline: float) -> None:
         parent = self._connection
         require(not parent.loop.is_closed(), "the client is closed")
-        if not self._profile.trust_file:
-            # Nothing else remembers a conflict.
-            parent.client.light_client.check()
+        if failure := parent.client._standing.failure:
+            # With no trust file, nothing else remembers a conflict.
+            raise failure
         own = _Connection(self._profile, deadline)
         own.client.resume(parent.client)
         _INHERITED.append(parent)
@@ -100,12 +96,7 @@ class Client:
 
     @seen.setter
     def seen(self, position: int) -> None:
-        client = self._connected()
-
-        async def advance() -> None:
-            client.seen = position
-
-        self._wait(advance())
+        self._connected().seen = position
 
     def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
         return self._wait(self._connected(deadline).submit(request, deadline))
@@ -154,12 +145,9 @@ class Client:
 
     def follow(self, start: int) -> Iterator[list[Entry]]:
         while True:
-            entries = []
-            with contextlib.suppress(OutcomeUnknown):
-                entries = self.log(start)
-            if entries:
-                start = entries[-1].position + 1
-                yield entries
+            entries = self._wait(self._connected()._next_page(start))
+            start = entries[-1].position + 1
+            yield entries
 
     def statement(
         self,

@@ -11,11 +11,10 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-from .client import AsyncClient
+from .client import DEADLINE, AsyncClient
 from .codec import encode
 from .entry import PartlyRefused, Refusal
 from .errors import CalledOff, EpochalError, Malformed, OutcomeUnknown, SequenceTaken
-from .limits import DEADLINE
 from .operations import Transfer, Transfers
 from .proofs import Receipt
 from .request import Request, Signer
@@ -67,24 +66,19 @@ class _Stored:
 
     def __init__(self, client: AsyncClient, request: Request) -> None:
         self._client, self._request, self._turn = client, request, asyncio.Lock()
-        self._saved: tuple[Receipt, int] | None = None
+        self._saved: tuple[Receipt, bytes] | None = None
 
     async def receipt(self, deadline: float) -> Receipt:
         async with self._turn:
-            if self._saved is not None:
-                # A renewal of trust since then calls for a new proof.
-                with contextlib.suppress(EpochalError):
-                    self._client.light_client.check()
-                    self._client._cross_check.release(self._saved[1])
-                    return self._saved[0]
-            admitted_at = await self._client._cross_check.admit(deadline)
-            self._saved = await self._client.submit(self._request, deadline), admitted_at
+            if self._saved is None or not self._client._still_trusts(self._saved[1]):
+                epoch = self._client._latest_epoch()
+                self._saved = await self._client.submit(self._request, deadline), epoch
             return self._saved[0]
 
     async def send(self) -> None:
         """Its sequence must get an entry even if every caller has gone. Those that ask are told any error."""
         pause = _FIRST_PAUSE
-        while self._saved is None:
+        while self._saved is None and not self._client._connection.has_ended:
             try:
                 await self.receipt(DEADLINE)
             except (SequenceTaken, CalledOff):

@@ -1,7 +1,8 @@
 """Borsh, read off type annotations, so that each format is declared once.
 
-A dataclass is its fields in order, `tuple[T, ...]` a list, `T | None` an option, and any other union a choice
-whose variants are numbered in the order written. So are the members of an enum.
+A dataclass or `tuple[A, B]` is its fields in order, `list[T]` or `tuple[T, ...]` a list, `T | None` an
+option, and any other union a choice whose variants are numbered in the order written. So are the members of
+an enum.
 """
 
 import dataclasses
@@ -10,7 +11,7 @@ import functools
 import struct
 import types
 import typing
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple, TypeVar
 
 from .errors import Malformed
@@ -19,10 +20,10 @@ T = TypeVar("T")
 
 
 class Reader:
-    __slots__ = ("at", "data", "known")
+    __slots__ = ("at", "data")
 
-    def __init__(self, data: bytes, known: Mapping[bytes, Any] | None = None) -> None:
-        self.data, self.at, self.known = data, 0, known or {}
+    def __init__(self, data: bytes) -> None:
+        self.data, self.at = data, 0
 
     @property
     def left(self) -> int:
@@ -83,14 +84,19 @@ def fixed(size: int) -> Codec:
 
 
 _COUNT = integer(4)
-_MAX_ITEMS = 1 << 16
-"""The longest true list is a page of the log, with fewer entries than this."""
 BYTES = Codec(lambda value: _COUNT.write(len(value)) + value, lambda reader: reader.take(_COUNT.read(reader)))
 REST = Codec(bytes, lambda reader: reader.take(reader.left))
 
 U8 = Annotated[int, integer(1)]
 U32 = Annotated[int, integer(4)]
 U64 = Annotated[int, integer(8)]
+I128 = Annotated[
+    int,
+    fixed(16).mapped(
+        lambda value: value.to_bytes(16, "little", signed=True),
+        lambda data: int.from_bytes(data, "little", signed=True),
+    ),
+]
 Hash = Annotated[bytes, fixed(32)]
 Key = Annotated[bytes, fixed(32)]
 
@@ -100,12 +106,12 @@ def encode(value: object, kind: Any = None) -> bytes:
 
 
 @typing.overload
-def decode(kind: type[T], data: bytes, known: Mapping[bytes, Any] | None = None) -> T: ...
+def decode(kind: type[T], data: bytes) -> T: ...
 @typing.overload
 def decode(kind: Any, data: bytes) -> Any: ...
-def decode(kind: Any, data: bytes, known: Mapping[bytes, Any] | None = None) -> Any:
-    """Decodes all of `data`; anything left over is an error. `known` has requests that need no decoding."""
-    reader = Reader(data, known)
+def decode(kind: Any, data: bytes) -> Any:
+    """Decodes all of `data`; anything left over is an error."""
+    reader = Reader(data)
     value = _codec(kind).read(reader)
     require(reader.left == 0, "there are bytes left over")
     return value
@@ -114,11 +120,6 @@ def decode(kind: Any, data: bytes, known: Mapping[bytes, Any] | None = None) -> 
 def read(kind: Any, reader: Reader) -> Any:
     """Decodes the next value."""
     return _codec(kind).read(reader)
-
-
-def decode_prefix(kind: type[T], data: bytes) -> T:
-    """Decodes the start of `data`, and ignores the rest."""
-    return typing.cast(T, _codec(kind).read(Reader(data)))
 
 
 class KeepsEncoding:
@@ -133,8 +134,10 @@ def _derive(kind: Any) -> Codec:
     origin, arguments = typing.get_origin(kind), typing.get_args(kind)
     if origin is Annotated:
         return typing.cast(Codec, arguments[1])
+    if origin is list or (origin is tuple and arguments[-1] is ...):
+        return _list(_codec(arguments[0]), origin)
     if origin is tuple:
-        return _list(_codec(arguments[0]))
+        return _in_turn([_codec(argument) for argument in arguments])
     if origin in (types.UnionType, typing.Union):
         return _option(_codec(arguments[0])) if arguments[1] is types.NoneType else _choice(arguments)
     if dataclasses.is_dataclass(kind):
@@ -180,17 +183,23 @@ def _option(item: Codec) -> Codec:
     )
 
 
-def _list(item: Codec) -> Codec:
+def _list(item: Codec, kind: Callable[[list[Any]], Any]) -> Codec:
     size = struct.calcsize(layout := "<" + item.layout)
 
-    def read(reader: Reader) -> tuple[Any, ...]:
+    def read(reader: Reader) -> Any:
         count = _COUNT.read(reader)
-        require(count <= _MAX_ITEMS, "a list is too long")
         if size:
-            return tuple([value for (value,) in struct.iter_unpack(layout, reader.take(count * size))])
-        return tuple([item.read(reader) for _ in range(count)])
+            return kind([value for (value,) in struct.iter_unpack(layout, reader.take(count * size))])
+        return kind([item.read(reader) for _ in range(count)])
 
     return Codec(lambda values: _COUNT.write(len(values)) + b"".join(map(item.write, values)), read)
+
+
+def _in_turn(codecs: list[Codec]) -> Codec:
+    return Codec(
+        lambda values: b"".join([codec.write(value) for codec, value in zip(codecs, values, strict=True)]),
+        lambda reader: tuple([codec.read(reader) for codec in codecs]),
+    )
 
 
 def _fields(kind: Any) -> Codec:

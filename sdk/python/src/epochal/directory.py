@@ -1,21 +1,11 @@
-"""The directory of the members' listings, and its proof. See `docs/formats.md`."""
+"""The directory of the members' listings. See `docs/formats.md`."""
 
 import re
-from dataclasses import dataclass
-from typing import Annotated
+from collections.abc import Collection
+from dataclasses import dataclass, replace
 
-from .certificates import LedgerHead
-from .codec import U32, U64, Codec, Hash, Key, encode, read, require
-from .domains import hash_as
-from .errors import Invalid
+from .codec import U32, U64, Key, require
 from .operations import ApiEndpoint, Currency, Overseer
-from .proofs import CommitProof, LeafProof
-
-_RECORD, _PAGE_LISTINGS = 127, 64
-_MEMBERS_UNLESS_NONE = Codec(
-    lambda members: encode(members, tuple[U32, ...]) if members else b"",
-    lambda reader: read(tuple[U32, ...], reader) if reader.left else (),
-)
 
 
 @dataclass(frozen=True)
@@ -40,6 +30,9 @@ class MemberListing:
     former_bics: tuple[FormerBic, ...]
 
 
+_UNLISTED = MemberListing(None, (), (), (), ())
+
+
 @dataclass(frozen=True)
 class Directory:
     """Each member's BIC, settlement accounts, encryption keys and endpoints, and the overseer."""
@@ -47,7 +40,7 @@ class Directory:
     overseer: Overseer | None
     members: tuple[MemberListing, ...]
     """By number. Later members have listed nothing."""
-    removed: tuple[int, ...] = ()
+    removed: tuple[U32, ...] = ()
     """The members that other banks cannot pay, because they were removed or evicted."""
 
     def member_with(self, bic: str) -> int:
@@ -68,28 +61,9 @@ class Directory:
                 return listed.account
         raise LookupError(f"{bic} has listed no settlement account in {currency}")
 
-
-@dataclass(frozen=True)
-class Contents:
-    overseer: Overseer | None
-    digests: tuple[Hash, ...]
-    """That of each member's listing."""
-
-
-@dataclass(frozen=True)
-class DirectoryPage:
-    contents: Contents
-    first: U32
-    listings: tuple[MemberListing, ...]
-    leaf: LeafProof
-    commit_proof: CommitProof
-    removed: Annotated[tuple[int, ...], _MEMBERS_UNLESS_NONE] = ()
-
-    def verify(self, start: int, head: LedgerHead) -> None:
-        """It must be the whole page that begins with that member."""
-        listed = encode(self.contents) + _MEMBERS_UNLESS_NONE.write(self.removed)
-        record = bytes(32) if listed == encode(Contents(None, ())) else hash_as("directory", listed)
-        digests = tuple(hash_as("listing", encode(listing)) for listing in self.listings)
-        due = self.leaf.records(_RECORD, head)[0], start, self.contents.digests[start:][:_PAGE_LISTINGS]
-        if (record, self.first, digests) != due:
-            raise Invalid("the page is not the one that the directory has")
+    def _of_just(self, members: Collection[int]) -> "Directory":
+        """The same with only these members' encryption keys."""
+        own = {
+            each: replace(_UNLISTED, encryption_keys=self.members[each].encryption_keys) for each in members
+        }
+        return Directory(self.overseer, tuple(own.get(each, _UNLISTED) for each in range(max(members) + 1)))

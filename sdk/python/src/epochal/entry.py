@@ -6,7 +6,8 @@ from typing import Annotated
 
 from .certificates import Seat
 from .codec import U32, U64, KeepsEncoding, fixed
-from .domains import hash_as
+from .messages import Function
+from .native import compute
 from .operations import CounterTransfer, Hold, Transfer, Transfers
 from .request import EncodedRequest, Request, Sender
 
@@ -274,7 +275,7 @@ class Entry(KeepsEncoding):
 
     @property
     def hash(self) -> bytes:
-        return hash_as("entry", self.encoded)
+        return compute(Function.ENTRY_HASH, self.encoded)
 
     @property
     def request(self) -> Request | None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from .certificates import CertifiedCheckpoint
     from .proofs import Receipt
     from .request import Request
 
@@ -23,6 +24,39 @@ class Invalid(EpochalError):
 
 class TrustError(EpochalError):
     """Why `LightClient` would not accept something."""
+
+
+class Behind(TrustError):
+    def __init__(self, needs: int) -> None:
+        super().__init__(f"it rests on the checkpoint of epoch {needs}; fetch the checkpoints up to that")
+        self.needs = needs
+
+
+class Retired(TrustError):
+    """It is certified by a committee that has retired. Ask for it again under a later commit proof."""
+
+
+class Overruled(TrustError):
+    """It contradicts the pinned checkpoint."""
+
+
+class Diverges(TrustError):
+    """It follows a checkpoint other than ours. Fetch its ancestors to find the fork."""
+
+
+class Expired(TrustError):
+    """The latest checkpoint is older than the trusting period. Every call fails until trust is renewed."""
+
+
+class Conflict(TrustError):
+    """One committee certified two checkpoints. Every call fails until trust is renewed."""
+
+    def __init__(self, ours: CertifiedCheckpoint, rival: CertifiedCheckpoint) -> None:
+        super().__init__(
+            f"two checkpoints of epoch {rival.checkpoint.epoch} are certified; keep the evidence, "
+            "get the digest of a recent checkpoint from a source that you trust, and start from that"
+        )
+        self.ours, self.rival = ours, rival
 
 
 class Renewed(TrustError):

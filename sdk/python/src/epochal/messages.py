@@ -1,47 +1,148 @@
-"""The messages of `SubmitBatches` and `BalanceBatches`, with those fields of `epochal.proto` that are read.
+"""The first bytes of each message to the Rust client. `crates/binding/src/messages.rs` has the rest."""
 
-Generated code would tie a program to one range of protobuf's versions, so they are declared at import.
-"""
+import enum
+import os
 
-from typing import Any
-
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
-
-_FIELDS = {
-    "Problem": {1: "int32 code", 2: "string message", 3: "uint32 retry_after_ms"},
-    "SubmitRequest": {1: "bytes request", 2: "uint64 tag"},
-    "SubmitBatch": {1: "repeated SubmitRequest calls"},
-    "Group": {1: "bytes commit_proof", 2: "repeated bytes runs", 3: "repeated uint64 tags"},
-    "ReceiptResponse": {2: "uint64 position", 3: "Problem problem", 4: "uint64 tag"},
-    "ReceiptBatch": {2: "repeated Group groups", 3: "repeated ReceiptResponse refusals"},
-    "GetBalanceRequest": {1: "uint64 account", 2: "uint64 min_position", 3: "uint64 tag"},
-    "GetBalanceBatch": {1: "repeated GetBalanceRequest calls"},
-    "BalanceResponse": {
-        2: "uint64 position",
-        3: "Problem problem",
-        4: "bytes proof",
-        9: "uint64 tag",
-        13: "repeated uint32 freeze_leaves",
-    },
-    "BalanceBatch": {2: "repeated BalanceResponse answers", 3: "repeated bytes leaves"},
-}
+from .codec import BYTES
 
 
-def _declare() -> dict[str, Any]:
-    file = descriptor_pb2.FileDescriptorProto(name="epochal.proto", syntax="proto3")
-    for name, fields in _FIELDS.items():
-        message = file.message_type.add(name=name)
-        for number, declaration in fields.items():
-            *is_repeated, kind, field = declaration.split()
-            typed = {"type_name": kind} if kind in _FIELDS else {"type": f"TYPE_{kind.upper()}"}
-            label = "LABEL_REPEATED" if is_repeated else "LABEL_OPTIONAL"
-            message.field.add(name=field, number=number, label=label, **typed)
-    return message_factory.GetMessages([file], descriptor_pool.DescriptorPool())
+class _Variant(bytes, enum.Enum):
+    """Its members are numbered in the order written."""
+
+    @staticmethod
+    def _generate_next_value_(name: str, start: int, count: int, last_values: list[bytes]) -> bytes:
+        return bytes([count])
 
 
-_CLASSES = _declare()
-METHODS = {
-    "SubmitBatches": (_CLASSES["SubmitBatch"], _CLASSES["ReceiptBatch"]),
-    "BalanceBatches": (_CLASSES["GetBalanceBatch"], _CLASSES["BalanceBatch"]),
-}
-"""What each takes, and what it gives."""
+class In(_Variant):
+    CALL = enum.auto()
+    CANCEL = enum.auto()
+    SIGNED = enum.auto()
+    NOT_SIGNED = enum.auto()
+    STOP = enum.auto()
+
+
+class Call(_Variant):
+    OPEN = enum.auto()
+    SUBMIT = enum.auto()
+    SUBMIT_ONCE = enum.auto()
+    RECEIPT = enum.auto()
+    BALANCE = enum.auto()
+    BALANCES = enum.auto()
+    SEQUENCES = enum.auto()
+    MEMBER_OF = enum.auto()
+    DIRECTORY = enum.auto()
+    CURRENCIES = enum.auto()
+    BUSINESS_DAYS = enum.auto()
+    ACCOUNTS = enum.auto()
+    LIMITS = enum.auto()
+    QUEUED = enum.auto()
+    REQUEST_OF = enum.auto()
+    PAYMENT_PROOF = enum.auto()
+    LOG = enum.auto()
+    FEED = enum.auto()
+    STATEMENT = enum.auto()
+    PROVED_STATEMENT = enum.auto()
+    STATUS = enum.auto()
+    PANIC = enum.auto()
+
+
+class Key(_Variant):
+    SEED = enum.auto()
+    HOST = enum.auto()
+
+
+class Function(_Variant):
+    READ_PROFILE = enum.auto()
+    CHECK_REQUEST = enum.auto()
+    IS_SIGNED = enum.auto()
+    MESSAGE_TO_SIGN = enum.auto()
+    ASSEMBLE = enum.auto()
+    REFERENCE_OF = enum.auto()
+    ENTRY_HASH = enum.auto()
+    CHECKPOINT_DIGEST = enum.auto()
+    SET_DIGEST = enum.auto()
+    SEAL = enum.auto()
+    ENCRYPTION_KEY = enum.auto()
+    OPEN_DETAILS = enum.auto()
+    PROOFS = enum.auto()
+    VERIFY_ENTRIES = enum.auto()
+
+
+class Make(_Variant):
+    SECRET_KEY = enum.auto()
+    KEY_FILE = enum.auto()
+    MODULE_KEY = enum.auto()
+    RESOLVER = enum.auto()
+    TRUST = enum.auto()
+    SAVED_TRUST = enum.auto()
+
+
+class Method(_Variant):
+    KEY = enum.auto()
+    RESOLVER = enum.auto()
+    TRUST = enum.auto()
+    CLIENT = enum.auto()
+
+
+class KeyMethod(_Variant):
+    PUBLIC = enum.auto()
+    SEED = enum.auto()
+    SIGN = enum.auto()
+    SIGN_REQUEST = enum.auto()
+
+
+class ResolverMethod(_Variant):
+    FOLLOW = enum.auto()
+    ADD = enum.auto()
+    FORGET = enum.auto()
+    FORGET_STOPPED = enum.auto()
+    LEARN = enum.auto()
+    EXPIRE = enum.auto()
+    WAITING = enum.auto()
+    FIND = enum.auto()
+
+
+class TrustMethod(_Variant):
+    PINNED = enum.auto()
+    LATEST = enum.auto()
+    HELD = enum.auto()
+    CHECK = enum.auto()
+    UPDATE = enum.auto()
+    VERIFY_COMMIT = enum.auto()
+    SAVE = enum.auto()
+    MERGE = enum.auto()
+
+
+class ClientMethod(_Variant):
+    SEEN = enum.auto()
+    HAS_SEEN = enum.auto()
+    STANDING = enum.auto()
+    RESUME = enum.auto()
+    STILL_TRUSTS = enum.auto()
+
+
+class Kind(_Variant):
+    UNKNOWN = enum.auto()
+    DECLINED = enum.auto()
+    SEQUENCE_TAKEN = enum.auto()
+    CALLED_OFF = enum.auto()
+    KEY_REUSED = enum.auto()
+    MALFORMED = enum.auto()
+    KEY_UNUSABLE = enum.auto()
+    SEAL = enum.auto()
+    NO_ACCOUNT = enum.auto()
+    DISK = enum.auto()
+    INVALID = enum.auto()
+    EXPIRED = enum.auto()
+    CONFLICT = enum.auto()
+    RENEWED = enum.auto()
+    BEHIND = enum.auto()
+    RETIRED = enum.auto()
+    OVERRULED = enum.auto()
+    DIVERGES = enum.auto()
+    OTHER_HISTORY = enum.auto()
+
+
+def path_of(path: str | os.PathLike[str]) -> bytes:
+    return BYTES.write(os.fsencode(path))

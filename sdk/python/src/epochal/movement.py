@@ -3,6 +3,7 @@
 import enum
 from dataclasses import dataclass
 
+from .codec import U32, U64
 from .entry import Done, Entry, Held, HoldExpired, Moved, PartlyRefused, Resolved
 from .operations import (
     Accept,
@@ -11,6 +12,7 @@ from .operations import (
     Message,
     PaymentId,
     Redeem,
+    Reference,
     Reject,
     Return,
     SetStake,
@@ -54,17 +56,17 @@ class Movement:
     """One movement of money. It is one line in the statement of each account that it names."""
 
     kind: Kind
-    payer: int | None
+    payer: U64 | None
     """None if the money was issued, or is stake that is paid back."""
-    payee: int | None
+    payee: U64 | None
     """None if the money was redeemed or bonded."""
-    amount: int
-    reference: bytes | None = None
-    hold: int | None = None
+    amount: U64
+    reference: Reference | None = None
+    hold: U64 | None = None
     """The hold that it is a step or a leg of."""
     original: PaymentId | None = None
     """The payment that it returns."""
-    index: int = 0
+    index: U32 = 0
     """Its index in its entry, as in a `PaymentId`. The refused transfers of a batch count too."""
 
     def change(self, account: int) -> int:

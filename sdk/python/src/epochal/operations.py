@@ -1,8 +1,8 @@
 """What a request can ask for. `docs/ledger.md` says what each does."""
 
 import enum
+import os
 import re
-import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Annotated, get_args
@@ -16,7 +16,6 @@ UNTIL_DEADLINE = 0
 MAX_DECIMALS = 18
 MAX_DETAILS_BYTES = 4096
 MAX_NETTED = 512
-MAX_NETTED_CREDIT = 2**63 - 1
 
 Possession = Annotated[bytes, fixed(64)]
 """A key's proof of possession, which `epochal keygen` prints after the key and a full stop."""
@@ -45,7 +44,7 @@ Reference = Annotated[bytes, fixed(16)]
 
 
 def _random_reference() -> bytes:
-    return secrets.token_bytes(16)
+    return os.urandom(16)
 
 
 @dataclass(frozen=True)
@@ -837,23 +836,7 @@ _Administration = (
     | AddObserver
     | RemoveObserver
 )
-ClientOperation = (
-    Transfers | OpenAccount | _Settlement | _Banking | SetAllowance | ApprovePayment | _Netting | Fence
-)
-OperatorOperation = (
-    _Administration
-    | FreezeAccount
-    | SetRecoveryKey
-    | CancelKeyChange
-    | _Listing
-    | SetAllowance
-    | SetTreasury
-    | RequireApproval
-    | NameCosigner
-)
-RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
-NodeOperation = _Handover | VouchArchives | RequestRekey | CosignedAnswer
 # The order gives the variants their numbers.
 Operation = (
     Void
@@ -866,7 +849,8 @@ Operation = (
     | FreezeAccount
     | VouchArchives
     | SetRecoveryKey
-    | RecoveryOperation
+    | RecoverOperatorKey
+    | CancelKeyChange
     | RequestRekey
     | _Listing
     | _Banking

@@ -1,16 +1,18 @@
 """Which network to talk to."""
 
-import tomllib
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from os import PathLike
 from pathlib import Path
 
+from .codec import U32, Hash, decode, encode, require
 from .errors import KeyUnusable
-from .hardware import is_module_uri
-from .keys import open_key
+from .keys import is_module_uri, open_key
+from .messages import Function, path_of
+from .native import compute
 from .request import SigningKey
-from .text import read_text
+
+_SETTINGS = tuple[list[str], Hash | None, bytes | None, str | None, bytes | None, bool]
 
 
 @dataclass(frozen=True)
@@ -42,22 +44,25 @@ class Profile:
         return open_key(self.key, secret)
 
     @classmethod
-    def read(cls, path: str | PathLike[str]) -> "Profile":
+    def read(cls, path: str | os.PathLike[str]) -> "Profile":
         """Reads an `epochal.toml`, such as the one that `epochal localnet` writes."""
-        path = Path(path)
-        settings = tomllib.loads(read_text(path))
-
-        def file(name: str) -> Path | None:
-            return path.parent / settings[name] if name in settings else None
-
-        token_file = file("token_file")
+        read = compute(Function.READ_PROFILE, path_of(path))
+        settings, client, key = decode(tuple[_SETTINGS, U32 | None, str | None], read)
+        endpoints, digest, trust_file, token, ca_file, follow_committee = settings
         return cls(
-            endpoints=settings.get("endpoints", []),
-            digest=settings.get("digest"),
-            trust_file=file("trust_file") or path.with_suffix(".trust"),
-            token=read_text(token_file).strip() if token_file else None,
-            ca_file=file("ca_file"),
-            client=settings.get("client"),
-            key=settings["key"] if is_module_uri(settings.get("key", "")) else file("key"),
-            follow_committee=settings.get("follow_committee", True),
+            endpoints=endpoints,
+            digest=digest.hex() if digest else None,
+            trust_file=Path(os.fsdecode(trust_file)) if trust_file else None,
+            token=token,
+            ca_file=Path(os.fsdecode(ca_file)) if ca_file else None,
+            client=client,
+            key=key if key is None or is_module_uri(key) else Path(key),
+            follow_committee=follow_committee,
         )
+
+    def _encode(self) -> bytes:
+        digest = bytes.fromhex(self.digest or "") or None
+        require(digest is None or len(digest) == 32, "a digest is 64 hexadecimal digits")
+        trust_file, ca_file = (os.fsencode(it) if it else None for it in (self.trust_file, self.ca_file))
+        endpoints, follows = list(dict.fromkeys(self.endpoints)), bool(self.follow_committee)
+        return encode((endpoints, digest, trust_file, self.token or None, ca_file, follows), _SETTINGS)

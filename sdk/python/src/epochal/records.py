@@ -1,16 +1,28 @@
 """The records of the state that a client can have proved: accounts and currencies."""
 
+import functools
 import re
+import struct
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Self
+from typing import Annotated, Self
 
-from .codec import decode, require
+from .codec import decode, encode, fixed, require
 from .operations import Currency, Freeze
 
-MAX_CURRENCIES = 256
-FIRST_SUPPLY_ACCOUNT = 1 << 48
-"""The i-th currency is read as if it were the account with this number plus i."""
+MAX_ACCOUNTS = 1 << 40
+Record = Annotated[bytes, fixed(32)]
+FREEZES = Freeze(), Freeze(debits=True), Freeze(credits=True), Freeze(debits=True, credits=True)
+"""By the two lowest bits of an account's flags."""
+_ACCOUNT = struct.Struct("<QI4sQQ")
+_FLAGS_SHIFT = 56
+"""An account's flags are the highest byte of the word that counts its postings."""
+
+
+@functools.cache
+def _currency(code: bytes) -> str:
+    currency: str = decode(Currency, code)
+    return currency
 
 
 def _number(data: bytes) -> int:
@@ -34,19 +46,16 @@ class Account:
     @classmethod
     def from_record(cls, record: bytes) -> Self | None:
         """None if the record has no currency, and so is unused or holds the ledger's salt."""
-        if not any(record[12:16]):
+        balance, owner, code, held, last = _ACCOUNT.unpack(record)
+        if not any(code):
             return None
-        balance, owner, currency = _number(record[:8]), _number(record[8:12]), decode(Currency, record[12:16])
-        held, postings, flags = _number(record[16:24]), _number(record[24:31]), record[31]
-        return cls(
-            balance,
-            owner,
-            currency,
-            held,
-            postings,
-            Freeze(bool(flags & 1), bool(flags & 2)),
-            bool(flags & 4),
-        )
+        flags, postings = divmod(last, 1 << _FLAGS_SHIFT)
+        return cls(balance, owner, _currency(code), held, postings, FREEZES[flags & 3], bool(flags & 4))
+
+    def to_record(self) -> bytes:
+        flags = FREEZES.index(self.frozen) + 4 * self.closed
+        code = encode(self.currency, Currency)
+        return _ACCOUNT.pack(self.balance, self.owner, code, self.held, flags << _FLAGS_SHIFT | self.postings)
 
 
 @dataclass(frozen=True)
@@ -67,7 +76,7 @@ class CurrencyStatus:
         if not any(record):
             return None
         issuer, supply = _number(record[8:12]) if record[29] else None, _number(record[:8] + record[16:24])
-        return cls(decode(Currency, record[12:16]), record[28], issuer, supply, _number(record[24:28]))
+        return cls(_currency(record[12:16]), record[28], issuer, supply, _number(record[24:28]))
 
     def minor_units(self, amount: Decimal | str) -> int:
         """An amount in major units, such as `"2.50"`, as minor units.

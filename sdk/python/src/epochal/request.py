@@ -1,43 +1,23 @@
 """A signed request, and the key that signs it."""
 
-import copy
 import enum
-import secrets
+import struct
 import threading
 from dataclasses import dataclass
 from os import PathLike
 from typing import Annotated, Protocol
 
-from nacl.exceptions import CryptoError
-from nacl.signing import VerifyKey
-
-from .codec import BYTES, U32, U64, Codec, Reader, decode, encode, require
-from .domains import frame
-from .ed25519 import ExpandedKey
-from .errors import KeyUnusable, Malformed
-from .operations import (
-    UNTIL_DEADLINE,
-    Approve,
-    ClientOperation,
-    Detailed,
-    Fence,
-    Hold,
-    NodeOperation,
-    Operation,
-    OperatorOperation,
-    RecoveryOperation,
-    Transfer,
-    Transfers,
-    Void,
-    bare,
-)
+from . import native
+from .codec import BYTES, REST, U32, U64, Codec, Hash, decode, encode, require
+from .errors import Malformed
+from .messages import Function, KeyMethod, Make, Method
+from .operations import Detailed, Details, Operation, Transfer, Transfers, Void, bare
 from .text import read_text
 
-_KEY_BYTES, _SIGNATURE_BYTES, _MAX_BYTES = 32, 64, 48 << 10
-_FAR_DEADLINES = range(221_845_392_000_000_000, 253_370_764_800_000_000)
-"""Those that stand for none: the years 9000 to 9998."""
-NO_DEADLINE = _FAR_DEADLINES.start
-"""The one that a request under an idempotency key has."""
+_KEY_BYTES, _SIGNATURE_BYTES = 32, 64
+NO_DEADLINE = 221_845_392_000_000_000
+"""The deadline that stands for none in a request under an idempotency key. It is in the year 9000."""
+_SIGN_REQUEST = Method.KEY + KeyMethod.SIGN_REQUEST
 
 
 class Role(enum.StrEnum):
@@ -46,15 +26,6 @@ class Role(enum.StrEnum):
     GOVERNOR = "governor"
     NODE = "node"
     RECOVERY = "recovery"
-
-
-_MAY_ASK = {
-    Role.CLIENT: Void | ClientOperation,
-    Role.OPERATOR: Void | OperatorOperation,
-    Role.GOVERNOR: Void | Approve,
-    Role.NODE: NodeOperation,
-    Role.RECOVERY: Void | RecoveryOperation,
-}
 
 
 @dataclass(frozen=True)
@@ -70,82 +41,86 @@ class Sender:
         return f"{self.role}:{self.number}"
 
 
-# It has no tag: it is there if any bytes follow the field before it.
-_TRAILING = Codec(
-    lambda time: b"" if time is None else encode(time, U64),
-    lambda reader: int.from_bytes(reader.take(8), "little") if reader.left else None,
-)
-
-
 @dataclass(frozen=True)
 class _Body:
     sender: Sender
     sequence: U64
     operation: Operation
-    deadline: Annotated[int | None, _TRAILING]
-    nonce: Annotated[int | None, _TRAILING] = None
-    tag_end: Annotated[int | None, _TRAILING] = None
-    """With the nonce before it, the tag of an idempotency key."""
+    trailer: Annotated[bytes, REST]
+    """The deadline, and then a nonce or tags. Each is there only if its bytes are."""
+
+
+def _body_of(sender: Sender, sequence: int, operation: Operation, deadline: int | None) -> bytes:
+    return encode(_Body(sender, sequence, operation, b"" if deadline is None else encode(deadline, U64)))
 
 
 class Request:
     """A well-formed request. Store `bytes(request)` before sending it; `Request(those)` brings it back."""
 
+    _decoded: _Body | None = None
+
     def __init__(self, data: bytes) -> None:
-        self._data = _sized(bytes(data))
-        self._take(decode(_Body, self._data[_KEY_BYTES:-_SIGNATURE_BYTES]))
+        self._data = bytes(data)
+        native.compute(Function.CHECK_REQUEST, BYTES.write(self._data))
 
     @classmethod
-    def _of(cls, data: bytes, body: _Body) -> "Request":
-        """For bytes that were just made of that body. They are decoded only if it could still change."""
-        try:
-            hash(body.operation)
-        except TypeError:
-            return cls(data)
+    def _of(cls, data: bytes) -> "Request":
+        """For bytes that are known to be well formed."""
         request = cls.__new__(cls)
-        request._data = _sized(data)
-        request._take(body)
+        request._data = data
         return request
 
-    def _take(self, body: _Body) -> None:
-        role = body.sender.role
-        if not isinstance(body.operation, _MAY_ASK[role]):
-            raise Malformed(f"no {role} may ask for this operation")
-        if role == Role.NODE:
-            require(body.sequence == 0, "a node's requests have sequence 0")
-            require(body.deadline is None, "a node's requests have no deadline")
-        if isinstance(body.operation, Fence):
-            is_in_step = body.sequence % 2**17 == 0 and body.sequence < 2**52
-            require(is_in_step, "a fence's sequence is a multiple of 2^17, below 2^52")
-            require(body.tag_end is None, "a fence takes no idempotency key")
-        if isinstance(hold := bare(body.operation), Hold) and hold.seconds == UNTIL_DEADLINE:
-            require(body.deadline is not None, "a hold lasts 1 second or more, or else until a deadline")
-        self.deadline = body.deadline
-        """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
-        self.nonce = body.nonce
-        self.tag = None if body.tag_end is None else self._data[-_SIGNATURE_BYTES - 16 : -_SIGNATURE_BYTES]
-        """The hash of its idempotency key. The ledger executes only a sender's first request with each."""
-        self.key = self._data[:_KEY_BYTES]
-        self.sender, self.sequence, self.operation = body.sender, body.sequence, bare(body.operation)
-        self.details = body.operation.details if isinstance(body.operation, Detailed) else None
+    @property
+    def _body(self) -> _Body:
+        if self._decoded is None:
+            self._decoded = decode(_Body, self._data[_KEY_BYTES:-_SIGNATURE_BYTES])
+        return self._decoded
+
+    @property
+    def key(self) -> bytes:
+        return self._data[:_KEY_BYTES]
+
+    @property
+    def sender(self) -> Sender:
+        return self._body.sender
+
+    @property
+    def sequence(self) -> int:
+        return self._body.sequence
+
+    @property
+    def operation(self) -> Operation:
+        return bare(self._body.operation)
+
+    @property
+    def details(self) -> Details | None:
         """The reason code and the sealed details, which `operation` leaves out."""
+        operation = self._body.operation
+        return operation.details if isinstance(operation, Detailed) else None
+
+    @property
+    def deadline(self) -> int | None:
+        """From this time on, in microseconds since 1970, the ledger can only refuse it, as `LATE`."""
+        return int.from_bytes(trailer[:8], "little") if (trailer := self._body.trailer) else None
+
+    @property
+    def nonce(self) -> int | None:
+        return (
+            int.from_bytes(trailer[8:16], "little")
+            if len(trailer := self._body.trailer) in (16, 24)
+            else None
+        )
+
+    @property
+    def tag(self) -> bytes | None:
+        """The hash of its idempotency key. The ledger executes only a sender's first request with each."""
+        return trailer[8:] if len(trailer := self._body.trailer) == 24 else None
 
     def is_signed(self, network: bytes) -> bool:
         """Whether its signature holds for that network, under its own `key`."""
-        message = frame(network, "request", self._data[_KEY_BYTES:-_SIGNATURE_BYTES])
-        try:
-            VerifyKey(self.key).verify(message, self._data[-_SIGNATURE_BYTES:])
-        except CryptoError:
-            return False
-        return True
-
-    def calls_off(self, other: "Request", time: int) -> bool:
-        """Whether it is a void that calls the other request off by taking its sequence.
-
-        A void with a tag is meant only for that key, and one that is late only asks about it.
-        """
-        is_meant = self.tag is None or (self.tag == other.tag and time < (self.deadline or 0))
-        return is_meant and self.operation == Void() != other.operation
+        return decode(
+            bool, native.compute(Function.IS_SIGNED, encode(network, Hash), BYTES.write(self._data))
+        )
 
     def __bytes__(self) -> bytes:
         return self._data
@@ -160,25 +135,26 @@ class Request:
         return f"Request({self.sender}#{self.sequence}, {self.operation})"
 
 
-def _sized(data: bytes) -> bytes:
-    require(_KEY_BYTES + _SIGNATURE_BYTES <= len(data) <= _MAX_BYTES, "a request takes 96 to 49152 bytes")
-    return data
-
-
-def _read_request(reader: Reader) -> Request:
-    data = BYTES.read(reader)
-    return reader.known.get(data) or Request(data)
-
-
-EncodedRequest = Annotated[Request, Codec(lambda request: BYTES.write(bytes(request)), _read_request)]
+EncodedRequest = Annotated[
+    Request, Codec(lambda request: BYTES.write(bytes(request)), lambda reader: Request(BYTES.read(reader)))
+]
 
 
 class SecretKey:
     """An Ed25519 secret key."""
 
     def __init__(self, seed: bytes) -> None:
-        self._seed, self._key = seed, ExpandedKey.from_seed(seed)
-        self.public = self._key.public
+        if len(seed) != 32:
+            raise ValueError("an Ed25519 seed is 32 bytes")
+        self.__setstate__((bytes(seed), False))
+
+    def __getstate__(self) -> tuple[bytes, bool]:
+        return self._seed, self._is_hedged
+
+    def __setstate__(self, state: tuple[bytes, bool]) -> None:
+        self._seed, self._is_hedged = state
+        self._key = native.make(Make.SECRET_KEY, self._seed, encode(self._is_hedged))
+        self.public = native.call(self._key, Method.KEY, KeyMethod.PUBLIC)
 
     @classmethod
     def read(cls, path: str | PathLike[str]) -> "SecretKey":
@@ -192,15 +168,15 @@ class SecretKey:
 
     def hedged(self) -> "SecretKey":
         """The same key, with fresh randomness in its signatures, so that they differ from all others."""
-        hedged = copy.copy(self)
-        hedged._key = self._key.hedged()
+        hedged = object.__new__(type(self))
+        hedged.__setstate__((self._seed, True))
         return hedged
 
     def sign(
         self, network: bytes, sender: Sender, sequence: int, operation: Operation, deadline: int | None = None
     ) -> Request:
         """The same arguments give the same bytes. For a sequence that a node suggested, use a `Signer`."""
-        return _sign(self, network, _Body(sender, sequence, operation, deadline))
+        return _sign(self, network, _body_of(sender, sequence, operation, deadline))
 
 
 class ExternalKey(Protocol):
@@ -216,18 +192,14 @@ class ExternalKey(Protocol):
 SigningKey = SecretKey | ExternalKey
 
 
-def _sign(key: SigningKey, network: bytes, body: _Body) -> Request:
-    encoded = encode(body)
-    message = frame(network, "request", encoded)
+def _sign(key: SigningKey, network: bytes, body: bytes, *, randomised: bool = False) -> Request:
+    """An external key's signature is verified, and its body may be `randomised` first."""
+    network = encode(network, Hash)
     if isinstance(key, SecretKey):
-        return Request._of(key.public + encoded + key._key.sign(message), body)
-    signature = key.sign(message)
-    # A faulty signature can give away the secret, and one by another key would leave a gap in the sequences.
-    try:
-        VerifyKey(key.public).verify(message, signature)
-    except CryptoError:
-        raise KeyUnusable("the key's signature does not verify under its public key") from None
-    return Request._of(key.public + encoded + signature, body)
+        return Request._of(native.call(key._key, _SIGN_REQUEST, network, BYTES.write(body)))
+    message = native.compute(Function.MESSAGE_TO_SIGN, network, BYTES.write(body), encode(randomised))
+    parts = encode((key.public, message, key.sign(message)), tuple[bytes, bytes, bytes])
+    return Request._of(native.compute(Function.ASSEMBLE, network, parts))
 
 
 def sign_tagged(
@@ -240,9 +212,13 @@ def sign_tagged(
     tag: bytes,
 ) -> Request:
     """Signs with the tag of an idempotency key. A request with no deadline gets a far one."""
-    halves = [int.from_bytes(tag[at : at + 8], "little") for at in range(0, len(tag), 8)]
-    deadline = NO_DEADLINE if deadline is None else deadline
-    return _sign(key, network, _Body(sender, sequence, operation, deadline, *halves))
+    body = _body_of(sender, sequence, operation, NO_DEADLINE if deadline is None else deadline)
+    return _sign(key, network, body + tag)
+
+
+_LONE_TRANSFER = struct.Struct("<QBBIQQQ16s")
+"""What follows the sender in the body of a request with one transfer and no deadline."""
+_TRANSFERS_VARIANT = encode(Transfers.of([Transfer(0, 0, 0)]), Operation)[0]
 
 
 class Signer:
@@ -264,7 +240,13 @@ class Signer:
     def __init__(self, network: bytes, key: SigningKey, sender: Sender, next_sequence: int) -> None:
         self._network, self._key, self._lock = network, key, threading.Lock()
         self._hedged = key.hedged() if isinstance(key, SecretKey) else None
-        self.sender, self.next_sequence = sender, next_sequence
+        self._sender, self.next_sequence = sender, next_sequence
+        size = len(encode(sender)) + _LONE_TRANSFER.size
+        self._before_transfer = _SIGN_REQUEST + encode((network, size, sender), tuple[Hash, U32, Sender])
+
+    @property
+    def sender(self) -> Sender:
+        return self._sender
 
     def sign(self, operation: Operation, deadline: int | None = None) -> Request:
         """An operation that no ledger could accept uses no sequence.
@@ -272,20 +254,27 @@ class Signer:
         From `deadline` on, in microseconds since 1970, the ledger can only refuse the request. It must still
         be submitted, since it has a sequence.
         """
-        nonce = None
-        if not self._hedged and deadline is None:
-            deadline = secrets.choice(_FAR_DEADLINES)
-        elif not self._hedged:
-            nonce = secrets.randbits(64)
         with self._lock:
-            body = _Body(self.sender, self.next_sequence, operation, deadline, nonce)
-            request = _sign(self._hedged or self._key, self._network, body)
+            body = _body_of(self._sender, self.next_sequence, operation, deadline)
+            request = _sign(self._hedged or self._key, self._network, body, randomised=True)
             self.next_sequence += 1
             return request
 
     def transfer(self, transfer: Transfer) -> Request:
+        """As `sign` does with one transfer. A busy program signs little else, so it is packed at once."""
+        payer, payee, amount, reference = transfer.payer, transfer.payee, transfer.amount, transfer.reference
+        is_plain = type(payer) is type(payee) is type(amount) is int and type(reference) is bytes
+        if self._hedged and is_plain and len(reference) == 16 and not (payer | payee | amount) >> 64:
+            with self._lock:
+                if type(sequence := self.next_sequence) is int and not sequence >> 64:
+                    body = _LONE_TRANSFER.pack(
+                        sequence, _TRANSFERS_VARIANT, 0, 1, payer, payee, amount, reference
+                    )
+                    data = native.call(self._hedged._key, self._before_transfer, body)
+                    self.next_sequence = sequence + 1
+                    return Request._of(data)
         return self.sign(Transfers.of([transfer]))
 
     def void(self, sequence: int) -> Request:
         """Fills a gap, or races a request that is in doubt: the receipt shows which got the sequence."""
-        return _sign(self._key, self._network, _Body(self.sender, sequence, Void(), None))
+        return _sign(self._key, self._network, _body_of(self._sender, sequence, Void(), None))

@@ -1,16 +1,13 @@
 """An account statement is made of postings: the entries whose movements name the account."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Self, TypeVar
 
-from .codec import U64, require
+from .codec import I128, U64, require
 from .entry import Entry, PlacedHold
-from .errors import Invalid
 from .movement import Movement, movements
 from .operations import PaymentId
-from .proofs import Receipt
-from .records import Account
 from .request import Request
 
 K = TypeVar("K")
@@ -21,13 +18,13 @@ V = TypeVar("V")
 class Line:
     """One movement of money, as the account's holder sees it."""
 
-    position: int
-    epoch: int
-    time: int
+    position: U64
+    epoch: U64
+    time: U64
     movement: Movement
-    change: int
+    change: I128
     """Negative for a debit."""
-    balance: int
+    balance: U64
     """Afterwards. It is proved only in an `AccountStatement`."""
 
     @property
@@ -41,11 +38,11 @@ class Lines:
     """A page of a statement. Each transfer is proved; that none is left out is one node's word."""
 
     lines: list[Line]
-    through: int
+    through: U64
     """How far that node had read the log."""
-    next: int | None
+    next: U64 | None
     """Where the next page starts, unless this is the last."""
-    epoch: int
+    epoch: U64
     """The epoch that that node was in."""
 
 
@@ -58,57 +55,12 @@ class Listing(dict[K, V]):
 
 
 @dataclass(frozen=True)
-class Posting:
-    receipt: Receipt
-    before: U64
-    after: U64
-
-    def lines(self, account: int) -> list[Line]:
-        """Fails unless the entry moved the account's money, and leads from the one balance to the other."""
-        entry = self.receipt.entry
-        lines, balance = [], self.before
-        for movement in movements(entry):
-            if account in (movement.payer, movement.payee):
-                change = movement.change(account)
-                balance += change
-                lines.append(Line(entry.position, entry.epoch, entry.time, movement, change, balance))
-        if not lines:
-            raise Invalid("the entry did not move this account's money")
-        if balance != self.after or not all(0 <= line.balance < 1 << 64 for line in lines):
-            raise Invalid("the balances do not follow from the entry")
-        return lines
-
-
-@dataclass(frozen=True)
-class Postings:
-    page: tuple[Posting, ...]
-
-
-def lines_of(page: Sequence[Posting], account: int, start: int, reference: bytes | None) -> list[Line]:
-    """The lines of a page that was asked for from `start`. The caller verifies the receipts."""
-    lines: list[Line] = []
-    for posting in page:
-        if posting.receipt.entry.position < start:
-            raise Invalid("the entries are out of order")
-        own = posting.lines(account)
-        if reference is not None:
-            own = [line for line in own if line.movement.reference == reference]
-            if not own:
-                raise Invalid("the entry lacks that reference")
-        elif lines and lines[-1].balance != posting.before:
-            raise Invalid("the running balance skips")
-        lines += own
-        start = posting.receipt.entry.position + 1
-    return lines
-
-
-@dataclass(frozen=True)
 class Mark:
     """A position, and how many lines an account is known to have had through it. The default is the start."""
 
-    position: int = 0
-    postings: int = 0
-    last_line: int = 0
+    position: U64 = 0
+    postings: U64 = 0
+    last_line: U64 = 0
     """The time of the last of those lines. Only a period that begins later can be cut from what follows."""
 
     def __post_init__(self) -> None:
@@ -119,32 +71,17 @@ class Mark:
 class AccountStatement:
     """A statement in which the lines, their completeness and every balance are proved."""
 
-    opening: int
+    opening: U64
     lines: list[Line]
-    closing: int
+    closing: U64
     mark: Mark
     """Where it ends. Keep it, and the next statement has to read only what came after."""
-    time: int
+    time: U64
     """No line that is missing here can have this time or an earlier one."""
     start: Mark
     """Where it begins."""
-    epoch: int
+    epoch: U64
     """The epoch in which it was read."""
-
-    @classmethod
-    def prove(
-        cls, account: Account, epoch: int, position: int, time: int, since: Mark, lines: list[Line]
-    ) -> Self:
-        """`account` is verified at `position`, and `lines` are verified, different, and after `since`."""
-        if len(lines) != account.postings - since.postings:
-            raise Invalid("the lines are not as many as the account's postings; check the mark, or the node")
-        balance = account.balance
-        for line in reversed(lines):
-            if line.balance != balance:
-                raise Invalid("the running balance does not lead to the proved one")
-            balance -= line.change
-        mark = Mark(position, account.postings, lines[-1].time if lines else since.last_line)
-        return cls(balance, lines, account.balance, mark, time, since, epoch)
 
     def between(self, since: int, until: int) -> Self:
         """The part from `since` and before `until`, in microseconds since 1970.
@@ -175,17 +112,6 @@ class AccountStatement:
             raise ValueError("the mark lies inside the period or after it; give an earlier mark, or none")
         if time > self.time + 1:
             raise ValueError(f"the period is not over: the statement reaches only to time {self.time}")
-
-
-@dataclass(frozen=True)
-class Notice:
-    receipt: Receipt
-    accounts: tuple[U64, ...]
-
-
-@dataclass(frozen=True)
-class Notices:
-    page: tuple[Notice, ...]
 
 
 @dataclass(frozen=True)
