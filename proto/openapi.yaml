@@ -493,6 +493,12 @@ components:
         min_position:
           $ref: "#/components/schemas/Uint64"
           description: The highest position that the caller has seen. The answer is never older.
+        shares_proof:
+          type: boolean
+          description: The node may give `entries` in place of `postings` and `lines`.
+        since:
+          $ref: "#/components/schemas/Uint64"
+          description: A time in microseconds since 1970. If the account has entries from `from` on that are earlier, the page begins with the last of them.
     GetFeedRequest:
       type: object
       additionalProperties: false
@@ -511,6 +517,15 @@ components:
         accepts_lacking:
           type: boolean
           description: If the node lacks the page's first entry, give `lacking` in place of `HISTORY_MISSING`.
+        shares_proof:
+          type: boolean
+          description: The node may give `items` and `entries` in place of `notices`.
+        items_only:
+          type: boolean
+          description: Give only `items`.
+        wait_ms:
+          $ref: "#/components/schemas/Uint32"
+          description: If there is nothing new, hold the call for up to this long, and at most 4 s, and answer as soon as there is.
     GetAccountsRequest:
       type: object
       additionalProperties: false
@@ -661,7 +676,7 @@ components:
           $ref: "#/components/schemas/Uint64"
         position:
           $ref: "#/components/schemas/Uint64"
-          description: How far the node's index has read the log.
+          description: The position as of which the page is whole.
         postings:
           $ref: "#/components/schemas/Base64"
           description: A list of `Posting`s. They prove each entry, but neither the balances nor that no entry is left out.
@@ -672,6 +687,12 @@ components:
         next:
           $ref: "#/components/schemas/Uint64"
           description: The position to ask for next, or 0 if this is the last page.
+        entries:
+          $ref: "#/components/schemas/Base64"
+          description: No bytes, or else the page, as a `ScatteredEntries` and then its `CommitProof`.
+        lines_left:
+          $ref: "#/components/schemas/Uint64"
+          description: How many lines the account has from the start of the page through `position`. Nothing proves it.
     Line:
       type: object
       required: [position, debit, credit, balance, kind, time, index]
@@ -715,13 +736,25 @@ components:
           description: The commit proof's.
         notices:
           $ref: "#/components/schemas/Base64"
-          description: A list of `Notice`s. If there is no `lacking`, it is empty only if there is nothing new.
+          description: A list of `Notice`s. If there are no `items` or `lacking`, it is empty only if there is nothing new.
         proof:
           $ref: "#/components/schemas/Base64"
           description: A `ListProof`. It proves whose the accounts are, and that no entry is left out.
         lacking:
           $ref: "#/components/schemas/Base64"
           description: No bytes, or else the page, as a list of `Item`s whose entries the node lacks. Pass only those that the ledger proves to be waived.
+        items:
+          $ref: "#/components/schemas/Base64"
+          description: No bytes, or else the page, as a list of `Item`s.
+        entries:
+          $ref: "#/components/schemas/Base64"
+          description: A `ScatteredEntries` with the entry of each of the `items`, under the proof's commit proof.
+        items_left:
+          $ref: "#/components/schemas/Uint64"
+          description: How many items follow the page. Nothing proves it.
+        lost_until:
+          $ref: "#/components/schemas/Uint64"
+          description: With `HISTORY_MISSING` and a `proof`, if the entry at `from` is lost, the first position after it that is not.
     AccountsResponse:
       type: object
       required: [epoch, position, accounts, proof]

@@ -14,3 +14,5 @@ This stays open, and `a_feed_that_waived_entries_name_is_served_from_after_them_
 **Tests.** `waived_statements`. Its first test used to wait for the `TROUBLE` that stood in for this fix. It now holds the rebuilt lines against those of the original index.
 
 **Cost.** Once: a reading of the state, two of the log after the gap, and about 100 bytes of memory for each account that has moved since the gap began. A page of a feed or a search by reference makes one more look-up.
+
+**Closed** by [2741](../2741-reading-follows-its-answer.md#a-feed-after-a-waiver). The node proves a feed again from the first item that comes with a block, and the SDK reads the stretch before that from the log.

@@ -173,8 +173,8 @@ impl Calls {
     async fn feed(&self, owner: ClientId, from: Position, timeout: Duration) -> Result<Entries, Failure> {
         let client = self.client()?;
         let mut feed = self.feeds.take(&(owner, from)).unwrap_or_else(|| client.feed(owner, from));
-        let notices = feed.poll_entries(timeout).await?;
-        let entries = notices.into_iter().map(|notice| (notice.receipt.entry, notice.accounts)).collect();
+        let entries =
+            feed.poll_entries(timeout).await?.into_iter().map(|it| (it.entry, it.accounts)).collect();
         let (next, (epoch, position)) = (feed.position(), feed.as_of().expect("it has read a page"));
         self.feeds.put((owner, next), feed);
         Ok(Entries { entries, next, epoch, position })

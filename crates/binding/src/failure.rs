@@ -156,6 +156,7 @@ impl From<StatementError> for Failure {
         match error {
             StatementError::Call(error) => error.into(),
             StatementError::UnknownAccount(_) => Kind::NoAccount.because(error),
+            StatementError::NotCovered(_) => Kind::Malformed.because(error),
             StatementError::Unproved(_) => Kind::Invalid.because(error),
         }
     }

@@ -3,11 +3,11 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::{FeedItem, Lines};
+use epochal_client::{FeedItem, Lines, Period, ProvedPeriod, StatementError};
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, CounterTransfer, Currency, CurrencyStatus, Line, Mark,
-    Movement, MovementKind, NotCovered, Position, Reference, Time,
+    Account, AccountId, ClientId, CounterTransfer, Currency, CurrencyStatus, Line, Mark, Movement,
+    MovementKind, NotCovered, Position, Reference, Time,
 };
 use serde_json::json;
 
@@ -29,7 +29,7 @@ pub struct Args {
     /// Only the lines before this date or time, such as a day's cut-off. The closing balance is as of then
     #[arg(long, value_name = "WHEN", value_parser = parse_time)]
     until: Option<Time>,
-    /// The mark that ended an earlier statement. Without it, the proof reads the account's whole history
+    /// The mark that ended an earlier statement. The statement then begins there
     #[arg(long, value_name = "MARK")]
     after: Option<Mark>,
     /// Print CSV, with amounts in major units
@@ -64,27 +64,29 @@ impl Args {
         session @ Session { client, timeout, .. }: &Session,
         printer: &Printer,
     ) -> Result<()> {
+        let period = Period { after: self.after.unwrap_or_default(), since: self.since, until: self.until };
         let mut period =
-            client.proved_statement(self.account, self.after.unwrap_or_default(), *timeout).await?;
+            client.proved_period(self.account, period, *timeout).await.map_err(|error| match error {
+                StatementError::NotCovered(why) => anyhow::Error::from(why),
+                error => error.into(),
+            })?;
         session.save_progress()?;
-        let (now, epoch, position) = (period.time, period.epoch, period.mark.position);
+        let ProvedPeriod {
+            opening, closing, mark, lines, epoch, position, time: now, is_over: is_final, ..
+        } = period;
         // CSV has no place to say that a closing balance is only that of the day so far.
-        let is_final = self.until.is_some_and(|until| until.0.saturating_sub(1) <= now.0);
         ensure!(is_final || self.until.is_none() || !self.csv, NotCovered::NotOver);
-        if let Some(until) = self.until.filter(|_| is_final) {
-            period = period.before(until)?;
-        }
-        if let Some(since) = self.since {
-            period = period.since(since)?;
-        }
-        let AccountStatement { opening, lines, closing, mark, .. } = period;
 
         printer.heading()?;
         printer.total("opening", opening)?;
-        lines.iter().try_for_each(|line| printer.line(line))?;
+        while output::has_reader()
+            && let Some(page) = period.next_page().await?
+        {
+            page.lines.iter().try_for_each(|line| printer.line(line))?;
+        }
         let summary = json!({
             "opening_balance": opening, "closing_balance": closing, "currency": printer.currency.currency,
-            "lines": lines.len(), "mark": mark, "final": is_final, "epoch": epoch, "position": position,
+            "lines": lines, "mark": mark, "final": is_final, "epoch": epoch, "position": position,
         });
         printer.close(closing, summary)?;
         if !output::has_reader() {
@@ -95,9 +97,8 @@ impl Args {
             _ => String::new(),
         };
         printer.output.remark(format_args!(
-            "{} line(s), as of epoch {epoch}, position {position}. Each is proved, as are the balances and that none is left out.{state} \
-             To go on from here, give --after {mark}",
-            lines.len()
+            "{lines} line(s), as of epoch {epoch}, position {position}. Each is proved, as are the balances and that none is left out.{state} \
+             To go on from here, give --after {mark}"
         ));
         Ok(())
     }

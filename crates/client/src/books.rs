@@ -1,36 +1,20 @@
-//! Reads for keeping books: the currencies, a client's accounts, and statements that are proved to be complete.
+//! Reads for keeping books: the currencies, and a client's accounts.
 
 use std::time::Duration;
 
 use epochal_api::{GetAccountsRequest, GetCurrencyRequest};
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, Currency, CurrencyStatus, Epoch, Invalid, Item, ListId,
-    ListProof, Mark, Position, codec, state_tree,
+    Account, AccountId, ClientId, Currency, CurrencyStatus, Epoch, Item, LedgerHead, ListId, ListProof,
+    Position, codec, state_tree,
 };
-use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::paging::{Page, Subject};
-use crate::read_ahead::ReadAhead;
 use crate::transport::attempt::AttemptError;
 use crate::{Client, Error, VerifiedBalance};
 
 /// How many balances are read at once for a list.
 const READS_AT_ONCE: usize = 64;
-
-/// Why there is no proved statement.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum StatementError {
-    /// A call failed.
-    #[error(transparent)]
-    Call(#[from] Error),
-    /// It is proved that there is no such account.
-    #[error("there is no account {0}")]
-    UnknownAccount(AccountId),
-    /// Every node left lines out or gave false balances, or else the mark is not this account's.
-    #[error("the statement cannot be proved, since {0}; check the mark, or add an endpoint")]
-    Unproved(#[from] Invalid),
-}
 
 /// A list that takes several reads, and a proved point of the log that none of them is older than.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -119,10 +103,24 @@ impl Client {
         from: AccountId,
         deadline: Duration,
     ) -> Result<Listing<(AccountId, VerifiedBalance)>, Error> {
-        let (admitted_at, seen) = (self.admit(deadline).await?, self.min_position()?);
+        let admitted_at = self.admit(deadline).await?;
+        let (numbers, head) = self.account_numbers(owner, from, deadline).await?;
+        let read = |id| async move { Ok::<_, Error>((id, self.balance(id, deadline).await?)) };
+        let items = stream::iter(numbers).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
+    }
+
+    /// The numbers alone, and the ledger head under which they are proved.
+    pub(crate) async fn account_numbers(
+        &self,
+        owner: ClientId,
+        from: AccountId,
+        deadline: Duration,
+    ) -> Result<(Vec<AccountId>, LedgerHead), Error> {
+        let seen = self.min_position()?;
         let call = GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
         let subject = Subject::List(ListId::Accounts(owner));
-        let listed = self.ask_for_page(subject, from.0, deadline, |client, connection| async move {
+        self.ask_for_page(subject, from.0, deadline, |client, connection| async move {
             let answer = connection.api()?.get_accounts(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             if answer.accounts.len() > crate::limits::MAX_LISTED_ACCOUNTS {
@@ -138,56 +136,7 @@ impl Client {
             let has_more = items > 0 && !proof.path.is_empty();
             let is_scant = has_more && items < crate::limits::MAX_LISTED_ACCOUNTS;
             Ok(Page { content: (numbers, head), items, next, has_more, is_scant, head: 0 })
-        });
-        let (numbers, head) = listed.await?;
-        let read = |id| async move { Ok::<_, Error>((id, self.balance(id, deadline).await?)) };
-        let items = stream::iter(numbers).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-        self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
-    }
-
-    /// All of an account's lines after a mark, with proof that none is missing and that every balance is true.
-    ///
-    /// Cut a business day out of it with [`AccountStatement::before`], and keep that day's mark for the next call.
-    /// `Mark::default()` reads the account's whole history. `deadline` applies to each page.
-    pub async fn proved_statement(
-        &self,
-        id: AccountId,
-        since: Mark,
-        deadline: Duration,
-    ) -> Result<AccountStatement, StatementError> {
-        let admitted_at = self.admit(deadline).await?;
-        let (reading, _) = self.read(id, since.position, deadline).await?;
-        let usual = self.prove_statement(id, &reading, since, deadline).await;
-        if let Err(StatementError::Unproved(_)) = usual {
-            // No page shows who left a line out, and the pages may have come from several nodes.
-            // They are asked at once, since the liar could take its time over each line.
-            let each = self.at_each_endpoint();
-            let mut proofs: FuturesUnordered<_> =
-                each.iter().map(|alone| alone.prove_statement(id, &reading, since, deadline)).collect();
-            while let Some(proved) = proofs.next().await {
-                if proved.is_ok() {
-                    return self.release(admitted_at, proved);
-                }
-            }
-        }
-        self.release(admitted_at, usual)
-    }
-
-    async fn prove_statement(
-        &self,
-        id: AccountId,
-        reading: &VerifiedBalance,
-        since: Mark,
-        deadline: Duration,
-    ) -> Result<AccountStatement, StatementError> {
-        let account = reading.account.ok_or(StatementError::UnknownAccount(id))?;
-        let (mut lines, mut next, ahead) = (Vec::new(), Some(since.position.next()), ReadAhead::new());
-        while let Some(from) = next.filter(|from| *from <= reading.position) {
-            let limit = if lines.is_empty() { 0 } else { crate::limits::LONG_PAGE_ENTRIES };
-            let page = self.lines(id, None, from, limit, Some(&ahead), deadline).await?;
-            lines.extend(page.lines.into_iter().filter(|line| line.position <= reading.position));
-            next = page.next;
-        }
-        Ok(AccountStatement::prove(&account, reading.epoch, reading.position, reading.time, since, lines)?)
+        })
+        .await
     }
 }

@@ -5,13 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::problem::Code;
-use epochal_api::{
-    GetLogRequest, GetReceiptRequest, GetStatementRequest, GetStatusRequest, StatementResponse,
-    StatusResponse,
-};
+use epochal_api::{GetLogRequest, GetReceiptRequest, GetStatusRequest, StatusResponse};
 use epochal_protocol::{
-    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Position, Posting,
-    ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
+    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, LogPage, Position, ProvedEntries,
+    Receipt, Request, RequestId, codec, state_tree,
 };
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -19,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::paging::{Page, Readers, Subject, is_scant};
 use crate::policy::Gauges;
-use crate::read_ahead::{ReadAhead, aside};
+use crate::read_ahead::aside;
 use crate::transport::access::Options;
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
@@ -64,19 +61,6 @@ impl Subscriber for Routes {
         submissions.follow_pool();
         reads.follow_pool();
     }
-}
-
-/// A page of an account's statement. Each transfer is proved; that none is left out is one node's word.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Lines {
-    /// The oldest is first.
-    pub lines: Vec<Line>,
-    /// The epoch that that node was in.
-    pub epoch: Epoch,
-    /// How far that node had read the log.
-    pub through: Position,
-    /// Where the next page begins, unless this is the last.
-    pub next: Option<Position>,
 }
 
 impl Client {
@@ -438,78 +422,6 @@ impl Client {
             })
         };
         self.ask_for_page(Subject::Log, from.0, deadline, attempt).await
-    }
-
-    /// What moved the account's money from that position on, or only the transfers with that reference. A page
-    /// has the lines of at most `limit` entries, unless that is 0. Some endpoint must keep statements.
-    pub async fn statement(
-        &self,
-        account: AccountId,
-        reference: Option<Reference>,
-        from: Position,
-        limit: u32,
-        deadline: Duration,
-    ) -> Result<Lines, Error> {
-        self.lines(account, reference, from, limit, None, deadline).await
-    }
-
-    /// Only a statement that is read to its end, and then proved to be whole, has something to read `ahead`.
-    pub(crate) async fn lines(
-        &self,
-        account: AccountId,
-        reference: Option<Reference>,
-        from: Position,
-        limit: u32,
-        ahead: Option<&Arc<ReadAhead<StatementResponse>>>,
-        deadline: Duration,
-    ) -> Result<Lines, Error> {
-        let seen = self.min_position()?;
-        let subject = if ahead.is_some() { Subject::Statement(account) } else { Subject::Selection };
-        let ask = move |connection: Arc<Connection>, from| async move {
-            let call = GetStatementRequest {
-                account: account.0,
-                from,
-                limit,
-                reference: reference.map(|reference| reference.to_string()).unwrap_or_default(),
-                min_position: seen.0,
-            };
-            Ok::<_, AttemptError>(connection.api()?.get_statement(call).await?.into_inner())
-        };
-        let attempt = move |client: Self, connection: Arc<Connection>, ahead: Option<Arc<ReadAhead<_>>>| async move {
-            let serves = |answer: &StatementResponse| answer.problem.is_none() && answer.position >= seen.0;
-            let call = ask(connection.clone(), from.0);
-            let answer = match &ahead {
-                Some(ahead) => ahead.take_or(&connection, from.0, serves, call).await?,
-                None => call.await?,
-            };
-            AttemptError::if_any(answer.problem)?;
-            let bytes = answer.postings.len();
-            let reads_ahead = answer.next > 0
-                && bytes >= limits::LARGE_PAGE_BYTES
-                && ahead.is_some_and(|ahead| {
-                    ahead.start(connection.clone(), answer.next, ask(connection.clone(), answer.next))
-                });
-            let postings: Vec<Posting> =
-                aside(reads_ahead, move || Ok(codec::decode(&answer.postings)?)).await?;
-            let postings =
-                client.verify(postings, |posting| &posting.receipt, reads_ahead, &connection).await?;
-            let lines = lines_of(&postings, account, from, reference)?;
-            let (through, next) =
-                (Position(answer.position), (answer.next > 0).then_some(Position(answer.next)));
-            let last = lines.last().map(|line| line.position);
-            if through < seen || next.is_some_and(|next| last.is_none_or(|last| next <= last)) {
-                return Err(AttemptError::Invalid(
-                    "the statement is older than was asked, or does not go on".into(),
-                ));
-            }
-            client.has_verified(last.unwrap_or_default());
-            let (items, has_more) = (postings.len(), next.is_some());
-            let is_scant = has_more && is_scant(items, limit, bytes);
-            let content = Lines { lines, epoch: Epoch(answer.epoch), through, next };
-            Ok(Page { content, items, next: answer.next, has_more, is_scant, head: 0 })
-        };
-        let attempt = |client, connection| attempt(client, connection, ahead.cloned());
-        self.ask_for_page(subject, from.0, deadline, attempt).await
     }
 
     /// A page of consecutive checkpoints; none if that epoch has not closed. Each is one that trust holds or

@@ -4,26 +4,33 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_api::problem::Code;
-use epochal_api::{FeedResponse, GetFeedRequest, Problem};
+use epochal_api::FeedResponse;
 use epochal_protocol::{
-    AccountId, ClientId, Epoch, Hold, Item, LedgerHead, ListId, ListProof, Movement, Notice, PaymentId,
-    Position, Time, codec,
+    AccountId, ClientId, Entry, Epoch, Hold, Movement, Notice, PaymentId, Position, Time,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::feed_page::{Content, FeedCall, FeedEntry, Form, Page, Patience};
+use crate::feed_scan::Scan;
 use crate::heads::Question;
-use crate::paging::{self, Subject, is_scant};
-use crate::read_ahead::{ReadAhead, aside};
-use crate::transport::attempt::AttemptError;
+use crate::policy::Validator;
+use crate::read_ahead::ReadAhead;
 use crate::transport::connection::Connection;
-use crate::transport::endpoint::Endpoint;
-use crate::{Client, Error, limits};
+use crate::{Client, Code, Error, limits};
 
-/// How long [`Feed::next`] waits before it asks again.
-const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// How long it gives each attempt.
+/// How long [`Feed::next`] waits at one endpoint before it asks the others too, and how long it gives each attempt.
+const WAIT: Duration = Duration::from_secs(1);
 const ATTEMPT: Duration = Duration::from_secs(30);
+/// No node holds a call for longer.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// An endpoint that holds a call for this much longer than it was asked to is passed over.
+const WAIT_GRACE: Duration = Duration::from_secs(1);
+/// A wait that brings nothing takes at least this long, though its endpoint holds no calls.
+const LEAST_WAIT: Duration = Duration::from_millis(25);
+/// After this long a page is asked for in the usual way again, so that a feed returns to the preferred endpoint.
+const SOURCE_LIFE: Duration = Duration::from_secs(5);
+/// The longest that other endpoints are tried before a feed is read from the log.
+const SCAN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// One movement that names one of the client's accounts. Both the movement and the ownership are proved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -47,7 +54,11 @@ pub struct FeedItem {
 impl FeedItem {
     /// The items of one entry of a feed.
     pub fn all_of(Notice { receipt, accounts }: &Notice) -> Vec<Self> {
-        let (entry, mut items) = (&receipt.entry, Vec::new());
+        Self::of(&receipt.entry, accounts)
+    }
+
+    fn of(entry: &Entry, accounts: &[AccountId]) -> Vec<Self> {
+        let mut items = Vec::new();
         let (position, epoch, time, placed) = (entry.position, entry.epoch, entry.time, entry.hold_placed());
         for movement in entry.movements() {
             for account in movement.accounts().filter(|account| accounts.binary_search(account).is_ok()) {
@@ -65,6 +76,13 @@ impl FeedItem {
     }
 }
 
+impl FeedEntry {
+    /// Its movements that name the client's accounts.
+    pub fn items(&self) -> Vec<FeedItem> {
+        FeedItem::of(&self.entry, &self.accounts)
+    }
+}
+
 /// The payments and holds of one client's accounts, in the order of the log.
 ///
 /// Each page is proved to leave nothing out, so one honest endpoint that keeps statements is enough.
@@ -78,6 +96,10 @@ pub struct Feed {
     ahead: Option<Arc<ReadAhead<FeedResponse>>>,
     /// Keeps a connection to each endpoint open from one poll to the next.
     witnesses: Vec<Arc<Connection>>,
+    /// Where to wait for news, and until when. It is there while the latest page was the last.
+    source: Option<(Arc<Connection>, Instant)>,
+    /// It is there while the feed is read from the log.
+    scan: Option<Scan>,
 }
 
 /// What [`Feed::next_page_past_waivers`] gives.
@@ -86,18 +108,8 @@ pub enum FeedPage {
     /// The next entries, each with its receipt, or none if there is nothing new.
     Notices(Vec<Notice>),
     /// The positions of the feed's next entries, of which there is at least one. Each is waived, and the endpoint lacks it, so
-    /// what it moved cannot be told.
+    /// what it moved cannot be told. If no index saw which of some waived entries were the feed's, this has the last of them all.
     Waived(Vec<Position>),
-}
-
-/// One node's verified answer. It has notices or waived positions, and never both.
-struct Page {
-    notices: Vec<Notice>,
-    waived: Vec<Position>,
-    head: LedgerHead,
-    /// Whether the feed had no more under that head.
-    is_last: bool,
-    source: Arc<Endpoint>,
 }
 
 impl Client {
@@ -111,6 +123,8 @@ impl Client {
             through: Position(0),
             ahead: None,
             witnesses: Vec::new(),
+            source: None,
+            scan: None,
         }
     }
 }
@@ -134,9 +148,15 @@ impl Feed {
     /// Waits for at least one item, however long that takes. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Vec<FeedItem>, Error> {
         loop {
-            match self.poll(ATTEMPT).await {
+            let news = match self.poll(ATTEMPT).await {
+                Ok(items) if items.is_empty() => {
+                    self.next_entries(WAIT, ATTEMPT).await.map(|it| items_of(&it))
+                }
+                polled => polled,
+            };
+            match news {
                 Ok(items) if !items.is_empty() => return Ok(items),
-                Ok(_) | Err(Error::Unknown { .. }) => tokio::time::sleep(POLL_PERIOD).await,
+                Ok(_) | Err(Error::Unknown { .. }) => tokio::time::sleep(LEAST_WAIT).await,
                 Err(error) => return Err(error),
             }
         }
@@ -144,50 +164,97 @@ impl Feed {
 
     /// The next items, or none if there is nothing new. All the items of one entry come together.
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
-        Ok(self.poll_entries(deadline).await?.iter().flat_map(FeedItem::all_of).collect())
+        Ok(items_of(&self.poll_entries(deadline).await?))
     }
 
     /// The same as whole entries.
-    pub async fn poll_entries(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
+    pub async fn poll_entries(&mut self, deadline: Duration) -> Result<Vec<FeedEntry>, Error> {
         let began = Instant::now();
         let left = || deadline.saturating_sub(began.elapsed());
         let admitted_at = self.client.admit(deadline).await?;
-        let mut page = self.fetch(&[], left()).await?;
+        // A first page is short, since its caller may want no more.
+        let form = if self.ahead.is_some() { Form::Entries } else { Form::Receipts };
+        let mut page = self.fetch(form, &[], left()).await?;
         if page.is_last {
             // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
             self.connect_to_all();
-            let question = Question::Newer { than: page.source.clone() };
+            let question = Question::Newer { than: page.source.endpoint.clone() };
             self.client
                 .see_heads(&self.witnesses, question, limits::BACKGROUND_TIMEOUT.min(left() / 2))
                 .await;
             self.client.network().check_trust()?;
             if self.client.seen() > page.head.position {
-                match self.fetch(&[], left()).await {
-                    Ok(newer) if newer.notices.len() >= page.notices.len() => page = newer,
+                match self.fetch(form, &[], left()).await {
+                    Ok(newer) if newer.content.len() >= page.content.len() => page = newer,
                     Ok(_) | Err(Error::Unknown { .. }) => {}
                     Err(error) => return Err(error),
                 }
             }
         }
         let page = self.client.release(admitted_at, Ok::<_, Error>(page))?;
-        Ok(self.pass(page))
+        Ok(self.pass(page).into_entries())
     }
 
     /// The next entries, each with its receipt. It asks one endpoint, where [`Self::poll`] waits for most.
     /// But that one can keep back whatever is later than all that the client has seen, so call [`Self::ask_all`] beside it.
     pub async fn next_page(&mut self, deadline: Duration) -> Result<Vec<Notice>, Error> {
-        let page = self.fetch(&[], deadline).await?;
-        Ok(self.pass(page))
+        let page = self.fetch(Form::Receipts, &[], deadline).await?;
+        Ok(self.pass(page).into_notices())
     }
 
-    /// The same, but it goes on past entries that the ledger proves to be [waived](Client::waived), and past no others.
+    /// As [`Self::next_page`], but several times as fast, since the entries share one proof and have no receipts.
+    ///
+    /// If there is nothing new, the endpoint holds the call for up to `wait`, or 4 s, and answers as soon as there is. `deadline`
+    /// comes on top of that. Dropping the future loses nothing.
+    pub async fn next_entries(
+        &mut self,
+        wait: Duration,
+        deadline: Duration,
+    ) -> Result<Vec<FeedEntry>, Error> {
+        let (began, wait) = (Instant::now(), wait.min(LONGEST_WAIT));
+        self.source.take_if(|(source, until)| {
+            began >= *until
+                || !self.client.pool().endpoints().iter().any(|listed| listed.is(&source.endpoint))
+        });
+        if self.source.is_none() || wait.is_zero() {
+            let page = self.fetch(Form::Entries, &[], deadline).await?;
+            let entries = self.pass(page).into_entries();
+            if !entries.is_empty() || wait.is_zero() {
+                return Ok(entries);
+            }
+        }
+        let page = match self.wait_at_source(wait, deadline).await? {
+            Some(page) => page,
+            None => self.fetch(Form::Entries, &[], (wait + deadline).saturating_sub(began.elapsed())).await?,
+        };
+        if page.content.len() == 0 {
+            sleep_until(began + wait.min(LEAST_WAIT)).await;
+        }
+        Ok(self.pass(page).into_entries())
+    }
+
+    /// Asks the endpoint that gave the last page, and gives `None` if it fails. The usual call would take a wait for a failure.
+    async fn wait_at_source(&mut self, wait: Duration, deadline: Duration) -> Result<Option<Page>, Error> {
+        let (client, admitted_at) = (&self.client, self.client.admit(deadline).await?);
+        let Some((source, _)) = self.source.clone() else { return Ok(None) };
+        client.verifier().poll_if_due();
+        let call =
+            FeedCall { wait, ..FeedCall::new(self.owner, self.next, client.min_position()?, Form::Entries) };
+        let answer = timeout(wait + WAIT_GRACE.min(deadline / 2), call.attempt(client.clone(), source)).await;
+        let page = answer.ok().and_then(Result::ok).filter(|page| !page.is_scant).map(|page| page.content);
+        self.source.take_if(|_| page.is_none());
+        client.release(admitted_at, Ok(page))
+    }
+
+    /// As [`Self::next_page`], but it goes on past entries that the ledger proves to be [waived](Client::waived), and past no others.
     ///
     /// One endpoint may lack a waived entry that another still has. So call this only once [`Self::next_page`] has failed.
     pub async fn next_page_past_waivers(&mut self, deadline: Duration) -> Result<FeedPage, Error> {
-        let page = self.fetch(&self.client.waived(deadline).await?, deadline).await?;
-        let waived = page.waived.clone();
-        let notices = self.pass(page);
-        Ok(if waived.is_empty() { FeedPage::Notices(notices) } else { FeedPage::Waived(waived) })
+        let page = self.fetch(Form::Receipts, &self.client.waived(deadline).await?, deadline).await?;
+        Ok(match self.pass(page) {
+            Content::Waived(waived) => FeedPage::Waived(waived),
+            content => FeedPage::Notices(content.into_notices()),
+        })
     }
 
     /// Asks every endpoint how far the log has come. No later page, of any of the client's feeds, is older than what they prove. It
@@ -214,112 +281,60 @@ impl Feed {
         self.witnesses = pool.endpoints().iter().map(|endpoint| pool.connection(endpoint)).collect();
     }
 
-    fn pass(&mut self, page: Page) -> Vec<Notice> {
-        let last =
-            page.notices.last().map(|last| last.receipt.entry.position).or(page.waived.last().copied());
-        self.next = last.map_or(self.next, Position::next);
+    fn pass(&mut self, page: Page) -> Content {
+        self.next = self.next.max(page.next);
         self.ahead = (!page.is_last).then(|| self.ahead.take().unwrap_or_else(ReadAhead::new));
+        let known = self.source.take().filter(|(known, _)| Arc::ptr_eq(known, &page.source));
+        self.source = page.is_last.then(|| known.unwrap_or((page.source, Instant::now() + SOURCE_LIFE)));
         self.as_of = Some((page.head.epoch, page.head.position));
         self.through = if page.is_last { page.head.position } else { Position(self.next.0 - 1) };
-        page.notices
+        page.content
     }
 
     /// Reads the next page. It may be of items without their entries, if those lie in these proved `waivers`.
-    async fn fetch(&self, waivers: &[Range<Position>], deadline: Duration) -> Result<Page, Error> {
-        let (accepts_lacking, waivers) = (!waivers.is_empty(), Arc::<[_]>::from(waivers));
-        let (client, owner, from, seen) = (&self.client, self.owner, self.next, self.client.min_position()?);
-        let limit = if self.ahead.is_some() { limits::LONG_PAGE_ENTRIES } else { 0 };
-        let ask = move |connection: Arc<Connection>, from| async move {
-            let call = GetFeedRequest { client: owner.0, from, limit, min_position: seen.0, accepts_lacking };
-            Ok::<_, AttemptError>(connection.api()?.get_feed(call).await?.into_inner())
-        };
-        let attempt = move |client: Client,
-                            connection: Arc<Connection>,
-                            ahead: Option<Arc<ReadAhead<_>>>,
-                            waivers: Arc<[_]>| async move {
-            let serves = |answer: &FeedResponse| answer.problem.is_none() && answer.position >= seen.0;
-            let call = ask(connection.clone(), from.0);
-            let answer = match &ahead {
-                Some(ahead) => ahead.take_or(&connection, from.0, serves, call).await?,
-                None => call.await?,
-            };
-            AttemptError::if_any(answer.problem)?;
-            let (bytes, proof): (_, ListProof) = (answer.notices.len(), codec::decode(&answer.proof)?);
-            if accepts_lacking && !answer.lacking.is_empty() {
-                let head = client.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
-                let items: Vec<Item> = codec::decode(&answer.lacking)?;
-                proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
-                client.has_verified(head.position);
-                let waived = waived_prefix(&items, &waivers)?;
-                let (next, items) = (waived.last().map_or(from, |last| last.next()).0, waived.len());
-                let source = connection.endpoint.clone();
-                let content = Page { notices: Vec::new(), waived, head, is_last: false, source };
-                return Ok(paging::Page { content, items, next, has_more: true, is_scant: false, head: 0 });
+    async fn fetch(
+        &mut self,
+        form: Form,
+        waivers: &[Range<Position>],
+        deadline: Duration,
+    ) -> Result<Page, Error> {
+        let began = Instant::now();
+        let left = || deadline.saturating_sub(began.elapsed());
+        loop {
+            if let Some(scan) = self.scan.as_ref().filter(|scan| self.next <= scan.head.position) {
+                // The log may have come to lost entries, of which only an index can tell.
+                let page = scan.read(&self.client, self.next, form, left()).await.inspect_err(|error| {
+                    self.scan.take_if(|_| {
+                        matches!(error, Error::Unknown { code: Some(Code::HistoryMissing), .. })
+                    });
+                })?;
+                if page.content.len() > 0 {
+                    return Ok(page);
+                }
+                self.next = page.next;
+                continue;
             }
-            let notices: Vec<Notice> = codec::decode(&answer.notices)?;
-            let is_last = notices.is_empty() || proof.path.is_empty();
-            // That position is not proved yet, so it may be the greatest.
-            let next = notices.last().map_or(from.0, |last| last.receipt.entry.position.0.saturating_add(1));
-            let reads_ahead = !is_last
-                && bytes >= limits::LARGE_PAGE_BYTES
-                && ahead.is_some_and(|ahead| {
-                    ahead.start(connection.clone(), next, ask(connection.clone(), next))
-                });
-            let head = client.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
-            let verify_list = move || {
-                let items = Vec::from_iter(notices.iter().map(Notice::item));
-                proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
-                Ok(notices)
+            let known_count = self.scan.as_ref().map(|scan| scan.count);
+            let call = FeedCall {
+                waivers: waivers.into(),
+                // An answer that is read ahead may be taken by a call that accepts nothing lacking.
+                ahead: self.ahead.clone().filter(|_| waivers.is_empty()),
+                patience: Some(Patience { until: began + SCAN_PATIENCE.min(deadline / 4), known_count }),
+                ..FeedCall::new(self.owner, self.next, self.client.min_position()?, form)
             };
-            let notices = aside(reads_ahead, verify_list).await?;
-            // Now, since a receipt may be of a later epoch, and the position would then be kept with that one.
-            client.has_verified(head.position);
-            let notices = client.verify(notices, |notice| &notice.receipt, reads_ahead, &connection).await?;
-            let items = notices.len();
-            let is_scant = !is_last && is_scant(items, 0, bytes);
-            let content =
-                Page { notices, waived: Vec::new(), head, is_last, source: connection.endpoint.clone() };
-            Ok(paging::Page { content, items, next, has_more: !is_last, is_scant, head: 0 })
-        };
-        // An answer that is read ahead may be taken by a call that accepts nothing lacking.
-        let ahead = self.ahead.clone().filter(|_| !accepts_lacking);
-        let attempt = |client, connection| attempt(client, connection, ahead.clone(), waivers.clone());
-        client.ask_for_page(Subject::List(ListId::Feed(owner)), from.0, deadline, attempt).await
-    }
-}
-
-/// The positions of the first of these items, as far as they are waived. If the very first is not, another endpoint must give it.
-fn waived_prefix(items: &[Item], waivers: &[Range<Position>]) -> Result<Vec<Position>, AttemptError> {
-    let positions = items.iter().map(|item| Position(item.key));
-    let waived = Vec::from_iter(positions.take_while(|at| waivers.iter().any(|range| range.contains(at))));
-    match items.first() {
-        None => Err(AttemptError::Invalid("it names no item that it lacks".into())),
-        Some(Item { key, .. }) if waived.is_empty() => {
-            let message = format!("it lacks the entry at position {key}, which is not waived");
-            Err(AttemptError::Refused(Problem {
-                code: Code::HistoryMissing.into(),
-                message,
-                ..Problem::default()
-            }))
+            let page = call.ask(&self.client, left()).await?;
+            let Content::Unchained(count) = page.content else {
+                self.scan = None;
+                return Ok(page);
+            };
+            if known_count == Some(count) || self.next > page.head.position {
+                return Ok(Page { content: Content::Entries(Vec::new()), is_last: true, ..page });
+            }
+            self.scan = Some(Scan::begin(&self.client, self.owner, page, count, left()).await?);
         }
-        Some(_) => Ok(waived),
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_items_before_the_first_that_is_not_waived_are_passed() {
-        let waivers = [Position(3)..Position(6), Position(8)..Position(10)];
-        let passed = |keys: &[u64]| {
-            let items = Vec::from_iter(keys.iter().map(|&key| Item { key, accounts: Vec::new() }));
-            waived_prefix(&items, &waivers).map(|passed| passed.len()).map_err(|error| error.code())
-        };
-        assert_eq!(passed(&[3, 5, 9]), Ok(3));
-        assert_eq!(passed(&[5, 6, 8]), Ok(1));
-        assert_eq!(passed(&[2, 3]), Err(Some(Code::HistoryMissing)));
-        assert_eq!(passed(&[]), Err(None));
-    }
+fn items_of(entries: &[FeedEntry]) -> Vec<FeedItem> {
+    entries.iter().flat_map(FeedEntry::items).collect()
 }

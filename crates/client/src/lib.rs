@@ -22,7 +22,7 @@
 //! |---|---|
 //! | `client`, `signer`, `follower` | the calls that a program makes |
 //! | `opening` | profiles, and clients that keep their trust and position on disk |
-//! | `books`, `feed`, `outbox` | currencies and proved statements, a client's feed, and idempotency keys |
+//! | `books`, `period`, `feed`, `outbox` | currencies, proved statements, a client's feed, and idempotency keys |
 //! | `directory`, `sealing`, `sealer` | the members' listings, and payments' sealed details |
 //! | `bundler` | one signature for concurrent transfers |
 //! | [`resolver`] | the search for queued payments that can settle together |
@@ -59,6 +59,10 @@ mod error;
 #[cfg(feature = "transport")]
 mod feed;
 #[cfg(feature = "transport")]
+mod feed_page;
+#[cfg(feature = "transport")]
+mod feed_scan;
+#[cfg(feature = "transport")]
 mod follower;
 #[cfg(feature = "transport")]
 mod heads;
@@ -74,6 +78,8 @@ mod opening;
 mod outbox;
 #[cfg(feature = "transport")]
 mod paging;
+#[cfg(feature = "transport")]
+mod period;
 #[cfg(feature = "transport")]
 mod read_ahead;
 #[cfg(feature = "transport")]
@@ -91,6 +97,8 @@ mod signer;
 #[cfg(feature = "transport")]
 mod signing_key;
 #[cfg(feature = "transport")]
+mod statement_page;
+#[cfg(feature = "transport")]
 mod transport;
 #[cfg(feature = "transport")]
 mod trust;
@@ -99,24 +107,27 @@ mod verified;
 
 #[cfg(feature = "transport")]
 pub use {
-    books::{Listing, StatementError},
+    books::Listing,
     bundler::{Bundle, BundleError, Bundled, BundledReceipt, Bundler, StoreError},
-    client::{Client, Lines, status, status_with},
+    client::{Client, status, status_with},
     epochal_api::problem::Code,
     epochal_api::{GetStatusRequest, StatusResponse},
     epochal_protocol::Sequences,
     error::{Error, Rejection, Stage},
     feed::{Feed, FeedItem, FeedPage},
+    feed_page::FeedEntry,
     follower::Follower,
     imported::{import_operation, imported_from, imported_sequence},
     notes::{AccountLimits, Allowance},
     opening::{Profile, ProfileError, Session},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
+    period::{Period, ProvedPeriod, StatementError},
     record_lock::{PerProcess, set_lock_timeout},
     sealer::Sealer,
     sealing::{DecryptionKey, SealError, seal},
     signer::{ExpandedKey, Signer, randomised_body},
     signing_key::{ExternalKey, SignError, SigningKey},
+    statement_page::Lines,
     transport::access::Options,
     trust::file as trust_file,
     trust::network::{Network, now},

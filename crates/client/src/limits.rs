@@ -25,6 +25,8 @@ pub const MAX_LISTED_ACCOUNTS: usize = 1_000;
 pub const PAGE_ENTRIES: usize = 100;
 /// What a reader asks for once a page has shown that there is more.
 pub const LONG_PAGE_ENTRIES: u32 = 1_000;
+/// The same if the entries share one proof.
+pub const SHARED_PAGE_ENTRIES: u32 = 8_192;
 /// A page that an honest node has cut short for its size has far more bytes than this.
 pub const SCANT_PAGE_BYTES: usize = 32 << 10;
 /// While a page of at least this size is verified, the next is read ahead.

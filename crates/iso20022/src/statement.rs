@@ -12,12 +12,7 @@ use crate::xml;
 
 /// By how much a movement changes what an account has on hold.
 pub fn held_change(movement: &Movement, account: AccountId) -> i128 {
-    let amount = if movement.from == Some(account) { i128::from(movement.amount) } else { 0 };
-    match movement.kind {
-        MovementKind::Hold => amount,
-        MovementKind::Accept | MovementKind::Reject | MovementKind::Expire => -amount,
-        _ => 0,
-    }
+    movement.held_change(account)
 }
 
 /// A line of an account's statement.

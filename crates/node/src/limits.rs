@@ -131,22 +131,30 @@ pub const STATEMENT_ENTRIES: [usize; 2] = [100, 1_000];
 pub const PAGE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// The most accounts in one page of a client's list.
 pub const LISTED_ACCOUNTS: usize = 1_000;
-/// Threads that may be reading the index.
-pub const STATEMENT_READERS: usize = 4;
-/// How long a call waits for the index to catch up, or for a reader.
+/// The most entries on a page whose entries have no receipts of their own.
+pub const SHARED_PAGE_ENTRIES: usize = 8_192;
+/// The longest that a call for a feed is held while there is nothing new.
+pub const FEED_WAIT: Duration = Duration::from_secs(4);
+/// Threads that may be reading the index, and how many of them one credential may have.
+pub const STATEMENT_READERS: usize = 8;
+/// See [`STATEMENT_READERS`].
+pub const CREDENTIAL_READERS: usize = 2;
+/// The entries that the pages which are being made for one credential may have between them.
+pub const CREDENTIAL_PAGE_ENTRIES: usize = 2 * SHARED_PAGE_ENTRIES;
+/// How long a call waits for the index to catch up.
 pub const STATEMENT_TIMEOUT: Duration = Duration::from_millis(400);
-/// The lists whose proofs may wait for the index to reach them.
-pub const HELD_PROOFS: usize = 1_024;
-/// For how long such a proof is kept after its list was last asked for.
-pub const HELD_PROOF_LIFE: Duration = Duration::from_secs(5);
-/// How often the index polls at the head of the log. The pause lets it take several blocks at a time.
-pub const STATEMENT_POLL_PERIOD: Duration = Duration::from_millis(50);
+/// How often the index looks for work that nothing tells it of, such as history that has been fetched.
+pub const INDEX_TICK: Duration = Duration::from_millis(250);
+/// The most that the index's runs may take in memory, until they are filed.
+pub const INDEX_MEMORY_BYTES: u64 = 96 << 20;
+/// The index remembers the owners of so many new accounts, since the state's files show them only after a flush.
+pub const INDEX_NEWEST_ACCOUNTS: usize = 1 << 18;
+/// Each of the index's jobs gets one thread for every so many cores.
+pub const CORES_PER_INDEX_THREAD: usize = 2;
 /// How long an index that has failed waits before it tries again. The pause doubles with each failure.
 pub const STATEMENT_FIRST_PAUSE: Duration = Duration::from_secs(2);
 /// The longest such pause.
 pub const STATEMENT_LONGEST_PAUSE: Duration = Duration::from_secs(600);
-/// The page cache of the index's ledger. Its key-value store gets as much again.
-pub const STATEMENT_CACHE_BYTES: usize = 128 << 20;
 
 // The process.
 /// The consensus links get one thread for every so many cores.

@@ -90,7 +90,9 @@ fn run_once<M: Machine>(
     let (node_key, saved, auth) =
         (home.node_key()?, home.saved_trust()?, Arc::new(Auth::new(home, &config, descriptors, note_read)?));
     let paired = home.paired()?;
-    let statements = Statements::of(home, &config).map(|settings| Index::new(home, &settings)).transpose()?;
+    let statements = Statements::of(home, &config)
+        .map(|settings| Index::new(home, settings, config.cores()))
+        .transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
     let admin_port = config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;
@@ -180,9 +182,11 @@ fn run_once<M: Machine>(
         statements,
         &store,
     );
-    if let Some(index) = dispatcher.statements.clone() {
-        client_runtime.spawn(index.run(network, dispatcher.caller()));
-    }
+    let indexing = dispatcher
+        .statements
+        .as_ref()
+        .map(|it| it.start(network, store.clone(), lock.clone()))
+        .transpose()?;
     client_runtime.spawn(access_log::write(home.access_log(), noted_reads, dispatcher.caller()));
     client_runtime.spawn(succession::watch(dispatcher.caller(), key, lookout));
     client_runtime.spawn(health::watch(dispatcher.caller()));
@@ -225,6 +229,7 @@ fn run_once<M: Machine>(
     });
     let outcome = Driver { trust_file, clock, inbox, peers, cosigner, threads, metrics, dispatcher, replies }
         .run(machine);
+    drop(indexing);
     let outcome = match outcome {
         Err(Error::Conflict(_)) => Err(Error::Unsettled(home.conflict_file())),
         other => other,

@@ -90,7 +90,7 @@ impl AccountStatement {
 
     /// The part before `until`. With a cut-off as that, the closing balance is that day's.
     pub fn before(mut self, until: Time) -> Result<Self, NotCovered> {
-        self.check_covers(until)?;
+        self.start.covers(until, self.time)?;
         let end = self.lines.partition_point(|line| line.time < until);
         let later = self.lines.split_off(end);
         if let Some(first) = later.first() {
@@ -107,7 +107,7 @@ impl AccountStatement {
 
     /// The part from that time on.
     pub fn since(mut self, since: Time) -> Result<Self, NotCovered> {
-        self.check_covers(since)?;
+        self.start.covers(since, self.time)?;
         let earlier = self.lines.partition_point(|line| line.time < since);
         if let Some(last) = self.lines.drain(..earlier).next_back() {
             let postings = self.start.postings + earlier as u64;
@@ -116,12 +116,14 @@ impl AccountStatement {
         }
         Ok(self)
     }
+}
 
-    /// Whether the statement shows the balance just before that time.
-    fn check_covers(&self, time: Time) -> Result<(), NotCovered> {
-        if self.start.postings > 0 && time <= self.start.last_line {
+impl Mark {
+    /// Whether a statement that starts here, and has every line through the time `now`, shows the balance just before `time`.
+    pub fn covers(&self, time: Time, now: Time) -> Result<(), NotCovered> {
+        if self.postings > 0 && time <= self.last_line {
             Err(NotCovered::LateMark)
-        } else if time.0.saturating_sub(1) > self.time.0 {
+        } else if time.0.saturating_sub(1) > now.0 {
             Err(NotCovered::NotOver)
         } else {
             Ok(())

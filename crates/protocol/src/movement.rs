@@ -101,6 +101,16 @@ impl Movement {
         i128::from(self.amount) * (payer * is(self.from) + payee * is(self.to))
     }
 
+    /// By how much it changes what the account has on hold.
+    pub fn held_change(&self, account: AccountId) -> i128 {
+        let amount = if self.from == Some(account) { i128::from(self.amount) } else { 0 };
+        match self.kind {
+            MovementKind::Hold => amount,
+            MovementKind::Accept | MovementKind::Reject | MovementKind::Expire => -amount,
+            _ => 0,
+        }
+    }
+
     fn new(kind: MovementKind, from: Option<AccountId>, to: Option<AccountId>, amount: u64) -> Self {
         Self { kind, from, to, amount, reference: None, hold: None, original: None, index: 0 }
     }

@@ -2,12 +2,10 @@
 //!
 //! A receipt has a hash for each level of the log tree. Entries that are proved together share all but those between neighbours.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::log_tree::{Frontier, RangeProof, Subtree, cover};
-use crate::{CommitProof, Domain, Entry, Hash, Invalid, LedgerHead, ProvedEntries, Receipt};
+use crate::log_tree::{Frontier, cover};
+use crate::{Domain, Entry, Hash, Invalid, LedgerHead};
 
 /// Entries at any positions, with the proof that they stand there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,36 +16,9 @@ pub struct ScatteredEntries {
     pub between: Vec<Hash>,
 }
 
-impl From<ProvedEntries> for ScatteredEntries {
-    fn from(ProvedEntries { entries, proof }: ProvedEntries) -> Self {
-        Self { entries, between: [proof.before, proof.after].concat() }
-    }
-}
-
 impl ScatteredEntries {
     /// Verifies the entries under a trusted ledger head.
     pub fn verify(&self, head: &LedgerHead) -> Result<(), Invalid> {
-        self.rebuild(head, |_, _| ())
-    }
-
-    /// A receipt for each entry that is `wanted`. They are as true as the commit proof is.
-    pub fn receipts(
-        &self,
-        commit_proof: &CommitProof,
-        wanted: impl Fn(&Entry) -> bool,
-    ) -> Result<Vec<Receipt>, Invalid> {
-        let (head, mut nodes) = (commit_proof.ledger_head().ok_or(Invalid::Proof)?, BTreeMap::new());
-        self.rebuild(head, |subtree, hash| _ = nodes.insert(subtree, hash))?;
-        let receipt = |entry: &Entry| {
-            let hash_of = |subtree| nodes.get(&subtree).copied().ok_or(Invalid::Proof);
-            let proof = RangeProof::build(entry.position.0 - 1..entry.position.0, head.position.0, hash_of)?;
-            Ok(Receipt { entry: entry.clone(), proof, commit_proof: commit_proof.clone() })
-        };
-        self.entries.iter().filter(|entry| wanted(entry)).map(receipt).collect()
-    }
-
-    /// Builds the tree from left to right, shows each of its nodes to `found`, and compares the root.
-    fn rebuild(&self, head: &LedgerHead, mut found: impl FnMut(Subtree, Hash)) -> Result<(), Invalid> {
         let (mut tree, mut between, len) = (Frontier::default(), self.between.iter(), head.position.0);
         for entry in self.entries.iter().map(Some).chain([None]) {
             let leaf =
@@ -55,10 +26,10 @@ impl ScatteredEntries {
             for subtree in
                 cover(tree.leaves()..leaf.filter(|&leaf| leaf >= tree.leaves()).ok_or(Invalid::Proof)?)
             {
-                tree.graft(subtree, *between.next().ok_or(Invalid::Proof)?, Domain::join, &mut found);
+                tree.graft(subtree, *between.next().ok_or(Invalid::Proof)?, Domain::join, |_, _| ());
             }
             if let Some(entry) = entry {
-                tree.push(entry.hash(), &mut found);
+                tree.push(entry.hash(), |_, _| ());
             }
         }
         if between.len() == 0 && tree.root() == head.log_root { Ok(()) } else { Err(Invalid::Proof) }
@@ -84,7 +55,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn any_entries_are_proved_and_give_receipts_and_no_change_passes(
+        fn any_entries_are_proved_and_no_change_passes(
             chosen in proptest::collection::btree_set(1..200u64, 1..40), more in 0..70u64, at: prop::sample::Index,
         ) {
             let (len, mut tree) = (chosen.last().unwrap() + more, NewNodes::new(Frontier::default()));
@@ -96,8 +67,7 @@ mod tests {
             let gaps = [0].iter().chain(&chosen).zip(chosen.iter().map(|position| position - 1).chain([len]));
             let between = gaps.flat_map(|(&start, end)| cover(start..end)).map(|it| tree.get(it).unwrap()).collect();
             let proved = ScatteredEntries { entries: chosen.iter().copied().map(entry).collect(), between };
-            let receipts = proved.receipts(&CommitProof::Checkpoint(head.into()), |_| true).unwrap();
-            prop_assert!(receipts.len() == chosen.len() && receipts.iter().all(|it| it.verify(&head).is_ok()));
+            prop_assert!(proved.verify(&head).is_ok());
 
             let nth = at.index(chosen.len());
             let lies: [&dyn Fn(&mut ScatteredEntries); 6] = [

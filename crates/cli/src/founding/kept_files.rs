@@ -13,7 +13,7 @@ use crate::{files, owner};
 
 #[derive(clap::Args)]
 pub struct KeepArgs {
-    /// Keep no index of statements, feeds and lists of accounts. It takes a core under load, and disk that is never pruned
+    /// Keep no index of statements, feeds and lists of accounts. It takes about a sixth of the disk that the log does
     #[arg(long)]
     pub no_statements: bool,
 }

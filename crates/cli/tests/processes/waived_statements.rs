@@ -3,12 +3,18 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
+use std::time::Duration;
 
+use epochal_client::FeedPage;
 use epochal_node::{Config, Statements};
+use epochal_protocol::{AccountId, ClientId, Position};
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
 use crate::command::{Child, epochal, eventually, run, until};
+
+/// The run that has the first segment's one entry.
+const FIRST_RUN: &str = "log-0000000000000001-0000000000000002";
 
 /// A lone validator whose first segment is lost and waived, and whose index has been moved to `kept/`.
 fn without_its_index() -> Cluster {
@@ -97,7 +103,9 @@ fn an_index_is_built_again_for_the_accounts_that_no_waived_entry_names() {
 fn an_index_that_ends_among_waived_entries_is_built_again() {
     let cluster = after_losing(2, Some("index-0"));
     cluster.succeeds("statement 2 --timeout 20s");
-    assert!(cluster.path().join("node-0/statements/set-aside-first/keyspaces").exists());
+    until("it is set aside", || {
+        cluster.path().join("node-0/statements/set-aside-runs").join(FIRST_RUN).exists()
+    });
 }
 
 /// While the file `fault` exists, reads of the index fail. If the link `bad` exists, only those of the file that it names do.
@@ -150,9 +158,9 @@ fn read_errors_that_pass_leave_the_index_with_its_waived_entries() {
 
 #[test]
 fn an_index_with_a_lasting_bad_sector_is_built_again_and_the_old_one_is_kept() {
-    let (_node, cluster) = with_read_errors(Some("0.jnl"));
+    let (_node, cluster) = with_read_errors(Some(&format!("runs/{FIRST_RUN}")));
     cluster.succeeds("statement 2");
-    assert!(cluster.path().join("node-0/statements/set-aside-first/0.jnl").exists());
+    assert!(cluster.path().join("node-0/statements/set-aside-runs").join(FIRST_RUN).exists());
 }
 
 #[test]
@@ -163,11 +171,46 @@ fn the_receipt_of_a_waived_entry_is_said_to_be_waived() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("D211", fails_with = "no feed from after the waived entries")]
 fn a_feed_that_waived_entries_name_is_served_from_after_them_by_an_index_that_was_built_again() {
     let cluster = without_its_index();
     cluster.succeeds("statement 2");
     let (status, _, why) = run(cluster.path(), "feed --from 2 --timeout 2s");
     assert!(!why.contains("does not hold that part"), "no feed from after the waived entries: {why}");
     assert_eq!(status, 0, "{why}");
+
+    // The last of these is the first whose page the node can prove.
+    (0..2).for_each(|_| _ = cluster.succeeds("transfer --from 0 --to 1 --amount 5"));
+    assert_eq!(cluster.succeeds("feed --from 2 --json").lines().count(), 2 * 4);
+    let (client, patience) = (cluster.client([0]), Duration::from_secs(4));
+    cluster.runtime.block_on(async {
+        let (mut feed, mut got) = (client.feed(ClientId(0), Position(1)), Vec::new());
+        assert!(feed.next_page(patience).await.is_err(), "it passed a lost entry unasked");
+        let passed = feed.next_page_past_waivers(patience).await.unwrap();
+        assert!(matches!(&passed, FeedPage::Waived(lost) if *lost == [Position(1)]), "{passed:?}");
+        while let notices @ [_, ..] = &feed.next_page(patience).await.unwrap()[..] {
+            got.extend(notices.iter().map(|notice| (notice.receipt.entry.position, notice.accounts.len())));
+        }
+        assert!(
+            got.len() == 4 && got.is_sorted() && got.iter().all(|(_, accounts)| *accounts == 2),
+            "{got:?}"
+        );
+        let mut latest = client.feed(ClientId(0), got[3].0);
+        assert_eq!(latest.next_page(Duration::from_secs(4)).await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn an_index_that_is_built_again_gives_the_lines_before_a_gap_with_their_balances() {
+    let cluster = after_losing_work(
+        |cluster, _| _ = cluster.succeeds("transfer --from 0 --to 1 --amount 5"),
+        1..2,
+        None,
+    );
+    let (client, patience) = (cluster.client([0]), Duration::from_secs(20));
+    let page = |from| {
+        cluster.runtime.block_on(client.statement(AccountId(1), None, Position(from), 0, patience)).unwrap()
+    };
+    let (before, after) = (page(1), page(3));
+    assert_eq!((before.lines.len(), before.next), (1, Some(Position(2))));
+    assert_eq!(i128::from(after.lines[0].balance - before.lines[0].balance), 2 * before.lines[0].change);
 }

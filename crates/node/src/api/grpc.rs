@@ -111,7 +111,7 @@ impl Ledger for Grpc {
     }
 
     async fn get_statement(&self, request: Request<GetStatementRequest>) -> Answer<StatementResponse> {
-        call(request, methods::get_statement).await
+        call(request, index_methods::get_statement).await
     }
 
     async fn get_feed(&self, request: Request<GetFeedRequest>) -> Answer<FeedResponse> {

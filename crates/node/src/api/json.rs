@@ -23,7 +23,7 @@ pub fn routes() -> Router {
         .route("/v1/get_balance", method(methods::get_balance))
         .route("/v1/get_currency", method(methods::get_currency))
         .route("/v1/get_log", method(methods::get_log))
-        .route("/v1/get_statement", method(methods::get_statement))
+        .route("/v1/get_statement", method(index_methods::get_statement))
         .route("/v1/get_feed", method(index_methods::get_feed))
         .route("/v1/get_accounts", method(index_methods::get_accounts))
         .route("/v1/get_checkpoints", method(methods::get_checkpoints))

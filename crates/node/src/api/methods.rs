@@ -12,9 +12,6 @@ use epochal_replica::{Call, TurnStep};
 
 use super::first_receipt;
 use super::responses::{self, ApiResponse};
-use crate::access::Read;
-use crate::account_index::Query;
-use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
 /// Submits a signed request, and waits for its receipt.
@@ -88,53 +85,6 @@ pub async fn get_log(caller: Caller, call: GetLogRequest) -> LogResponse {
     }
     let limit = if call.limit == 0 { u32::MAX } else { call.limit } as usize;
     responses::log(caller.ask(Call::Log { from: Position(call.from), limit }).await)
-}
-
-/// Reads a page of an account's statement from the account index.
-pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> StatementResponse {
-    let caller = match caller.for_index(Read::Statement { account: AccountId(call.account) }) {
-        Ok(permitted) => permitted,
-        Err(error) => return refused(&caller, error),
-    };
-    let reference = match (!call.reference.is_empty()).then(|| call.reference.parse()).transpose() {
-        Ok(reference) => reference,
-        Err(flaw) => return malformed(&caller, format!("the reference: {flaw}")),
-    };
-    let limit = at_most(call.limit, limits::STATEMENT_ENTRIES);
-    let (account, from, min_position) =
-        (AccountId(call.account), Position(call.from), Position(call.min_position));
-    let page = match &caller.dispatcher.statements {
-        Some(index) => index.page(&caller, Query { account, reference, from, limit, min_position }).await,
-        None => None,
-    };
-    from_index(&caller, page, |epoch, page| responses::statement(account, epoch, page))
-}
-
-/// A limit of 0 asks for the usual number.
-pub fn at_most(asked: u32, [usual, most]: [usize; 2]) -> usize {
-    if asked == 0 { usual } else { most.min(asked as usize) }
-}
-
-/// The response to a query of the account index, whose answer is `None` if there is no working index.
-pub fn from_index<T, R: ApiResponse>(
-    caller: &Caller,
-    answer: Option<Result<T, epochal_replica::CallError>>,
-    respond: impl FnOnce(Epoch, T) -> R,
-) -> R {
-    let (epoch, position) = caller.dispatcher.metrics.epoch_and_position();
-    match answer {
-        Some(Ok(found)) => respond(epoch, found),
-        Some(Err(problem)) => refused(caller, problem),
-        None if caller.dispatcher.statements.as_ref().is_some_and(|index| !index.has_given_up()) => {
-            refused(caller, epochal_replica::CallError::NotYet)
-        }
-        None => {
-            let message = "this node keeps no account statements; ask one that has founded-from/ in its home, or `[statements]` in its config";
-            let problem =
-                Problem { code: Code::NoStatements.into(), message: message.into(), ..Problem::default() };
-            R::failed(epoch, position, problem)
-        }
-    }
 }
 
 /// Reads a page of certified checkpoints.

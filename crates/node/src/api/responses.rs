@@ -3,16 +3,14 @@
 use epochal_api::{
     self as api, AccountsResponse, BalanceResponse, CheckpointsResponse, CurrencyResponse, DirectoryResponse,
     FeedResponse, LogResponse, ReceiptResponse, RecordsResponse, SequenceResponse, StatementResponse,
-    statement_response,
 };
 use epochal_protocol::state_tree::LeafProof;
 use epochal_protocol::{
-    Account, AccountId, Balance, CommitProof, Epoch, Freeze, FreezeProof, Hash, Line, Position, Sender,
-    Sequences, codec,
+    Account, AccountId, Balance, CommitProof, Epoch, Freeze, FreezeProof, Hash, Position, Sender, Sequences,
+    codec,
 };
 use epochal_replica::{CallError, Reply, Response};
 
-use crate::account_index::Page;
 use crate::api::codes::{code_of, outcome_name};
 use crate::limits;
 
@@ -99,31 +97,6 @@ pub fn log(reply: Reply) -> LogResponse {
     let (epoch, position) = proven_at(&page.commit_proof);
     let next = page.proved.entries.last().map_or(0, |last| last.position.next().0);
     LogResponse { epoch, position, problem: None, page: codec::encode(page).into(), next }
-}
-
-/// The response that carries a page of a statement.
-pub fn statement(account: AccountId, epoch: Epoch, page: Page) -> StatementResponse {
-    let plain = |Line { position, time, movement, change, balance, .. }| statement_response::Line {
-        position: position.0,
-        debit: u64::try_from(-change).unwrap_or(0),
-        credit: u64::try_from(change).unwrap_or(0),
-        balance,
-        other_account: if movement.from == Some(account) { movement.to } else { movement.from }
-            .map(|other| other.0),
-        reference: movement.reference.map(|reference| reference.to_string()),
-        kind: movement.kind.name().into(),
-        hold: movement.hold.map(|hold| hold.0),
-        time: time.0,
-        index: movement.index,
-    };
-    StatementResponse {
-        epoch: epoch.0,
-        position: page.through.0,
-        problem: None,
-        postings: codec::encode(&page.postings).into(),
-        lines: page.lines.into_iter().map(plain).collect(),
-        next: page.next.map_or(0, |next| next.0),
-    }
 }
 
 /// The response to a read of checkpoints.

@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use epochal_ledger::Genesis;
-use epochal_protocol::Checkpoint;
+use epochal_ledger::{Genesis, Imported};
+use epochal_protocol::{AccountId, Checkpoint};
 use epochal_storage::{Origin, PageSink, StoreError};
 
 use crate::home::read_text;
@@ -17,7 +17,7 @@ pub(crate) fn read_genesis(path: &Path) -> Result<Genesis> {
 
 /// Where those files are. They are read only once they are needed, which is almost never.
 #[derive(Debug)]
-pub(super) struct FoundingFiles {
+pub(crate) struct FoundingFiles {
     genesis: PathBuf,
     accounts_csv: Option<PathBuf>,
 }
@@ -27,6 +27,20 @@ impl FoundingFiles {
         Self {
             genesis: home.path().join(genesis),
             accounts_csv: accounts_csv.map(|csv| home.path().join(csv)),
+        }
+    }
+
+    /// What an account held before its first entry. It reads the opening balances as far as that account.
+    pub fn opening_balance(&self, AccountId(mut number): AccountId) -> Result<u64> {
+        let genesis = read_genesis(&self.genesis)?;
+        for run in &genesis.accounts {
+            let Some(later) = number.checked_sub(run.count) else { return Ok(run.balance) };
+            number = later;
+        }
+        let import = self.accounts_csv.as_ref().map(|csv| Import::open(csv, &genesis)).transpose()?;
+        match import.into_iter().flat_map(Import::items).nth(number as usize).transpose()? {
+            Some(Imported::Account(account)) => Ok(account.balance),
+            _ => Ok(0),
         }
     }
 }

@@ -188,6 +188,11 @@ impl Caller {
         Ok(self.clone().with_access(None))
     }
 
+    /// The number of the connection's credential.
+    pub fn credential(&self) -> u32 {
+        self.accounts.connection.credential
+    }
+
     /// The connection's credit for calls of one class.
     pub fn account(&self, class: Class) -> &Arc<CreditAccount> {
         self.accounts.of(class)

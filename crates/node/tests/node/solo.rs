@@ -2,13 +2,14 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
+use epochal_client::{Client, Network, Options};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
-use epochal_node::{Config, CosignerHome, Home, Machine};
+use epochal_node::{Config, CosignerHome, Home, Machine, Statements};
 use epochal_protocol::*;
 use epochal_replica::{Action, Call, Event, Replica};
 use serde_json::Value;
@@ -23,8 +24,6 @@ pub struct Solo {
     pub home: Home,
     pub config: Config,
     pub genesis: Genesis,
-    /// No call for the log is answered beyond this position, which holds the index back.
-    pub log_end: Arc<AtomicU64>,
     halt: Arc<AtomicBool>,
     overheard: Arc<Mutex<Vec<Event>>>,
     running: Option<JoinHandle<epochal_node::Result<()>>>,
@@ -107,7 +106,6 @@ impl Solo {
             home,
             config,
             genesis,
-            log_end: Arc::new(u64::MAX.into()),
             halt: Arc::default(),
             overheard: Arc::default(),
             running: None,
@@ -121,6 +119,22 @@ impl Solo {
         let solo = Self::new(adjust);
         solo.home.found(&solo.genesis, None, voting_key()).unwrap();
         solo
+    }
+
+    /// A founded home whose node will keep statements.
+    pub fn keeping_statements() -> Self {
+        let solo = Self::founded(|config| {
+            config.statements = Some(Statements { genesis: "genesis.json".into(), accounts_csv: None });
+        });
+        std::fs::write(solo.home.path().join("genesis.json"), serde_json::to_vec(&solo.genesis).unwrap())
+            .unwrap();
+        solo
+    }
+
+    /// The SDK, with this node as its one endpoint.
+    pub fn sdk(&self) -> Client {
+        let network = Network::new(LightClient::new(self.home.trusted().unwrap().checkpoint).unwrap());
+        Client::new(network, vec![format!("http://{}", self.config.api_listen)], Options::default())
     }
 
     pub fn ready() -> Self {
@@ -154,10 +168,9 @@ impl Solo {
         }
         self.halt = Arc::default();
         let (home, halt, overheard) = (self.home.clone(), self.halt.clone(), self.overheard.clone());
-        let log_end = self.log_end.clone();
         let running = std::thread::spawn(move || {
             epochal_node::run_with(&home, |setup, recovered, now| {
-                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard, log_end })
+                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard })
             })
         });
         self.running = Some(running);
@@ -250,19 +263,12 @@ pub fn http_with(address: SocketAddr, line: &str, headers: &str, body: &str) -> 
 
 struct Haltable {
     replica: Replica,
-    log_end: Arc<AtomicU64>,
     overheard: Arc<Mutex<Vec<Event>>>,
     halt: Arc<AtomicBool>,
 }
 
 impl Machine for Haltable {
-    fn handle(&mut self, now: Time, mut event: Event) {
-        let end = self.log_end.load(Relaxed);
-        if let Event::Call { call: Call::Log { from, limit }, .. } = &mut event
-            && end < u64::MAX
-        {
-            (*from, *limit) = (if from.0 > end { Position(1 << 60) } else { *from }, 1);
-        }
+    fn handle(&mut self, now: Time, event: Event) {
         match &event {
             Event::Call { call: Call::Submit(request), .. } if request.id().sequence.0 == CENSORED => {}
             _ => self.replica.handle(now, event),

@@ -1,0 +1,143 @@
+//! Reads the index of releases up to 486dc0ef, which is a fjall database.
+//!
+//! All that the log still has is indexed again from the log. But an index that saw entries before they were lost and waived is
+//! the only record of them, and feeds cannot be proved across them without it.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use epochal_ledger::{Posting, Tip};
+use epochal_protocol::{ClientId, Item, Position, Reference, codec};
+use epochal_storage::Store;
+use fjall::{Database, KeyspaceCreateOptions};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::building::Movements;
+use super::error::{IndexError, Result};
+use super::folder::is_journal;
+use super::rows::{Mention, Posted, Sum};
+
+const TIP: &str = "tip 5";
+/// It precedes the last position of a gap that the index passed over.
+const GAP: &[u8] = b"gap ";
+
+/// An old index that is of this node's log.
+pub struct OldStore {
+    database: Database,
+    reach: u64,
+    /// Each account that such a gap named has a false row at its last position.
+    passed: Vec<u64>,
+}
+
+fn failed(error: impl ToString) -> IndexError {
+    IndexError::OldStore(error.to_string())
+}
+
+fn number(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0, |high, &byte| high << 8 | u64::from(byte))
+}
+
+impl OldStore {
+    /// Gives `None` if the folder has none, or one of another log.
+    pub fn open(folder: &Path, store: &Store) -> Result<Option<Self>> {
+        if !folder.join("keyspaces").exists() {
+            return Ok(None);
+        }
+        check_layout(folder)?;
+        check_manifests(folder)?;
+        let database = Database::builder(folder).worker_threads(1).open().map_err(failed)?;
+        let head = database.keyspace("head", KeyspaceCreateOptions::default).map_err(failed)?;
+        let Some(tip) = head.get(TIP).map_err(failed)? else { return Ok(None) };
+        let Tip { ledger_head, .. } = codec::decode(&tip).map_err(failed)?;
+        let passed = head.prefix(GAP).map(|gap| Ok(number(&gap.key().map_err(failed)?[GAP.len()..])));
+        let old = Self { reach: ledger_head.position.0, passed: passed.collect::<Result<_>>()?, database };
+        Ok((store.log_root(ledger_head.position)? == Some(ledger_head.log_root)).then_some(old))
+    }
+
+    /// What it has of a range, with the feeds' postings ascending, unless it never saw those entries. It reads the whole index.
+    pub fn rows(&self, range: Range<u64>) -> Result<Option<(Movements, Vec<Posting>)>> {
+        if range.end - 1 > self.reach {
+            return Ok(None);
+        }
+        let (mut movements, mut postings) = (Movements::default(), Vec::new());
+        self.scan("by_account", 8, &range, |account, position, row| {
+            // Rows that the first release wrote begin with the position again. None says how many lines its entry has.
+            let (before, after): (u64, u64) = codec::decode(row.last_chunk::<16>()?).ok()?;
+            let sum = Sum { lines: 1, net: after.wrapping_sub(before) };
+            let is_true = (before, after) != (0, 0) || !self.passed.contains(&position);
+            movements.posted.extend(is_true.then_some(Posted { account: number(account), position, sum }));
+            Some(())
+        })?;
+        if movements.posted.is_empty() && self.passed.iter().any(|&end| end >= range.start) {
+            return Ok(None);
+        }
+        self.scan("by_reference", 24, &range, |key, position, _| {
+            movements
+                .mentions
+                .push(Mention { hash: Mention::hash_of(&Reference(*key.last_chunk()?)), position });
+            Some(())
+        })?;
+        // A key is the kind of list, which is 0 for a feed, a byte that is 0, and the client.
+        self.scan("items", 6, &range, |key, position, row| {
+            let ((_, item), owner) =
+                (codec::decode::<(u64, Item)>(row).ok()?, ClientId(number(&key[2..]) as u32));
+            let accounts = item.accounts.into_iter().filter(|_| key[0] == 0);
+            postings.extend(accounts.map(|account| Posting { owner, position: Position(position), account }));
+            Some(())
+        })?;
+        Ok(Some((movements, postings)))
+    }
+
+    /// Visits each row whose key is so many bytes and then a position in the range.
+    fn scan(
+        &self,
+        keyspace: &str,
+        prefix: usize,
+        range: &Range<u64>,
+        mut visit: impl FnMut(&[u8], u64, &[u8]) -> Option<()>,
+    ) -> Result<()> {
+        for found in self.database.keyspace(keyspace, KeyspaceCreateOptions::default).map_err(failed)?.iter()
+        {
+            let (key, row) = found.into_inner().map_err(failed)?;
+            if key.len() == prefix + 8 && range.contains(&number(&key[prefix..])) {
+                visit(&key[..prefix], number(&key[prefix..]), &row)
+                    .ok_or_else(|| failed("a row is damaged"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a folder or a link where the key-value store would panic on it: in the place of a journal or a table, or among the
+/// keyspaces under another name than a small number.
+fn check_layout(folder: &Path) -> Result<()> {
+    // What is missing shows when the store is opened.
+    let all_but_files = |folder: PathBuf| {
+        let found = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        found.filter(|found| !found.file_type().is_ok_and(|kind| kind.is_file())).map(|found| found.path())
+    };
+    let is_keyspace = |path: PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name.parse::<u32>().is_ok_and(|number| number.to_string() == name)
+            && all_but_files(path.clone()).flat_map(all_but_files).next().is_none()
+    };
+    let is_known = !all_but_files(folder.into()).any(|path| is_journal(&path))
+        && all_but_files(folder.join("keyspaces")).all(is_keyspace);
+    if is_known { Ok(()) } else { Err(failed("its files are damaged")) }
+}
+
+/// Holds each keyspace's list of tables against the checksum that the key-value store saves beside it, and never checks. One bad
+/// bit there can hide a table, or make the store panic.
+fn check_manifests(folder: &Path) -> Result<()> {
+    let read = |path| std::fs::read(path).map_err(failed);
+    // What is missing shows when the store is opened.
+    let keyspaces = std::fs::read_dir(folder.join("keyspaces")).into_iter().flatten().flatten();
+    for current in keyspaces.map(|keyspace| keyspace.path().join("current")).filter(|path| path.exists()) {
+        let (version, checksum, _): (u64, u128, u8) =
+            codec::decode(&read(current.clone())?).or(Err(failed("its files are damaged")))?;
+        if xxh3_128(&read(current.with_file_name(format!("v{version}")))?) != checksum {
+            return Err(failed("its files are damaged"));
+        }
+    }
+    Ok(())
+}

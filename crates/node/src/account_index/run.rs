@@ -1,0 +1,195 @@
+//! A run: six [tables](super::table) for one range, then a block that has their roots, and last that block's length as a `u32`.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{Hash, codec};
+use epochal_storage::DiskFile;
+
+use super::error::{IndexError, Result};
+use super::rows::{Linked, Listed, Mention, Posted, Span, TABLES, Timed};
+use super::table::{Cursor, Medium, Place, Row, Sink, Source, Table, TableWriter};
+
+/// A run of another format counts as damaged, and is made again.
+const FORMAT: u32 = 1;
+/// No run's last block is longer.
+const MAX_HEAD_BYTES: u32 = 1 << 16;
+/// A merge asks whether it should go on once for so many rows.
+const ROWS_PER_CHECK: u64 = 1 << 16;
+
+/// What the ranges of some runs are ranges of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Series {
+    /// Positions of the log. These runs have statements and feeds.
+    Log,
+    /// Numbers of accounts. These runs have only the clients' lists of accounts.
+    Accounts,
+}
+
+impl Series {
+    pub const ALL: [Self; 2] = [Self::Log, Self::Accounts];
+
+    /// Where its first run begins.
+    pub fn origin(self) -> u64 {
+        (self == Self::Log).into()
+    }
+
+    /// What the names of its files begin with.
+    pub fn prefix(self) -> &'static str {
+        if self == Self::Log { "log-" } else { "accounts-" }
+    }
+}
+
+/// What a run is of.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    pub series: Series,
+    pub range: Range<u64>,
+    /// The log's root just before the range and after it, where that was known. They show which log the run is of.
+    pub roots: [Option<Hash>; 2],
+}
+
+impl Extent {
+    /// That of some consecutive runs together.
+    pub fn of(runs: &[Arc<Run>]) -> Self {
+        let (first, last) = (&runs[0].extent, &runs[runs.len() - 1].extent);
+        Self {
+            series: first.series,
+            range: first.range.start..last.range.end,
+            roots: [first.roots[0], last.roots[1]],
+        }
+    }
+
+    pub fn name(&self) -> String {
+        format!("{}{:016}-{:016}", self.series.prefix(), self.range.start, self.range.end)
+    }
+}
+
+/// One run, in memory or in a file.
+pub struct Run {
+    pub extent: Extent,
+    pub source: Source,
+    pub bytes: u64,
+    /// When its oldest rows were made.
+    pub made: Instant,
+    tables: [Table; TABLES],
+}
+
+impl Run {
+    /// Reads only the last block.
+    pub fn open(name: String, file: Arc<dyn DiskFile>) -> Result<Self> {
+        let bytes = file.size().map_err(|error| IndexError::Unreadable(name.clone(), error))?;
+        let source = Source { name, medium: Medium::File(file) };
+        let end = bytes.checked_sub(4).ok_or_else(|| source.damaged())?;
+        let len: u32 =
+            codec::decode(&source.bytes(Place { offset: end, len: 4 })?).map_err(|_| source.damaged())?;
+        let offset =
+            end.checked_sub(len.into()).filter(|_| len <= MAX_HEAD_BYTES).ok_or_else(|| source.damaged())?;
+        let (_, extent, tables) = source.block(Place { offset, len }, |head| {
+            let head: (u32, Extent, _) = codec::decode(head).ok()?;
+            (head.0 == FORMAT && head.1.name() == source.name).then_some(head)
+        })?;
+        Ok(Self { extent, source, bytes, made: Instant::now(), tables })
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        self.extent.range.clone()
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        matches!(self.source.medium, Medium::Memory(_))
+    }
+
+    pub fn cursor<R: Row>(&self) -> Cursor<'_, R> {
+        Cursor::new(&self.source, &self.tables[R::TABLE])
+    }
+
+    /// One run in place of some consecutive ones. It gives up if `is_closing` says so.
+    pub fn merge(runs: &[Arc<Self>], sink: Sink, is_closing: &dyn Fn() -> bool) -> Result<Self> {
+        let mut writer = RunWriter::new(Extent::of(runs), sink);
+        writer.merge::<Posted>(runs, is_closing)?;
+        writer.merge::<Mention>(runs, is_closing)?;
+        writer.merge::<Timed>(runs, is_closing)?;
+        writer.merge::<Listed>(runs, is_closing)?;
+        writer.merge::<Span>(runs, is_closing)?;
+        writer.merge::<Linked>(runs, is_closing)?;
+        let merged = writer.finish()?;
+        Ok(Self { made: runs.iter().map(|run| run.made).fold(merged.made, Instant::min), ..merged })
+    }
+}
+
+/// Makes a run, one table at a time. A table that is not written is empty.
+pub struct RunWriter {
+    pub extent: Extent,
+    sink: Sink,
+    tables: [Table; TABLES],
+}
+
+impl RunWriter {
+    pub fn new(extent: Extent, sink: Sink) -> Self {
+        Self { extent, sink, tables: Default::default() }
+    }
+
+    /// The rows must ascend.
+    pub fn table<R: Row>(&mut self, rows: impl IntoIterator<Item = R>) -> Result<()> {
+        let mut table = TableWriter::new(&mut self.sink, self.extent.range.start);
+        rows.into_iter().try_for_each(|row| table.push(row))?;
+        self.tables[R::TABLE] = table.finish()?;
+        Ok(())
+    }
+
+    /// Within a group, an earlier run's rows all come before a later one's. So only groups are compared.
+    fn merge<R: Row>(&mut self, runs: &[Arc<Run>], is_closing: &dyn Fn() -> bool) -> Result<()> {
+        let mut table = TableWriter::new(&mut self.sink, self.extent.range.start);
+        let (mut cursors, mut next) =
+            (Vec::from_iter(runs.iter().map(|run| run.cursor::<R>())), BinaryHeap::new());
+        for (nth, cursor) in cursors.iter_mut().enumerate() {
+            cursor.seek((0, 0))?;
+            next.extend(cursor.peek()?.map(|row| Reverse((row.key().0, nth))));
+        }
+        // The latest row waits here, since it may absorb the next.
+        let (mut held, mut rows) = (None::<R>, 0);
+        while let Some(mut least) = next.peek_mut() {
+            let Reverse((group, nth)) = *least;
+            let earlier = held.as_ref().filter(|held| held.key().0 == group).cloned();
+            while let Some(mut row) = cursors[nth].next_in(group, u64::MAX)? {
+                if let Some(earlier) = &earlier {
+                    row = row.after(earlier);
+                }
+                if !held.as_mut().is_some_and(|held| held.key().0 == group && held.absorb(&row)) {
+                    held.replace(row).map_or(Ok(()), |row| table.push(row))?;
+                }
+                rows += 1;
+                if rows % ROWS_PER_CHECK == 0 && is_closing() {
+                    return Err(IndexError::Closing);
+                }
+            }
+            match cursors[nth].peek()? {
+                Some(row) if row.key().0 > group => *least = Reverse((row.key().0, nth)),
+                Some(_) => return Err(runs[nth].source.damaged()),
+                None => _ = PeekMut::pop(least),
+            }
+        }
+        held.map_or(Ok(()), |row| table.push(row))?;
+        self.tables[R::TABLE] = table.finish()?;
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Run> {
+        let head = self.sink.block(&codec::encode(&(FORMAT, &self.extent, &self.tables)))?;
+        let (medium, bytes) = self.sink.finish(&head.len.to_le_bytes())?;
+        let source = Source { name: self.extent.name(), medium };
+        Ok(Run { extent: self.extent, source, bytes, made: Instant::now(), tables: self.tables })
+    }
+}
+
+/// Those of some ascending runs that have anything of a range.
+pub fn within(runs: &[Arc<Run>], range: Range<u64>) -> &[Arc<Run>] {
+    let runs = &runs[..runs.partition_point(|run| run.range().start < range.end)];
+    &runs[runs.partition_point(|run| run.range().end <= range.start)..]
+}
