@@ -37,13 +37,13 @@ pub(crate) struct Laggards {
     lags_until: Time,
     /// How long the open roll call may wait.
     patience: Duration,
-    rekeys_only: bool,
+    may_seat: bool,
 }
 
 impl Laggards {
     /// Members, or what they have said, have changed on the committed ledger.
     pub fn on_governance(&mut self, ledger: &Snapshot) {
-        self.rekeys_only = ledger.roll_call().is_some_and(|roll_call| roll_call.rekeys_only);
+        self.may_seat = ledger.roll_call().is_some_and(|roll_call| !roll_call.rekeys_only);
         self.patience = LONGEST_WAIT.min(ledger.epoch_length() / WAITS_IN_AN_EPOCH);
         self.gaining = ledger.gaining_nodes();
     }
@@ -60,10 +60,10 @@ impl Laggards {
     /// A rekeying is urgent, unless it is the one that replaces a migrated network's keys, as it is if ours `is_whole`. That one opens as
     /// soon as a quorum has started, and a bank that misses it can ask for no other for an hour. So it waits for every seat.
     pub fn awaited_until(&self, opened_at: Time, is_whole: bool) -> Time {
-        match (self.rekeys_only, is_whole) {
-            (false, _) => self.lags_until.min(opened_at + self.patience),
-            (true, true) => opened_at + self.patience,
-            (true, false) => opened_at,
+        match (self.may_seat, is_whole) {
+            (true, _) => self.lags_until.min(opened_at + self.patience),
+            (false, true) => opened_at + self.patience,
+            (false, false) => opened_at,
         }
     }
 }
