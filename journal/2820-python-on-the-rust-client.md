@@ -22,6 +22,24 @@ The client's short-lived locks are still `parking_lot`'s. A fork at the instant 
 
 Signing could have moved to the core's thread, by making a request's bytes only when they are read. That would flatter the benchmark alone, since a real program stores the bytes before it sends them.
 
+## Before and after
+
+The release's wheel and the SDK of 486dc0ef took turns at `benchmark.py`, which did not change, with a count of 10,000. Each run had a new localnet of four validators of 486dc0ef.
+The machine was busy with builds. These are items a second.
+
+| | 486dc0ef | The wheel | Ratio of medians |
+|---|---|---|---|
+| Transfers, 1 caller | 37, 40, 37 | 51, 50, 50 | 1.4 |
+| Transfers, 32 callers | 920, 910, 887 | 1,340, 1,428, 1,253 | 1.5 |
+| Transfers, 2,000 callers | 5,526, 5,226, 4,753 | 17,850, 18,677, 15,122 | 3.4 |
+| Balances, 1 caller | 287, 248, 255 | 1,966, 1,842, 1,991 | 7.7 |
+| Balances, 2,000 callers | 7,928, 7,311, 7,775 | 16,438, 22,823, 20,020 | 2.6 |
+| Lines of a proved statement | 3,714, 4,231, 3,268 | 49,058, 48,796, 53,351 | 13 |
+| Payments of a feed | 4,227, 3,597, 2,966 | 16,459, 18,709, 18,590 | 5.2 |
+| Entries of the log | 31,566, 30,277, 22,203 | 74,126, 102,973, 63,127 | 2.4 |
+
+With 2,000 callers the limit is now Python's own thread, which takes 54 of a transfer's 79 µs, signing included.
+
 ## What each part gains by itself
 
 Each row takes one part away. A localnet of four validators of 486dc0ef ran on a machine that was busy with builds, so the rates swing, and the processor's times say more.
