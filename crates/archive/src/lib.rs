@@ -5,6 +5,7 @@
 
 mod listing;
 mod settings;
+mod width;
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -15,22 +16,23 @@ use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use epochal_storage::{Advice, Archive, Disk, DiskFile, FsDisk};
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::spawn_blocking;
 
 use crate::listing::PlainKeysConnector;
 pub use crate::settings::Purpose;
 use crate::settings::Settings;
+use crate::width::Width;
 
 /// The file that makes a folder an archive. A mount point lacks it while its disk is not mounted, whatever else it holds.
 pub const MARKER: &str = "epochal-archive";
 
-/// A file is uploaded one part at a time. Parts are small to save memory, but S3 accepts none under 5 MiB.
+/// Parts are small to save memory, but S3 accepts none under 5 MiB.
 const FOLDER_PART_BYTES: u64 = 1 << 20;
 const S3_PART_BYTES: u64 = 5 << 20;
 /// Reads of the archive share a lane with other reads, so each has a timeout. After one has timed out, a circuit
@@ -42,9 +44,8 @@ const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
 const FOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The entries of a folder that one step of a listing examines.
 const ENTRIES_PER_STEP: usize = 1024;
-/// The size of the runtime's blocking pool: one thread to write and one to read. Without a limit the pool grows,
-/// and each thread keeps some memory.
-const THREADS: usize = 2;
+/// The threads that carry the traffic of a node's own bucket.
+const OWN_WORKERS: usize = 2;
 
 /// An archive in an S3 bucket or in a local folder. Its calls block, on a runtime of its own.
 pub struct Bucket {
@@ -61,6 +62,7 @@ pub struct Bucket {
     is_anonymous: bool,
     runtime: Runtime,
     timed_out: Mutex<Option<Instant>>,
+    width: Width,
 }
 
 fn environment() -> Settings {
@@ -100,8 +102,11 @@ impl Bucket {
                 (Box::new(LocalFileSystem::new().with_fsync(true)), prefix, FOLDER_PART_BYTES)
             }
         };
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.max_blocking_threads(THREADS).enable_all().build()?;
+        let is_busy = matches!(purpose, Purpose::Own) && location.contains("://");
+        let mut runtime = if is_busy { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+        // Without a limit the blocking pool grows, and each thread keeps some memory.
+        runtime.worker_threads(OWN_WORKERS).max_blocking_threads(width::MOST).thread_name("archive-io");
+        let runtime = runtime.enable_all().build()?;
         Ok(Self {
             location: location.to_owned(),
             store,
@@ -113,6 +118,7 @@ impl Bucket {
             is_anonymous,
             runtime,
             timed_out: Mutex::new(None),
+            width: Width::default(),
         })
     }
 
@@ -213,6 +219,9 @@ impl Bucket {
             text += "; no credentials were sent, so give this archive keys, or set `skip_signature` \
                      (AWS_SKIP_SIGNATURE) to \"false\" to send it the environment's or the machine's role";
         }
+        if text.contains("InvalidObjectState") {
+            text += "; that object is in cold storage, so restore it, and remove the lifecycle rule that moved it";
+        }
         io::Error::other(text)
     }
 
@@ -272,9 +281,9 @@ impl Archive for Bucket {
             }
             let mut upload = self.step(self.store.put_multipart(&path)).await?;
             let sent: io::Result<_> = async {
-                for offset in (0..size).step_by(self.part_bytes as usize) {
-                    self.step(upload.put_part(part(offset)?)).await?;
-                }
+                let offsets = stream::iter((0..size).step_by(self.part_bytes as usize));
+                let parts = offsets.map(|offset| Ok(self.step(upload.put_part(part(offset)?))));
+                parts.try_buffer_unordered(self.width() / 2).try_collect::<()>().await?;
                 self.step(upload.complete()).await
             }
             .await;
@@ -288,7 +297,10 @@ impl Archive for Bucket {
 
     fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
         let path = self.path(name)?;
-        match self.read(&path, self.store.get_range(&path, bytes))? {
+        let (began, length) = (Instant::now(), bytes.end.saturating_sub(bytes.start));
+        let answer = self.read(&path, self.store.get_range(&path, bytes));
+        self.width.note(length, began.elapsed(), matches!(answer, Ok(Some(_))));
+        match answer? {
             Some(bytes) => Ok(bytes.into()),
             None => Err(io::Error::new(io::ErrorKind::NotFound, format!("{} has no {name}", self.location))),
         }
@@ -306,6 +318,10 @@ impl Archive for Bucket {
         };
         objects.retain(|(name, _)| name != MARKER);
         Ok(objects)
+    }
+
+    fn width(&self) -> usize {
+        self.width.get()
     }
 
     fn location(&self) -> &str {

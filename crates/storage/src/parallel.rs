@@ -1,5 +1,7 @@
-//! Runs work side by side: that of recovery, and the two syncs of a vote.
+//! Runs work side by side: that of recovery, the archive's segments, and the two syncs of a vote.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::mpsc;
 
 use epochal_ledger::share_hashing_within_pool;
@@ -21,6 +23,17 @@ pub fn for_each<T, E: Send>(
         let join = |other: std::thread::ScopedJoinHandle<_>| other.join().expect("a thread panicked");
         others.into_iter().map(join).fold(work(), Result::and)
     })
+}
+
+/// The result for each item, in order. Each item but the first gets a thread.
+pub fn each<T: Sync, R: Send>(items: &[T], work: impl Fn(usize, &T) -> R + Sync) -> Vec<R> {
+    let results = Mutex::new(BTreeMap::new());
+    let Ok(()) = for_each(items.len(), items.iter().enumerate(), |(nth, item)| {
+        let result = work(nth, item);
+        results.lock().insert(nth, result);
+        Ok::<_, Infallible>(())
+    });
+    results.into_inner().into_values().collect()
 }
 
 /// Runs two jobs, side by side unless there is only one thread.

@@ -23,7 +23,7 @@ use epochal_protocol::{
 };
 use parking_lot::Mutex;
 
-use crate::archive::{self, Archiver};
+use crate::archive::{self, Archiver, Round};
 use crate::data_dir::DataDir;
 use crate::disk::bad_sectors::BadSectors;
 use crate::error::Result;
@@ -349,38 +349,49 @@ impl Store {
 
     /// Does one round of the archive's work, and says whether to call again at once; otherwise call in a second.
     ///
-    /// A round prunes, looks for and uploads at most one segment each. If there is nothing of that to do, or the last
+    /// A round prunes and uploads a few segments each, and looks for one. If there is nothing of that to do, or the last
     /// round failed, it checks that one more is still in the archive. It waits on the network, so it wants a thread of its
-    /// own. After [`StoreError::Archive`] the store carries on.
+    /// own. It gives [`StoreError::Archive`] only if it got nothing done, and the store then carries on.
     pub fn archive(&self) -> Result<bool, StoreError> {
         let Some(archive) = self.dir.options().archive.as_ref() else { return Ok(false) };
         if self.archiver.lock().is_none() && self.dir.checkpoints().latest_run()?.is_none() {
             // Without a checkpoint, the store cannot tell its own network's archive from another's.
             return Ok(false);
         }
-        let outcome = self.tend_archive(archive);
-        self.public.lock().is_own_within_reach = outcome.is_ok();
-        outcome
+        let mut round = Round::default();
+        let outcome = self.tend_archive(archive, &mut round);
+        round.note(outcome.map(|()| false))?;
+        self.public.lock().is_own_within_reach = round.failure.is_none();
+        match round.failure {
+            Some(error) if !round.is_busy => return Err(error),
+            Some(error) => {
+                tracing::warn!(%error, "the archive fails in part, and the rest of its work goes on")
+            }
+            None => {}
+        }
+        Ok(round.is_busy)
     }
 
-    fn tend_archive(&self, archive: &Arc<dyn Archive>) -> Result<bool> {
+    fn tend_archive(&self, archive: &Arc<dyn Archive>, round: &mut Round) -> Result<()> {
         let mut archiver = self.archiver.lock();
         let archiver = match &mut *archiver {
             Some(archiver) => archiver,
             none => none.insert(Archiver::new(&self.dir, archive)?),
         };
         // A summary may need the indexes of pruned segments, so it is made here and not in a lane.
-        sender_ranges::summarise(&self.dir)?;
-        let pruned = self.prune(archiver, &**archive)?;
-        let searched = archiver.search(&self.dir, archive)?;
-        let uploaded = archiver.upload(&self.dir, archive)?;
-        let is_busy = pruned || searched || uploaded;
-        // Only the scrub shows that old objects can be read. It stays at one that cannot.
-        if is_busy && self.public.lock().is_own_within_reach {
-            return Ok(true);
+        round.note(sender_ranges::summarise(&self.dir).map(|()| false))?;
+        self.prune(&**archive, round)?;
+        round.note(archiver.search(&self.dir, archive))?;
+        round.note(archiver.upload_checkpoints(&self.dir, archive).map(|()| false))?;
+        for outcome in archiver.upload(&self.dir, archive) {
+            round.note(outcome.map(|()| true))?;
+        }
+        // Only the scrub shows that old objects can be read.
+        if round.is_busy && self.public.lock().is_own_within_reach {
+            return Ok(());
         }
         self.dir.archive_cache().age();
-        Ok(archiver.scrub(&self.dir, archive)? || is_busy)
+        round.note(archiver.scrub(&self.dir, archive))
     }
 
     /// Reads a few more megabytes of the history, and one of the state, to find rot. Call it about once a second. It may wait on the archive, so
@@ -526,14 +537,18 @@ impl Store {
     }
 
     /// Prunes the next segment if the archive still has it. False if none is due.
-    fn prune(&self, archiver: &Archiver, archive: &dyn Archive) -> Result<bool> {
+    fn prune(&self, archive: &dyn Archive, round: &mut Round) -> Result<()> {
         let redo_from = self.background.lock().0.redo_from().unwrap_or_default();
-        let Some(segment) = archive::next_to_prune(&self.dir, redo_from) else { return Ok(false) };
-        if archiver.confirm(&self.dir, archive, &segment)? {
-            let (state_file, ..) = &*self.background.lock();
-            archive::prune(&self.dir, &segment, state_file.redo_from().unwrap_or_default())?;
+        let due = archive::next_to_prune(&self.dir, redo_from, archive.width());
+        let outcomes = parallel::each(&due, |_, segment| archive::confirm(&self.dir, archive, segment));
+        for (segment, outcome) in due.iter().zip(outcomes) {
+            if matches!(outcome, Ok(true)) {
+                let (state_file, ..) = &*self.background.lock();
+                archive::prune(&self.dir, segment, state_file.redo_from().unwrap_or_default())?;
+            }
+            round.note(outcome.map(|_| true))?;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// The ranges of positions that are missing from the history, ascending.

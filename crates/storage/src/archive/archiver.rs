@@ -17,7 +17,7 @@ use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
 use crate::log::catalog::{Segment, Stage};
 use crate::log::scan::scan_segment;
 use crate::log::seams;
-use crate::{Archive, Disk, StoreError, checkpoints};
+use crate::{Archive, Disk, StoreError, checkpoints, parallel};
 
 /// After this many scrubs, which is about ten minutes, lost segments are looked for again.
 const SCRUBS_PER_SEARCH: u64 = 600;
@@ -42,9 +42,32 @@ pub struct Archiver {
     /// The scrub goes on from this leaf and from this checkpoint.
     next_leaf: u64,
     next_epoch: Epoch,
+    /// The first leaves of the segments that the scrub could not read. It fails until it has read them all.
+    refused: BTreeSet<u64>,
     /// Reading back goes on from this leaf. It begins at random, so that frequent restarts neglect no part of the log.
     next_read: u64,
     scrubs: u64,
+}
+
+/// What has come of some jobs, of which none may hold up the others because the archive fails it.
+#[derive(Default)]
+pub struct Round {
+    /// Whether any did something.
+    pub is_busy: bool,
+    /// The first failure of the archive.
+    pub failure: Option<StoreError>,
+}
+
+impl Round {
+    /// Takes a job's outcome, which says whether it did something. Only an error of this node's own disk is returned.
+    pub fn note(&mut self, outcome: Result<bool>) -> Result<()> {
+        match outcome {
+            Ok(is_busy) => self.is_busy |= is_busy,
+            Err(error @ StoreError::Archive(_)) => _ = self.failure.get_or_insert(error),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
 }
 
 impl Archiver {
@@ -77,14 +100,15 @@ impl Archiver {
             uploaded,
             orphans: Orphans::among(dir, &listed, &local),
             next_leaf: 0,
+            refused: BTreeSet::new(),
             next_epoch: Epoch(0),
             next_read: dir.options().salt % dir.catalog().written().0.max(1),
             scrubs: 0,
         })
     }
 
-    /// Uploads the checkpoints, and then the oldest segment that is waiting. False if none was.
-    pub fn upload(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
+    /// Uploads the checkpoints that the archive lacks.
+    pub fn upload_checkpoints(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<()> {
         for epoch in dir.checkpoints().filed_except(&self.checkpoints) {
             let name = checkpoints::file_name(epoch);
             if dir.checkpoints().read(epoch)?.is_some() {
@@ -96,33 +120,16 @@ impl Archiver {
                 self.checkpoints.insert(epoch);
             }
         }
-        let Some(segment) = dir.catalog().oldest_unarchived() else { return Ok(false) };
-        let lacks_parity = self.uploaded.remove(&segment.name);
-        let is_uploaded =
-            lacks_parity.is_some() && Manifest::load(dir.disk(), &segment.manifest_name())?.is_some();
-        let uploaded = if is_uploaded { Ok(()) } else { upload_segment(dir, archive, &segment) };
-        let mut catalog = dir.catalog();
-        match uploaded {
-            Err(StoreError::Damaged(_)) => catalog.suspect(&segment),
-            Err(error) => return Err(error),
-            Ok(()) if catalog.current(&segment).is_some_and(|held| matches!(held.stage, Stage::Sealed)) => {
-                if is_uploaded && lacks_parity == Some(true) {
-                    dir.archive_cache().want_renewal(Renewal::Parity, segment.leaves.start);
-                }
-                catalog.insert(Segment { stage: Stage::Archived, ..segment });
-            }
-            // It was repaired meanwhile.
-            Ok(()) => {
-                drop(catalog);
-                dir.disk().remove(&segment.manifest_name())?;
-            }
-        }
-        Ok(true)
+        Ok(())
     }
 
-    /// Whether the archive still returns every byte of a segment. If not, the segment is queued for another upload.
-    pub fn confirm(&self, dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Result<bool> {
-        check_segment(dir, archive, segment, Check::Contents)
+    /// Uploads the oldest few of the segments that are waiting, side by side. Gives the outcome of each.
+    pub fn upload(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Vec<Result<()>> {
+        let waiting = Vec::from_iter(dir.catalog().unarchived().take(archive.width()).cloned());
+        let waiting = Vec::from_iter(waiting.into_iter().map(|it| (self.uploaded.remove(&it.name), it)));
+        parallel::each(&waiting, |nth, (lacks_parity, segment)| {
+            archive_segment(dir, archive, segment, *lacks_parity, &format!("{SCRATCH}-{nth}"))
+        })
     }
 
     /// Looks for one lost segment, which a restore or a mended configuration may have brought back. False if none
@@ -151,20 +158,42 @@ impl Archiver {
         if self.scrubs.is_multiple_of(SCRUBS_PER_SEARCH) {
             dir.catalog().lost().search_again();
         }
-        let mut found_loss = false;
-        let segment = dir.catalog().next_in_archive(self.next_leaf);
-        if let Some(segment) = segment {
-            // After an error it is this one again, whatever has been uploaded meanwhile.
-            self.next_leaf = segment.leaves.start;
-            found_loss |= !check_or_renew(dir, archive, &segment)?;
-            self.next_leaf = segment.leaves.start + 1;
+        let next = dir.catalog().next_in_archive(self.next_leaf).map(|segment| segment.leaves.start);
+        self.next_leaf = next.map_or(self.next_leaf, |leaf| leaf + 1);
+        let mut round = Round::default();
+        round.note(self.check_owed(dir, archive))?;
+        if let Some(leaf) = next.filter(|leaf| !self.refused.contains(leaf)) {
+            round.note(self.check(dir, archive, leaf))?;
         }
+        round.note(self.scrub_others(dir, archive))?;
+        round.failure.map_or(Ok(round.is_busy), Err)
+    }
+
+    /// Checks the segments that the archive has refused, until one is refused again. True if one was lost.
+    fn check_owed(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
+        let mut found_loss = false;
+        while let Some(leaf) = self.refused.pop_first() {
+            found_loss |= self.check(dir, archive, leaf)?;
+        }
+        Ok(found_loss)
+    }
+
+    /// Checks the sizes of the segment that begins at this leaf. True if it was lost.
+    fn check(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>, leaf: u64) -> Result<bool> {
+        let segment = dir.catalog().next_in_archive(leaf).filter(|segment| segment.leaves.start == leaf);
+        let is_held = segment.map_or(Ok(true), |segment| check_or_renew(dir, archive, &segment));
+        Ok(!is_held.inspect_err(|_| _ = self.refused.insert(leaf))?)
+    }
+
+    /// Reads back a segment if one is due, renews one, and checks a checkpoint. True if one was lost.
+    fn scrub_others(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
+        let mut found_loss = false;
         // The history's own scrub reads only the local copy of such a segment.
         if self.scrubs.is_multiple_of(MIN_SCRUBS_PER_READ.max(dir.options().segment_bytes / CHUNK_BYTES)) {
             let segment = dir.catalog().next_archived(self.next_read);
             if let Some(segment) = segment {
                 self.next_read = segment.leaves.start + 1;
-                found_loss |= !self.confirm(dir, &**archive, &segment)?;
+                found_loss |= !confirm(dir, &**archive, &segment)?;
                 if matches!(is_protected(dir, archive, &segment), Ok(false)) {
                     dir.archive_cache().want_renewal(Renewal::Parity, segment.leaves.start);
                 }
@@ -210,6 +239,47 @@ impl Archiver {
         self.given_up.insert(name);
         Ok(true)
     }
+}
+
+/// Uploads a segment, unless an earlier run did. In that case it is known whether it `lacks_parity` there.
+fn archive_segment(
+    dir: &DataDir,
+    archive: &Arc<dyn Archive>,
+    segment: &Segment,
+    lacks_parity: Option<bool>,
+    scratch: &str,
+) -> Result<()> {
+    let is_uploaded =
+        lacks_parity.is_some() && Manifest::load(dir.disk(), &segment.manifest_name())?.is_some();
+    let uploaded = if is_uploaded { Ok(()) } else { upload_segment(dir, archive, segment, scratch) };
+    let mut catalog = dir.catalog();
+    match uploaded {
+        Err(StoreError::Damaged(_)) => catalog.suspect(segment),
+        Err(error) => return Err(error),
+        Ok(()) if catalog.current(segment).is_some_and(|held| matches!(held.stage, Stage::Sealed)) => {
+            if is_uploaded && lacks_parity == Some(true) {
+                dir.archive_cache().want_renewal(Renewal::Parity, segment.leaves.start);
+            }
+            catalog.insert(Segment { stage: Stage::Archived, ..segment.clone() });
+        }
+        // It was repaired meanwhile.
+        Ok(()) => {
+            drop(catalog);
+            dir.disk().remove(&segment.manifest_name())?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether the archive still returns every byte of a segment that is on this disk too. If not, the segment is queued for another
+/// upload. So it is if the archive answers and refuses the bytes, as it does for an object in cold storage.
+pub fn confirm(dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Result<bool> {
+    let confirmed = check_segment(dir, archive, segment, Check::Contents);
+    if matches!(confirmed, Err(StoreError::Archive(_))) && archive.size_of(&segment.name.to_string()).is_ok()
+    {
+        upload_again(dir, segment);
+    }
+    confirmed
 }
 
 /// Renews the segment that needs it most. If the archive refuses, the segment can still be read, and a scrub asks again later.
@@ -270,20 +340,24 @@ fn check_segment(dir: &DataDir, archive: &dyn Archive, segment: &Segment, check:
     if holds(dir, archive, &segment.manifest_name(), check)? {
         return Ok(true);
     }
+    upload_again(dir, segment);
     let mut catalog = dir.catalog();
-    match catalog.current(segment).map(|held| &held.stage) {
-        Some(Stage::Archived) => {
-            tracing::warn!("the archive has lost or changed {}; uploading it again", segment.name);
-            catalog.insert(Segment { stage: Stage::Sealed, ..segment.clone() });
-        }
-        Some(Stage::Pruned) => catalog.suspect(segment),
-        // It was repaired meanwhile.
-        _ => {}
+    if catalog.current(segment).is_some_and(|held| matches!(held.stage, Stage::Pruned)) {
+        catalog.suspect(segment);
     }
     Ok(false)
 }
 
-fn upload_segment(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment) -> Result<()> {
+/// Queues a segment for another upload, unless it has been pruned or repaired.
+fn upload_again(dir: &DataDir, segment: &Segment) {
+    let mut catalog = dir.catalog();
+    if catalog.current(segment).is_some_and(|held| matches!(held.stage, Stage::Archived)) {
+        tracing::warn!("the archive has lost or changed {}; uploading it again", segment.name);
+        catalog.insert(Segment { stage: Stage::Sealed, ..segment.clone() });
+    }
+}
+
+fn upload_segment(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment, scratch: &str) -> Result<()> {
     // What is uploaded may become the only copy, so it must be good.
     let (file, index) = (dir.open_segment(segment.name)?, dir.open(&segment.index_name())?);
     let mut entries = 0;
@@ -300,22 +374,23 @@ fn upload_segment(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment) 
     let manifest = Manifest::of(segment, &*file, &*index)?;
     for (digest, file) in manifest.0.iter().zip([file, index]) {
         digest.upload(&**archive, &*file)?;
-        upload_parity(archive, &digest.name, &*file, (dir.disk(), SCRATCH))?;
+        upload_parity(archive, &digest.name, &*file, (dir.disk(), scratch))?;
     }
     manifest.save(dir.disk(), &segment.manifest_name())
 }
 
-/// The oldest archived segment, unless it is among the few that are kept or recovery may need its effects.
-pub fn next_to_prune(dir: &DataDir, redo_from: Position) -> Option<Segment> {
-    let oldest = dir.catalog().oldest_archived_but(dir.options().keep_segments?)?;
-    (oldest.leaves.end <= redo_from.0).then_some(oldest)
+/// Up to `most` of the oldest archived segments, but for the few that are kept and those whose effects recovery may need.
+pub fn next_to_prune(dir: &DataDir, redo_from: Position, most: usize) -> Vec<Segment> {
+    let Some(keep) = dir.options().keep_segments else { return Vec::new() };
+    let catalog = dir.catalog();
+    catalog.archived_but(keep).take(most).take_while(|it| it.leaves.end <= redo_from.0).cloned().collect()
 }
 
-/// Deletes the local copy of a segment that was just [confirmed](Archiver::confirm), if it is still the next to go.
+/// Deletes the local copy of a segment that was just [confirmed](confirm), if it is still the next to go.
 ///
 /// The caller must keep the background lane from running, since that lane repairs segments and moves `redo_from`.
 pub fn prune(dir: &DataDir, segment: &Segment, redo_from: Position) -> Result<()> {
-    if next_to_prune(dir, redo_from).is_some_and(|next| next.name == segment.name) {
+    if next_to_prune(dir, redo_from, 1).iter().any(|next| next.name == segment.name) {
         dir.catalog().insert(Segment { stage: Stage::Pruned, ..segment.clone() });
         dir.disk().remove(&segment.name.to_string())?;
         dir.disk().remove(&segment.index_name())?;

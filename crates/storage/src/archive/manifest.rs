@@ -16,7 +16,7 @@ use crate::{Archive, Disk, DiskFile, StoreError, disk};
 
 /// The unit in which the archive is read and checked. It is part of the format.
 pub const CHUNK_BYTES: u64 = 512 << 10;
-/// How many chunks are fetched together when a whole object is read back.
+/// How many chunks are fetched together when a whole object is read back, for each unit of the archive's width.
 const CHUNKS_AT_ONCE: u64 = 2;
 /// How often a read is tried before a wrong answer is blamed on the object and not on the network.
 pub const READ_ATTEMPTS: usize = 2;
@@ -185,10 +185,13 @@ impl Digest {
 
     fn is_readable(&self, archive: &dyn Archive) -> Result<bool> {
         archive.uncache(&self.name);
-        for start in (0..self.size).step_by((CHUNKS_AT_ONCE * CHUNK_BYTES) as usize) {
-            if self.fetch(archive, start, CHUNKS_AT_ONCE)?.is_none() {
+        let mut start = 0;
+        while start < self.size {
+            let chunks = CHUNKS_AT_ONCE * archive.width() as u64;
+            if self.fetch(archive, start, chunks)?.is_none() {
                 return Ok(false);
             }
+            start += chunks * CHUNK_BYTES;
         }
         Ok(true)
     }

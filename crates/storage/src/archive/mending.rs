@@ -27,7 +27,8 @@ impl Archive for Mending {
         let Some(size) = self.0.size_of(name)?.filter(|&size| bytes.end <= size) else {
             return self.0.get(name, bytes);
         };
-        let Some(parity) = parity_of(&self.0, name, size)? else { return self.0.get(name, bytes) };
+        let Some(parity) = parity_object(&self.0, name, size)? else { return self.0.get(name, bytes) };
+        let parity = Parity::new(Arc::new(parity), name, size);
         let object = Object { archive: self.0.clone(), name: name.into(), size };
         let object = Arc::new(WithBadSectors(object, Mutex::default()));
         let mut read = vec![0; (bytes.end - bytes.start) as usize];
@@ -54,20 +55,20 @@ impl Archive for Mending {
 }
 
 /// The parity of an object of this size, if it has one.
-fn parity_of(archive: &Arc<dyn Archive>, object: &str, size: u64) -> io::Result<Option<Parity>> {
+fn parity_object(archive: &Arc<dyn Archive>, object: &str, size: u64) -> io::Result<Option<Object>> {
     let name = parity::name_for(object);
     let Some(held) = archive.size_of(&name)? else { return Ok(None) };
-    let file =
-        Object { archive: archive.clone(), name, size: held.min(Parity::size_for(size) + SLACK_BYTES) };
-    Ok(Some(Parity::new(Arc::new(file), object, size)))
+    Ok(Some(Object { archive: archive.clone(), name, size: held.min(Parity::size_for(size) + SLACK_BYTES) }))
 }
 
 /// Whether an object of this size has a parity of full strength, of which every byte can be read back.
 pub fn has_parity(archive: &Arc<dyn Archive>, object: &str, size: u64) -> Result<bool> {
     archive.uncache(&parity::name_for(object));
-    parity_of(archive, object, size)
-        .map_err(StoreError::Archive)?
-        .map_or(Ok(false), |parity| Ok(parity.is_intact()? && !parity.is_thin()?))
+    let Some(file) = parity_object(archive, object, size).map_err(StoreError::Archive)? else {
+        return Ok(false);
+    };
+    let parity = Parity::new(Arc::new(ReadAhead(file, Mutex::default())), object, size);
+    Ok(parity.is_intact()? && !parity.is_thin()?)
 }
 
 /// Uploads the parity of an object whose true bytes are in `file`. It is made in a file of `disk`, which no other thread may
@@ -123,25 +124,34 @@ impl WithBadSectors {
     }
 }
 
-impl DiskFile for WithBadSectors {
-    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+impl View for WithBadSectors {
+    fn object(&self) -> &Object {
+        &self.0
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         self.read_around(offset, into, &mut 0)
     }
+}
 
-    fn size(&self) -> io::Result<u64> {
-        self.0.size()
+/// An object that is read from end to end in small pieces. It keeps the bytes of its last request, with their offset.
+struct ReadAhead(Object, Mutex<(u64, Vec<u8>)>);
+
+impl View for ReadAhead {
+    fn object(&self) -> &Object {
+        &self.0
     }
 
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_at(offset, bytes)
-    }
-
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        self.0.set_size(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let (start, held) = &mut *self.1.lock();
+        if offset < *start || offset + into.len() as u64 > *start + held.len() as u64 {
+            let ahead = self.0.size.saturating_sub(offset).min((self.0.archive.width() as u64) << 20);
+            let mut bytes = vec![0; into.len().max(ahead as usize)];
+            self.0.read(offset, &mut bytes)?;
+            (*start, *held) = (offset, bytes);
+        }
+        into.copy_from_slice(&held[(offset - *start) as usize..][..into.len()]);
+        Ok(())
     }
 }
 
@@ -152,8 +162,12 @@ struct Object {
     size: u64,
 }
 
-impl DiskFile for Object {
-    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+impl View for Object {
+    fn object(&self) -> &Object {
+        self
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         let end = self.size.min(offset + into.len() as u64);
         into.fill(0);
         if offset < end {
@@ -166,9 +180,21 @@ impl DiskFile for Object {
         }
         Ok(())
     }
+}
+
+/// A way to read an object, which makes a file that cannot be written.
+trait View: Send + Sync {
+    fn object(&self) -> &Object;
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+}
+
+impl<T: View> DiskFile for T {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.read(offset, into)
+    }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.size)
+        Ok(self.object().size)
     }
 
     fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {

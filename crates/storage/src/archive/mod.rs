@@ -18,7 +18,7 @@ mod ownership;
 mod remote;
 mod renewal;
 
-pub use archiver::{Archiver, has_archived, next_to_prune, prune};
+pub use archiver::{Archiver, Round, confirm, has_archived, next_to_prune, prune};
 pub use manifest::{Manifest, read_back, uncache};
 pub use mending::{Mending, has_parity, upload_parity};
 pub use ownership::check_network;

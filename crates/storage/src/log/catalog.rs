@@ -428,9 +428,9 @@ impl Catalog {
         self.bridge.get(&subtree).or(self.kept_bridges.get(&subtree)).copied()
     }
 
-    /// The oldest sealed segment that is waiting for upload and is not suspect.
-    pub fn oldest_unarchived(&self) -> Option<Segment> {
-        self.segments.get(self.sealed.difference(&self.suspects).next()?).cloned()
+    /// The sealed segments that are waiting for upload and are not suspect, oldest first.
+    pub fn unarchived(&self) -> impl Iterator<Item = &Segment> {
+        self.sealed.difference(&self.suspects).filter_map(|start| self.segments.get(start))
     }
 
     /// How many entries the sealed segments that are waiting for upload hold.
@@ -439,9 +439,10 @@ impl Catalog {
         waiting.map(|segment| segment.leaves.end - segment.leaves.start).sum()
     }
 
-    /// The oldest segment that is both here and in the archive, if more than `keep` are.
-    pub fn oldest_archived_but(&self, keep: usize) -> Option<Segment> {
-        self.segments.get(self.archived.first().filter(|_| self.archived.len() > keep)?).cloned()
+    /// The segments that are both here and in the archive, oldest first, but for the newest `keep`.
+    pub fn archived_but(&self, keep: usize) -> impl Iterator<Item = &Segment> {
+        let spare = self.archived.iter().take(self.archived.len().saturating_sub(keep));
+        spare.filter_map(|start| self.segments.get(start))
     }
 
     /// The first sound segment from `leaf` on that the archive ought to hold, wrapping round to the oldest.

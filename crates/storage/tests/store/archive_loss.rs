@@ -281,6 +281,28 @@ fn an_archive_that_lists_a_segment_but_refuses_its_bytes_is_not_vouched_for() {
 }
 
 #[test]
+fn a_cold_object_holds_up_neither_uploads_nor_pruning_nor_the_search_for_losses() {
+    let (disk, archive) = (founded(0), FaultyDisk::new(0));
+    archived(&disk, Options { keep_segments: Some(indexes(&pruned().1).len() - 2), ..pruning(&archive) })
+        .unwrap();
+    let (all, second) = (indexes(&archive).len(), indexes(&archive)[1].clone());
+    // The archive lacks every segment that is still on the disk, so each is due for upload.
+    indexes(&archive)[2..].iter().for_each(|name| archive.remove(name).unwrap());
+    let flaky = Flaky::new(&archive);
+    flaky.is_frozen.store(true, Relaxed);
+    let mut node = Node::open_with(&disk, flaky.options()).unwrap();
+    // After an error the node rests, so the work must be done before the first.
+    while node.store.archive().is_ok_and(|is_busy| is_busy) {}
+    assert_eq!((indexes(&archive).len(), indexes(&disk).len()), (all, 1));
+    assert!(!vouches(&mut node));
+
+    archive.remove(&second).unwrap();
+    (0..2 * all).for_each(|_| _ = node.store.archive());
+    node.run(Lane::Background, Vec::new()).unwrap();
+    assert!(node.gap.is_some(), "the scrub never got past the cold object");
+}
+
+#[test]
 fn without_an_archive_pruned_segments_are_a_gap_until_peers_or_the_archive_fill_it() {
     let (disk, archive) = pruned();
     let node = Node::open_with(&disk, options()).unwrap();
