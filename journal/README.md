@@ -167,6 +167,7 @@ a transfer's. The files and types that they name may have moved.
 | 2560 | [A validator with slow syncs sits out](2560-sitting-out-for-slow-syncs.md) | |
 | 2561 | [Serve laggards to finish, on an advance](2561-serving-to-finish.md) | |
 | 2562 | [A search for counts of heads, silent minorities and shared rates](2562-heads-minorities-and-shared-rates.md) | |
+| 2860 | [An archive that keeps up](2860-an-archive-that-keeps-up.md) | Measured |
 
 ## Clients, overload and fair shares
 
