@@ -3,7 +3,7 @@
 The light client, failover, the outbox and the address book are written three times, in Rust, Python and Java. Of the last 32 commits that
 changed the Rust client before 486dc0ef, 20 had to change the other two. So the Rust client is to become the core of all of them.
 
-**Everything from "The plan" on was a plan. [2820](2820-python-on-the-rust-client.md) says what was built.**
+**Everything from "The plan" on was a plan. [2820](2820-python-on-the-rust-client.md) and [2840](2840-java-on-the-rust-client.md) say what was built.**
 
 ## Built: the Rust client opens a profile
 

@@ -23,7 +23,7 @@ SDKS = {
         "java",
         "-XX:TieredStopAtLevel=1",
         "-cp",
-        f"{JAVA}/classes:{JAVA}/dependency/*",
+        f"{JAVA}/classes",
         "epochal.FaultDriver",
     ],
 }

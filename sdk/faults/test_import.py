@@ -262,7 +262,7 @@ def test_a_key_of_486dc0ef_whose_outbox_was_left_out_pays_once(net: Net, command
             order = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, reference_of(name))])
             request = sign_tagged(key, network, sender, sequence, order, None, reference_of(name)[:8])
             if name == "fence":
-                client.submit(key.sign(network, sender, sequence, epochal.Fence()))
+                client.submit(epochal.Signer(network, key, sender, sequence).sign(epochal.Fence()))
             else:
                 positions[name] = client.submit(request).entry.position
     net.move_to_version(3)

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::convert::identity;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -115,6 +116,9 @@ impl Calls {
             }
             Call::ProvedStatement { account, since } => {
                 encode(&Statement::from(client.proved_statement(account, since.into(), timeout).await?))
+            }
+            Call::Search { account, reference } => {
+                encode(&Listing::of(client.search(account, reference, timeout).await?, identity))
             }
             Call::Status => serde_json::to_vec(&client.status(timeout).await?).expect("a status is JSON"),
             Call::Panic if cfg!(debug_assertions) => {

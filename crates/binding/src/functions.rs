@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use borsh::BorshDeserialize;
-use epochal_client::{DecryptionKey, Profile, Run, randomised_body, reference_of, seal};
+use epochal_client::{DecryptionKey, Options, Profile, Run, randomised_body, reference_of, seal};
 use epochal_protocol::codec::{Malformed, decode, encode};
 use epochal_protocol::{
     Invalid, LogPage, NetworkId, Operation, Request, RequestId, SecretKey, SigningDomain, Time, set_digest,
@@ -50,6 +50,7 @@ fn answer(function: Function) -> Result<Vec<u8>, Failure> {
             let proofs = Run::verify(proved, commit_proof.clone(), &head)?.proofs();
             encode(&(commit_proof, first, Vec::from_iter(proofs.iter().map(encode))))
         }
+        Function::CheckEndpoint(url) => encode(&Options::default().check_endpoint(&url).map_err(Malformed)?),
         Function::VerifyEntries { proved, head } => proved.verify(&head).map(|()| Vec::new())?,
     })
 }

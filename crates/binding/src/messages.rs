@@ -12,7 +12,7 @@ use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
     AccountId, CertifiedCheckpoint, Checkpoint, ClientId, CommitProof, Entry, Epoch, Hash, LedgerHead,
     MemberId, MemberListing, NetworkId, Outcome, Overseer, PaymentId, Position, ProvedEntries, PublicKey,
-    QueuedPayment, Reference, RequestId, Sender, Time, Transfer,
+    QueuedPayment, Reference, RequestId, SavedTrust, Sender, Time, Transfer,
 };
 
 use crate::Failure;
@@ -125,6 +125,8 @@ pub enum Call {
     Status,
     /// Panics in one of the client's tasks, so that a host can test that it survives. A release refuses it.
     Panic,
+    /// A `Listing` of the entries that moved the account's money under that reference. That none is left out is one node's word.
+    Search { account: AccountId, reference: Reference },
 }
 
 /// A profile, with the credential's text in place of its file.
@@ -229,6 +231,8 @@ pub enum Function {
     Proofs { page: Vec<u8> },
     /// Nothing. It fails unless the entries are proved under that head.
     VerifyEntries { proved: ProvedEntries, head: LedgerHead },
+    /// Nothing. It fails unless a client could use this URL.
+    CheckEndpoint(String),
 }
 
 /// What an [`Object`](crate::Object) is made from.
@@ -247,6 +251,8 @@ pub enum Make {
     Trust(Checkpoint),
     /// The light client in a trust file, which must be able to take the digest.
     SavedTrust { path: Path, digest: Option<Hash> },
+    /// A light client that verifies again what another has [saved](TrustMethod::Saved).
+    LoadedTrust(SavedTrust),
 }
 
 /// What an [`Object`](crate::Object) is asked. An object of another kind refuses it.
@@ -316,6 +322,8 @@ pub enum TrustMethod {
     Save(Path),
     /// Nothing. It adds to the file, and a light client that is no client's takes in what the file holds. It blocks.
     Merge(Path),
+    /// A `SavedTrust`.
+    Saved,
 }
 
 /// What a client says without the network.

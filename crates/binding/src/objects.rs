@@ -116,6 +116,7 @@ impl State {
             }
             Make::Resolver => Self::Resolver(Mutex::default()),
             Make::Trust(pinned) => Self::Trust(LightClient::new(pinned)?.into(), Verdicts::default()),
+            Make::LoadedTrust(saved) => Self::Trust(LightClient::load(saved)?.into(), Verdicts::default()),
             Make::SavedTrust { path, digest } => {
                 let path = PathBuf::from(path);
                 let loaded = match digest {
@@ -176,6 +177,7 @@ impl State {
 fn consult(trust: &LightClient, verdicts: &Verdicts, method: TrustMethod) -> Result<Vec<u8>, Failure> {
     Ok(match method {
         TrustMethod::Pinned => encode(trust.pinned()),
+        TrustMethod::Saved => encode(&trust.save()),
         TrustMethod::Latest => encode(trust.latest()),
         TrustMethod::Held(epoch) => encode(&trust.known(epoch)),
         TrustMethod::Check { now: time } => encode(&trust.check(time.unwrap_or_else(now))?),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use epochal_api::{GetAccountsRequest, GetCurrencyRequest};
 use epochal_protocol::{
-    Account, AccountId, ClientId, Currency, CurrencyStatus, Epoch, Item, LedgerHead, ListId, ListProof,
-    Position, codec, state_tree,
+    Account, AccountId, ClientId, Currency, CurrencyStatus, Entry, Epoch, Item, LedgerHead, ListId,
+    ListProof, Position, Reference, codec, state_tree,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -138,5 +138,28 @@ impl Client {
             Ok(Page { content: (numbers, head), items, next, has_more, is_scant, head: 0 })
         })
         .await
+    }
+
+    /// The entries that moved an account's money under a reference. Each is proved, but an empty list does not prove that there was
+    /// no such payment. Some endpoint must keep statements, and `deadline` applies to each read.
+    pub async fn search(
+        &self,
+        id: AccountId,
+        reference: Reference,
+        deadline: Duration,
+    ) -> Result<Listing<Entry>, Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let VerifiedBalance { epoch, position, .. } = self.balance(id, deadline).await?;
+        let (mut positions, mut next) = (Vec::new(), Some(Position(1)));
+        while let Some(from) = next.filter(|from| *from <= position) {
+            let page = self.statement(id, Some(reference), from, 0, deadline).await?;
+            positions.extend(page.lines.iter().map(|line| line.position).filter(|it| *it <= position));
+            next = page.next;
+        }
+        positions.dedup();
+        let receipts =
+            stream::iter(positions).map(|it| self.receipt_at(it, deadline)).buffered(READS_AT_ONCE);
+        let items = receipts.map_ok(|receipt| receipt.entry).try_collect().await?;
+        self.release(admitted_at, Ok(Listing { items, epoch, position }))
     }
 }

@@ -158,6 +158,10 @@ impl Client {
         outcome: Result<T, E>,
     ) -> Result<T, E> {
         self.0.verifier.release(admitted_at)?;
+        // A poll may have met a fork while the call got no answer. That is then what its caller must hear.
+        if outcome.is_err() {
+            self.network().check_trust().map_err(Error::from)?;
+        }
         outcome
     }
 

@@ -122,7 +122,7 @@ pub use {
     opening::{Profile, ProfileError, Session},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
     period::{Period, ProvedPeriod, StatementError},
-    record_lock::{PerProcess, set_lock_timeout},
+    record_lock::{Locker, PerProcess, set_lock_timeout, set_locker},
     sealer::Sealer,
     sealing::{DecryptionKey, SealError, seal},
     signer::{ExpandedKey, Signer, randomised_body},

@@ -13,6 +13,24 @@ const RETRY: Duration = Duration::from_millis(1);
 
 static TIMEOUT_MICROS: AtomicU64 = AtomicU64::new(30_000_000);
 
+/// Takes a file's record lock until the file is closed, or fails at once with the system's error.
+pub type Locker = fn(&File) -> io::Result<()>;
+
+static LOCKER: OnceLock<Locker> = OnceLock::new();
+
+/// Replaces the way in which record locks are taken, before any is. It is for a library of which one process may load several
+/// copies. Their threads cannot take turns, so each lock must belong to its open file and not to the process.
+pub fn set_locker(locker: Locker) {
+    LOCKER.get_or_init(|| locker);
+}
+
+fn try_lock(file: &File) -> Result<(), Errno> {
+    match LOCKER.get() {
+        Some(locker) => locker(file).map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO)),
+        None => fcntl_lock(file, FlockOperation::NonBlockingLockExclusive),
+    }
+}
+
 /// Sets how long this process waits for a file that another program has locked, since that one may be paused. It is 30 s
 /// at first.
 pub fn set_lock_timeout(timeout: Duration) {
@@ -87,7 +105,7 @@ impl Drop for Taken<'_> {
 pub(crate) fn lock_exclusively(file: &File, timeout: Duration) -> io::Result<()> {
     let began = Instant::now();
     loop {
-        match fcntl_lock(file, FlockOperation::NonBlockingLockExclusive) {
+        match try_lock(file) {
             Err(Errno::AGAIN | Errno::ACCESS) if began.elapsed() >= timeout => return Err(still_locked()),
             Err(Errno::AGAIN | Errno::ACCESS | Errno::INTR) => thread::sleep(RETRY),
             result => return Ok(result?),

@@ -11,8 +11,8 @@ use epochal_binding::{Failure, Kind};
 use epochal_protocol::codec::encode;
 use epochal_protocol::{
     AccountId, CertifiedCheckpoint, ClientId, Conflict, Epoch, Hash, LogPage, MemberId, NetworkId, Outcome,
-    PaymentId, Position, PublicKey, QueuedPayment, Receipt, Reference, RequestId, Sender, Sequence, Time,
-    Transfer,
+    PaymentId, Position, PublicKey, QueuedPayment, Receipt, Reference, RequestId, SavedTrust, Sender,
+    Sequence, Time, Transfer,
 };
 use serde_json::{Map, Value};
 
@@ -88,6 +88,7 @@ fn calls() -> Vec<Call> {
         },
         Call::Status,
         Call::Panic,
+        Call::Search { account: ACCOUNT, reference: TRANSFER.reference },
     ]
 }
 
@@ -116,6 +117,7 @@ fn functions(receipt: &Receipt, certified: &CertifiedCheckpoint) -> Vec<Function
         Function::OpenDetails { seed, network, request: bytes() },
         Function::Proofs { page: bytes() },
         Function::VerifyEntries { proved: blob::<LogPage>("page in epoch 1").proved, head },
+        Function::CheckEndpoint("http://a:1".into()),
     ]
 }
 
@@ -179,6 +181,7 @@ fn all() -> Value {
             Make::Resolver,
             Make::Trust(certified.checkpoint.clone()),
             Make::SavedTrust { path: path(), digest: None },
+            Make::LoadedTrust(SavedTrust { pinned: certified.checkpoint.clone(), renewed_at: Time(9), heard: vec![] }),
         ]),
         "Method": named(vec![
             Method::Key(KeyMethod::Public),
@@ -211,6 +214,7 @@ fn all() -> Value {
             TrustMethod::VerifyCommit { proof: receipt.commit_proof, now },
             TrustMethod::Save(path()),
             TrustMethod::Merge(path()),
+            TrustMethod::Saved,
         ]),
         "ClientMethod": named(vec![
             ClientMethod::Seen,

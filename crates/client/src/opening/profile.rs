@@ -124,6 +124,10 @@ impl Profile {
             Some(digest) => trust_file::load_with(digest, path),
             None => trust_file::load(path),
         };
+        if let Some(dangling) = self.trust_file.as_deref().filter(|path| path.is_symlink() && !path.exists())
+        {
+            trust_file::resolve(dangling).map_err(cannot("use", dangling))?;
+        }
         // A file that cannot be looked at may hold a conflict, or a close that the first digest knows nothing of.
         let path = self.trust_file.as_deref().filter(|path| path.try_exists().unwrap_or(true));
         path.map(|path| load(path).map_err(cannot("use", path))).transpose()

@@ -137,3 +137,12 @@ fn prepare(endpoint: &Endpoint, access: &Access) -> Result<Api, Box<dyn std::err
     let api = LedgerClient::with_interceptor(target.connect_lazy(), Bearer(token));
     Ok(api.max_decoding_message_size(limits::MAX_ANSWER_BYTES))
 }
+
+/// Containers often have such names, which some libraries for URLs and TLS refuse.
+#[tokio::test]
+async fn a_name_with_an_underscore_gets_a_channel_with_and_without_tls() {
+    for url in ["http://bank_a:1", "https://bank_a:1"] {
+        let channel = prepare(&Endpoint::new(url.into()), &Access::new(Default::default()));
+        assert_eq!(channel.err().map(|error| error.to_string()), None, "{url}");
+    }
+}

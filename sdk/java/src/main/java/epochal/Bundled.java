@@ -67,7 +67,7 @@ public final class Bundled {
                 if (cause == null
                         || cause instanceof SequenceTakenException
                         || cause instanceof CalledOffException
-                        || client.isClosed) {
+                        || client.core.hasEnded()) {
                     whenEnded.run();
                 } else {
                     CompletableFuture.delayedExecutor(pauseSeconds, TimeUnit.SECONDS, Bundler.THREADS)
@@ -76,8 +76,9 @@ public final class Bundled {
             });
         }
 
+        /** A renewal of trust since the submission calls for a new proof. */
         synchronized CompletableFuture<Receipt> receipt() {
-            if (submission.isCompletedExceptionally() || (submission.isDone() && !isStillTrusted())) {
+            if (submission.isCompletedExceptionally() || (submission.isDone() && !client.stillTrusts(admittedAt))) {
                 submit();
             }
             return submission;
@@ -85,21 +86,10 @@ public final class Bundled {
 
         private void submit() {
             try {
-                admittedAt = client.verifier.admit();
+                admittedAt = client.latestEpoch();
                 submission = client.submitAsync(request);
             } catch (EpochalException e) {
                 submission = CompletableFuture.failedFuture(e);
-            }
-        }
-
-        /** A renewal of trust since the submission calls for a new proof. */
-        private boolean isStillTrusted() {
-            try {
-                client.verifier.admit();
-                client.verifier.release(admittedAt);
-                return true;
-            } catch (EpochalException e) {
-                return false;
             }
         }
     }

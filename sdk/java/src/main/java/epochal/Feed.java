@@ -1,12 +1,15 @@
 package epochal;
 
+import epochal.core.Answer;
 import epochal.ledger.Entry;
 import epochal.ledger.Movement;
 import epochal.ledger.PaymentId;
 import epochal.ledger.PlacedHold;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A page of the payments and holds of one client's accounts. It is proved that none is left out, and if there are
@@ -17,6 +20,20 @@ import java.util.Optional;
  * @param position its position
  */
 public record Feed(List<Item> items, long next, long epoch, long position) {
+    static Feed read(Answer answer) {
+        var items = new ArrayList<Item>();
+        for (int left = answer.u32(); left > 0; left--) {
+            Entry entry = answer.read(Entry.class);
+            Set<Long> own = Set.copyOf(answer.list(Answer::u64));
+            for (Movement movement : entry.movements()) {
+                movement.accounts().stream()
+                        .filter(own::contains)
+                        .forEach(account -> items.add(new Item(entry, account, movement)));
+            }
+        }
+        return new Feed(List.copyOf(items), answer.u64(), answer.u64(), answer.u64());
+    }
+
     /** One movement that names one of the client's accounts. */
     public record Item(Entry entry, long account, Movement movement) {
         /** Returns its id. That of a payment is what a return names. */

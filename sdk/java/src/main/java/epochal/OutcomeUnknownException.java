@@ -6,4 +6,10 @@ public final class OutcomeUnknownException extends EpochalException {
     public OutcomeUnknownException(String reason) {
         super("no verified answer; it is safe to send the same again (" + reason + ")");
     }
+
+    /** Creates one with a whole message. The cause may be null. */
+    public OutcomeUnknownException(String message, Throwable cause) {
+        super(message);
+        initCause(cause);
+    }
 }

@@ -2,7 +2,8 @@ package epochal;
 
 /** Details cannot be sealed to those banks, or do not open with that key. */
 public final class SealException extends EpochalException {
-    SealException(String message) {
+    /** Creates one that says why. */
+    public SealException(String message) {
         super(message);
     }
 }

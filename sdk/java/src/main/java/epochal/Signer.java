@@ -2,16 +2,13 @@ package epochal;
 
 import epochal.codec.Borsh;
 import epochal.codec.Bytes;
-import epochal.codec.Domains;
+import epochal.core.Pure;
 import epochal.ledger.Operation;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
-import java.security.SecureRandom;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Optional;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /**
  * Signs one sender's requests, each under the next sequence. Threads may share it, and a sender must have only one.
@@ -25,12 +22,6 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
  * gets a random one in the far future, and any other gets a nonce.
  */
 public final class Signer {
-    private static final SecureRandom RANDOM = new SecureRandom();
-    /** The deadlines that stand for none are in the years 9000 to 9998. These are microseconds since 1970. */
-    private static final long FAR_FROM = 221_845_392_000_000_000L;
-
-    private static final long FAR_UNTIL = 253_370_764_800_000_000L;
-
     private final Bytes network;
     private final SigningKey key;
     private final SigningKey hedged;
@@ -63,47 +54,33 @@ public final class Signer {
 
     /** Signs a void, which fills a gap or races a request that is in doubt. The receipt shows which won. */
     public Request cancel(long sequence) {
-        return sign(key, network, new Request.Body(sender, sequence, new Operation.Void(), Optional.empty()));
+        return sign(key, new Request.Body(sender, sequence, new Operation.Void(), Optional.empty()), false);
     }
 
     synchronized Request sign(Operation operation, Optional<Instant> deadline) {
-        var body = new Request.Body(sender, nextSequence, operation, deadline);
-        Request request = sign(hedged, network, key instanceof SecretKey ? body : randomised(body));
+        Request request = sign(hedged, new Request.Body(sender, nextSequence, operation, deadline), true);
         nextSequence++;
         return request;
     }
 
-    /** Returns the deadline of a request that has none, and has an idempotency key. */
-    static Instant noDeadline() {
-        return Instant.EPOCH.plus(FAR_FROM, ChronoUnit.MICROS);
-    }
-
-    static Request sign(SigningKey key, Bytes network, Request.Body body) {
-        byte[] encoded = Borsh.encode(body);
-        byte[] framed = Domains.frame(network, "request", encoded);
-        byte[] publicKey = key.publicKey().toArray();
-        byte[] signature = key.sign(framed);
-        // A faulty signature can give away the secret, and one by another key would leave a gap in the sequences.
-        if (!(key instanceof SecretKey || holds(signature, publicKey, framed))) {
-            throw new KeyUnusableException("the key's signature does not verify under its public key");
+    private Request sign(SigningKey by, Request.Body body, boolean isRandomised) {
+        if (by instanceof SecretKey secret) {
+            return secret.sign(network, body);
         }
-        return new Request(Bytes.of(publicKey, encoded, signature).toArray());
-    }
-
-    private static boolean holds(byte[] signature, byte[] publicKey, byte[] message) {
-        return signature.length == Ed25519.SIGNATURE_SIZE
-                && publicKey.length == Ed25519.PUBLIC_KEY_SIZE
-                && Ed25519.verify(signature, 0, publicKey, 0, message, 0, message.length);
-    }
-
-    private static Request.Body randomised(Request.Body body) {
-        Instant far = Instant.EPOCH.plus(RANDOM.nextLong(FAR_FROM, FAR_UNTIL), ChronoUnit.MICROS);
-        Optional<Long> nonce = body.deadline().map(unused -> RANDOM.nextLong());
-        return new Request.Body(
-                body.sender(),
-                body.sequence(),
-                body.operation(),
-                Optional.of(body.deadline().orElse(far)),
-                nonce);
+        byte[] message = Pure.MESSAGE_TO_SIGN
+                .with()
+                .hash(network)
+                .counted(Borsh.encode(body))
+                .bool(isRandomised)
+                .compute()
+                .rest();
+        byte[] signature = by.sign(message.clone());
+        return Request.signedAs(Pure.ASSEMBLE
+                .with()
+                .hash(network)
+                .counted(by.publicKey().toArray())
+                .counted(message)
+                .counted(signature)
+                .compute());
     }
 }

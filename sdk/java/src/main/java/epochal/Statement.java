@@ -1,15 +1,11 @@
 package epochal;
 
-import static epochal.VerificationException.verifyThat;
-
-import epochal.ledger.Account;
-import epochal.ledger.Entry;
+import epochal.core.Answer;
 import epochal.ledger.Movement;
 import epochal.ledger.PaymentId;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -36,29 +32,26 @@ public record Statement(
         }
     }
 
-    /** The entries must be verified and ascending, and lie after the mark and not after the reading. */
-    static Statement prove(long number, Mark since, List<Entry> entries, VerifiedBalance reading) {
-        Account account = reading.existing();
-        var lines = new ArrayDeque<Line>();
-        BigInteger balance = account.balance();
-        for (int i = entries.size() - 1; i >= 0; i--) {
-            Entry entry = entries.get(i);
-            List<Movement> movements = entry.movements();
-            for (int j = movements.size() - 1; j >= 0; j--) {
-                Movement movement = movements.get(j);
-                if (movement.accounts().contains(number)) {
-                    lines.push(new Line(entry.position(), entry.time(), movement, movement.change(number), balance));
-                    balance = balance.subtract(movement.change(number));
-                }
-            }
-        }
-        verifyThat(
-                lines.size() == account.postings() - since.postings,
-                "the lines are not as many as the account's postings; check the mark, or the node");
-        var mark = new Mark(
-                reading.position(), account.postings(), lines.isEmpty() ? since.lastLine : lines.getLast().time);
+    static Statement read(Answer answer) {
         return new Statement(
-                balance, List.copyOf(lines), account.balance(), mark, reading.time(), since, reading.epoch());
+                answer.read(BigInteger.class),
+                answer.list(Statement::readLine),
+                answer.read(BigInteger.class),
+                answer.read(Mark.class),
+                answer.read(Instant.class),
+                answer.read(Mark.class),
+                answer.u64());
+    }
+
+    private static Line readLine(Answer answer) {
+        long position = answer.u64();
+        answer.u64(); // A line here has no epoch.
+        Instant time = answer.read(Instant.class);
+        Movement movement = answer.read(Movement.class);
+        // The change has 128 bits, and a sign.
+        BigInteger change = answer.read(BigInteger.class)
+                .add(BigInteger.valueOf(answer.u64()).shiftLeft(64));
+        return new Line(position, time, movement, change, answer.read(BigInteger.class));
     }
 
     /**

@@ -1,13 +1,12 @@
 package epochal;
 
+import epochal.core.Answer;
 import epochal.ledger.Account;
 import epochal.ledger.Freeze;
-import epochal.trust.LedgerHead;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.function.IntFunction;
 
 /**
  * An account as it stood after the entry at a position.
@@ -24,14 +23,14 @@ public record VerifiedBalance(
         Optional<Account> account,
         Freeze frozenByBank,
         Freeze frozenByGovernors) {
-    /** Adds the governors' freeze of its owner's bank to a record. Both must be verified under that head. */
-    static VerifiedBalance of(Optional<Account> record, IntFunction<Freeze> governorsFreeze, LedgerHead head) {
-        var none = new Freeze(false, false);
-        Freeze bank = record.map(Account::frozen).orElse(none);
-        Freeze governors =
-                record.map(found -> governorsFreeze.apply(found.owner())).orElse(none);
-        Optional<Account> account = record.map(found -> found.with(governors));
-        return new VerifiedBalance(head.epoch(), head.position(), head.time(), account, bank, governors);
+    static VerifiedBalance read(Answer answer) {
+        return new VerifiedBalance(
+                answer.u64(),
+                answer.u64(),
+                answer.read(Instant.class),
+                Optional.of(answer.fixed(32)).filter(Account::isIn).map(Account::fromRecord),
+                answer.read(Freeze.class),
+                answer.read(Freeze.class));
     }
 
     /** Returns what can be spent, in minor units, or throws {@link NoSuchElementException}. */

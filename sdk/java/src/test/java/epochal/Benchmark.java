@@ -36,6 +36,8 @@ public final class Benchmark {
             var benchmark = new Benchmark(client, client.signer(profile.openKey(null), profile.sender()));
             for (int count : new int[] {100, 10_000, 20_000}) {
                 benchmark.pay(count);
+                benchmark.payInTurn(1, Math.min(count, 300));
+                benchmark.payInTurn(32, Math.min(count, 5000));
                 benchmark.readHistory();
                 benchmark.readBalances();
             }
@@ -52,6 +54,26 @@ public final class Benchmark {
                         .toList()
                         .forEach(receipt -> check(receipt.join().isDone())));
         paid += count;
+    }
+
+    /** Each thread waits for one receipt before it signs again. */
+    private void payInTurn(int threads, int count) {
+        var left = new AtomicInteger(count);
+        Runnable payer = () -> {
+            while (left.getAndDecrement() > 0) {
+                check(client.submit(signer.transfer(Transfer.of(anyAccount() % 10, payee, 1)))
+                        .isDone());
+            }
+        };
+        time("transfers, " + threads + " at once", count, () -> runOn(threads, payer));
+        paid += count;
+    }
+
+    private static void runOn(int threads, Runnable work) {
+        Stream.generate(() -> CompletableFuture.runAsync(work, task -> new Thread(task).start()))
+                .limit(threads)
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     private void readHistory() {
@@ -86,13 +108,7 @@ public final class Benchmark {
                     check(account, client.balance(account));
                 }
             };
-            time(
-                    "balances, " + threads + " at once",
-                    left.get(),
-                    () -> Stream.generate(() -> CompletableFuture.runAsync(reader, task -> new Thread(task).start()))
-                            .limit(threads)
-                            .toList()
-                            .forEach(CompletableFuture::join));
+            time("balances, " + threads + " at once", left.get(), () -> runOn(threads, reader));
         }
         List<Long> accounts =
                 Stream.generate(Benchmark::anyAccount).limit(50_000).toList();

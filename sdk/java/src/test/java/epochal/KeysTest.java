@@ -64,20 +64,18 @@ class KeysTest {
         register(epochal("keygen " + uri), uri);
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         String all = System.getProperty("java.class.path");
-        assertEquals("passed", run(java, "-cp", all, getClass().getName(), uri));
-        String said = run(java, "-cp", all.replace("ipkcs11wrapper", "absent"), WithoutWrapper.class.getName(), uri);
-        assertTrue(said.contains("needs the dependency org.xipki:ipkcs11wrapper"), said);
+        // The tests' own way into the module prints a banner.
+        assertTrue(run(java, "-cp", all, getClass().getName(), uri).endsWith("passed"));
         String own = folder.resolve("tokens").toFile().listFiles()[0].toString();
         run("softhsm2-util", "--init-token", "--free", "--label", "host", "--so-pin", "135790", "--pin", PIN);
-        assertEquals("passed", run(java, "-cp", all, WithOwnToken.class.getName(), uri, own));
+        assertTrue(run(java, "-cp", all, WithOwnToken.class.getName(), uri, own).endsWith("passed"));
     }
 
     /** A program keeps the session that it opened by itself, while the token of the SDK's key is away. */
     static final class WithOwnToken {
         public static void main(String[] given) throws Exception {
             SigningKey key = Keys.open(given[0], PIN);
-            for (var slot :
-                    PKCS11Module.getInstance(ModuleUri.parse(given[0]).module()).getSlotList(true)) {
+            for (var slot : PKCS11Module.getInstance(moduleOf(given[0])).getSlotList(true)) {
                 if (slot.getToken().getTokenInfo().getLabel().startsWith("host")) {
                     var session = slot.getToken().openSession(false);
                     session.login(PKCS11Constants.CKU_USER, PIN.toCharArray());
@@ -93,15 +91,6 @@ class KeysTest {
         }
     }
 
-    /** A program that lacks the optional dependency signs with a file's key, and is told what a module's needs. */
-    static final class WithoutWrapper {
-        public static void main(String[] given) throws Exception {
-            Path file = Files.writeString(Files.createTempFile(Path.of("."), "", ".key"), "01".repeat(32));
-            assertEquals(64, Keys.open(file.toString(), null).sign(new byte[1]).length);
-            System.out.println(assertThrows(KeyUnusableException.class, () -> Keys.open(given[0], PIN)));
-        }
-    }
-
     /** SoftHSM takes its settings from the environment, so this part runs in a process of its own. */
     public static void main(String[] given) throws Exception {
         String uri = given[0];
@@ -110,14 +99,14 @@ class KeysTest {
         assertRefused("0 tokens", () -> Keys.open(uri.replace("Bank", "Other"), PIN));
         assertRefused(
                 "0 Ed25519", () -> Keys.open(uri.replace("payments", "other") + "&pin-source=file:secret", "1357"));
-        assertRefused("cannot use the module", () -> Keys.open(uri + ".missing", PIN));
+        assertRefused("cannot load", () -> Keys.open(uri + ".missing", PIN));
         Profile profile = Profile.read(Path.of("epochal.toml"));
         SigningKey key = profile.openKey(null);
 
         var guarded = new KeyPairTemplate(PKCS11Constants.CKK_EC_EDWARDS).labels("guarded", "guarded");
         guarded.publicKey().ecParams(Bytes.fromHex("06032b6570").toArray());
         guarded.privateKey().private_(true).alwaysAuthenticate(true);
-        PKCS11Module.getInstance(ModuleUri.parse(uri).module())
+        PKCS11Module.getInstance(moduleOf(uri))
                 .getSlotList(true)[0]
                 .getToken()
                 .openSession(true)
@@ -169,6 +158,10 @@ class KeysTest {
                     "epochal.toml",
                     () -> Profile.read(folder.resolve("epochal.toml")).builder());
         }
+    }
+
+    private static String moduleOf(String uri) {
+        return uri.split("module-path=")[1];
     }
 
     private static void pay(Profile profile, SigningKey key) throws Exception {

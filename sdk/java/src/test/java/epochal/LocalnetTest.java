@@ -45,8 +45,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -286,22 +284,6 @@ class LocalnetTest {
         pay("fenced", 7);
         pay("fenced", 7);
         assertEquals(before.add(BigInteger.valueOf(7)), client.balance(9).balance());
-    }
-
-    @Test
-    void theFolderIsSyncedBeforeAStoredRequestIsSent() throws Exception {
-        Outbox outbox = client.outbox(net.file("outbox"), net.key, PAYER);
-        outbox.transfer("synced", 0, 8, 1);
-        Path events = net.folder.resolve("syncs.jfr");
-        try (var recording = new Recording()) {
-            recording.enable("jdk.FileForce").withoutThreshold();
-            recording.start();
-            outbox.transfer("synced", 0, 8, 1);
-            recording.dump(events);
-        }
-        String folder = outboxFolder().toRealPath().toString();
-        assertTrue(
-                RecordingFile.readAllEvents(events).stream().anyMatch(sync -> folder.equals(sync.getString("path"))));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package epochal;
 
+import epochal.v1.Epochal.BalanceBatch;
 import epochal.v1.Epochal.GetAccountsRequest;
 import epochal.v1.Epochal.GetFeedRequest;
 import epochal.v1.Epochal.GetLogRequest;
@@ -62,6 +63,16 @@ final class Proxy implements AutoCloseable {
         return this;
     }
 
+    /** The tests forge pages in which each entry has its own proof, so it asks only for those, as an earlier release serves. */
+    private static Object withOwnProofs(Object call) {
+        if (call instanceof GetFeedRequest feed) {
+            return feed.toBuilder().clearSharesProof().build();
+        }
+        return call instanceof GetStatementRequest statement
+                ? statement.toBuilder().clearSharesProof().build()
+                : call;
+    }
+
     /** Returns the call to pass on. */
     private Object alter(Object call) {
         Object shortened = call;
@@ -98,7 +109,10 @@ final class Proxy implements AutoCloseable {
                         @Override
                         @SuppressWarnings("unchecked")
                         public void onMessage(A response) {
-                            incoming.sendMessage((A) lie.apply(response));
+                            incoming.sendMessage((A) lie.apply(
+                                    response instanceof BalanceBatch batch
+                                            ? BalanceBatches.change(batch, lie)
+                                            : response));
                         }
 
                         @Override
@@ -113,7 +127,7 @@ final class Proxy implements AutoCloseable {
                 @Override
                 @SuppressWarnings("unchecked")
                 public void onMessage(Q call) {
-                    outgoing.sendMessage((Q) alter(call));
+                    outgoing.sendMessage((Q) alter(withOwnProofs(call)));
                 }
 
                 @Override

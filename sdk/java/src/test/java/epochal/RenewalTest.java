@@ -10,13 +10,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import epochal.ledger.Entry;
 import epochal.ledger.Request;
 import epochal.ledger.Transfer;
-import epochal.transport.DurableFiles;
 import epochal.v1.Epochal.ReceiptBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -60,7 +59,8 @@ class RenewalTest {
         String id = UUID.randomUUID().toString().replace("-", "").repeat(2);
         String text = "epochal renewal 1 %s %s %d %s\n".formatted(id, client.network(), epoch, "0".repeat(64));
         try {
-            DurableFiles.replace(folder.resolve("epochal.trust.renewal"), text.getBytes(StandardCharsets.US_ASCII));
+            Path written = Files.writeString(Files.createTempFile(folder, "", ""), text);
+            Files.move(written, folder.resolve("epochal.trust.renewal"), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

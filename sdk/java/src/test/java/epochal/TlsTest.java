@@ -2,12 +2,13 @@ package epochal;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import epochal.codec.Bytes;
 import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,7 +67,8 @@ class TlsTest {
             declined = assertThrows(DeclinedException.class, builder.token("wrong")::connect);
             assertEquals("UNAUTHENTICATED", declined.code());
             assertFalse(declined.getMessage().contains("sign"), declined.getMessage());
-            String elsewhere = Access.tokenFor("https://b.example:7200", token, true);
+            builder.token(tokenFor(API, token)).connect().close();
+            String elsewhere = tokenFor("b.example:7200", token);
             assertEquals(
                     "UNAUTHENTICATED",
                     assertThrows(DeclinedException.class, builder.token(elsewhere)::connect)
@@ -96,15 +98,13 @@ class TlsTest {
         }
     }
 
-    @Test
-    void aTokenIsThatOfTheDocumentsAndAPlainOneGoesToOneEndpoint() {
-        assertEquals(
-                "epochal-token-ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c-"
-                        + "2af3a410a20c4cde27ff61aa5b783cd2fbb9a1d725a5604f503d2c06d9b3e991"
-                        + "e42fa962a5875c91cb44ac47fee8b1fa6b3e51cabfcba1e490cd8ec8c78df301",
-                Access.tokenFor("https://A.example:7200/", "epochal-credential-" + "07".repeat(32), false));
-        assertEquals("plain", Access.tokenFor("https://a:1", "plain", true));
-        assertNull(Access.tokenFor("https://a:1", "plain", false));
+    /** Returns the token that a credential signs for that endpoint, as {@code docs/api.md} says. */
+    private static String tokenFor(String audience, String credential) {
+        var key = SecretKey.fromSeed(Bytes.fromHex(credential.strip().replace("epochal-credential-", ""))
+                .toArray());
+        String namespace = "epochal/token/" + "\0".repeat(32);
+        byte[] framed = ((char) namespace.length() + namespace + audience).getBytes(StandardCharsets.US_ASCII);
+        return "epochal-token-" + key.publicKey() + "-" + Bytes.of(key.sign(framed));
     }
 
     private void assertMayOnlyPay(Client service) throws Exception {
@@ -151,7 +151,7 @@ class TlsTest {
 
     private Path certificate(String name) throws Exception {
         String command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=%1$s"
-                + " -addext subjectAltName=IP:%2$s -keyout %1$s.key -out %1$s.pem";
+                + " -addext basicConstraints=critical,CA:FALSE -addext subjectAltName=IP:%2$s -keyout %1$s.key -out %1$s.pem";
         Localnet.run(folder, command.formatted(name, Localnet.HOST).split(" "));
         return folder.resolve(name + ".pem");
     }

@@ -6,7 +6,6 @@ import static epochal.Vectors.checkpoint;
 import static epochal.Vectors.reads;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
@@ -24,10 +23,7 @@ import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import epochal.trust.CertifiedCheckpoint;
 import epochal.trust.LightClient;
-import epochal.trust.ListProof;
 import epochal.trust.Responses;
-import epochal.trust.SlotProof;
-import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -43,7 +39,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -137,9 +132,13 @@ class VectorsTest {
                             reads(client.pinned().digest()));
                     for (JsonNode step : scenario.getValue().get("steps")) {
                         String name = step.get("blob").asText();
+                        // Proofs of the state change nothing in a light client, and only the library reads them.
+                        if (!name.matches("(checkpoint|receipt|page) .*")) {
+                            continue;
+                        }
                         long micros = step.path("now").asLong();
                         now = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
-                        assertEquals(step.get("expect"), judge(client, name, blob(name), step), name);
+                        assertEquals(step.get("expect"), judge(client, name, blob(name)), name);
                     }
                 }));
     }
@@ -149,14 +148,11 @@ class VectorsTest {
         var random = new Random(1);
         LightClient client = startAt("checkpoint 0");
         Set<String> rejections = Set.of("malformed", "invalid", "behind", "retired", "overruled");
-        for (String name : List.of("receipt in epoch 1", "page in epoch 1", "balance in epoch 1", "checkpoint 1")) {
+        for (String name : List.of("receipt in epoch 1", "page in epoch 1", "checkpoint 1")) {
             for (int index = 0; index < blob(name).length; index++) {
                 byte[] bent = blob(name);
                 bent[index] ^= (byte) (1 << random.nextInt(8));
-                assertTrue(
-                        rejections.contains(judge(client, name, bent, Vectors.JSON.createObjectNode())
-                                .asText()),
-                        name + ", byte " + index);
+                assertTrue(rejections.contains(judge(client, name, bent).asText()), name + ", byte " + index);
             }
         }
     }
@@ -189,29 +185,11 @@ class VectorsTest {
         assertEquals(5, signer.transfer(Transfer.of(0, 1, 1)).sequence());
     }
 
-    @Test
-    void noDependencyHasNativeCodeButTheOptionalOneForHardwareModules() throws IOException {
-        List<String> jars = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-                .filter(path -> path.endsWith(".jar") && !path.contains("ipkcs11wrapper"))
-                .toList();
-        assertTrue(jars.stream().anyMatch(jar -> jar.contains("bcprov")));
-        assertTrue(Stream.of(Files.readString(Path.of("pom.xml")).split("</?dependency>"))
-                .anyMatch(it -> it.contains(">ipkcs11wrapper<") && it.contains("<optional>true<")));
-        for (String jar : jars) {
-            try (var zip = new ZipFile(jar)) {
-                assertFalse(zip.stream().anyMatch(file -> file.getName().matches(".*\\.(so|dll|dylib|jnilib)")), jar);
-            }
-        }
-    }
-
     private LightClient startAt(String name) {
         return new LightClient(checkpoint(name).checkpoint(), () -> now);
     }
 
-    private record ListPage(List<ListProof.Item> items, ListProof proof) {}
-
-    private static JsonNode judge(LightClient client, String name, byte[] bytes, JsonNode step) throws Exception {
-        long account = step.path("account").asLong(1);
+    private static JsonNode judge(LightClient client, String name, byte[] bytes) throws Exception {
         try {
             switch (name.split(" ")[0]) {
                 case "checkpoint":
@@ -226,27 +204,8 @@ class VectorsTest {
                     return field(
                             "positions",
                             page.entries().stream().map(Entry::position).toList());
-                case "window":
-                    var window = Borsh.decode(SlotProof.class, bytes);
-                    String[] who =
-                            step.get("sender").asText().toUpperCase(Locale.ROOT).split(":");
-                    var sender = new Sender(Sender.Role.valueOf(who[0]), Integer.parseInt(who[1]));
-                    return field("sequences", window.sequences(sender, client.verify(window.commitProof())));
-                case "feed", "accounts":
-                    var listed = Borsh.decode(ListPage.class, bytes);
-                    var kind = name.startsWith("feed") ? ListProof.Kind.FEED : ListProof.Kind.ACCOUNTS;
-                    var head = client.verify(listed.proof.slot().commitProof());
-                    listed.proof.verify(
-                            step.get("client").asInt(), kind, step.get("from").asLong(), listed.items, head);
-                    return field(
-                            "keys",
-                            listed.items.stream().map(ListProof.Item::key).toList());
-                case "currency":
-                    var supply = Borsh.decode(Responses.Balance.class, bytes);
-                    return field("currency", supply.proof().currency(account, client.verify(supply.commitProof())));
                 default:
-                    var balance = Borsh.decode(Responses.Balance.class, bytes);
-                    return field("account", balance.proof().account(account, client.verify(balance.commitProof())));
+                    throw new AssertionError("the SDK has no type for the " + name);
             }
         } catch (MalformedException e) {
             return reads("malformed");

@@ -82,8 +82,17 @@ public final class Borsh {
 
     /** Encodes a record. A variant is encoded without its number, unless it is a component of another record. */
     public static byte[] encode(Record value) {
-        var out = new ByteArrayOutputStream();
-        CODECS.get(value.getClass()).writer.accept(value, out);
+        return encodeAs(value.getClass(), value);
+    }
+
+    /** Encodes a value of that type. A variant is encoded with its number if the type is its interface. */
+    public static <T> byte[] encode(Class<T> type, T value) {
+        return encodeAs(type, value);
+    }
+
+    private static byte[] encodeAs(Class<?> type, Object value) {
+        var out = new ByteArrayOutputStream(128);
+        CODECS.get(type).writer.accept(value, out);
         return out.toByteArray();
     }
 
@@ -100,7 +109,8 @@ public final class Borsh {
         return read(type, ByteBuffer.wrap(bytes));
     }
 
-    private static <T> T read(Class<T> type, ByteBuffer in) {
+    /** Decodes the next value in a buffer. */
+    public static <T> T read(Class<T> type, ByteBuffer in) {
         try {
             return type.cast(CODECS.get(type).reader.apply(in.order(ByteOrder.LITTLE_ENDIAN)));
         } catch (BufferUnderflowException e) {
@@ -257,9 +267,11 @@ public final class Borsh {
     }
 
     private static void write(long value, int size, ByteArrayOutputStream out) {
+        byte[] bytes = new byte[size];
         for (int i = 0; i < size; i++) {
-            out.write((int) (value >>> 8 * i));
+            bytes[i] = (byte) (value >>> 8 * i);
         }
+        out.writeBytes(bytes);
     }
 
     private static byte[] take(ByteBuffer in, int count) {

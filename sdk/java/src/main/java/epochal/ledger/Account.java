@@ -41,6 +41,12 @@ public record Account(
         return new Account(raw.balance, raw.owner, raw.currency, raw.held, postings, frozen, (flags & 4) != 0);
     }
 
+    /** Returns its record of 32 bytes. */
+    public byte[] toRecord() {
+        long flags = (frozen.debits() ? 1 : 0) | (frozen.credits() ? 2 : 0) | (closed ? 4 : 0);
+        return Borsh.encode(new Layout(balance, owner, currency, held, postings | flags << 56));
+    }
+
     /** Returns this account with another freeze in force too. */
     public Account with(Freeze other) {
         var both = new Freeze(frozen.debits() || other.debits(), frozen.credits() || other.credits());

@@ -1,10 +1,9 @@
 package epochal.ledger;
 
-import epochal.codec.Borsh;
 import epochal.codec.Bytes;
-import epochal.codec.Domains;
 import epochal.codec.Fixed;
 import epochal.codec.Variant;
+import epochal.core.Pure;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +49,7 @@ public record Entry(long position, long epoch, Instant time, Content content) {
 
     /** Returns its leaf in the log tree. */
     public Bytes hash() {
-        return Domains.hash("entry", Borsh.encode(this));
+        return Pure.ENTRY_HASH.with().value(Entry.class, this).compute().hash();
     }
 
     /** Returns all that it did with money, in order. What was refused moved nothing. */

@@ -4,13 +4,13 @@ import static epochal.MalformedException.require;
 
 import epochal.codec.Borsh;
 import epochal.codec.Bytes;
-import epochal.codec.Domains;
 import epochal.codec.Embedded;
 import epochal.codec.Trailing;
+import epochal.core.Answer;
+import epochal.core.Pure;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** A signed request. Store {@link #toBytes} before you send it, and the constructor brings it back after a crash. */
 public final class Request implements Embedded {
@@ -59,14 +59,33 @@ public final class Request implements Embedded {
     }
 
     private final byte[] bytes;
-    private final Body body;
+    /** It is null until it is needed, if the library has checked the bytes. Threads may each decode it. */
+    private Body decoded;
 
     /** Parses a request. It does not verify the signature, which is the validators' job. */
     public Request(byte[] bytes) {
         int size = bytes.length;
         require(size >= KEY_BYTES + SIGNATURE_BYTES && size <= MAX_BYTES, "a request takes 96 to 49152 bytes");
         this.bytes = bytes.clone();
-        this.body = Borsh.decode(Body.class, Arrays.copyOfRange(this.bytes, KEY_BYTES, size - SIGNATURE_BYTES));
+        body();
+    }
+
+    private Request(Answer signed) {
+        bytes = signed.rest();
+    }
+
+    /** Takes a request that the SDK's library has signed, and so has checked. It is not for users. */
+    public static Request signedAs(Answer signed) {
+        return new Request(signed);
+    }
+
+    private Body body() {
+        Body body = decoded;
+        if (body == null) {
+            body = Borsh.decode(Body.class, Arrays.copyOfRange(bytes, KEY_BYTES, bytes.length - SIGNATURE_BYTES));
+            decoded = body;
+        }
+        return body;
     }
 
     /** Returns the public key that signed it. */
@@ -76,40 +95,40 @@ public final class Request implements Embedded {
 
     /** Returns who sends it. */
     public Sender sender() {
-        return body.sender();
+        return body().sender();
     }
 
     /** Returns its sequence, which gets at most one entry, ever. */
     public long sequence() {
-        return body.sequence();
+        return body().sequence();
     }
 
     /** Returns what it asks for, without any {@link #details}. */
     public Operation operation() {
-        return body.operation().bare();
+        return body().operation().bare();
     }
 
     /** Returns its reason code and sealed details. */
     public Optional<Details> details() {
-        return body.operation() instanceof Operation.Detailed detailed
+        return body().operation() instanceof Operation.Detailed detailed
                 ? Optional.of(detailed.details())
                 : Optional.empty();
     }
 
     /** Returns the time from which the ledger can only refuse it, as {@link Refusal#LATE}. */
     public Optional<Instant> deadline() {
-        return body.deadline();
+        return body().deadline();
     }
 
     /** Returns its nonce, or the first half of its tag. */
     public Optional<Long> nonce() {
-        return body.nonce();
+        return body().nonce();
     }
 
     /** Returns the hash of its idempotency key. The ledger executes only a sender's first request with each. */
     public Optional<Bytes> tag() {
         int end = bytes.length - SIGNATURE_BYTES;
-        return body.tagEnd().map(unused -> Bytes.of(Arrays.copyOfRange(bytes, end - TAG_BYTES, end)));
+        return body().tagEnd().map(unused -> Bytes.of(Arrays.copyOfRange(bytes, end - TAG_BYTES, end)));
     }
 
     /**
@@ -129,9 +148,7 @@ public final class Request implements Embedded {
 
     /** Returns whether its signature holds for that network, under its own {@link #key}. */
     public boolean isSigned(Bytes network) {
-        int end = bytes.length - SIGNATURE_BYTES;
-        byte[] message = Domains.frame(network, "request", Arrays.copyOfRange(bytes, KEY_BYTES, end));
-        return Ed25519.verify(bytes, end, bytes, 0, message, 0, message.length);
+        return Pure.IS_SIGNED.with().hash(network).counted(bytes).compute().bool();
     }
 
     /** Returns the number of its bytes. */

@@ -1,9 +1,8 @@
 package epochal.trust;
 
-import epochal.codec.Borsh;
 import epochal.codec.Bytes;
-import epochal.codec.Domains;
 import epochal.codec.Fixed;
+import epochal.core.Pure;
 import epochal.ledger.Seat;
 import java.util.List;
 
@@ -22,11 +21,10 @@ public record Checkpoint(
 
     /** Returns its hash, which can serve as a trust anchor. */
     public Bytes digest() {
-        return Domains.hash("checkpoint", Borsh.encode(this));
-    }
-
-    /** Returns whether this is a recovery checkpoint after that one. It is trusted only if given out of band. */
-    public boolean recoversFrom(Checkpoint parent) {
-        return previous.equals(Domains.hash("recovery link", parent.digest().toArray()));
+        return Pure.CHECKPOINT_DIGEST
+                .with()
+                .value(Checkpoint.class, this)
+                .compute()
+                .hash();
     }
 }

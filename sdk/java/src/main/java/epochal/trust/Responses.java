@@ -24,9 +24,6 @@ public final class Responses {
     /** Consecutive entries, with their proofs. */
     public record LogPage(List<Entry> entries, RangeProof proof, CommitProof commitProof) {}
 
-    /** The leaf that holds an account or a currency, with its proofs. */
-    public record Balance(LeafProof proof, CommitProof commitProof) {}
-
     /** An entry of a statement, and the balances that the node claims for the account around it. */
     public record Posting(ProvedEntry receipt, BigInteger before, BigInteger after) {}
 

@@ -1,2 +1,2 @@
-/** The light client, with the certificates and Merkle proofs that it checks. Nothing here uses the network. */
+/** The light client, and the certificates and proofs that it checks. Nothing here uses the network. */
 package epochal.trust;
