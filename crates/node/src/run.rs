@@ -90,9 +90,8 @@ fn run_once<M: Machine>(
     let (node_key, saved, auth) =
         (home.node_key()?, home.saved_trust()?, Arc::new(Auth::new(home, &config, descriptors, note_read)?));
     let paired = home.paired()?;
-    let statements = Statements::of(home, &config)
-        .map(|settings| Index::new(home, settings, config.cores()))
-        .transpose()?;
+    let statements =
+        Statements::of(home, &config).map(|settings| Index::new(home, settings, &config)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
     let admin_port = config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;

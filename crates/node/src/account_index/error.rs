@@ -29,6 +29,9 @@ pub enum IndexError {
     /// The node's own log or state could not be read.
     #[error("cannot read the node's data: {0}")]
     Store(#[from] StoreError),
+    /// It stops only the query or the upload that met it.
+    #[error("the archive failed: {0}")]
+    Archive(io::Error),
     /// The index of an earlier release could not be read.
     #[error("cannot read the index of the earlier release: {0}")]
     OldStore(String),

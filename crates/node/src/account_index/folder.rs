@@ -6,10 +6,12 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use epochal_storage::{Disk, FsDisk, Store};
 use rustix::io::Errno;
 
+use super::archiving::RunArchive;
 use super::error::{IndexError, Result};
 use super::run::{Extent, Run, Series};
 use super::table::Sink;
@@ -28,11 +30,12 @@ const MOVING: &str = "setting-aside";
 pub struct RunFolder {
     index: PathBuf,
     disk: FsDisk,
+    pub archive: Option<Arc<RunArchive>>,
 }
 
 impl RunFolder {
     /// Opens it within the index's folder, and clears up after a crash.
-    pub fn open(index: &Path) -> Result<Self> {
+    pub fn open(index: &Path, archive: Option<Arc<RunArchive>>) -> Result<Self> {
         if index.join(MOVING).try_exists()? {
             set_store_aside(index)?;
         }
@@ -41,7 +44,7 @@ impl RunFolder {
             .iter()
             .filter(|name| name.starts_with(UNFINISHED))
             .try_for_each(|name| disk.remove(name))?;
-        Ok(Self { index: index.into(), disk })
+        Ok(Self { index: index.into(), disk, archive })
     }
 
     pub fn names(&self, series: Series) -> Result<Vec<String>> {
@@ -50,7 +53,7 @@ impl RunFolder {
 
     pub fn run(&self, name: &str) -> Result<Run> {
         let file = self.disk.open(name).map_err(|error| IndexError::Unreadable(name.into(), error))?;
-        Run::open(name.into(), file.ok_or_else(|| IndexError::Damaged(name.into()))?)
+        Run::open(name.into(), file.ok_or_else(|| IndexError::Damaged(name.into()))?, self.archive.as_ref())
     }
 
     /// Has a run written to a file. When this returns, the file would outlive a power loss.
@@ -173,7 +176,7 @@ mod tests {
         let path = |name: &str| folder.path().join(name);
         fs::create_dir(path(MOVING)).unwrap();
         ["setting-aside/0.jnl", "version"].iter().for_each(|name| fs::write(path(name), "a").unwrap());
-        RunFolder::open(folder.path()).unwrap();
+        RunFolder::open(folder.path(), None).unwrap();
         for store in ["b", "c"] {
             fs::write(path("version"), store).unwrap();
             set_store_aside(folder.path()).unwrap();

@@ -29,6 +29,8 @@ pub struct Index {
     pub(super) are_files_ours: OnceLock<bool>,
     /// How many threads may work at one job: building runs, filling a hole, or proving a page.
     pub(super) threads: usize,
+    /// What the runs may take of the disk, before the oldest go to the archive.
+    pub(super) disk_bytes: Option<u64>,
     pub(super) intake: Mutex<Intake>,
     /// Wakes the threads that build runs.
     pub(super) has_blocks: Condvar,
@@ -93,7 +95,7 @@ impl Statements {
 
 impl Index {
     /// Makes its folder. The runs are opened later, by [`Self::start`].
-    pub fn new(home: &Home, settings: Statements, cores: usize) -> Result<Arc<Self>, Error> {
+    pub fn new(home: &Home, settings: Statements, config: &Config) -> Result<Arc<Self>, Error> {
         crate::home::origin::read_genesis(&home.path().join(&settings.genesis))?;
         let folder = home.path().join("statements");
         crate::home::create_private(&folder)?;
@@ -101,7 +103,8 @@ impl Index {
             folder,
             founding_files: FoundingFiles::new(home, settings),
             are_files_ours: OnceLock::new(),
-            threads: cores.div_ceil(limits::CORES_PER_INDEX_THREAD),
+            threads: config.cores().div_ceil(limits::CORES_PER_INDEX_THREAD),
+            disk_bytes: config.history.keep_index_kib.map(|kib| kib.saturating_mul(1024)),
             intake: Mutex::default(),
             has_blocks: Condvar::new(),
             settled: watch::Sender::new(0),

@@ -22,6 +22,9 @@ pub struct Found {
 pub fn sum(runs: &[Arc<Run>], AccountId(account): AccountId, range: Range<u64>) -> Result<Sum> {
     let mut total = Sum::default();
     for run in within(runs, range.clone()).iter().filter(|_| !range.is_empty()) {
+        // A stub has the total of its whole range.
+        let is_within = range.start <= run.range().start && run.range().end <= range.end;
+        let Some(run) = (if is_within { Some(&**run) } else { run.of_account(account)? }) else { continue };
         let mut rows = run.cursor();
         total = total.plus(Posted::sum_of(rows.seek((account, range.end))?));
         if run.range().start < range.start {
@@ -41,6 +44,7 @@ pub fn find(
 ) -> Result<Vec<Found>> {
     let (mut found, mut carried, hash) = (Vec::new(), 0_u64, reference.as_ref().map(Mention::hash_of));
     for run in within(runs, range.clone()) {
+        let Some(run) = run.of_account(account)? else { continue };
         let (mut rows, mut mentions) = (run.cursor::<Posted>(), run.cursor::<Mention>());
         let mut before = Posted::sum_of(rows.seek((account, range.start))?).net;
         let shift = carried.wrapping_sub(before);
@@ -82,7 +86,9 @@ pub fn last_before(
             }
             end = Some(blocks.peek()?.map_or(run.range().end, |block| block.position).min(range.end));
         }
-        if let Some(row) = run.cursor::<Posted>().seek((account, end.unwrap_or_default()))? {
+        if let Some(run) = run.of_account(account)?
+            && let Some(row) = run.cursor::<Posted>().seek((account, end.unwrap_or_default()))?
+        {
             return Ok(Some(row.position).filter(|position| range.contains(position)));
         }
     }

@@ -86,9 +86,8 @@ impl ListReader<'_> {
                     page.items.push(item);
                 }
                 None => {
-                    _ = rows
-                        .insert(runs.next().ok_or(Unmade::Lacking)?.cursor())
-                        .seek((self.client(), from))?
+                    rows = runs.next().ok_or(Unmade::Lacking)?.of_client(self.client())?.map(Run::cursor);
+                    rows.as_mut().map(|rows| rows.seek((self.client(), from))).transpose()?;
                 }
             }
         }
@@ -117,7 +116,8 @@ impl ListReader<'_> {
     /// The last item with a key below `from`, and its index.
     fn previous(&self, from: u64) -> Result<Option<(u64, Previous)>, Unmade> {
         for run in within(self.runs, 0..from).iter().rev().filter(|_| self.list.count() > 0) {
-            let (mut rows, mut key) = (run.cursor(), from);
+            let Some(whole) = run.of_client(self.client())? else { continue };
+            let (mut rows, mut key) = (whole.cursor(), from);
             while let Some((nth, item)) = self.item_before(&mut rows, key)? {
                 if nth < self.list.count() {
                     return Ok(Some((

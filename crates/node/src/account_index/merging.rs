@@ -1,16 +1,17 @@
-//! The threads that make runs from blocks, file them, and merge the files.
+//! The threads that make runs from blocks, file them, merge the files, and archive the oldest.
 
 use std::sync::Arc;
 use std::thread::{Builder, Scope};
 use std::time::Instant;
 
+use super::archiving::RunArchive;
 use super::building::run_of_blocks;
 use super::error::{IndexError, Result};
 use super::folder::RunFolder;
 use super::index::Index;
 use super::run::{Extent, Run, Series};
 use super::shelf::Merge;
-use super::table::Sink;
+use super::table::{Medium, Sink};
 use crate::limits;
 
 impl Index {
@@ -71,7 +72,38 @@ impl Index {
     }
 
     fn claim_files(&self, series: Series) -> Option<Merge> {
-        self.state.lock().shelf(series).claim_files()
+        let bound = self.disk_bytes.filter(|_| series == Series::Log).map_or(u64::MAX, least_archived);
+        self.state.lock().shelf(series).claim_files(bound)
+    }
+
+    /// Moves the oldest of the largest runs to the archive, whenever the runs on the disk take more than `most` bytes.
+    pub(super) fn archive_runs(&self, most: u64, archive: &RunArchive, folder: &RunFolder) -> Result<()> {
+        yield_to_ordering();
+        let (is_closing, mut retry_at) = (&|| self.is_closing(), Instant::now());
+        while !is_closing() {
+            let runs = self.runs(Series::Log);
+            let local = runs.iter().filter(|run| !run.is_archived() && !run.is_in_memory());
+            let is_due = local.clone().map(|run| run.bytes).sum::<u64>() > most && Instant::now() >= retry_at;
+            let oldest = local.into_iter().find(|run| is_due && run.bytes >= least_archived(most));
+            let Some((run, Medium::File(file))) = oldest.map(|run| (run, &run.source.medium)) else {
+                drop(runs);
+                self.rest(limits::UPKEEP)?;
+                continue;
+            };
+            match archive.upload(&run.source.name, &**file, is_closing) {
+                Err(error @ IndexError::Archive(_)) => {
+                    tracing::warn!(%error, "the index of statements stays on the disk until the archive works again");
+                    retry_at = Instant::now() + limits::ARCHIVE_RETRY;
+                }
+                object => {
+                    let object = object?;
+                    folder.file(&run.extent, |sink| run.write_stub(object, sink, is_closing))?;
+                    let stub = Arc::new(folder.run(&run.source.name)?);
+                    self.state.lock().shelf(Series::Log).replace(stub);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Makes a merge that is due in each series, and says whether there was any. With `is_last`, every run in memory is due.
@@ -97,6 +129,11 @@ impl Index {
         self.has_chores.notify_all();
         deleted
     }
+}
+
+/// A run of this size is merged no further, and may be archived. The smaller ones then take at most half of the `disk_bytes`.
+fn least_archived(disk_bytes: u64) -> u64 {
+    disk_bytes / 16
 }
 
 /// Gives this thread about a third of the share of a busy processor that the node's other threads have. On Linux the niceness is

@@ -11,13 +11,14 @@
 //!
 //! | Module | Owns |
 //! |---|---|
-//! | `table`, `rows`, `run`, `folder` | the files |
+//! | `table`, `rows`, `run`, `folder`, `archiving` | the files |
 //! | `shelf` | which runs there are, their holes, and which are due to be merged |
 //! | `intake`, `building` | committed blocks, until they are runs |
 //! | `filling`, `old_store` | filling holes, from the log or from the index of an earlier release |
 //! | `merging`, `session` | the threads, and what follows a failure |
 //! | `lines`, `lists`, `paging`, `readers` | queries |
 
+mod archiving;
 mod building;
 mod error;
 mod filling;

@@ -470,6 +470,9 @@ impl Index {
     /// Has the index mended, and gives what to tell the caller meanwhile.
     fn failed(&self, error: IndexError) -> CallError {
         tracing::warn!(%error, "cannot read account statements");
+        if matches!(error, IndexError::Archive(_)) {
+            return CallError::Unreadable;
+        }
         self.close(error);
         CallError::NotYet
     }

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{Hash, codec};
 use epochal_storage::DiskFile;
 
+use super::archiving::{Object, RunArchive};
 use super::error::{IndexError, Result};
 use super::rows::{Linked, Listed, Mention, Posted, Span, TABLES, Timed};
 use super::table::{Cursor, Medium, Place, Row, Sink, Source, Table, TableWriter};
@@ -78,11 +79,16 @@ pub struct Run {
     /// When its oldest rows were made.
     pub made: Instant,
     tables: [Table; TABLES],
+    /// If this is a [stub](super::archiving), the whole run.
+    whole: Option<Box<Run>>,
 }
 
+/// A run's last block: its format, its extent, its tables, and for a stub the whole run's object and tables.
+type Head = (u32, Extent, [Table; TABLES], Option<(Object, [Table; TABLES])>);
+
 impl Run {
-    /// Reads only the last block.
-    pub fn open(name: String, file: Arc<dyn DiskFile>) -> Result<Self> {
+    /// Reads only the last block. A stub counts as damaged if the node no longer has an archive.
+    pub fn open(name: String, file: Arc<dyn DiskFile>, archive: Option<&Arc<RunArchive>>) -> Result<Self> {
         let bytes = file.size().map_err(|error| IndexError::Unreadable(name.clone(), error))?;
         let source = Source { name, medium: Medium::File(file) };
         let end = bytes.checked_sub(4).ok_or_else(|| source.damaged())?;
@@ -90,11 +96,17 @@ impl Run {
             codec::decode(&source.bytes(Place { offset: end, len: 4 })?).map_err(|_| source.damaged())?;
         let offset =
             end.checked_sub(len.into()).filter(|_| len <= MAX_HEAD_BYTES).ok_or_else(|| source.damaged())?;
-        let (_, extent, tables) = source.block(Place { offset, len }, |head| {
-            let head: (u32, Extent, _) = codec::decode(head).ok()?;
+        let (_, extent, tables, archived) = source.block(Place { offset, len }, |head| {
+            let head: Head = codec::decode(head).ok()?;
             (head.0 == FORMAT && head.1.name() == source.name).then_some(head)
         })?;
-        Ok(Self { extent, source, bytes, made: Instant::now(), tables })
+        let mut run = Self { extent, source, bytes, made: Instant::now(), tables, whole: None };
+        if let Some((object, tables)) = archived {
+            let medium = Medium::Archive(archive.ok_or_else(|| run.source.damaged())?.clone(), object);
+            let (extent, source) = (run.extent.clone(), Source { name: run.source.name.clone(), medium });
+            run.whole = Some(Box::new(Self { extent, source, tables, whole: None, ..run }));
+        }
+        Ok(run)
     }
 
     pub fn range(&self) -> Range<u64> {
@@ -105,6 +117,44 @@ impl Run {
         matches!(self.source.medium, Medium::Memory(_))
     }
 
+    pub fn is_archived(&self) -> bool {
+        self.whole.is_some()
+    }
+
+    /// The run that has all of an account's rows, or `None` if a stub shows that there are none.
+    pub fn of_account(&self, account: u64) -> Result<Option<&Self>> {
+        self.whole_if_it_has::<Posted>(account)
+    }
+
+    /// The same for the items of a client's list.
+    pub fn of_client(&self, client: u64) -> Result<Option<&Self>> {
+        self.whole_if_it_has::<Span>(client)
+    }
+
+    fn whole_if_it_has<R: Row>(&self, group: u64) -> Result<Option<&Self>> {
+        let Some(whole) = &self.whole else { return Ok(Some(self)) };
+        Ok(self.cursor::<R>().seek((group, u64::MAX))?.map(|_| &**whole))
+    }
+
+    /// Writes the stub that stands for this run once it is that object.
+    pub fn write_stub(
+        self: &Arc<Self>,
+        object: Object,
+        sink: Sink,
+        is_closing: &dyn Fn() -> bool,
+    ) -> Result<Self> {
+        let (mut writer, runs) = (RunWriter::new(self.extent.clone(), sink), std::slice::from_ref(self));
+        writer.merge(runs, is_closing, |total: &mut Posted, next| {
+            *total = *next;
+            true
+        })?;
+        writer.merge::<Timed>(runs, is_closing, Row::absorb)?;
+        writer.merge::<Span>(runs, is_closing, Row::absorb)?;
+        writer.merge::<Linked>(runs, is_closing, Row::absorb)?;
+        writer.finish_as(Some((object, &self.tables)))
+    }
+
+    /// In a stub, only the tables that it keeps have rows.
     pub fn cursor<R: Row>(&self) -> Cursor<'_, R> {
         Cursor::new(&self.source, &self.tables[R::TABLE])
     }
@@ -112,12 +162,12 @@ impl Run {
     /// One run in place of some consecutive ones. It gives up if `is_closing` says so.
     pub fn merge(runs: &[Arc<Self>], sink: Sink, is_closing: &dyn Fn() -> bool) -> Result<Self> {
         let mut writer = RunWriter::new(Extent::of(runs), sink);
-        writer.merge::<Posted>(runs, is_closing)?;
-        writer.merge::<Mention>(runs, is_closing)?;
-        writer.merge::<Timed>(runs, is_closing)?;
-        writer.merge::<Listed>(runs, is_closing)?;
-        writer.merge::<Span>(runs, is_closing)?;
-        writer.merge::<Linked>(runs, is_closing)?;
+        writer.merge::<Posted>(runs, is_closing, Row::absorb)?;
+        writer.merge::<Mention>(runs, is_closing, Row::absorb)?;
+        writer.merge::<Timed>(runs, is_closing, Row::absorb)?;
+        writer.merge::<Listed>(runs, is_closing, Row::absorb)?;
+        writer.merge::<Span>(runs, is_closing, Row::absorb)?;
+        writer.merge::<Linked>(runs, is_closing, Row::absorb)?;
         let merged = writer.finish()?;
         Ok(Self { made: runs.iter().map(|run| run.made).fold(merged.made, Instant::min), ..merged })
     }
@@ -144,7 +194,12 @@ impl RunWriter {
     }
 
     /// Within a group, an earlier run's rows all come before a later one's. So only groups are compared.
-    fn merge<R: Row>(&mut self, runs: &[Arc<Run>], is_closing: &dyn Fn() -> bool) -> Result<()> {
+    fn merge<R: Row>(
+        &mut self,
+        runs: &[Arc<Run>],
+        is_closing: &dyn Fn() -> bool,
+        absorb: impl Fn(&mut R, &R) -> bool,
+    ) -> Result<()> {
         let mut table = TableWriter::new(&mut self.sink, self.extent.range.start);
         let (mut cursors, mut next) =
             (Vec::from_iter(runs.iter().map(|run| run.cursor::<R>())), BinaryHeap::new());
@@ -161,7 +216,7 @@ impl RunWriter {
                 if let Some(earlier) = &earlier {
                     row = row.after(earlier);
                 }
-                if !held.as_mut().is_some_and(|held| held.key().0 == group && held.absorb(&row)) {
+                if !held.as_mut().is_some_and(|held| held.key().0 == group && absorb(held, &row)) {
                     held.replace(row).map_or(Ok(()), |row| table.push(row))?;
                 }
                 rows += 1;
@@ -180,11 +235,15 @@ impl RunWriter {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<Run> {
-        let head = self.sink.block(&codec::encode(&(FORMAT, &self.extent, &self.tables)))?;
+    pub fn finish(self) -> Result<Run> {
+        self.finish_as(None)
+    }
+
+    fn finish_as(mut self, archived: Option<(Object, &[Table; TABLES])>) -> Result<Run> {
+        let head = self.sink.block(&codec::encode(&(FORMAT, &self.extent, &self.tables, archived)))?;
         let (medium, bytes) = self.sink.finish(&head.len.to_le_bytes())?;
         let source = Source { name: self.extent.name(), medium };
-        Ok(Run { extent: self.extent, source, bytes, made: Instant::now(), tables: self.tables })
+        Ok(Run { extent: self.extent, source, bytes, made: Instant::now(), tables: self.tables, whole: None })
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::Instant;
 use epochal_protocol::{NetworkId, Position};
 use epochal_storage::{Origin, Store, StoreError};
 
+use super::archiving::RunArchive;
 use super::error::{IndexError, Result};
 use super::folder::{self, RunFolder};
 use super::index::Index;
@@ -94,7 +95,7 @@ impl Index {
     }
 
     fn mend(&self, error: &IndexError, failures: u32, store: &Store) -> Result<()> {
-        let folder = RunFolder::open(&self.folder)?;
+        let folder = RunFolder::open(&self.folder, store.own_archive().map(RunArchive::new))?;
         match error {
             IndexError::Damaged(name) => folder.discard(name, store),
             IndexError::Unreadable(name, _) if folder.has_bad_sector(name) => folder.discard(name, store),
@@ -108,7 +109,7 @@ impl Index {
     }
 
     fn open_and_work(&self, network: NetworkId, store: &Store) -> Result<()> {
-        let folder = &RunFolder::open(&self.folder)?;
+        let folder = &RunFolder::open(&self.folder, store.own_archive().map(RunArchive::new))?;
         let [log, accounts] =
             [open_runs(folder, Series::Log, store)?, open_runs(folder, Series::Accounts, store)?];
         let mut state = self.state.lock();
@@ -124,6 +125,12 @@ impl Index {
             let spawned = (0..self.threads)
                 .try_for_each(|_| self.spawn(scope, "index-build", || self.build_runs()))
                 .and_then(|()| self.spawn(scope, "index-file", || self.tend_shelves(scope, folder)))
+                .and_then(|()| match (self.disk_bytes, &folder.archive) {
+                    (Some(most), Some(archive)) => {
+                        self.spawn(scope, "index-archive", move || self.archive_runs(most, archive, folder))
+                    }
+                    _ => Ok(()),
+                })
                 .and_then(|()| self.spawn(scope, "index-lists", || self.list_accounts(store)))
                 .and_then(|()| {
                     self.spawn(scope, "index-fill", move || self.fill_holes(scope, store, folder, network))

@@ -112,13 +112,16 @@ impl Shelf {
 
     /// Claims the files that should be merged next. One merge of each tier may be under way, so a long one holds up no shorter.
     ///
-    /// Smaller files that lie between those of a tier go with them, since nothing else would ever take them.
-    pub fn claim_files(&mut self) -> Option<Merge> {
+    /// Smaller files that lie between those of a tier go with them, since nothing else would ever take them. No stub is merged,
+    /// nor a file of `bound` bytes or more.
+    pub fn claim_files(&mut self, bound: u64) -> Option<Merge> {
         let highest = self.runs.iter().map(|run| tier(run)).max()?;
         let (level, runs) =
             (0..=highest).filter(|level| self.merging.iter().all(|it| it.0 != *level)).find_map(|level| {
                 let is_free = |run: &Run| {
                     !run.is_in_memory()
+                        && !run.is_archived()
+                        && run.bytes < bound
                         && tier(run) <= level
                         && !self.merging.iter().any(|it| overlap(&it.1, &run.range()))
                 };

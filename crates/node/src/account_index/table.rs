@@ -12,6 +12,7 @@ use epochal_protocol::codec;
 use epochal_storage::DiskFile;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::archiving::{Object, RunArchive};
 use super::error::{IndexError, Result};
 
 /// A look-up decodes one leaf, which takes a few microseconds at this size.
@@ -97,6 +98,7 @@ pub struct Table {
 pub enum Medium {
     Memory(Vec<u8>),
     File(Arc<dyn DiskFile>),
+    Archive(Arc<RunArchive>, Object),
 }
 
 /// The same, with the name by which a failure is reported.
@@ -116,6 +118,9 @@ impl Source {
                 .get(offset as usize..offset as usize + len as usize)
                 .map(Cow::from)
                 .ok_or_else(|| self.damaged()),
+            Medium::Archive(archive, object) => {
+                Ok(archive.read(&self.name, *object, offset, len as usize)?.into())
+            }
             Medium::File(file) => {
                 let mut bytes = vec![0; len as usize];
                 file.read_at(offset, &mut bytes)

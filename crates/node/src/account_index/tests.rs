@@ -10,6 +10,7 @@ use epochal_protocol::*;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
+use super::archiving::RunArchive;
 use super::building::{Movements, finish_with_feeds};
 use super::error::{IndexError, Result};
 use super::folder::RunFolder;
@@ -18,7 +19,7 @@ use super::lists::{ListReader, Unmade, lists_before};
 use super::rows::{Linked, Sum};
 use super::run::{Extent, Run, RunWriter, Series};
 use super::shelf::Shelf;
-use super::table::Sink;
+use super::table::{Medium, Sink};
 
 const ACCOUNTS: u64 = 40;
 const CLIENTS: u32 = 4;
@@ -81,7 +82,20 @@ fn filed(folder: &RunFolder, runs: &[Arc<Run>]) -> Arc<Run> {
     folder.run(&name).unwrap().into()
 }
 
-/// Runs of uneven lengths, some of which have been merged several times.
+fn with_archive(folder: &TempDir) -> RunFolder {
+    let location = folder.path().join("archive");
+    std::fs::create_dir(&location)
+        .and_then(|()| std::fs::write(location.join(epochal_archive::MARKER), ""))
+        .unwrap();
+    let archive = epochal_archive::Bucket::open(
+        location.to_str().unwrap(),
+        &BTreeMap::new(),
+        epochal_archive::Purpose::Own,
+    );
+    RunFolder::open(folder.path(), Some(RunArchive::new(Arc::new(archive.unwrap())))).unwrap()
+}
+
+/// Runs of uneven lengths, some of which have been merged several times. Every other file is in the archive.
 fn runs_of(mut entries: &[Entry], folder: &RunFolder, rng: &mut SeededRng) -> Vec<Arc<Run>> {
     let mut runs = Vec::new();
     while !entries.is_empty() {
@@ -92,6 +106,13 @@ fn runs_of(mut entries: &[Entry], folder: &RunFolder, rng: &mut SeededRng) -> Ve
             runs.push(filed(folder, &parts));
         }
     }
+    for run in runs.iter_mut().filter(|run| !run.is_in_memory()).step_by(2) {
+        let Medium::File(file) = &run.source.medium else { unreachable!() };
+        let object = folder.archive.as_ref().unwrap().upload(&run.source.name, &**file, &|| false).unwrap();
+        folder.file(&run.extent, |sink| run.write_stub(object, sink, &|| false)).unwrap();
+        *run = folder.run(&run.source.name).unwrap().into();
+    }
+    assert!(runs.iter().any(|run| run.is_archived()));
     runs
 }
 
@@ -99,10 +120,8 @@ fn runs_of(mut entries: &[Entry], folder: &RunFolder, rng: &mut SeededRng) -> Ve
 fn an_accounts_entries_and_balances_are_the_logs_for_any_range_reference_and_time() {
     let (rng, folder) = (&mut SeededRng::seed_from_u64(1), TempDir::new().unwrap());
     let log = log(6000, rng);
-    let (runs, moved) = (
-        runs_of(&log, &RunFolder::open(folder.path()).unwrap(), rng),
-        Vec::from_iter(log.iter().map(Entry::movements)),
-    );
+    let (runs, moved) =
+        (runs_of(&log, &with_archive(&folder), rng), Vec::from_iter(log.iter().map(Entry::movements)));
     for _ in 0..600 {
         let account = AccountId(rng.random_range(0..ACCOUNTS) >> rng.random_range(0..5));
         let reference = rng.random::<bool>().then(|| Reference([rng.random_range(0..20); 16]));
@@ -188,7 +207,7 @@ impl Feed {
 fn a_page_that_begins_or_ends_anywhere_has_the_true_proof_though_the_runs_are_further_on() {
     let (rng, folder) = (&mut SeededRng::seed_from_u64(2), TempDir::new().unwrap());
     let log = log(12_000, rng);
-    let runs = runs_of(&log, &RunFolder::open(folder.path()).unwrap(), rng);
+    let runs = runs_of(&log, &with_archive(&folder), rng);
     for client in (0..=CLIENTS).map(ClientId) {
         let feed = Feed::of(&log, client);
         for _ in 0..300 {
@@ -223,7 +242,7 @@ fn a_feed_is_served_across_a_hole_only_if_that_has_nothing_of_its_page_or_its_pr
 #[test]
 fn no_bad_bit_or_cut_in_a_file_gives_a_wrong_answer_or_a_panic() {
     let (rng, index) = (&mut SeededRng::seed_from_u64(4), TempDir::new().unwrap());
-    let (log, folder) = (log(120, rng), RunFolder::open(index.path()).unwrap());
+    let (log, folder) = (log(120, rng), RunFolder::open(index.path(), None).unwrap());
     let whole = [filed(&folder, &[run_after(&[], &log)])];
     let (name, path) = (&whole[0].source.name, index.path().join("runs").join(&whole[0].source.name));
     let (bytes, cuts) = (std::fs::read(&path).unwrap(), 0..whole[0].bytes as usize);
@@ -265,7 +284,7 @@ fn a_day_of_runs_leaves_few_and_writes_each_byte_a_few_times() {
         let mut run = RunWriter::new(extent(range.clone()), Sink::default()).finish().unwrap();
         run.bytes = 1000 * (range.end - range.start);
         if is_filed {
-            run.source.medium = super::table::Medium::File(file.clone());
+            run.source.medium = Medium::File(file.clone());
         }
         Arc::new(run)
     };
@@ -274,7 +293,7 @@ fn a_day_of_runs_leaves_few_and_writes_each_byte_a_few_times() {
         let range = end..end + (1 << rng.random_range(0..15));
         end = range.end;
         assert!(shelf.add(run(range.clone(), false)) && !shelf.add(run(range.start..end + 1, false)));
-        while let Some(merge) = shelf.due_in_memory(start, false).or_else(|| shelf.claim_files()) {
+        while let Some(merge) = shelf.due_in_memory(start, false).or_else(|| shelf.claim_files(u64::MAX)) {
             let merged = run(Extent::of(&merge.runs).range, merge.is_filed);
             written += merged.bytes;
             shelf.replace(merged);

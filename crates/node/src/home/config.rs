@@ -96,6 +96,11 @@ pub struct History {
     pub archive: Option<String>,
     /// Prunes archived segments beyond this many.
     pub keep_segments: Option<usize>,
+    /// Moves the oldest parts of the index of statements to the archive, beyond this size. It bounds the index's disk. It is off
+    /// by default, since an old statement then waits for the archive, and since the index takes a sixth of what the log does. Set
+    /// it once the index nears the size of its disk (journal 2740).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_index_kib: Option<u64>,
     /// Settings such as `endpoint` and `region`. `docs/storage.md` says what the environment adds to them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub s3: BTreeMap<String, String>,
@@ -120,6 +125,7 @@ impl Default for History {
             segment_kib: 64 << 10,
             archive: None,
             keep_segments: None,
+            keep_index_kib: None,
             s3: BTreeMap::new(),
             public_archives: Vec::new(),
             publish_to: Vec::new(),
@@ -262,6 +268,9 @@ impl Config {
         if config.history.keep_segments.is_some() && config.history.archive.is_none() {
             return Err("`keep_segments` prunes only what is in an archive; set `archive` too".into());
         }
+        if config.history.keep_index_kib.is_some() && config.history.archive.is_none() {
+            return Err("`keep_index_kib` moves the index to an archive; set `archive` too".into());
+        }
         let listeners = [Some(config.peer_listen), Some(config.api_listen), config.admin_listen];
         if (1..listeners.len()).any(|i| listeners[..i].contains(&listeners[i])) {
             return Err("`peer_listen`, `api_listen` and `admin_listen` must differ".into());
@@ -332,6 +341,7 @@ mod tests {
             (r#"history = { public_archives = ["a", "a/"] }"#, "twice"),
             (r#"history = { publish_to = ["a"] }"#, "not among"),
             ("history = { volume_level = 12 }", "the same on every real network"),
+            ("history = { keep_index_kib = 1 }", "set `archive` too"),
             ("history = { keep_segments = 1 }", "set `archive` too"),
             ("admin_listen = '0.0.0.0:7200'", "must differ"),
             ("routes = { 'a:1' = 'b' }", "`b` is not an address"),

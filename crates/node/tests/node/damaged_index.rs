@@ -173,3 +173,46 @@ fn a_hole_that_cannot_be_filled_yet_delays_only_what_it_has_a_part_of() {
         assert_eq!(solo.post(method, &query.to_string()).1["problem"]["code"], "NOT_YET");
     }
 }
+
+#[test]
+fn runs_in_the_archive_are_served_wait_out_its_outage_and_are_made_again_if_it_loses_them() {
+    let (mut solo, files, served) = with_three_runs();
+    (solo.config.history.archive, solo.config.history.keep_index_kib) = (Some("archive".into()), Some(0));
+    solo.home.set_config(&solo.config).unwrap();
+    let (archive, away) = (solo.home.path().join("archive"), solo.home.path().join("away"));
+    let objects = || {
+        let all = fs::read_dir(&archive).into_iter().flatten().map(|file| file.unwrap().path());
+        Vec::from_iter(
+            all.filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with("statements-log")),
+        )
+    };
+    let whole = Vec::from_iter(files[1..].iter().map(|file| fs::read(file).unwrap()));
+    let await_stubs = || {
+        let are_stubs =
+            || files[1..].iter().zip(&whole).all(|(file, whole)| fs::read(file).is_ok_and(|it| it != *whole));
+        let is_done = (0..600).any(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            are_stubs() && objects().len() == 3
+        });
+        assert!(is_done, "{:?}", objects());
+    };
+    solo.start();
+    await_stubs();
+    fs::rename(&archive, &away).unwrap();
+    assert_eq!(solo.post("get_statement", r#"{"account": 1}"#).1["problem"]["code"], "NOT_YET");
+    assert_eq!(
+        solo.post("get_feed", r#"{"client": 7}"#).0,
+        200,
+        "a client with no rows there needs no archive"
+    );
+    assert!(!solo.admin("/status").1.contains("statements_trouble"));
+    fs::rename(&away, &archive).unwrap();
+    assert_eq!(all_through(&solo, 6), served);
+
+    solo.halt();
+    let lost = objects();
+    fs::remove_file(&lost[0]).and_then(|()| fs::write(&lost[1], "cut")).unwrap();
+    solo.start();
+    assert_eq!(all_through(&solo, 6), served);
+    await_stubs();
+}

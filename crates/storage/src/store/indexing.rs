@@ -1,6 +1,7 @@
 //! What an index of the log asks of the store. These calls run on the caller's thread, take no lane's turn, and change nothing.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use epochal_ledger::{Execution, PageIndex, RECORDS_PER_PAGE};
 use epochal_protocol::log_tree::Frontier;
@@ -14,13 +15,18 @@ use crate::disk::bad_sectors::is_unread;
 use crate::error::Result;
 use crate::log::reader::Reader;
 use crate::state::pages::PAGES_AT_ONCE;
-use crate::{StoreError, public, scattered};
+use crate::{Archive, StoreError, public, scattered};
 
 impl Store {
     /// From now on gives `follower` every execution that commits, in order, once its entries can be read. It is called on the
     /// log lane, so it must not wait. A store has one follower in its life.
     pub fn follow(&self, follower: impl Fn(Vec<Execution>) + Send + Sync + 'static) {
         assert!(self.follower.set(Box::new(follower)).is_ok(), "the store has a follower already");
+    }
+
+    /// The node's own archive, if it has one.
+    pub fn own_archive(&self) -> Option<Arc<dyn Archive>> {
+        self.dir.options().archive.clone()
     }
 
     /// How far the log can be read.
