@@ -96,8 +96,7 @@ impl Need {
             | Call::Directory { .. }
             | Call::Status
             | Call::OwnStatus
-            | Call::ReadIndex
-            | Call::Floor => Self::Nothing,
+            | Call::ReadIndex => Self::Nothing,
         }
     }
 }

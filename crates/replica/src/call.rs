@@ -112,8 +112,6 @@ pub enum Call {
     Status,
     /// The same for the node's own use. It asks no quorum, so in a large committee `ready` says only that nothing speaks against it.
     OwnStatus,
-    /// The oldest position as of which this node may answer, for the account index. It is refused whenever a balance would be.
-    Floor,
     /// A position that is no earlier than anything that was final when the call came. The replica asks a quorum for it.
     ReadIndex,
     /// The committed ledger without its accounts, however old, for the node's own use.
@@ -176,7 +174,7 @@ pub enum Response {
     Records(Box<Records>),
     /// For [`Call::Status`]. It has no proof.
     Status(Box<Status>),
-    /// For [`Call::Floor`] and [`Call::ReadIndex`].
+    /// For [`Call::ReadIndex`].
     Floor(Position),
     /// For [`Call::Snapshot`].
     Snapshot(Box<Snapshot>),

@@ -19,10 +19,12 @@ use super::old_store::OldStore;
 use super::run::{Extent, RunWriter, Series};
 use crate::limits;
 
-/// One thread reads so many entries in a row, about so many bytes at a time, and ends a run at about so many rows.
-const STRETCH_ENTRIES: u64 = 1 << 16;
+/// One thread reads a stretch of entries that should have about so many rows, so many bytes at a time. One that has twice the rows
+/// is cut, and its thread then waits with the first part.
+const RUN_ROWS: u64 = 1 << 17;
 const READ_BYTES: usize = 4 << 20;
-const RUN_ROWS: usize = 1 << 17;
+/// The longest stretch, which is right for single transfers.
+pub const STRETCH_ENTRIES: u64 = RUN_ROWS / 2;
 /// The accounts in one new run of lists.
 const RUN_ACCOUNTS: u64 = 1 << 17;
 /// The positions that one pass over the index of an earlier release takes.
@@ -38,12 +40,12 @@ fn extent_in_log(store: &Store, range: Range<u64>) -> Result<Extent> {
 
 impl Index {
     /// Indexes the start of a hole, and says whether that got anywhere. Stretches are read side by side, and finished in order.
-    pub(super) fn fill_from_log(&self, store: &Store, hole: Range<u64>) -> Result<bool> {
+    /// Their length, `stretch`, follows the rows that the entries turn out to have.
+    pub(super) fn fill_from_log(&self, store: &Store, hole: Range<u64>, stretch: &mut u64) -> Result<bool> {
         std::thread::scope(|scope| {
             let (mut stretches, mut reached) = (Vec::new(), hole.start);
-            for start in hole.clone().step_by(STRETCH_ENTRIES as usize).take(self.threads) {
-                let (mut left, (drafted, drafts)) =
-                    (start..hole.end.min(start + STRETCH_ENTRIES), sync_channel(0));
+            for start in hole.clone().step_by(*stretch as usize).take(self.threads) {
+                let (mut left, (drafted, drafts)) = (start..hole.end.min(start + *stretch), sync_channel(0));
                 Builder::new().name("index-fill".into()).spawn_scoped(scope, move || {
                     while let Some(draft) = self.draft(store, left.clone()).transpose() {
                         left.start = draft.as_ref().map_or(left.end, |draft| draft.0.extent.range.end);
@@ -60,6 +62,8 @@ impl Index {
                 if range.start != reached {
                     break;
                 }
+                *stretch = (RUN_ROWS * (range.end - range.start) / (1 + draft.1.len() as u64))
+                    .clamp(1, STRETCH_ENTRIES);
                 self.finish(draft)?;
                 reached = range.end;
             }
@@ -70,7 +74,7 @@ impl Index {
     /// The draft of the start of a range. There is none if its first entry, or the owner of an account, cannot be had just now.
     fn draft(&self, store: &Store, range: Range<u64>) -> Result<Option<Draft>> {
         let (mut movements, mut end) = (Movements::default(), range.start);
-        while end < range.end && movements.posted.len() < RUN_ROWS && !self.is_closing() {
+        while end < range.end && (movements.posted.len() as u64) < 2 * RUN_ROWS && !self.is_closing() {
             let entries = store.entries(Position(end)..Position(range.end), READ_BYTES)?;
             if entries.is_empty() {
                 break;

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use super::archiving::RunArchive;
 use super::error::{IndexError, Result};
 use super::run::{Extent, Run, Series};
-use super::table::Sink;
+use super::table::{Medium, Sink};
 
 const RUNS: &str = "runs";
 /// A file has this prefix until it is whole and synced.
@@ -53,7 +53,12 @@ impl RunFolder {
 
     pub fn run(&self, name: &str) -> Result<Run> {
         let file = self.disk.open(name).map_err(|error| IndexError::Unreadable(name.into(), error))?;
-        Run::open(name.into(), file.ok_or_else(|| IndexError::Damaged(name.into()))?, self.archive.as_ref())
+        let file = file.ok_or_else(|| IndexError::Damaged(name.into()))?;
+        let mut run = Run::open(name.into(), file, self.archive.as_ref())?;
+        if run.is_archived() {
+            run.source.medium = Medium::Stub(self.index.join(RUNS).join(name));
+        }
+        Ok(run)
     }
 
     /// Has a run written to a file. When this returns, the file would outlive a power loss.

@@ -141,3 +141,57 @@ fn check_manifests(folder: &Path) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::AccountId;
+
+    use super::*;
+
+    /// Account 7 is paid at positions 3, 5 and 9, and the index passed over a gap that ends at 20.
+    fn old_store(folder: &Path) -> OldStore {
+        let database = Database::builder(folder).open().unwrap();
+        let put = |keyspace, key: &[&[u8]], row: Vec<u8>| {
+            database
+                .keyspace(keyspace, KeyspaceCreateOptions::default)
+                .unwrap()
+                .insert(key.concat(), row)
+                .unwrap()
+        };
+        let account = &7_u64.to_be_bytes();
+        for (nth, position) in (0_u64..).zip([3_u64, 5, 9]) {
+            let (at, balances) = (&position.to_be_bytes(), (100 - nth, 99 - nth));
+            let row = if nth == 0 { codec::encode(&(position, balances)) } else { codec::encode(&balances) };
+            put("by_account", &[account, at], row);
+            put("by_reference", &[account, &[9; 16], at], Vec::new());
+            put(
+                "items",
+                &[&[0, 0, 0, 0, 0, 2], at],
+                codec::encode(&(nth, Item { key: position, accounts: vec![AccountId(7)] })),
+            );
+        }
+        put("items", &[&[1, 0, 0, 0, 0, 2], account], codec::encode(&(0_u64, Item::account(AccountId(7)))));
+        put("by_account", &[account, &20_u64.to_be_bytes()], vec![0; 16]);
+        put("by_account", &[&[0xff; 136]], Vec::new());
+        OldStore { database, reach: 30, passed: vec![20] }
+    }
+
+    #[test]
+    fn it_gives_the_rows_of_a_range_that_it_saw_and_nothing_for_one_that_it_passed_over_or_never_reached() {
+        let folder = tempfile::tempdir().unwrap();
+        let old = old_store(folder.path());
+        let (movements, postings) = old.rows(3..9).unwrap().unwrap();
+        let posted = movements.posted.iter().map(|row| (row.account, row.position, row.sum.net as i64));
+        assert!(posted.eq([(7, 3, -1), (7, 5, -1)]));
+        let hash = Mention::hash_of(&Reference([9; 16]));
+        assert!(movements.mentions == [3, 5].map(|position| Mention { hash, position }));
+        assert_eq!(
+            postings,
+            [3, 5].map(|at| Posting { owner: ClientId(2), position: Position(at), account: AccountId(7) })
+        );
+        assert_eq!(
+            [15..21, 21..31, 25..32].map(|range| old.rows(range).unwrap().is_some()),
+            [false, true, false]
+        );
+    }
+}

@@ -5,6 +5,10 @@
 //! rows. Only the root stays in memory.
 
 use std::borrow::Cow;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -98,6 +102,8 @@ pub struct Table {
 pub enum Medium {
     Memory(Vec<u8>),
     File(Arc<dyn DiskFile>),
+    /// A file that is opened for each read. There may be more stubs than the process has descriptors.
+    Stub(PathBuf),
     Archive(Arc<RunArchive>, Object),
 }
 
@@ -113,19 +119,22 @@ impl Source {
     }
 
     pub fn bytes(&self, Place { offset, len }: Place) -> Result<Cow<'_, [u8]>> {
+        let read = |read_into: &dyn Fn(&mut [u8]) -> io::Result<()>| {
+            let mut bytes = vec![0; len as usize];
+            match read_into(&mut bytes) {
+                Ok(()) => Ok(bytes.into()),
+                Err(error) => Err(IndexError::Unreadable(self.name.clone(), error)),
+            }
+        };
         match &self.medium {
             Medium::Memory(all) => all
                 .get(offset as usize..offset as usize + len as usize)
                 .map(Cow::from)
                 .ok_or_else(|| self.damaged()),
+            Medium::File(file) => read(&|into| file.read_at(offset, into)),
+            Medium::Stub(path) => read(&|into| File::open(path)?.read_exact_at(into, offset)),
             Medium::Archive(archive, object) => {
                 Ok(archive.read(&self.name, *object, offset, len as usize)?.into())
-            }
-            Medium::File(file) => {
-                let mut bytes = vec![0; len as usize];
-                file.read_at(offset, &mut bytes)
-                    .map_err(|error| IndexError::Unreadable(self.name.clone(), error))?;
-                Ok(bytes.into())
             }
         }
     }

@@ -40,7 +40,7 @@ impl Class {
             Call::Submit(request) => (Self::Writes, request.credit_units() as usize),
             Call::Log { limit, .. } => page(*limit),
             Call::Receipts(positions) => page(positions.len()),
-            Call::Balance { .. } | Call::Receipt { .. } | Call::Floor | Call::ReadIndex => (Self::Reads, 1),
+            Call::Balance { .. } | Call::Receipt { .. } | Call::ReadIndex => (Self::Reads, 1),
             Call::Slot { .. } => (Self::Reads, 2),
             Call::Records { .. } => (Self::Reads, 16),
             Call::Directory { .. } => (Self::Reads, limits::PAGE_BYTES.div_ceil(limits::READ_UNIT_BYTES)),

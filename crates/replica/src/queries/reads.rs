@@ -178,9 +178,7 @@ impl Reads {
             Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
             Call::Directory { min_position, .. } => min_position,
             Call::Records { min_position, .. } => min_position,
-            Call::Submit(..) | Call::Log { .. } | Call::Receipts(_) | Call::Floor | Call::ReadIndex => {
-                Position(0)
-            }
+            Call::Submit(..) | Call::Log { .. } | Call::Receipts(_) | Call::ReadIndex => Position(0),
         };
         let Some(executor) = executor else { return Routed::Reply(Err(gate.why_not())) };
         let Some(commit_proof) = current_proof(cx, executor) else {
@@ -242,10 +240,6 @@ impl Reads {
                 connection,
             }),
             Call::ReadIndex if is_fresh => Routed::ReadIndex,
-            Call::Floor => match gate {
-                Gate::Open { floor } => Routed::Reply(Ok(Response::Floor(floor))),
-                Gate::Dormant | Gate::Shut(_) => self.postpone(cx, open, gate),
-            },
             _ => self.postpone(cx, open, gate),
         }
     }
@@ -372,7 +366,7 @@ mod tests {
     #[test]
     fn a_call_that_came_just_before_a_pause_has_its_whole_wait_after_it() {
         let (mut fixture, mut reads) = (Fixture::new(), Reads::default());
-        let (call, gate) = (open(&fixture, 0, Call::Floor), Gate::Shut(CallError::NoQuorum));
+        let (call, gate) = (open(&fixture, 0, Call::ReadIndex), Gate::Shut(CallError::NoQuorum));
         fixture.advance(100 * MAX_POSTPONEMENT);
         reads.on_resumed(fixture.cx.now);
         assert!(matches!(reads.postpone(&fixture.cx, call, gate), Routed::Waiting));
