@@ -129,7 +129,9 @@ a transfer's. The files and types that they name may have moved.
 | 1285 | [The committee stands in only for endpoints that a client saw depart](1285-the-committee-stands-in.md) | It adds to the rule of 360 |
 | 1420 | [One absent newcomer need not hold up fifty](1420-spare-stake.md) | |
 | 1421 | [Reading history faster, and why statements still miss their target](1421-reading-history.md) | |
-| 1581 | [A reader expands only what it needs of a block, and reads ahead](1581-history-read-ahead.md) | It adds to 1421 |
+| 1581 | [A reader expands only what it needs of a block, and reads ahead](1581-history-read-ahead.md) | It adds to 1421. Continued in [2741](2741-reading-follows-its-answer.md) |
+| 2740 | [The index of statements is made of runs, and executes nothing](2740-the-index-is-made-of-runs.md) | It replaces the store of 021, and 181, 370, 416, 465, 517, 640 to 644 and 832 |
+| 2741 | [A statement's memory follows its answer, entries share one proof, and a feed waits at the node](2741-reading-follows-its-answer.md) | |
 | 1422 | [The main job, and 150 validators with cores to spare](1422-the-main-job-again.md) | |
 | 1561 | [Who waits longest in the main job](1561-who-waits-longest.md) | |
 | 1440 | [A thief tries the banking rules, the standby and the spare stake](1440-a-thief-tries-the-banking-rules.md) | It revises 1214, 1402 and 1420 |
