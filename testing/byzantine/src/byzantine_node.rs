@@ -51,6 +51,7 @@ pub struct ByzantineNode {
     pub(crate) sites: BTreeMap<PublicKey, SiteName>,
     /// The replica's configured grace period, which `whisper` overrides while it lasts.
     grace_ms: u64,
+    pub(crate) staying: Staying,
     stuffing: Stuffing,
     crowder: Crowder,
     next_crowding: Time,
@@ -62,6 +63,18 @@ pub struct ByzantineNode {
     spared: BTreeSet<CallId>,
     /// Messages that it has made up or delayed, each with the time at which to send it.
     pub(crate) outbox: VecDeque<(Time, Sending)>,
+}
+
+/// What the [attacks on a leader that stays](crate::staying) remember.
+#[derive(Default)]
+pub(crate) struct Staying {
+    /// The last view whose leader it has objected to.
+    pub objected_in: Option<(Epoch, View)>,
+    /// The peers whose clocks the replica has been made to ask for.
+    pub asked: BTreeSet<PublicKey>,
+    /// Votes and QCs that are kept from the replica, each until its time.
+    pub held_back: VecDeque<(Time, Event)>,
+    pub honest_tuning: Option<Tuning>,
 }
 
 impl ByzantineNode {
@@ -88,6 +101,7 @@ impl ByzantineNode {
             first_site: None,
             sites: BTreeMap::new(),
             grace_ms: tuning.grace_ms,
+            staying: Staying::default(),
             stuffing: Stuffing::default(),
             crowder: Crowder::default(),
             next_crowding: Time(0),
@@ -175,7 +189,9 @@ impl ByzantineNode {
             }
             _ => {}
         }
-        replica.handle(now, event);
+        if let Some(event) = self.hold_on_to_term(replica, event) {
+            replica.handle(now, event);
+        }
     }
 
     /// Advances the replica, and returns its actions as the behaviours have rewritten them.
@@ -187,6 +203,7 @@ impl ByzantineNode {
         if self.tells(Lie::Whisper) != (replica.tuning_mut().grace_ms == NEVER_MS) {
             replica.tuning_mut().grace_ms = if self.tells(Lie::Whisper) { NEVER_MS } else { self.grace_ms };
         }
+        self.attack_term(replica);
         let (truths, mut actions) = (replica.advance(now), Vec::new());
         for mut action in truths {
             match &mut action {
@@ -205,6 +222,7 @@ impl ByzantineNode {
                 other => actions.push(other),
             }
         }
+        self.object(replica);
         if let Some(period) = self.outburst_period().filter(|_| now >= self.next_outburst) {
             self.next_outburst = now + period;
             self.flood();
@@ -226,6 +244,7 @@ impl ByzantineNode {
         let own = [
             self.outbox.front().map(|(due, _)| *due),
             self.outburst_period().map(|_| self.next_outburst),
+            self.staying.held_back.front().map(|(due, _)| *due),
             self.tells(Lie::Crowd).then_some(self.next_crowding),
         ];
         own.into_iter().flatten().fold(replica.deadline(), Time::min)

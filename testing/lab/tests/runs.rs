@@ -471,7 +471,7 @@ fn a_deployed_run_serves_only_tls_archives_and_reports_its_lags_and_its_changes_
     write_events(folder, "1000,kill,3,\n2000,close-epoch,,\n");
     // The roll call waits two seconds for the dead member, and only a close within the load is counted.
     let flags = format!(
-        "run --out out --seconds 12 --events events.csv --deployed --keyed --segment-kib 64 --keep {SMALL}"
+        "run --out out --seconds 12 --events events.csv --term 3 --deployed --keyed --segment-kib 64 --keep {SMALL}"
     );
     let summary = summary_of(lab(folder, &flags).output().unwrap());
 

@@ -77,6 +77,7 @@ pub fn requests() -> Vec<Value> {
                 .endorsed(Some(Endorsement { introduction, ..endorsement })),
         ),
         (operator(2), NameCosigner { node_key: public, cosigner: endorsement.cosigner }),
+        (governor(3), Approve(Motion::SetTerm { seconds: 30 })),
         (node(4), Close { epoch }),
         (node(4), VouchArchives { epoch, revision: 3 }),
         (node(4), HoldHistory { epoch, through: Position(12), revision: 2 }),

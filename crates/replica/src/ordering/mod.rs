@@ -13,6 +13,7 @@ mod proposer;
 pub(crate) mod routes;
 mod slew;
 mod solicitation;
+mod stay;
 mod sums;
 mod tc_check;
 mod timing;
@@ -21,6 +22,7 @@ mod unverified;
 mod view_budget;
 mod view_timer;
 mod voter;
+mod watch;
 
 pub(crate) use lull::REST;
 pub(crate) use orderer::{Env, Next, Orderer, Outcome};
@@ -29,6 +31,7 @@ pub(crate) use proposer::Supply;
 pub(crate) use timing::Recorder;
 pub(crate) use view_timer::Expiry;
 pub(crate) use voter::committed_position;
+pub(crate) use watch::Service;
 
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,6 @@
 //! Links to peers: whom the node wants, by which name each goes, and the pings by which they learn where the others stand.
 
-use epochal_protocol::PublicKey;
+use epochal_protocol::{PublicKey, Rank};
 use rand::RngExt;
 
 use super::Replica;
@@ -29,7 +29,8 @@ impl Replica {
         self.pacemaker.on_connected(&self.cx, &peer);
         self.participation.set_whole(peer, false);
         self.reach.on_link_change(peer);
-        self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
+        let reached = Rank { view: self.safety.view(), height: self.ordering.highest_height() };
+        self.participation.on_connected(&self.cx, &peer, reached);
         self.ping(vec![peer]);
         self.startup.challenge(&self.cx, vec![peer], &mut self.out);
         self.catch_up.on_connected(peer);
@@ -180,7 +181,8 @@ impl Replica {
     }
 
     /// A peer that is ahead is asked for its checkpoints, and one in an earlier view is sent the way into ours.
-    /// In a stall the other validators are sent our last commit, since no later block will tell them of it.
+    /// In a stall the other validators are sent our last commit, since no later block will tell them of it. Where leaders stay, so is
+    /// everyone: the way into the view may be a minute old, and a peer may learn only from the later blocks that it has a seat.
     pub(super) fn on_peer_status(&mut self, peer: PublicKey, status: PeerStatus) {
         self.peers.on_status(&peer, status, self.cx.now);
         self.trust.on_peer_status(&self.cx, peer, status, &mut self.peers, &mut self.out);
@@ -189,7 +191,7 @@ impl Replica {
             if status.view < self.safety.view() && self.peers.take_hint(&peer, self.cx.now) {
                 self.out.send(peer, Message::Certificate(self.safety.view_certificate().clone()));
             } else if let Some(qc) = self.safety.commit_qc()
-                && self.cx.committee.seat_of(&peer).is_some()
+                && (self.cx.committee.seat_of(&peer).is_some() || !self.cx.full_term.is_zero())
                 && self.is_stalled()
                 && self.peers.take_hint(&peer, self.cx.now)
             {

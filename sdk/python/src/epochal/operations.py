@@ -372,6 +372,13 @@ class SetSpareStake:
 
 
 @dataclass(frozen=True)
+class SetTerm:
+    """Sets how long a leader stays while nobody objects."""
+
+    seconds: U32
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -395,6 +402,7 @@ class Approve:
         | SetBic
         | SetOverseer
         | SetSpareStake
+        | SetTerm
     )
 
 

@@ -124,6 +124,21 @@ impl ProposalQueue {
         self.names.get_or_insert_with(|| VerifiedNames::new(rng.next_u64()))
     }
 
+    /// Forgets the names that were verified before the last call, so that a long term keeps no more than a short one. A queue in which
+    /// nothing waits counts as unused again.
+    pub fn renew(&mut self) {
+        self.names.iter().for_each(VerifiedNames::age);
+        let has_costly = self.costly_job || !self.ready_costly.is_empty() || !self.answers.is_empty();
+        if !has_costly {
+            self.costly_names.clear();
+        }
+        if !(has_costly || self.has_ready() || self.is_checking())
+            && self.costly.values().all(VecDeque::is_empty)
+        {
+            self.since = None;
+        }
+    }
+
     /// The weight of the requests that have been checked.
     pub fn ready_bytes(&self) -> usize {
         self.ready_bytes
@@ -246,7 +261,7 @@ impl ProposalQueue {
         })
     }
 
-    /// Whether nothing has been pushed since the queue was last cleared.
+    /// Whether nothing has been pushed since the queue was last cleared, or renewed while empty.
     pub fn is_unused(&self) -> bool {
         self.since.is_none()
     }

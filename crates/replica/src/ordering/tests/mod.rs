@@ -3,6 +3,7 @@
 mod collecting;
 mod orderer;
 mod proposer;
+mod staying;
 mod view_timer;
 mod voter;
 
